@@ -1,0 +1,27 @@
+//! Key, genesis and node configuration files.
+
+mod genesis_file;
+mod key_file;
+mod node_config;
+
+use std::path::{Path, PathBuf};
+
+pub use genesis_file::*;
+pub use key_file::*;
+pub use node_config::*;
+
+/// A file that cannot be read, parsed or written.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {cause}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub cause: String,
+}
+
+/// Runs `operation`, and attaches `path` to its error.
+fn access_file<T>(
+    path: &Path,
+    operation: impl FnOnce() -> Result<T, Box<dyn std::error::Error>>,
+) -> Result<T, FileError> {
+    operation().map_err(|error| FileError { path: path.to_owned(), cause: error.to_string() })
+}

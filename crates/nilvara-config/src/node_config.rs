@@ -1,0 +1,127 @@
+//! A node's configuration file (TOML).
+
+use std::{
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use nilvara_types::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{FileError, access_file};
+
+/// Relative paths are relative to the configuration file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub genesis_file: PathBuf,
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    /// Puzzle attempts per second. A node with 0 follows the ledger, and neither mines nor signs.
+    pub hash_rate: f64,
+    #[serde(default)]
+    pub api: ApiConfig,
+    #[serde(default)]
+    pub network: NetworkConfig,
+    #[serde(default)]
+    pub consensus: ConsensusConfig,
+    #[serde(default)]
+    pub ledger: LedgerConfig,
+    #[serde(default)]
+    pub storage: StorageConfig,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    pub listen_address: SocketAddr,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self { listen_address: ([127, 0, 0, 1], 7420).into() }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NetworkConfig {
+    pub listen_address: SocketAddr,
+    /// The `host:port` at which peers reach this node. `None` accepts connections but is not advertised.
+    pub advertised_address: Option<String>,
+    /// `host:port` of at least one running node.
+    pub bootstrap_addresses: Vec<String>,
+    pub outbound_peer_count: usize,
+    pub max_inbound_peer_count: usize,
+}
+
+impl Default for NetworkConfig {
+    fn default() -> Self {
+        Self {
+            listen_address: ([0, 0, 0, 0], 7421).into(),
+            advertised_address: None,
+            bootstrap_addresses: Vec::new(),
+            outbound_peer_count: 6,
+            max_inbound_peer_count: 18,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConsensusConfig {
+    /// How long finality must stand still after start-up before the node resumes from its stored signing state.
+    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    pub restart_timeout: Option<Duration>,
+    /// The hash of a recent epoch boundary block, which the synchronized history must contain.
+    pub checkpoint: Option<Hash>,
+    /// Saves the confirmation time. Off because finality then rests on the signers' keys alone. Turn it on only in a
+    /// network that accepts that assumption. See `journal/sign-without-margin.md`.
+    pub sign_without_margin: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct LedgerConfig {
+    /// The limit on the encoded size of the transactions that no validated block of the best chain contains yet.
+    pub max_mempool_bytes: usize,
+    /// `None` uses one thread per core, up to 8.
+    pub verifier_thread_count: Option<usize>,
+}
+
+impl Default for LedgerConfig {
+    fn default() -> Self {
+        Self { max_mempool_bytes: 64 << 20, verifier_thread_count: None }
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// Deletes blocks more than this many heights below the final block, which bounds disk use. Off because outcomes,
+    /// receipts and statements of deleted blocks are no longer served. Turn it on if another node keeps the history.
+    /// See `journal/storage.md`.
+    pub retained_heights: Option<u64>,
+}
+
+impl NodeConfig {
+    pub fn read(path: &Path) -> Result<Self, FileError> {
+        access_file(path, || {
+            let mut config: Self = toml::from_str(&fs::read_to_string(path)?)?;
+            if !(config.hash_rate.is_finite() && config.hash_rate >= 0.0) {
+                return Err(format!("hash_rate is {}, expected a finite number of at least 0", config.hash_rate).into());
+            }
+            let directory = path.parent().unwrap_or(Path::new(""));
+            for field in [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory] {
+                *field = directory.join(&*field);
+            }
+            Ok(config)
+        })
+    }
+
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        access_file(path, || Ok(fs::write(path, toml::to_string(self)?)?))
+    }
+}

@@ -1,0 +1,1 @@
+//! Transaction execution and the mempool.

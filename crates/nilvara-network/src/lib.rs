@@ -1,0 +1,1 @@
+//! Peer discovery, gossip, block relay and the encrypted transport.

@@ -1,0 +1,1 @@
+//! Failure bounds: A_k, vote margin and signer weight.

@@ -1,0 +1,1 @@
+//! Block log, signing state, snapshots and indexes.

@@ -1,0 +1,1 @@
+//! Devnet, load generator and fault injection.

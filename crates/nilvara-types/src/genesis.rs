@@ -1,0 +1,95 @@
+//! The definition of a network.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Amount, AssetId, BLOCK_VERSION, Block, BlockBody, BlockHeader, Currency, Domain, NetworkId, Parameters, PublicKey,
+    Signature, Signer, SignerTable, hash::Hash,
+};
+
+pub const GENESIS_VERSION: u32 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpeningBalance {
+    pub account: PublicKey,
+    pub asset: AssetId,
+    pub amount: Amount,
+}
+
+/// The opening balances are a separate file, so that a receipt can be verified without them.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Genesis {
+    pub version: u32,
+    pub name: String,
+    pub timestamp_ms: u64,
+    pub parameters: Parameters,
+    /// Indexed by [`AssetId`]. The first is the native asset.
+    pub currencies: Vec<Currency>,
+    /// The minimum fee of one operation, in minor units of the native asset.
+    pub operation_fee: Amount,
+    /// The reward of one included vote, in minor units of the native asset.
+    pub vote_reward: Amount,
+    /// The signers of epoch 0. Only the ratios of their weights matter.
+    pub founders: Vec<Signer>,
+    pub opening_balances_hash: Hash,
+}
+
+pub fn compute_opening_balances_hash(balances: &[OpeningBalance]) -> Hash {
+    Hash::compute(Domain::OpeningBalances, balances)
+}
+
+impl Genesis {
+    /// Returns a genesis with the default fee and reward, whose assets are the native `NIL` followed by `currencies`.
+    pub fn new(
+        name: &str,
+        timestamp_ms: u64,
+        parameters: Parameters,
+        currencies: &[Currency],
+        founders: Vec<Signer>,
+        balances: &[OpeningBalance],
+    ) -> Self {
+        Self {
+            version: GENESIS_VERSION,
+            name: name.to_owned(),
+            timestamp_ms,
+            parameters,
+            currencies: [&[Currency { code: "NIL".into(), decimals: 6 }], currencies].concat(),
+            operation_fee: 10,
+            vote_reward: 1_000,
+            founders,
+            opening_balances_hash: compute_opening_balances_hash(balances),
+        }
+    }
+
+    pub fn compute_network_id(&self) -> NetworkId {
+        Hash::compute(Domain::Genesis, self)
+    }
+
+    /// Returns the asset whose code is `code`, in any letter case.
+    pub fn find_asset(&self, code: &str) -> Option<AssetId> {
+        self.currencies.iter().position(|currency| currency.code.eq_ignore_ascii_case(code))?.try_into().ok()
+    }
+
+    /// Returns the table of epoch 0. The founding weights are an assumption, not a sample, so `signer_risk` is 0.
+    pub fn build_signer_table(&self) -> SignerTable {
+        let mut signers = self.founders.clone();
+        signers.sort_unstable_by_key(|signer| signer.key);
+        SignerTable { signers, signer_risk: 0.0 }
+    }
+
+    /// Returns the block at height 0.
+    pub fn build_block(&self) -> Block {
+        let body = BlockBody::default();
+        let header = BlockHeader {
+            version: BLOCK_VERSION,
+            parent: self.compute_network_id(),
+            timestamp_ms: self.timestamp_ms,
+            vote_work: self.parameters.initial_vote_work,
+            body_hash: body.compute_hash(),
+            ..BlockHeader::default()
+        };
+        Block::new(header, body, Signature([0; 64])).expect("body_hash was computed from this body")
+    }
+}

@@ -1,0 +1,111 @@
+//! Domain-separated SHA-256.
+
+use std::{fmt, io, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+use sha2::{Digest, Sha256};
+
+use crate::ParseError;
+
+/// The first byte of every hashed or signed message. A change of format takes a new value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Domain {
+    Genesis = 1,
+    OpeningBalances = 2,
+    Vote = 3,
+    BlockHeader = 4,
+    BlockBody = 5,
+    BlockSignature = 6,
+    Statement = 7,
+    TieBreak = 8,
+    SignerTable = 9,
+    ChainState = 10,
+    TransactionBody = 11,
+    TransactionSignature = 12,
+    TransactionWitness = 13,
+    Lane = 14,
+    ExchangeAuthorization = 15,
+    MerkleNode = 16,
+    Rejections = 17,
+    LedgerState = 18,
+    KeyDerivation = 19,
+    TieBreakDraw = 20,
+    Gossip = 21,
+    Checkpoint = 22,
+}
+
+/// A SHA-256 digest. Its text form is 64 hexadecimal digits.
+#[derive(
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    SerializeDisplay,
+    DeserializeFromStr,
+)]
+pub struct Hash(pub [u8; 32]);
+
+/// The hash of a network's [`Genesis`](crate::Genesis).
+pub type NetworkId = Hash;
+
+struct HashWriter(Sha256);
+
+impl io::Write for HashWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Hash {
+    pub const ZERO: Self = Self([0; 32]);
+
+    /// Returns SHA-256 of the `domain` byte followed by the canonical encoding of `value`.
+    pub fn compute<T: BorshSerialize + ?Sized>(domain: Domain, value: &T) -> Self {
+        let mut writer = HashWriter(Sha256::new_with_prefix([domain as u8]));
+        value.serialize(&mut writer).expect("a hashed value has a canonical encoding");
+        Self(writer.0.finalize().into())
+    }
+
+    /// Returns SHA-256 of the `domain` byte followed by `bytes`, without a length prefix.
+    pub fn compute_raw(domain: Domain, bytes: &[u8]) -> Self {
+        Self(Sha256::new_with_prefix([domain as u8]).chain_update(bytes).finalize().into())
+    }
+
+    /// Returns the first eight bytes as a big-endian integer, which orders like the hash.
+    pub fn get_prefix(&self) -> u64 {
+        u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+impl fmt::Display for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for Hash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(&self.0[..6]))
+    }
+}
+
+impl FromStr for Hash {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        hex::decode_to_array(text).map(Self).map_err(|error| ParseError::new("hash (64 hexadecimal digits)", error))
+    }
+}

@@ -1,0 +1,54 @@
+//! Canonical encoding, hashes, keys, transactions, blocks, certificates and genesis.
+//!
+//! The canonical encoding of every type is its Borsh encoding. [`Transaction`], [`Vote`] and [`Block`] compute their
+//! hashes when they are built or decoded, so a value of these types always matches its hash.
+
+mod amount;
+mod block;
+mod certificate;
+mod finality;
+mod genesis;
+mod hash;
+mod keys;
+pub mod merkle;
+mod message;
+mod parameters;
+mod payload;
+mod proof;
+mod transaction;
+mod transaction_id;
+mod vote;
+
+pub use amount::*;
+pub use block::*;
+pub use certificate::*;
+pub use finality::*;
+pub use genesis::*;
+pub use hash::{Domain, Hash, NetworkId};
+pub use keys::*;
+pub use message::*;
+pub use parameters::*;
+pub use payload::*;
+pub use proof::*;
+pub use transaction::*;
+pub use transaction_id::*;
+pub use vote::*;
+
+/// Returns the canonical encoding of `value`.
+pub fn encode<T: borsh::BorshSerialize + ?Sized>(value: &T) -> Vec<u8> {
+    borsh::to_vec(value).expect("encoding into memory cannot fail")
+}
+
+/// Text that is not a valid value of the type named by `expected`.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid {expected}: {cause}")]
+pub struct ParseError {
+    pub expected: &'static str,
+    pub cause: String,
+}
+
+impl ParseError {
+    pub fn new(expected: &'static str, cause: impl ToString) -> Self {
+        Self { expected, cause: cause.to_string() }
+    }
+}

@@ -1,0 +1,52 @@
+//! A binary Merkle tree in which an unpaired node moves up unchanged.
+//!
+//! The root over the roots of aligned power-of-two chunks equals the root over the leaves, so a chunk can be verified
+//! alone. Leaves must be hashes of a domain other than [`Domain::MerkleNode`].
+
+use crate::{Domain, hash::Hash};
+
+fn hash_pair(left: &Hash, right: &Hash) -> Hash {
+    Hash::compute(Domain::MerkleNode, &(left, right))
+}
+
+fn compute_parent_level(level: &[Hash]) -> Vec<Hash> {
+    level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| hash_pair(&pair[0], right))).collect()
+}
+
+/// Returns the root over `leaves`, or [`Hash::ZERO`] if there are none.
+pub fn compute_root(leaves: impl IntoIterator<Item = Hash>) -> Hash {
+    let mut level: Vec<Hash> = leaves.into_iter().collect();
+    while level.len() > 1 {
+        level = compute_parent_level(&level);
+    }
+    level.pop().unwrap_or(Hash::ZERO)
+}
+
+/// Returns the sibling hashes from the leaf at `index` up to the root.
+pub fn build_path(leaves: impl IntoIterator<Item = Hash>, mut index: usize) -> Vec<Hash> {
+    let mut level: Vec<Hash> = leaves.into_iter().collect();
+    let mut path = Vec::new();
+    while level.len() > 1 {
+        path.extend(level.get(index ^ 1));
+        level = compute_parent_level(&level);
+        index /= 2;
+    }
+    path
+}
+
+/// Returns whether `path` proves that `leaf` is at `index` among the `leaf_count` leaves under `root`.
+pub fn verify_path(root: &Hash, leaf: Hash, mut index: usize, mut leaf_count: usize, path: &[Hash]) -> bool {
+    if index >= leaf_count {
+        return false;
+    }
+    let (mut node, mut siblings) = (leaf, path.iter());
+    while leaf_count > 1 {
+        if index ^ 1 < leaf_count {
+            let Some(sibling) = siblings.next() else { return false };
+            node = if index & 1 == 0 { hash_pair(&node, sibling) } else { hash_pair(sibling, &node) };
+        }
+        index /= 2;
+        leaf_count = leaf_count.div_ceil(2);
+    }
+    siblings.next().is_none() && node == *root
+}

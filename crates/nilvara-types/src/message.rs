@@ -1,0 +1,20 @@
+//! Messages that consensus exchanges with peers.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Attestation, Block, Certificate, TieBreak, Vote};
+
+/// Names one connected peer within one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PeerId(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ConsensusMessage {
+    Vote(Vote),
+    Block(Arc<Block>),
+    Attestation(Attestation),
+    Certificate(Certificate),
+    TieBreak(TieBreak),
+}

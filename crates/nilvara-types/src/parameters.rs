@@ -1,0 +1,123 @@
+//! Consensus parameters and their named profiles.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{ParseError, Work};
+
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Parameters {
+    /// `k`.
+    pub votes_per_block: u32,
+    /// `T`, the target time for `k` votes.
+    pub block_interval_ms: u64,
+    /// `Δ`.
+    pub delay_bound_ms: u64,
+    /// `α`.
+    pub attacker_share: f64,
+    /// `ε`, per block.
+    pub risk_bound: f64,
+    /// `θ₁`, of the bound on when a rival can have started.
+    pub start_theta: f64,
+    /// `θ₂`, of the vote margin.
+    pub margin_theta: f64,
+
+    /// The work of a vote on the genesis block.
+    pub initial_vote_work: Work,
+    pub leader_timeout_ms: u64,
+    pub holdout_ms: u64,
+    /// How many heights below a block the parent of one of its late votes may lie.
+    pub late_vote_heights: u64,
+    /// A block more than this many heights above the last commit certificate in its ancestors is stalled.
+    pub stall_heights: u64,
+
+    pub stall_timeout_ms: u64,
+    /// Heights per epoch.
+    pub epoch_length: u64,
+    /// The length of the signer weight window, in epochs.
+    pub window_epochs: u64,
+
+    /// Heights between state snapshots.
+    pub snapshot_interval: u64,
+    /// The limit on the encoded transactions of one block.
+    pub max_payload_bytes: u64,
+}
+
+impl Parameters {
+    /// Returns `r`, the target number of votes per second.
+    pub fn get_vote_rate(&self) -> f64 {
+        f64::from(self.votes_per_block) * 1000.0 / self.block_interval_ms as f64
+    }
+
+    pub fn is_snapshot_height(&self, height: u64) -> bool {
+        height > 0 && height.is_multiple_of(self.snapshot_interval)
+    }
+
+    pub fn is_epoch_boundary(&self, height: u64) -> bool {
+        height > 0 && height.is_multiple_of(self.epoch_length)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Profile {
+    #[default]
+    Fast,
+    OneBlock,
+    K51,
+}
+
+impl Profile {
+    pub const ALL: [Self; 3] = [Self::Fast, Self::OneBlock, Self::K51];
+
+    pub fn to_parameters(self) -> Parameters {
+        let (votes_per_block, block_interval_ms, start_theta, margin_theta) = match self {
+            Self::Fast => (512, 2_000, 0.2, 0.15),
+            Self::OneBlock => (1024, 15_000, 0.2, 0.15),
+            Self::K51 => (51, 15_000, 0.9, 0.45),
+        };
+        Parameters {
+            votes_per_block,
+            block_interval_ms,
+            delay_bound_ms: 2_000,
+            attacker_share: 0.25,
+            risk_bound: 1e-4,
+            start_theta,
+            margin_theta,
+
+            initial_vote_work: 1024,
+            leader_timeout_ms: 2_000,
+            holdout_ms: 2_000,
+            late_vote_heights: 16,
+            stall_heights: 48,
+
+            stall_timeout_ms: 10_000,
+            epoch_length: 3_600_000 / block_interval_ms,
+            window_epochs: 24,
+
+            snapshot_interval: 240_000 / block_interval_ms,
+            max_payload_bytes: 64 << 20,
+        }
+    }
+}
+
+impl fmt::Display for Profile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Fast => "fast",
+            Self::OneBlock => "one-block",
+            Self::K51 => "k51",
+        })
+    }
+}
+
+impl FromStr for Profile {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let profile = Self::ALL.into_iter().find(|profile| profile.to_string() == text);
+        profile.ok_or_else(|| ParseError::new("profile", format!("{text:?}, expected fast, one-block or k51")))
+    }
+}

@@ -1,0 +1,58 @@
+//! Transaction ids that contain their own locator.
+
+use std::{fmt, str::FromStr};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde_with::{DeserializeFromStr, SerializeDisplay};
+
+use crate::{Domain, ParseError, PublicKey, encode, hash::Hash};
+
+/// Names one lane of one account: the first 16 bytes of the hash of the sender and the lane number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LaneKey(pub [u8; 16]);
+
+impl LaneKey {
+    pub fn new(sender: &PublicKey, lane: u16) -> Self {
+        Self(*Hash::compute(Domain::Lane, &(sender, lane)).0.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// The id of a transaction. Its text form is the canonical encoding in 112 hexadecimal digits.
+///
+/// `lane_key` and `sequence` name the slot that the transaction competes for. A node that finds another `digest` in
+/// that slot reports a conflict without having seen the losing transaction. The signature is not part of the id.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    SerializeDisplay,
+    DeserializeFromStr,
+)]
+pub struct TransactionId {
+    pub lane_key: LaneKey,
+    pub sequence: u64,
+    pub digest: Hash,
+}
+
+impl fmt::Display for TransactionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&hex::encode(encode(self)))
+    }
+}
+
+impl FromStr for TransactionId {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let bytes: [u8; 56] = hex::decode_to_array(text)
+            .map_err(|error| ParseError::new("transaction id (112 hexadecimal digits)", error))?;
+        Ok(borsh::from_slice(&bytes).expect("any 56 bytes decode as a transaction id"))
+    }
+}

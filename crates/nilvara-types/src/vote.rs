@@ -1,0 +1,61 @@
+//! Votes: solutions of the hash puzzle.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::{Domain, PublicKey, hash::Hash};
+
+/// The expected number of hash attempts for one vote.
+pub type Work = u64;
+
+/// One attempt at the puzzle. `parent` descends from the network id, which separates networks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Vote {
+    parent: Hash,
+    miner: PublicKey,
+    timestamp_ms: u64,
+    nonce: u64,
+    #[borsh(skip)]
+    hash: Hash,
+}
+
+impl Vote {
+    pub fn new(parent: Hash, miner: PublicKey, timestamp_ms: u64, nonce: u64) -> Self {
+        let hash = Hash::compute(Domain::Vote, &(parent, miner, timestamp_ms, nonce));
+        Self { parent, miner, timestamp_ms, nonce, hash }
+    }
+
+    pub fn parent(&self) -> Hash {
+        self.parent
+    }
+
+    pub fn miner(&self) -> PublicKey {
+        self.miner
+    }
+
+    /// The miner's wall clock, in milliseconds since the Unix epoch. Not trustworthy.
+    pub fn timestamp_ms(&self) -> u64 {
+        self.timestamp_ms
+    }
+
+    pub fn nonce(&self) -> u64 {
+        self.nonce
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// Returns whether the hash is below the target that one attempt in `work` meets.
+    pub fn meets_work(&self, work: Work) -> bool {
+        self.hash.get_prefix().checked_mul(work).is_some()
+    }
+}
+
+impl BorshDeserialize for Vote {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (parent, miner, timestamp_ms, nonce) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::new(parent, miner, timestamp_ms, nonce))
+    }
+}
