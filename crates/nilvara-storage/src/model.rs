@@ -1,0 +1,79 @@
+//! The values that the store accepts and returns.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{Block, BlockRisk, Certificate, ExecutedBlock, Hash, RejectionReason, Transaction};
+
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// The log starts a new segment at the first commit after the current one has reached this size.
+    pub segment_bytes: u64,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self { segment_bytes: 64 << 20 }
+    }
+}
+
+/// The durable state that opening a store found.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Recovered {
+    /// Empty for a key that has never signed; `None` if the directory holds no state of this key.
+    pub signing_state: Option<Vec<u8>>,
+    pub final_height: u64,
+    /// The stored blocks that extend the final block, parents first.
+    pub tentative_blocks: Vec<ExecutedBlock>,
+    /// Two conflicting commit certificates.
+    pub evidence: Option<Box<[Certificate; 2]>>,
+}
+
+/// The result of a read by height.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Lookup<T> {
+    Found(T),
+    /// The height is final, but it is 0, or was pruned, or was skipped by an installed snapshot.
+    NotHeld,
+    NotFinal,
+}
+
+impl<T> Lookup<T> {
+    pub fn into_option(self) -> Option<T> {
+        match self {
+            Self::Found(value) => Some(value),
+            Self::NotHeld | Self::NotFinal => None,
+        }
+    }
+}
+
+/// What the store knows about a final block without reading it.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct BlockSummary {
+    pub height: u64,
+    pub hash: Hash,
+    pub timestamp_ms: u64,
+    pub transaction_count: u32,
+    /// The length of the encoded [`ExecutedBlock`]; `None` for the block of an installed snapshot, which has no payload.
+    pub encoded_length: Option<u64>,
+    pub risk: BlockRisk,
+    /// Whether this is the last block of a finalization, and so has the shortest proof.
+    pub ends_finalization: bool,
+}
+
+/// A transaction in a final block.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FinalTransaction {
+    pub block: BlockSummary,
+    pub index: u32,
+    pub transaction: Transaction,
+    pub rejection: Option<RejectionReason>,
+}
+
+/// A snapshot without its chunks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotMetadata {
+    pub block: Arc<Block>,
+    pub chain_state: Vec<u8>,
+    pub ledger_manifest: Vec<u8>,
+}
