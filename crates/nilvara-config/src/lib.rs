@@ -3,12 +3,14 @@
 mod genesis_file;
 mod key_file;
 mod node_config;
+mod table_file;
 
 use std::path::{Path, PathBuf};
 
 pub use genesis_file::*;
 pub use key_file::*;
 pub use node_config::*;
+pub use table_file::*;
 
 /// A file that cannot be read, parsed or written.
 #[derive(Debug, thiserror::Error)]
