@@ -1,1 +1,40 @@
 //! Request and response types of the HTTP API.
+//!
+//! Amounts are decimal strings of minor units, because JSON numbers lose precision above 2^53.
+
+mod account;
+mod block;
+mod encoded;
+mod error;
+mod event;
+mod node;
+mod proof;
+mod risk;
+mod transaction;
+
+use std::time::Duration;
+
+pub use account::*;
+pub use block::*;
+pub use encoded::*;
+pub use error::*;
+pub use event::*;
+pub use node::*;
+pub use proof::*;
+pub use risk::*;
+pub use transaction::*;
+
+/// The limit on a request body.
+pub const MAX_BODY_BYTES: usize = 4 << 20;
+/// The limit on the transactions of one submission, the ids of one look-up and the entries of one page.
+pub const MAX_BATCH_LENGTH: usize = 4_096;
+/// The limit on the accounts in the filter of one event stream.
+pub const MAX_FILTER_ACCOUNTS: usize = 512;
+/// The limit on the lanes in one account response.
+pub const MAX_LANE_COUNT: u16 = 256;
+/// The limit on the `wait` parameter.
+pub const MAX_WAIT: Duration = Duration::from_secs(120);
+/// The smallest `max_risk` that a request can wait for.
+pub const MIN_RISK: f64 = 1e-9;
+/// The content type of bodies in the canonical encoding.
+pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";

@@ -1,0 +1,56 @@
+//! Blocks.
+
+use nilvara_types::{Hash, PublicKey};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Risk, Status, risk::serialize_optional_risk};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BlockView {
+    pub height: u64,
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    #[schema(value_type = String)]
+    pub parent_hash: Hash,
+    /// `final`, or `pending` for a block of the node's best chain that may still be replaced.
+    pub status: Status,
+    #[serde(flatten, serialize_with = "serialize_optional_risk")]
+    pub risk: Option<Risk>,
+    pub timestamp_ms: u64,
+    #[schema(value_type = String)]
+    pub leader: PublicKey,
+    pub transaction_count: u32,
+    pub late_vote_count: usize,
+    /// The `k` quorum votes.
+    pub votes: Vec<VoteView>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct VoteView {
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    #[schema(value_type = String)]
+    pub parent_hash: Hash,
+    #[schema(value_type = String)]
+    pub miner: PublicKey,
+}
+
+/// One message of the stream of final blocks.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FinalBlock {
+    pub height: u64,
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    pub transaction_count: u32,
+    #[serde(flatten)]
+    pub risk: Risk,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct FinalBlocksQuery {
+    /// The first height to send. Default: the next height to become final.
+    pub from_height: Option<u64>,
+}

@@ -1,0 +1,76 @@
+//! Errors of requests and of single submitted transactions.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    MalformedRequest,
+    InvalidSignature,
+    /// The transaction breaks a rule of the network, such as the minimum fee. No node accepts it.
+    InvalidTransaction,
+    /// The sender's native balance does not cover the fee.
+    UnfundedFee,
+    /// The node holds another pending transaction with this sequence number. Either may still become final.
+    SequenceInUse,
+    /// The sequence number is too far above the lane's next one.
+    SequenceTooHigh,
+    ForbiddenHost,
+    NotFound,
+    MethodNotAllowed,
+    RequestTimeout,
+    /// The node has pruned these blocks, or joined from a later snapshot.
+    HistoryUnavailable,
+    RequestTooLarge,
+    UnsupportedMediaType,
+    Overloaded,
+    Syncing,
+    Internal,
+}
+
+impl ErrorCode {
+    pub fn to_http_status(self) -> u16 {
+        match self {
+            Self::MalformedRequest | Self::InvalidSignature | Self::InvalidTransaction => 400,
+            Self::UnfundedFee => 402,
+            Self::ForbiddenHost => 403,
+            Self::NotFound => 404,
+            Self::MethodNotAllowed => 405,
+            Self::RequestTimeout => 408,
+            Self::SequenceInUse | Self::SequenceTooHigh => 409,
+            Self::HistoryUnavailable => 410,
+            Self::RequestTooLarge => 413,
+            Self::UnsupportedMediaType => 415,
+            Self::Overloaded => 429,
+            Self::Internal => 500,
+            Self::Syncing => 503,
+        }
+    }
+
+    /// Returns whether the same request can succeed later without any action by the caller.
+    pub fn is_retryable(self) -> bool {
+        matches!(self.to_http_status(), 408 | 409 | 429 | 500..)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct ApiError {
+    pub code: ErrorCode,
+    pub message: String,
+    /// Whether the same request can succeed later.
+    pub retryable: bool,
+}
+
+impl ApiError {
+    pub fn new(code: ErrorCode, message: impl ToString) -> Self {
+        Self { code, message: message.to_string(), retryable: code.is_retryable() }
+    }
+}
+
+/// The body of every response with a status of 400 or above.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorResponse {
+    pub error: ApiError,
+}

@@ -1,0 +1,206 @@
+//! The outcomes in final blocks, and cursors over them.
+
+use std::{fmt, str::FromStr};
+
+use nilvara_types::{Amount, AssetId, Operation, ParseError, PublicKey, TransactionBody, TransactionId};
+use serde::{Deserialize, Serialize};
+use serde_with::{
+    DeserializeFromStr, DisplayFromStr, SerializeDisplay, StringWithSeparator, formats::CommaSeparator, serde_as,
+};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Position, Reason, Risk, Status};
+
+/// The name of a server-sent message whose data is an [`Event`].
+pub const OUTCOME_MESSAGE: &str = "outcome";
+/// The name of a server-sent message whose data is a [`Progress`].
+pub const CURSOR_MESSAGE: &str = "cursor";
+/// The name of a server-sent message whose data is a [`FinalBlock`](crate::FinalBlock).
+pub const BLOCK_MESSAGE: &str = "block";
+/// The name of a server-sent message whose data is an [`ErrorResponse`](crate::ErrorResponse). It ends the stream.
+pub const FAILURE_MESSAGE: &str = "failure";
+
+/// The first position of the final history that a reader has not consumed. Its text form is `height-index`.
+///
+/// All nodes share one final history, so a cursor is valid on any node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, SerializeDisplay, DeserializeFromStr)]
+pub struct Cursor {
+    pub height: u64,
+    pub index: u32,
+}
+
+impl Cursor {
+    /// Returns the cursor before the first transaction of the block at `height`.
+    pub fn from_height(height: u64) -> Self {
+        Self { height, index: 0 }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{}", self.height, self.index)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let (height, index) = text.split_once('-').unwrap_or((text, "0"));
+        match (height.parse(), index.parse()) {
+            (Ok(height), Ok(index)) => Ok(Self { height, index }),
+            _ => Err(ParseError::new("cursor", "expected height-index, such as 120-0")),
+        }
+    }
+}
+
+/// One movement of funds. A transfer operation has one, and an exchange has two: the maker's, then the taker's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Leg<'a> {
+    pub operation_index: usize,
+    pub kind: TransferKind,
+    pub sender: PublicKey,
+    pub recipient: PublicKey,
+    pub asset: AssetId,
+    pub amount: Amount,
+    pub reference: &'a str,
+}
+
+/// Returns the movements of funds that `body` requests, in order.
+pub fn list_legs(body: &TransactionBody) -> impl Iterator<Item = Leg<'_>> {
+    let legs = body.operations.iter().enumerate().flat_map(|(operation_index, operation)| {
+        let create_leg = |kind, (sender, recipient), asset, amount, reference| {
+            Some(Leg { operation_index, kind, sender, recipient, asset, amount, reference })
+        };
+        match operation {
+            Operation::Noop => [None, None],
+            Operation::Transfer(transfer) => {
+                let parties = (body.sender, transfer.recipient);
+                [
+                    create_leg(TransferKind::Transfer, parties, transfer.asset, transfer.amount, &transfer.reference),
+                    None,
+                ]
+            }
+            Operation::Exchange(exchange) => {
+                let (terms, kind) = (&exchange.terms, TransferKind::Exchange);
+                let (maker, taker) = (terms.maker, terms.taker);
+                [
+                    create_leg(kind, (maker, taker), terms.maker_asset, terms.maker_amount, &terms.reference),
+                    create_leg(kind, (taker, maker), terms.taker_asset, terms.taker_amount, &terms.reference),
+                ]
+            }
+        }
+    });
+    legs.flatten()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TransferKind {
+    Transfer,
+    /// One of the two legs of an exchange.
+    Exchange,
+}
+
+/// The JSON form of one movement of funds.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransferView {
+    pub operation_index: usize,
+    pub kind: TransferKind,
+    #[schema(value_type = String)]
+    pub sender: PublicKey,
+    #[schema(value_type = String)]
+    pub recipient: PublicKey,
+    /// The currency code.
+    pub asset: String,
+    /// In minor units.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub amount: Amount,
+    pub reference: String,
+}
+
+/// The outcome of one transaction in a final block.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    /// Resumes after this event.
+    #[schema(value_type = String)]
+    pub cursor: Cursor,
+    #[schema(value_type = String)]
+    pub id: TransactionId,
+    /// `final` or `rejected`. The transfers of a rejected transaction moved no funds.
+    pub status: Status,
+    pub reason: Option<Reason>,
+    pub position: Position,
+    /// The block's timestamp.
+    pub timestamp_ms: u64,
+    #[schema(value_type = String)]
+    pub sender: PublicKey,
+    pub lane: u16,
+    pub sequence: u64,
+    /// In minor units of the native asset.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub fee: Amount,
+    /// Under an account filter, only the transfers from or to those accounts.
+    pub transfers: Vec<TransferView>,
+    #[serde(flatten)]
+    pub risk: Risk,
+}
+
+/// States that the stream has sent every matching event before `cursor`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Progress {
+    #[schema(value_type = String)]
+    pub cursor: Cursor,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct EventPage {
+    /// May be empty while `has_more` is true, because one request scans a bounded part of the history.
+    pub events: Vec<Event>,
+    #[schema(value_type = String)]
+    pub next_cursor: Cursor,
+    /// Whether final transactions of the requested range remain from `next_cursor` on.
+    pub has_more: bool,
+}
+
+#[serde_as]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct EventsQuery {
+    /// Up to 512 comma-separated addresses. Default: all accounts.
+    #[serde_as(as = "StringWithSeparator<CommaSeparator, PublicKey>")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[param(value_type = Option<String>)]
+    pub account: Vec<PublicKey>,
+    /// Where to start. The `Last-Event-ID` header overrides it. Default: the next block to become final.
+    #[param(value_type = Option<String>)]
+    pub cursor: Option<Cursor>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// Where to start. Default: height 1.
+    #[param(value_type = Option<String>)]
+    pub cursor: Option<Cursor>,
+    /// The last height to include. Default: the final height.
+    pub to_height: Option<u64>,
+    /// The largest number of events to return. Default 1000, at most 4096.
+    pub limit: Option<usize>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct BlockPageQuery {
+    /// The index of the first transaction. Default 0.
+    pub from_index: u32,
+    /// The largest number of transactions to return. Default 1000, at most 4096.
+    pub limit: Option<usize>,
+}

@@ -1,0 +1,102 @@
+//! The state of a node and the definition of its network.
+
+use nilvara_types::{Genesis, Hash, NetworkId, PublicKey};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::Reason;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NodeStatus {
+    #[schema(value_type = String)]
+    pub network_id: NetworkId,
+    pub final_height: u64,
+    #[schema(value_type = String)]
+    pub final_hash: Hash,
+    pub tip_height: u64,
+    /// Null while finality advances.
+    pub withheld_reason: Option<Reason>,
+    /// The lowest height whose transactions this node stores.
+    pub first_stored_height: u64,
+    /// Whether the node has signer weight and signs.
+    pub is_signing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct NetworkInfo {
+    /// The hash of `genesis`. Every signature covers it.
+    #[schema(value_type = String)]
+    pub network_id: NetworkId,
+    pub software_version: String,
+    /// The content of the genesis file.
+    #[schema(value_type = Object)]
+    pub genesis: Genesis,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ConsensusView {
+    #[serde(flatten)]
+    pub status: NodeStatus,
+    /// The address of this node's mining key.
+    #[schema(value_type = String)]
+    pub miner: PublicKey,
+    pub root_height: u64,
+    #[schema(value_type = String)]
+    pub tip_hash: Hash,
+    /// The expected number of hash attempts for one vote.
+    pub vote_work: u64,
+    /// Votes per second.
+    pub measured_vote_rate: f64,
+    pub mempool_transaction_count: usize,
+    /// The validated blocks above the final block, by ascending height.
+    pub blocks: Vec<TentativeBlockView>,
+    pub signing: SigningView,
+    pub peers: Vec<PeerView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TentativeBlockView {
+    pub height: u64,
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    #[schema(value_type = String)]
+    pub parent_hash: Hash,
+    pub is_on_best_chain: bool,
+    pub is_held_out: bool,
+    pub age_seconds: f64,
+    /// The block's age when it became confirmed. Confirmation is not finality.
+    pub confirmed_after_seconds: Option<f64>,
+    /// In votes, like `rival_support` and `required_margin`.
+    pub support: f64,
+    pub rival_support: f64,
+    /// Null while the start of a rival is unbounded.
+    pub required_margin: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SigningView {
+    pub epoch: u64,
+    pub signer_count: usize,
+    pub signer_risk: f64,
+    pub own_weight_share: f64,
+    /// The height of this node's latest signature since start-up.
+    pub last_signed_height: Option<u64>,
+    /// The share of the weight that has signed recently.
+    pub participating_weight_share: f64,
+    /// The share of the weight that reaches this node later than the delay bound.
+    pub late_weight_share: f64,
+    /// The delay within which two thirds of the weight reaches this node.
+    pub measured_delay_seconds: Option<f64>,
+    /// Whether conflicting commit certificates have halted finality.
+    pub is_halted: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct PeerView {
+    /// `host:port`.
+    pub address: String,
+    pub is_outbound: bool,
+    pub round_trip_seconds: Option<f64>,
+    /// The final height that the peer claims.
+    pub final_height: Option<u64>,
+}

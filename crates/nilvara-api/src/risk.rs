@@ -1,0 +1,55 @@
+//! The risk figures of a final block.
+
+use nilvara_types::{BlockRisk, Parameters};
+use serde::{Deserialize, Serialize, Serializer};
+use utoipa::ToSchema;
+
+const MILLISECONDS_PER_DAY: f64 = 86_400_000.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Risk {
+    /// The larger of `vote_risk` and `signer_risk`.
+    pub risk: f64,
+    /// Bounds the probability that hidden or rival votes outweigh the block. Falls as further votes arrive.
+    pub vote_risk: f64,
+    /// Bounds the probability that the attacker holds a third of the signer weight.
+    pub signer_risk: f64,
+    /// The union bound over one day of blocks that each have this `risk`.
+    pub risk_per_day: f64,
+    pub assumptions: Assumptions,
+}
+
+/// The conditions under which each bound holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Assumptions {
+    pub attacker_share: f64,
+    pub delay_bound_seconds: f64,
+    pub vote_risk: String,
+    pub signer_risk: String,
+}
+
+impl Risk {
+    pub fn new(bounds: BlockRisk, parameters: &Parameters) -> Self {
+        let risk = bounds.get_larger_bound();
+        Self {
+            risk,
+            vote_risk: bounds.vote_risk,
+            signer_risk: bounds.signer_risk,
+            risk_per_day: (risk * MILLISECONDS_PER_DAY / parameters.block_interval_ms as f64).min(1.0),
+            assumptions: Assumptions {
+                attacker_share: parameters.attacker_share,
+                delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,
+                vote_risk: "attacker_share and delay_bound_seconds hold now".into(),
+                signer_risk: "attacker_share held over the signer window; no honest key is stolen; any delay".into(),
+            },
+        }
+    }
+}
+
+/// Serializes a flattened `None` as `"risk": null`, so that the field is always present.
+pub(crate) fn serialize_optional_risk<S: Serializer>(risk: &Option<Risk>, serializer: S) -> Result<S::Ok, S::Error> {
+    match risk {
+        Some(risk) => risk.serialize(serializer),
+        None => serializer.collect_map([("risk", None::<f64>)]),
+    }
+}

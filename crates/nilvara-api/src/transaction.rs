@@ -1,0 +1,151 @@
+//! Submissions and the status of transactions.
+
+use std::{fmt, time::Duration};
+
+use nilvara_types::{Hash, PendingReason, RejectionReason, Transaction, TransactionId};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{ApiError, Encoded, Risk, risk::serialize_optional_risk};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Status {
+    /// This node cannot tell. The transaction may still be pending or final elsewhere.
+    Unknown,
+    Pending,
+    /// The funds moved. Permanent.
+    Final,
+    /// The funds will never move. Permanent.
+    Rejected,
+}
+
+impl Status {
+    /// Returns whether the status is permanent.
+    pub fn is_outcome(self) -> bool {
+        matches!(self, Self::Final | Self::Rejected)
+    }
+}
+
+/// Why a transaction is unknown, pending or rejected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    NotSeen,
+    /// The sequence number was consumed in a block that this node does not store.
+    HistoryUnavailable,
+    AwaitingBlock,
+    AwaitingVotes,
+    AwaitingCertificate,
+    RivalVotes,
+    DelayExceeded,
+    InsufficientSigners,
+    Syncing,
+    InsufficientFunds,
+    Expired,
+    Conflict,
+}
+
+impl From<PendingReason> for Reason {
+    fn from(reason: PendingReason) -> Self {
+        match reason {
+            PendingReason::AwaitingBlock => Self::AwaitingBlock,
+            PendingReason::AwaitingVotes => Self::AwaitingVotes,
+            PendingReason::AwaitingCertificate => Self::AwaitingCertificate,
+            PendingReason::RivalVotes => Self::RivalVotes,
+            PendingReason::DelayExceeded => Self::DelayExceeded,
+            PendingReason::InsufficientSigners => Self::InsufficientSigners,
+            PendingReason::Syncing => Self::Syncing,
+        }
+    }
+}
+
+impl From<RejectionReason> for Reason {
+    fn from(reason: RejectionReason) -> Self {
+        match reason {
+            RejectionReason::InsufficientFunds => Self::InsufficientFunds,
+            RejectionReason::Expired => Self::Expired,
+            RejectionReason::Conflict => Self::Conflict,
+        }
+    }
+}
+
+impl fmt::Display for Status {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The location of a transaction in the final history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Position {
+    pub height: u64,
+    pub index: u32,
+    #[schema(value_type = String)]
+    pub block_hash: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct TransactionStatus {
+    #[schema(value_type = String)]
+    pub id: TransactionId,
+    pub status: Status,
+    /// Null exactly if `status` is `final`.
+    pub reason: Option<Reason>,
+    /// Set for an outcome. For a conflict, the position of the transaction that consumed the sequence number.
+    pub position: Option<Position>,
+    /// Set for an outcome.
+    #[serde(flatten, serialize_with = "serialize_optional_risk")]
+    pub risk: Option<Risk>,
+    /// Present if the request had `max_risk`: whether this is an outcome whose `risk` is at most that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub meets_max_risk: Option<bool>,
+    /// Present in the result of a submission that this node refused. A refusal is not an outcome.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<ApiError>,
+}
+
+/// Has exactly one of its two fields.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SubmitRequest {
+    /// One encoded transaction in hexadecimal digits.
+    #[schema(value_type = Option<String>)]
+    pub transaction: Option<Encoded<Transaction>>,
+    #[schema(value_type = Option<Vec<String>>)]
+    pub transactions: Option<Vec<Encoded<Transaction>>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StatusList {
+    /// One result per transaction, in the order of the request.
+    pub results: Vec<TransactionStatus>,
+    /// Present if the node refused every transaction of a submission: the first refusal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<ApiError>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LookupRequest {
+    #[schema(value_type = Vec<String>)]
+    pub ids: Vec<TransactionId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct WaitQuery {
+    /// How long to wait for the outcome, such as `30s`. After that the response has the current status.
+    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[param(value_type = Option<String>)]
+    pub wait: Option<Duration>,
+    /// Also waits until the outcome's `risk` is at most this. From 1e-9 to 1.
+    pub max_risk: Option<f64>,
+}
