@@ -7,7 +7,7 @@ use nilvara_types::{
     PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
 };
 
-use crate::ConsensusStatus;
+use crate::{ConsensusStatus, Omission};
 
 /// A reading of the node's two clocks. Safety depends on `monotonic` alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,9 +73,9 @@ pub struct EngineOptions {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PayloadVerdict {
-    /// `omits_overdue` is set if the block has room for a long overdue transaction that it omits.
+    /// `omission` is [`Omission::classify_block`] over the transactions that the block has room for but omits.
     Valid {
-        omits_overdue: bool,
+        omission: Omission,
     },
     Invalid,
 }

@@ -1,7 +1,13 @@
 //! Parallel proof-of-work and certificates as a state machine without I/O.
 
+mod consensus;
 mod engine;
+mod omission;
 mod status;
+mod tree;
 
+pub use consensus::*;
 pub use engine::*;
+pub use omission::*;
 pub use status::*;
+pub use tree::*;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attestation, Block, Certificate, TieBreak, Vote};
+use crate::{Attestation, Block, Certificate, TieBreak, Vote, hash::Hash};
 
 /// Names one connected peer within one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,4 +17,14 @@ pub enum ConsensusMessage {
     Attestation(Attestation),
     Certificate(Certificate),
     TieBreak(TieBreak),
+    /// Sent to one peer, and never gossiped.
+    BranchRequest(BranchRequest),
+}
+
+/// Asks for the lowest ancestors of `target` that lie above every block of `known`. They arrive as `Block` messages,
+/// parents first.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BranchRequest {
+    pub target: Hash,
+    pub known: Vec<Hash>,
 }

@@ -47,6 +47,11 @@ impl Vote {
         self.hash
     }
 
+    /// Returns the last eight bytes of the hash, which the puzzle leaves uniformly random.
+    pub fn get_fingerprint(&self) -> u64 {
+        u64::from_le_bytes(*self.hash.0.last_chunk().expect("a hash has 32 bytes"))
+    }
+
     /// Returns whether the hash is below the target that one attempt in `work` meets.
     pub fn meets_work(&self, work: Work) -> bool {
         self.hash.get_prefix().checked_mul(work).is_some()
