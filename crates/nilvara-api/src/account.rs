@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use nilvara_types::{Amount, PublicKey};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 #[serde_as]
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -18,32 +18,22 @@ pub struct Account {
     #[serde_as(as = "BTreeMap<_, DisplayFromStr>")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub balances: BTreeMap<String, Amount>,
+    /// The lanes in use. Every other lane starts at sequence number 0.
     pub lanes: Vec<Lane>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Lane {
     pub lane: u16,
     /// The lowest sequence number that no final block has consumed.
     pub next_sequence: u64,
-    /// The lowest sequence number from `next_sequence` on for which this node has no pending transaction.
-    pub next_pending_sequence: u64,
-    /// Whether transactions above `next_pending_sequence` are waiting for it.
-    pub has_gap: bool,
+    /// The sequence numbers for which this node has a pending transaction, as ascending ranges.
+    pub pending_sequences: Vec<SequenceRange>,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
-#[serde(default, deny_unknown_fields)]
-#[into_params(parameter_in = Query)]
-pub struct AccountQuery {
-    /// The first lane to report. Default 0.
-    pub first_lane: u16,
-    /// How many lanes to report. Default 16, at most 256.
-    pub lane_count: u16,
-}
-
-impl Default for AccountQuery {
-    fn default() -> Self {
-        Self { first_lane: 0, lane_count: 16 }
-    }
+/// An inclusive range of sequence numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SequenceRange {
+    pub first: u64,
+    pub last: u64,
 }

@@ -30,8 +30,6 @@ pub const MAX_BODY_BYTES: usize = 4 << 20;
 pub const MAX_BATCH_LENGTH: usize = 4_096;
 /// The limit on the accounts in the filter of one event stream.
 pub const MAX_FILTER_ACCOUNTS: usize = 512;
-/// The limit on the lanes in one account response.
-pub const MAX_LANE_COUNT: u16 = 256;
 /// The limit on the `wait` parameter.
 pub const MAX_WAIT: Duration = Duration::from_secs(120);
 /// The smallest `max_risk` that a request can wait for.

@@ -93,10 +93,8 @@ pub struct SigningView {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PeerView {
-    /// `host:port`.
-    pub address: String,
+    /// The advertised `host:port`.
+    pub address: Option<String>,
     pub is_outbound: bool,
-    pub round_trip_seconds: Option<f64>,
-    /// The final height that the peer claims.
-    pub final_height: Option<u64>,
+    pub round_trip_seconds: f64,
 }

@@ -1,0 +1,261 @@
+//! One method per route of one node, without retries.
+
+use std::{error::Error, sync::Arc, time::Duration};
+
+use futures::{StreamExt, future, stream::BoxStream};
+use nilvara_api::{
+    Account, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, BlockPageQuery, BlockView, CURSOR_MESSAGE, CheckpointQuery,
+    CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event, EventPage, EventsQuery,
+    FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HistoryQuery, LookupRequest, NetworkInfo, NodeStatus,
+    OUTCOME_MESSAGE, Progress, StatusList, TransactionProof, TransactionStatus, WaitQuery,
+};
+use nilvara_types::{EpochProof, ExecutedBlock, PublicKey, Transaction, TransactionId};
+use reqwest::{RequestBuilder, Response, Url, header::CONTENT_TYPE};
+use serde::de::DeserializeOwned;
+use sse_stream::SseByteStream;
+use tokio::time::timeout;
+
+use crate::{RequestError, error::describe_root_cause};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Shorter than the server's idle timeout, so that no request uses a connection that the server is closing.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Three times the server's keep-alive interval.
+const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+type Result<T> = std::result::Result<T, RequestError>;
+
+/// One message of an event stream.
+#[derive(Clone, Debug, PartialEq)]
+pub enum StreamMessage {
+    Outcome(Box<Event>),
+    /// Every matching event before this cursor has been sent.
+    Progress(Cursor),
+}
+
+impl StreamMessage {
+    /// Returns the cursor that resumes after this message.
+    pub fn get_cursor(&self) -> Cursor {
+        match self {
+            Self::Outcome(event) => event.cursor,
+            Self::Progress(cursor) => *cursor,
+        }
+    }
+}
+
+/// A client of one node. Clones share a connection pool.
+#[derive(Clone, Debug)]
+pub struct NodeClient {
+    http: reqwest::Client,
+    url: Arc<str>,
+    request_timeout: Duration,
+}
+
+impl NodeClient {
+    /// `url` is the root of the node's API, such as `http://127.0.0.1:7420`. Does not connect.
+    pub fn new(url: &str) -> Result<Self> {
+        let create_error = |cause: String| RequestError::InvalidUrl { url: url.to_owned(), cause };
+        if !Url::parse(url).is_ok_and(|url| url.scheme() == "http") {
+            return Err(create_error("expected http://host:port".into()));
+        }
+        let builder =
+            reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(POOL_IDLE_TIMEOUT);
+        let http = builder.build().map_err(|error| create_error(error.to_string()))?;
+        Ok(Self { http, url: url.trim_end_matches('/').into(), request_timeout: DEFAULT_REQUEST_TIMEOUT })
+    }
+
+    /// Replaces the default timeout of 15 s. A request that waits for an outcome gets its `wait` in addition.
+    pub fn with_request_timeout(self, request_timeout: Duration) -> Self {
+        Self { request_timeout, ..self }
+    }
+
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    pub async fn get_status(&self) -> Result<NodeStatus> {
+        self.fetch_json(self.build_get("status")).await
+    }
+
+    pub async fn get_network(&self) -> Result<NetworkInfo> {
+        self.fetch_json(self.build_get("network")).await
+    }
+
+    pub async fn get_consensus(&self) -> Result<ConsensusView> {
+        self.fetch_json(self.build_get("consensus")).await
+    }
+
+    pub async fn get_metrics(&self) -> Result<String> {
+        let request = self.http.get(format!("{}/metrics", self.url)).timeout(self.request_timeout);
+        self.send_request(request).await?.text().await.map_err(|error| self.convert_error(error))
+    }
+
+    pub async fn get_block(&self, height: u64) -> Result<BlockView> {
+        self.fetch_json(self.build_get(&format!("blocks/{height}"))).await
+    }
+
+    pub async fn get_block_transactions(&self, height: u64, query: BlockPageQuery) -> Result<EventPage> {
+        self.fetch_json(self.build_get(&format!("blocks/{height}/transactions")).query(&query)).await
+    }
+
+    /// Returns the canonical encoding of the final [`ExecutedBlock`] at `height`.
+    pub async fn get_block_bytes(&self, height: u64) -> Result<Vec<u8>> {
+        self.read_body(self.send_request(self.build_get(&format!("blocks/{height}/raw"))).await?).await
+    }
+
+    pub async fn get_executed_block(&self, height: u64) -> Result<ExecutedBlock> {
+        borsh::from_slice(&self.get_block_bytes(height).await?).map_err(|error| self.convert_error(error))
+    }
+
+    /// Submits up to [`MAX_BATCH_LENGTH`](nilvara_api::MAX_BATCH_LENGTH) transactions, and returns a result for each.
+    /// A result has an `error` if the node refused that transaction.
+    pub async fn submit_transactions(&self, transactions: &[Transaction]) -> Result<Vec<TransactionStatus>> {
+        let mut body = Vec::with_capacity(transactions.iter().map(Transaction::encoded_length).sum());
+        for transaction in transactions {
+            borsh::to_writer(&mut body, transaction).expect("encoding into memory cannot fail");
+        }
+        let request = self.build_post("transactions").header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(body);
+        let response = request.send().await.map_err(|error| self.convert_error(error))?;
+        let http_status = response.status();
+        let body = self.read_body(response).await?;
+        match serde_json::from_slice(&body) {
+            Ok(list) => self.check_results(list, transactions.iter().map(Transaction::id)),
+            Err(_) => Err(self.parse_refusal(http_status, &body)),
+        }
+    }
+
+    pub async fn get_transaction(&self, id: &TransactionId, query: WaitQuery) -> Result<TransactionStatus> {
+        self.fetch_json(self.add_wait(self.build_get(&format!("transactions/{id}")), query)).await
+    }
+
+    /// Returns the status of up to [`MAX_BATCH_LENGTH`](nilvara_api::MAX_BATCH_LENGTH) transactions.
+    pub async fn get_transactions(&self, ids: &[TransactionId], query: WaitQuery) -> Result<Vec<TransactionStatus>> {
+        let request = self.build_post("transactions/lookup").json(&LookupRequest { ids: ids.to_vec() });
+        self.check_results(self.fetch_json(self.add_wait(request, query)).await?, ids.iter())
+    }
+
+    pub async fn get_transaction_proof(&self, id: &TransactionId) -> Result<TransactionProof> {
+        self.fetch_json(self.build_get(&format!("transactions/{id}/proof"))).await
+    }
+
+    /// Returns the proof that closes `epoch`.
+    pub async fn get_epoch_proof(&self, epoch: u64) -> Result<EpochProof> {
+        let view: EpochProofView = self.fetch_json(self.build_get(&format!("epochs/{epoch}/proof"))).await?;
+        Ok(view.proof.0)
+    }
+
+    /// Returns the node's unverified checkpoint of `epoch`, or of the current epoch.
+    pub async fn get_checkpoint(&self, epoch: Option<u64>) -> Result<CheckpointView> {
+        self.fetch_json(self.build_get("checkpoint").query(&CheckpointQuery { epoch })).await
+    }
+
+    pub async fn get_account(&self, address: &PublicKey) -> Result<Account> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}"))).await
+    }
+
+    pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}/history")).query(&query)).await
+    }
+
+    /// Streams every final block from `from_height` on, or from the next one. Ends with the connection.
+    pub async fn stream_final_blocks(
+        &self,
+        from_height: Option<u64>,
+    ) -> Result<BoxStream<'static, Result<FinalBlock>>> {
+        let parse_message = |name: &str, data: &str| (name == BLOCK_MESSAGE).then(|| serde_json::from_str(data));
+        self.open_stream("final-blocks", &FinalBlocksQuery { from_height }, parse_message).await
+    }
+
+    /// Streams outcomes. The first message is the starting cursor. Ends with the connection.
+    pub async fn stream_events(&self, query: &EventsQuery) -> Result<BoxStream<'static, Result<StreamMessage>>> {
+        let parse_message = |name: &str, data: &str| match name {
+            OUTCOME_MESSAGE => Some(serde_json::from_str(data).map(StreamMessage::Outcome)),
+            CURSOR_MESSAGE => {
+                Some(serde_json::from_str(data).map(|Progress { cursor }| StreamMessage::Progress(cursor)))
+            }
+            _ => None,
+        };
+        self.open_stream("events", query, parse_message).await
+    }
+
+    /// `parse_message` receives a message's name and data, and returns `None` to skip it.
+    async fn open_stream<T: Send + 'static>(
+        &self,
+        path: &str,
+        query: &impl serde::Serialize,
+        parse_message: fn(&str, &str) -> Option<serde_json::Result<T>>,
+    ) -> Result<BoxStream<'static, Result<T>>> {
+        let request = self.http.get(format!("{}/v1/{path}", self.url)).query(query);
+        let response = timeout(self.request_timeout, self.send_request(request)).await;
+        let response = response.map_err(|error| self.convert_error(error))??;
+        let chunks = futures::stream::try_unfold(response, |mut response| async move {
+            let chunk = timeout(STREAM_IDLE_TIMEOUT, response.chunk()).await?.map_err(std::io::Error::other)?;
+            Ok::<_, std::io::Error>(chunk.map(|chunk| (chunk, response)))
+        });
+        let client = self.clone();
+        let convert_message = move |message: std::result::Result<sse_stream::Sse, sse_stream::Error>| match message {
+            Err(error) => Some(Err(client.convert_error(error))),
+            Ok(message) => match (message.event?.as_str(), message.data?) {
+                (FAILURE_MESSAGE, data) => Some(Err(client.parse_refusal(reqwest::StatusCode::OK, data.as_bytes()))),
+                (name, data) => Some(parse_message(name, &data)?.map_err(|error| client.convert_error(error))),
+            },
+        };
+        Ok(SseByteStream::new(chunks).map(convert_message).filter_map(future::ready).boxed())
+    }
+
+    fn build_get(&self, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}/v1/{path}", self.url)).timeout(self.request_timeout)
+    }
+
+    fn build_post(&self, path: &str) -> RequestBuilder {
+        self.http.post(format!("{}/v1/{path}", self.url)).timeout(self.request_timeout)
+    }
+
+    fn add_wait(&self, request: RequestBuilder, query: WaitQuery) -> RequestBuilder {
+        request.query(&query).timeout(self.request_timeout.saturating_add(query.wait.unwrap_or_default()))
+    }
+
+    async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
+        let response = request.send().await.map_err(|error| self.convert_error(error))?;
+        match response.status() {
+            http_status if http_status.is_success() => Ok(response),
+            http_status => Err(self.parse_refusal(http_status, &self.read_body(response).await?)),
+        }
+    }
+
+    async fn read_body(&self, response: Response) -> Result<Vec<u8>> {
+        response.bytes().await.map(Vec::from).map_err(|error| self.convert_error(error))
+    }
+
+    async fn fetch_json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T> {
+        let body = self.read_body(self.send_request(request).await?).await?;
+        serde_json::from_slice(&body).map_err(|error| self.convert_error(error))
+    }
+
+    fn check_results<'a>(
+        &self,
+        list: StatusList,
+        ids: impl Iterator<Item = &'a TransactionId>,
+    ) -> Result<Vec<TransactionStatus>> {
+        if !list.results.iter().map(|result| result.id).eq(ids.copied()) {
+            return Err(self.create_transport_error("the results do not match the requested transactions".into()));
+        }
+        Ok(list.results)
+    }
+
+    fn parse_refusal(&self, http_status: reqwest::StatusCode, body: &[u8]) -> RequestError {
+        match serde_json::from_slice(body) {
+            Ok(ErrorResponse { error }) => RequestError::Refused { url: self.url.to_string(), error },
+            Err(_) => self.create_transport_error(format!("HTTP status {http_status} with an unexpected body")),
+        }
+    }
+
+    fn convert_error(&self, error: impl Error + 'static) -> RequestError {
+        self.create_transport_error(describe_root_cause(&error))
+    }
+
+    pub(crate) fn create_transport_error(&self, cause: String) -> RequestError {
+        RequestError::Transport { url: self.url.to_string(), cause }
+    }
+}

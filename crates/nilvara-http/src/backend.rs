@@ -1,0 +1,107 @@
+//! What the server needs from a node.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::future::BoxFuture;
+use nilvara_api::PeerView;
+use nilvara_consensus::ConsensusStatus;
+use nilvara_ledger::{AdmissionError, LedgerReader};
+use nilvara_storage::StoreReader;
+use nilvara_types::{Block, BlockRisk, Genesis, Hash, PublicKey, Transaction};
+use tokio::sync::watch;
+
+/// No method may block: the server calls them on its runtime threads.
+pub trait Backend: Send + Sync + 'static {
+    fn genesis(&self) -> &Genesis;
+
+    /// The node's mining key.
+    fn miner(&self) -> PublicKey;
+
+    fn store(&self) -> &StoreReader;
+
+    /// The ledger finalizes a block only after the store has committed it.
+    fn ledger(&self) -> &LedgerReader;
+
+    /// The state advances only after the ledger has finalized the block. The server reports nothing above it as final.
+    fn watch_finality(&self) -> watch::Receiver<FinalityState>;
+
+    /// Returns a recent status. Its `withheld_reason` is `Syncing` while the node is behind.
+    fn get_consensus_status(&self) -> Arc<ConsensusStatus>;
+
+    /// Returns a validated block above the final block.
+    fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>>;
+
+    /// Verifies, admits and gossips `transactions`, and returns one result for each. A duplicate is `Ok`.
+    fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>>;
+
+    fn list_peers(&self) -> Vec<PeerView>;
+
+    /// Returns the metrics in the OpenMetrics text format.
+    fn encode_metrics(&self) -> String;
+}
+
+#[derive(Clone, Debug)]
+pub enum SubmitError {
+    InvalidSignature,
+    /// The verification queue is full.
+    Overloaded,
+    /// The node is too far behind to judge the transaction.
+    Syncing,
+    Admission(AdmissionError),
+}
+
+/// The durable final block, and the vote bounds that have fallen since their blocks were stored.
+#[derive(Clone, Debug)]
+pub struct FinalityState {
+    pub height: u64,
+    pub hash: Hash,
+    /// Each entry bounds every block up to its height. The bounds ascend with the heights.
+    lowered_vote_risks: BTreeMap<u64, f64>,
+}
+
+impl FinalityState {
+    const MAX_LOWERED_COUNT: usize = 256;
+
+    pub fn new(height: u64, hash: Hash) -> Self {
+        Self { height, hash, lowered_vote_risks: BTreeMap::new() }
+    }
+
+    /// Records that the vote bound of every final block up to `height` is at most `vote_risk`.
+    pub fn lower_risk(&mut self, height: u64, vote_risk: f64) {
+        if vote_risk >= self.get_lowered_risk(height) {
+            return;
+        }
+        self.lowered_vote_risks.retain(|&other_height, other_risk| other_height > height || *other_risk < vote_risk);
+        self.lowered_vote_risks.insert(height, vote_risk);
+        if self.lowered_vote_risks.len() > Self::MAX_LOWERED_COUNT {
+            self.lowered_vote_risks.pop_first();
+        }
+    }
+
+    fn get_lowered_risk(&self, height: u64) -> f64 {
+        self.lowered_vote_risks.range(height..).next().map_or(1.0, |(_, vote_risk)| *vote_risk)
+    }
+
+    /// Returns the current bounds of the final block at `height`, given those stored with it.
+    pub(crate) fn compute_current_risk(&self, height: u64, stored: BlockRisk) -> BlockRisk {
+        BlockRisk { vote_risk: stored.vote_risk.min(self.get_lowered_risk(height)), ..stored }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lowered_risk_is_the_smallest_bound_at_or_above_the_height() {
+        let updates = [(5, 1e-6), (3, 1e-9), (4, 1e-5), (7, 1e-5), (6, 1e-7), (2, 1e-8), (6, 1e-6)];
+        let mut state = FinalityState::new(8, Hash::ZERO);
+        for (index, &(height, vote_risk)) in updates.iter().enumerate() {
+            state.lower_risk(height, vote_risk);
+            for height in 0..=8 {
+                let covering = updates[..=index].iter().filter(|update| update.0 >= height);
+                assert_eq!(state.get_lowered_risk(height), covering.map(|update| update.1).fold(1.0, f64::min));
+            }
+        }
+    }
+}
