@@ -85,7 +85,7 @@ pub struct ConsensusConfig {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct LedgerConfig {
-    /// The limit on the encoded size of the transactions that no validated block of the best chain contains yet.
+    /// The limit on the memory of the transactions that no validated block contains yet, about 850 bytes each.
     pub max_mempool_bytes: usize,
     /// `None` uses one thread per core, up to 8.
     pub verifier_thread_count: Option<usize>,
@@ -93,7 +93,7 @@ pub struct LedgerConfig {
 
 impl Default for LedgerConfig {
     fn default() -> Self {
-        Self { max_mempool_bytes: 64 << 20, verifier_thread_count: None }
+        Self { max_mempool_bytes: 128 << 20, verifier_thread_count: None }
     }
 }
 

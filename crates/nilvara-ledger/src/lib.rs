@@ -1,1 +1,26 @@
-//! Transaction execution and the mempool.
+//! Transaction execution, final and tentative state, the mempool and state snapshots. No I/O and no clock.
+//!
+//! One thread drives a [`Ledger`]; any number of threads query it through a [`LedgerReader`]. The caller verifies the
+//! signatures of every transaction that it passes to the ledger. Times are readings of the caller's monotonic clock.
+//! `docs/ledger.md` states the rules.
+
+mod admission;
+mod block_tree;
+mod error;
+mod execution;
+mod ledger;
+mod mempool;
+mod reader;
+mod selection;
+mod snapshot;
+mod state;
+mod tables;
+
+pub use admission::{Admission, AdmissionError, MempoolLimits, Origin};
+pub use block_tree::ExecutedPayload;
+pub use error::{GenesisError, InclusionError, PayloadError, SnapshotError};
+pub use ledger::{BuiltPayload, Ledger};
+pub use mempool::{MempoolUsage, PendingTransaction};
+pub use reader::{AccountState, LedgerReader};
+pub use selection::Selection;
+pub use snapshot::{MAX_CHUNK_BYTES, SnapshotExport, SnapshotImporter, SnapshotManifest};

@@ -34,6 +34,7 @@ pub enum Domain {
     TieBreakDraw = 20,
     Gossip = 21,
     Checkpoint = 22,
+    LedgerChunk = 23,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

@@ -1,0 +1,92 @@
+//! The mempool's limits, its admission results, and the admission rules that depend on the state.
+
+use std::time::Duration;
+
+use nilvara_types::{Amount, AssetId, Genesis, Operation, Transaction, TransactionBody};
+
+use crate::{
+    execution::{compute_minimum_fee, find_unknown_asset},
+    tables::{Field, Tables},
+};
+
+/// The limit on admitted transactions that compete for one slot.
+pub const MAX_SLOT_CANDIDATES: usize = 4;
+
+/// The memory of one transaction and its index entries, beyond its encoded length and its operations.
+const ENTRY_OVERHEAD_BYTES: usize = 576;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MempoolLimits {
+    /// The limit on the estimated memory of the waiting transactions: those that no validated block contains. A
+    /// transaction with one transfer counts as about 850 bytes.
+    pub max_bytes: usize,
+    /// How long a transaction may wait behind a sequence gap, or without the funds for its fee.
+    pub stale_timeout: Duration,
+}
+
+impl Default for MempoolLimits {
+    fn default() -> Self {
+        Self { max_bytes: 128 << 20, stale_timeout: Duration::from_secs(300) }
+    }
+}
+
+/// Where an admitted transaction came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    Peer,
+    /// A client of this node, which is therefore responsible for spreading the transaction.
+    Local,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    Admitted,
+    /// A transaction with this id was already pending.
+    Duplicate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdmissionError {
+    #[error("fee is {fee}, the minimum for this number of operations is {minimum}")]
+    FeeTooLow { fee: Amount, minimum: u128 },
+    #[error("asset {0} is not defined in this network")]
+    UnknownAsset(AssetId),
+    /// A final block contains this transaction or a conflicting one. The block store knows which.
+    #[error("sequence {sequence} is already final, the lane's next sequence is {next_sequence}")]
+    SequenceConsumed { sequence: u64, next_sequence: u64 },
+    #[error("the sender's native balance is {balance}, but this fee and its pending fees total {required}")]
+    CannotPayFee { balance: Amount, required: u128 },
+    #[error("{MAX_SLOT_CANDIDATES} other transactions with this sender, lane and sequence are pending")]
+    TooManyConflicts,
+    #[error("the sender's waiting transactions exceed its share of the mempool; retry later")]
+    SenderLimit,
+    #[error("the mempool is full; retry later")]
+    Full,
+}
+
+impl AdmissionError {
+    /// Returns whether the same transaction is likely to be admitted once blocks have drained the mempool.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self, Self::SenderLimit | Self::Full)
+    }
+}
+
+pub fn estimate_memory(transaction: &Transaction) -> usize {
+    ENTRY_OVERHEAD_BYTES + transaction.encoded_length() + transaction.body().operations.len() * size_of::<Operation>()
+}
+
+/// Checks the rules whose violation is permanent: no future block can contain the transaction.
+pub fn check_includable(genesis: &Genesis, tables: &Tables, body: &TransactionBody) -> Result<(), AdmissionError> {
+    if let Some(asset) = find_unknown_asset(genesis, body) {
+        return Err(AdmissionError::UnknownAsset(asset));
+    }
+    let minimum = compute_minimum_fee(genesis, body);
+    if u128::from(body.fee) < minimum {
+        return Err(AdmissionError::FeeTooLow { fee: body.fee, minimum });
+    }
+    let next_sequence = tables.get_final_value(&body.sender, Field::Sequence(body.lane));
+    if body.sequence < next_sequence {
+        return Err(AdmissionError::SequenceConsumed { sequence: body.sequence, next_sequence });
+    }
+    Ok(())
+}

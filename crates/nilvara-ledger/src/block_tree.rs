@@ -1,0 +1,153 @@
+//! The validated descendants of the last final block, and the branch whose deltas are applied to the state.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use foldhash::{HashMap, HashSet};
+use nilvara_types::{Hash, Payload, Rejections, Transaction};
+
+use crate::{
+    PayloadError, SnapshotManifest,
+    state::{Delta, State},
+};
+
+/// The transactions of a validated block, and their results.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ExecutedPayload {
+    pub transactions: Payload,
+    pub rejections: Arc<Rejections>,
+}
+
+pub struct TentativeBlock {
+    pub hash: Hash,
+    pub parent: Hash,
+    pub height: u64,
+    pub payload: ExecutedPayload,
+    pub delta: Delta,
+    /// Present at snapshot heights.
+    pub manifest: Option<SnapshotManifest>,
+}
+
+#[derive(Default)]
+pub struct BlockTree {
+    pub final_hash: Hash,
+    pub final_height: u64,
+    blocks: HashMap<Hash, TentativeBlock>,
+    children: HashMap<Hash, Vec<Hash>>,
+    /// The blocks that have transactions. A stall adds thousands of blocks that have none.
+    nonempty_blocks: HashSet<Hash>,
+    /// By ascending height, starting at a child of the final block.
+    active_branch: VecDeque<Hash>,
+}
+
+impl BlockTree {
+    pub fn new(final_hash: Hash, final_height: u64) -> Self {
+        Self { final_hash, final_height, ..Self::default() }
+    }
+
+    pub fn get_block(&self, hash: &Hash) -> Result<&TentativeBlock, PayloadError> {
+        self.blocks.get(hash).ok_or(PayloadError::UnknownBlock(*hash))
+    }
+
+    /// Checks that `parent` is known and that its children have `height`.
+    pub fn check_parent(&self, parent: &Hash, height: u64) -> Result<(), PayloadError> {
+        let expected = 1 + if *parent == self.final_hash { self.final_height } else { self.get_block(parent)?.height };
+        if height == expected { Ok(()) } else { Err(PayloadError::Height { height, expected }) }
+    }
+
+    /// Makes `tip`, a tentative block or the final block, the tip of the active branch.
+    pub fn activate_branch(&mut self, state: &mut State, tip: &Hash) -> Result<(), PayloadError> {
+        let (mut hash, mut common_length, mut inactive_ancestors) = (*tip, 0, Vec::new());
+        while hash != self.final_hash {
+            let block = self.get_block(&hash)?;
+            if self.is_active(block) {
+                common_length = (block.height - self.final_height) as usize;
+                break;
+            }
+            inactive_ancestors.push(hash);
+            hash = block.parent;
+        }
+        for hash in self.active_branch.drain(common_length..).rev() {
+            state.revert_delta(&self.blocks[&hash].delta);
+        }
+        for hash in inactive_ancestors.into_iter().rev() {
+            state.apply_delta(&self.blocks[&hash].delta);
+            self.active_branch.push_back(hash);
+        }
+        Ok(())
+    }
+
+    /// Adds a block whose delta is not applied.
+    pub fn insert_block(&mut self, block: TentativeBlock) {
+        self.children.entry(block.parent).or_default().push(block.hash);
+        if !block.payload.transactions.is_empty() {
+            self.nonempty_blocks.insert(block.hash);
+        }
+        self.blocks.insert(block.hash, block);
+    }
+
+    /// Adds a child of the tip whose delta is applied.
+    pub fn push_tip(&mut self, block: TentativeBlock) {
+        self.active_branch.push_back(block.hash);
+        self.insert_block(block);
+    }
+
+    /// Finalizes a child of the final block. Returns it and the removed blocks that conflict with it.
+    pub fn finalize_block(
+        &mut self,
+        state: &mut State,
+        hash: &Hash,
+    ) -> Result<(TentativeBlock, Vec<TentativeBlock>), PayloadError> {
+        if self.get_block(hash)?.parent != self.final_hash {
+            return Err(PayloadError::NotChildOfFinal(*hash));
+        }
+        if self.active_branch.front() != Some(hash) {
+            self.activate_branch(state, hash)?;
+        }
+        self.active_branch.pop_front();
+        let block = self.remove_block(hash);
+        state.finalize_delta(&block.delta);
+        let mut siblings = self.children.remove(&self.final_hash).unwrap_or_default();
+        siblings.retain(|sibling| sibling != hash);
+        (self.final_hash, self.final_height) = (block.hash, block.height);
+        Ok((block, self.remove_subtrees(siblings)))
+    }
+
+    /// Removes and returns the block `hash` and its descendants, if it is a tentative block.
+    pub fn discard_subtree(&mut self, state: &mut State, hash: &Hash) -> Vec<TentativeBlock> {
+        let Some(block) = self.blocks.get(hash) else { return Vec::new() };
+        let parent = block.parent;
+        if self.is_active(block) {
+            self.activate_branch(state, &parent).expect("the parent of a tentative block is known");
+        }
+        self.children.entry(parent).or_default().retain(|child| child != hash);
+        self.remove_subtrees(vec![*hash])
+    }
+
+    /// Returns the transactions of the blocks that are not on the active branch.
+    pub fn list_rival_transactions(&self) -> impl Iterator<Item = &Transaction> {
+        let blocks = self.nonempty_blocks.iter().map(|hash| &self.blocks[hash]).filter(|block| !self.is_active(block));
+        blocks.flat_map(|block| block.payload.transactions.iter())
+    }
+
+    pub fn into_blocks(self) -> impl Iterator<Item = TentativeBlock> {
+        self.blocks.into_values()
+    }
+
+    fn is_active(&self, block: &TentativeBlock) -> bool {
+        self.active_branch.get((block.height - self.final_height - 1) as usize) == Some(&block.hash)
+    }
+
+    fn remove_block(&mut self, hash: &Hash) -> TentativeBlock {
+        self.nonempty_blocks.remove(hash);
+        self.blocks.remove(hash).expect("the tree holds every block that it links to")
+    }
+
+    fn remove_subtrees(&mut self, mut roots: Vec<Hash>) -> Vec<TentativeBlock> {
+        let mut removed_blocks = Vec::new();
+        while let Some(hash) = roots.pop() {
+            roots.extend(self.children.remove(&hash).unwrap_or_default());
+            removed_blocks.push(self.remove_block(&hash));
+        }
+        removed_blocks
+    }
+}

@@ -1,0 +1,130 @@
+//! The rules that execute the rewards and transactions of one block.
+
+use nilvara_types::{
+    Amount, AssetId, Genesis, Operation, PublicKey, RejectionReason, Rejections, Transaction, TransactionBody,
+};
+
+use crate::{
+    InclusionError,
+    state::{Delta, DeltaWriter, State},
+    tables::{AccountIndex, CellKey, Field},
+};
+
+pub fn compute_minimum_fee(genesis: &Genesis, body: &TransactionBody) -> u128 {
+    u128::from(genesis.operation_fee) * body.operations.len() as u128
+}
+
+pub fn find_unknown_asset(genesis: &Genesis, body: &TransactionBody) -> Option<AssetId> {
+    list_credits(body).map(|(_, asset, _)| asset).find(|&asset| usize::from(asset) >= genesis.currencies.len())
+}
+
+/// Returns the (recipient, asset, amount) of every payment that `body` makes if it settles.
+pub fn list_credits(body: &TransactionBody) -> impl Iterator<Item = (&PublicKey, AssetId, Amount)> {
+    let credits = body.operations.iter().flat_map(|operation| match operation {
+        Operation::Transfer(transfer) => [Some((&transfer.recipient, transfer.asset, transfer.amount)), None],
+        Operation::Exchange(exchange) => {
+            let terms = &exchange.terms;
+            [
+                (&terms.taker, terms.maker_asset, terms.maker_amount),
+                (&terms.maker, terms.taker_asset, terms.taker_amount),
+            ]
+            .map(Some)
+        }
+        Operation::Noop => [None, None],
+    });
+    credits.flatten()
+}
+
+pub fn count_payload_bytes(transactions: &[Transaction]) -> u64 {
+    transactions.iter().map(|transaction| transaction.encoded_length() as u64).sum()
+}
+
+/// Executes one child of the tip.
+pub struct Executor<'a> {
+    genesis: &'a Genesis,
+    writer: DeltaWriter<'a>,
+    height: u64,
+    transaction_count: u32,
+    rejections: Rejections,
+}
+
+impl<'a> Executor<'a> {
+    /// Starts the block by paying its vote rewards.
+    pub fn new(genesis: &'a Genesis, state: &'a mut State, height: u64, rewarded_miners: &[PublicKey]) -> Self {
+        let mut writer = state.begin_delta();
+        for miner in rewarded_miners {
+            writer.mint_reward(miner, genesis.vote_reward);
+        }
+        Self { genesis, writer, height, transaction_count: 0, rejections: Rejections::default() }
+    }
+
+    /// Appends a transaction, which settles or is rejected. After an error the state is unchanged.
+    pub fn execute_transaction(&mut self, body: &TransactionBody) -> Result<(), InclusionError> {
+        let TransactionBody { sequence, fee, .. } = *body;
+        let minimum = compute_minimum_fee(self.genesis, body);
+        if u128::from(fee) < minimum {
+            return Err(InclusionError::FeeTooLow { fee, minimum });
+        }
+        if let Some(asset) = find_unknown_asset(self.genesis, body) {
+            return Err(InclusionError::UnknownAsset(asset));
+        }
+        let sender = self.writer.find_account(&body.sender).ok_or(InclusionError::CannotPayFee { fee })?;
+        let lane = CellKey { account: sender, field: Field::Sequence(body.lane) };
+        let next_sequence = self.writer.get_value(lane);
+        if sequence < next_sequence {
+            return Err(InclusionError::SequenceConsumed { sequence, next_sequence });
+        }
+        if sequence > next_sequence {
+            return Err(InclusionError::SequenceGap { sequence, next_sequence });
+        }
+        if !self.writer.burn_fee(sender, fee) {
+            return Err(InclusionError::CannotPayFee { fee });
+        }
+        self.writer.increase_value(lane, 1);
+
+        let savepoint = self.writer.create_savepoint();
+        if let Err(reason) = self.execute_operations(sender, body) {
+            self.writer.roll_back(savepoint);
+            self.rejections.0.push((self.transaction_count, reason));
+        }
+        self.transaction_count += 1;
+        Ok(())
+    }
+
+    /// Returns the block's results. Its delta remains applied.
+    pub fn into_results(self) -> (Delta, Rejections) {
+        (self.writer.into_delta(), self.rejections)
+    }
+
+    fn execute_operations(&mut self, sender: AccountIndex, body: &TransactionBody) -> Result<(), RejectionReason> {
+        self.check_expiry(body.expiry_height)?;
+        for operation in &body.operations {
+            match operation {
+                Operation::Transfer(transfer) => {
+                    self.debit_account(sender, transfer.asset, transfer.amount)?;
+                    self.writer.credit_account(&transfer.recipient, transfer.asset, transfer.amount);
+                }
+                Operation::Exchange(exchange) => {
+                    let terms = &exchange.terms;
+                    self.check_expiry(terms.expiry_height)?;
+                    let maker = self.writer.find_account(&terms.maker).ok_or(RejectionReason::InsufficientFunds)?;
+                    // Both debits precede both credits, so neither leg funds the other.
+                    self.debit_account(maker, terms.maker_asset, terms.maker_amount)?;
+                    self.debit_account(sender, terms.taker_asset, terms.taker_amount)?;
+                    self.writer.credit_account(&terms.taker, terms.maker_asset, terms.maker_amount);
+                    self.writer.credit_account(&terms.maker, terms.taker_asset, terms.taker_amount);
+                }
+                Operation::Noop => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn check_expiry(&self, expiry_height: u64) -> Result<(), RejectionReason> {
+        if self.height <= expiry_height { Ok(()) } else { Err(RejectionReason::Expired) }
+    }
+
+    fn debit_account(&mut self, account: AccountIndex, asset: AssetId, amount: Amount) -> Result<(), RejectionReason> {
+        if self.writer.debit_account(account, asset, amount) { Ok(()) } else { Err(RejectionReason::InsufficientFunds) }
+    }
+}

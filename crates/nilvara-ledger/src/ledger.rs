@@ -1,0 +1,363 @@
+//! The writer's interface: admission, and the life cycle of a block's payload.
+
+use std::{sync::Arc, time::Duration};
+
+use nilvara_types::{
+    Block, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey, Transaction, compute_transactions_root,
+};
+use parking_lot::RwLock;
+
+use crate::{
+    Admission, AdmissionError, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin, PayloadError,
+    Selection, SnapshotError, SnapshotExport, SnapshotImporter, SnapshotManifest,
+    admission::check_includable,
+    block_tree::{BlockTree, TentativeBlock},
+    execution::{Executor, count_payload_bytes},
+    mempool::{Mempool, get_slot},
+    selection::{omits_candidate, select_transactions},
+    snapshot::ManifestBuilder,
+    state::{InitialState, LOCK_BATCH_SIZE, State},
+};
+
+/// An executed payload whose block has no hash yet. Dropping it has no effect on the ledger.
+pub struct BuiltPayload {
+    commitment: PayloadCommitment,
+    rewarded_miners: Vec<PublicKey>,
+    block: TentativeBlock,
+}
+
+impl BuiltPayload {
+    pub fn commitment(&self) -> PayloadCommitment {
+        self.commitment
+    }
+
+    pub fn transactions(&self) -> &Payload {
+        &self.block.payload.transactions
+    }
+}
+
+/// The final state, the states of the validated tentative blocks, and the mempool.
+pub struct Ledger {
+    genesis: Arc<Genesis>,
+    state: State,
+    tree: BlockTree,
+    mempool: Arc<RwLock<Mempool>>,
+    manifest_builder: ManifestBuilder,
+    /// The manifest of the final state, if it has been computed.
+    final_manifest: Option<SnapshotManifest>,
+    next_eviction_time: Duration,
+}
+
+impl Ledger {
+    pub fn from_genesis(
+        genesis: Arc<Genesis>,
+        balances: &[OpeningBalance],
+        limits: MempoolLimits,
+    ) -> Result<Self, GenesisError> {
+        let initial = InitialState::from_genesis(&genesis, balances)?;
+        let tree = BlockTree::new(genesis.build_block().hash(), 0);
+        Ok(Self::new(genesis, initial, tree, limits))
+    }
+
+    pub fn from_snapshot(
+        genesis: Arc<Genesis>,
+        importer: SnapshotImporter,
+        limits: MempoolLimits,
+    ) -> Result<Self, SnapshotError> {
+        let tree = BlockTree::new(importer.block_hash, importer.height);
+        Ok(Self::new(genesis, importer.into_state()?, tree, limits))
+    }
+
+    fn new(genesis: Arc<Genesis>, initial: InitialState, tree: BlockTree, limits: MempoolLimits) -> Self {
+        let (state, mut manifest_builder) = (State::new(initial), ManifestBuilder::default());
+        // Hashes the keys now, which keeps that work out of the validation of the first snapshot block.
+        let final_manifest = Some(manifest_builder.build_manifest(&state));
+        let mempool = Arc::new(RwLock::new(Mempool::new(limits)));
+        Self { genesis, state, tree, mempool, manifest_builder, final_manifest, next_eviction_time: Duration::ZERO }
+    }
+
+    /// Advances the final state to a snapshot and discards every tentative block. Readers remain valid, and admitted
+    /// transactions remain unless the snapshot has consumed their slots.
+    pub fn install_snapshot(&mut self, importer: SnapshotImporter) -> Result<(), SnapshotError> {
+        if importer.height < self.tree.final_height {
+            return Err(SnapshotError::Outdated { height: importer.height, final_height: self.tree.final_height });
+        }
+        let tree = BlockTree::new(importer.block_hash, importer.height);
+        self.state.replace_state(importer.into_state()?);
+        self.final_manifest = Some(self.manifest_builder.build_manifest(&self.state));
+        let old_tree = std::mem::replace(&mut self.tree, tree);
+        self.release_blocks(old_tree.into_blocks());
+        let consumed: Vec<Transaction> = {
+            let (tables, mempool) = (self.state.tables.read(), self.mempool.read());
+            let transactions = mempool.list_transactions();
+            transactions
+                .filter(|entry| check_includable(&self.genesis, &tables, entry.body()).is_err())
+                .cloned()
+                .collect()
+        };
+        self.remove_slots(&consumed);
+        Ok(())
+    }
+
+    pub fn reader(&self) -> LedgerReader {
+        LedgerReader { genesis: self.genesis.clone(), tables: self.state.tables.clone(), mempool: self.mempool.clone() }
+    }
+
+    pub fn final_height(&self) -> u64 {
+        self.tree.final_height
+    }
+
+    pub fn final_hash(&self) -> Hash {
+        self.tree.final_hash
+    }
+
+    /// Offers verified transactions to the mempool. Returns one result per transaction.
+    pub fn admit(
+        &mut self,
+        transactions: &[Transaction],
+        origin: Origin,
+        now: Duration,
+    ) -> Vec<Result<Admission, AdmissionError>> {
+        let tables = self.state.tables.read();
+        let mut results = Vec::with_capacity(transactions.len());
+        self.update_mempool(transactions, |mempool, transaction| {
+            results.push(check_includable(&self.genesis, &tables, transaction.body()).and_then(|()| {
+                let fee_budget = self.state.overlay.get_fee_budget(&tables, &transaction.body().sender);
+                mempool.admit_transaction(transaction, origin, fee_budget, now)
+            }));
+        });
+        results
+    }
+
+    /// Returns, oldest first, up to `max_count` transactions of local clients that arrived by `arrived_by` and that no
+    /// validated block contains.
+    pub fn list_local_waiting(&self, arrived_by: Duration, max_count: usize) -> Vec<Transaction> {
+        let mempool = self.mempool.read();
+        let transactions = mempool.list_waiting(arrived_by).filter(|transaction| mempool.is_local(transaction.id()));
+        transactions.take(max_count).cloned().collect()
+    }
+
+    /// Evicts the transactions that have waited for `stale_timeout` and follow a sequence gap or an unpayable fee.
+    /// Returns their number. May be called often: it scans at most four times per `stale_timeout`.
+    pub fn evict_stale(&mut self, now: Duration) -> usize {
+        let timeout = self.mempool.read().limits.stale_timeout;
+        let Some(arrived_by) = now.checked_sub(timeout).filter(|_| now >= self.next_eviction_time) else { return 0 };
+        self.next_eviction_time = now + timeout / 4;
+        let ids = self.mempool.read().list_stale(&self.state.tables.read(), &self.state.overlay, arrived_by);
+        self.update_mempool(&ids, |mempool, id| mempool.remove_entries(get_slot(id), |other| other == id));
+        ids.len()
+    }
+
+    /// Selects and executes the transactions of a child of `parent`.
+    pub fn build_payload(
+        &mut self,
+        parent: Hash,
+        height: u64,
+        rewarded_miners: &[PublicKey],
+        selection: Selection,
+    ) -> Result<BuiltPayload, PayloadError> {
+        self.tree.check_parent(&parent, height)?;
+        self.tree.activate_branch(&mut self.state, &parent)?;
+        let mempool = self.mempool.read();
+        let candidates = match selection {
+            Selection::Mempool { arrived_by } => {
+                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions())
+            }
+            Selection::Given(transactions) => transactions.iter().collect(),
+        };
+        let mut executor = Executor::new(&self.genesis, &mut self.state, height, rewarded_miners);
+        let transactions = select_transactions(&mut executor, candidates, self.genesis.parameters.max_payload_bytes);
+        let (delta, rejections) = executor.into_results();
+        drop(mempool);
+        let manifest = self.build_manifest_if_due(height);
+        self.state.revert_delta(&delta);
+        let commitment = PayloadCommitment {
+            transaction_count: transactions.len() as u32,
+            transactions_root: compute_transactions_root(&transactions),
+            rejections_hash: rejections.compute_hash(),
+            state_root: manifest.as_ref().map(SnapshotManifest::compute_root),
+        };
+        let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
+        let block = TentativeBlock { hash: Hash::ZERO, parent, height, payload, delta, manifest };
+        Ok(BuiltPayload { commitment, rewarded_miners: rewarded_miners.to_vec(), block })
+    }
+
+    /// Records `built` as the payload of `block`, whose votes must be those that it rewarded, in the same order.
+    pub fn bind_payload(
+        &mut self,
+        built: BuiltPayload,
+        block: &Block,
+        now: Duration,
+    ) -> Result<ExecutedPayload, PayloadError> {
+        let header = block.header();
+        if (header.parent, header.height, header.payload) != (built.block.parent, built.block.height, built.commitment)
+            || block.body().list_rewarded_miners() != built.rewarded_miners
+        {
+            return Err(PayloadError::BuiltPayloadMismatch);
+        }
+        if let Some(payload) = self.get_executed(&block.hash()) {
+            return Ok(payload);
+        }
+        self.tree.check_parent(&header.parent, header.height)?;
+        let tentative = TentativeBlock { hash: block.hash(), ..built.block };
+        let payload = self.record_inclusions(&tentative, now);
+        self.tree.insert_block(tentative);
+        Ok(payload)
+    }
+
+    /// Executes `transactions` on the parent of `block` and, if they match its header, records it as a tentative block.
+    /// A block that is already recorded is not executed again. An error changes nothing.
+    pub fn check_payload(
+        &mut self,
+        block: &Block,
+        transactions: Payload,
+        now: Duration,
+    ) -> Result<ExecutedPayload, PayloadError> {
+        if let Some(payload) = self.get_executed(&block.hash()) {
+            return Ok(payload);
+        }
+        let tentative = self.execute_block(block, transactions)?;
+        let payload = self.record_inclusions(&tentative, now);
+        self.tree.push_tip(tentative);
+        Ok(payload)
+    }
+
+    /// Returns the payload of a validated tentative block.
+    pub fn get_executed(&self, block: &Hash) -> Option<ExecutedPayload> {
+        self.tree.get_block(block).ok().map(|block| block.payload.clone())
+    }
+
+    /// Returns whether the tentative `block` omits a transaction that was admitted by `arrived_by`, that fits, and that
+    /// every honest leader which held it would have included.
+    pub fn omits_overdue(&mut self, block: &Hash, arrived_by: Duration) -> bool {
+        let Some(payload) = self.get_executed(block) else { return false };
+        self.tree.activate_branch(&mut self.state, block).expect("the block is in the tree");
+        let mempool = self.mempool.read();
+        let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions());
+        omits_candidate(&self.state, &payload.transactions, &candidates, self.genesis.parameters.max_payload_bytes)
+    }
+
+    /// Finalizes a validated child of the final block, and discards the blocks that conflict with it. Readers see the
+    /// new balances at once and no longer find its transactions pending, so the block should be durable by now.
+    pub fn finalize(&mut self, block: &Hash) -> Result<ExecutedPayload, PayloadError> {
+        let (block, conflicting_blocks) = self.tree.finalize_block(&mut self.state, block)?;
+        self.final_manifest = block.manifest;
+        self.remove_slots(&block.payload.transactions);
+        self.release_blocks(conflicting_blocks);
+        Ok(block.payload)
+    }
+
+    /// Checks and finalizes a child of the final block in one step, for replay and sync. Its transactions never enter
+    /// the mempool.
+    pub fn apply_final(&mut self, block: &Block, transactions: Payload) -> Result<ExecutedPayload, PayloadError> {
+        if block.parent() != self.tree.final_hash {
+            return Err(PayloadError::NotChildOfFinal(block.hash()));
+        }
+        if self.tree.get_block(&block.hash()).is_err() {
+            let tentative = self.execute_block(block, transactions)?;
+            self.tree.push_tip(tentative);
+        }
+        self.finalize(&block.hash())
+    }
+
+    /// Discards tentative blocks with their descendants. Ignores unknown hashes.
+    pub fn discard(&mut self, blocks: &[Hash]) {
+        for hash in blocks {
+            let removed_blocks = self.tree.discard_subtree(&mut self.state, hash);
+            self.release_blocks(removed_blocks);
+        }
+    }
+
+    /// Captures the final state. At a snapshot height, its manifest matches the final header's `state_root`.
+    pub fn export_snapshot(&mut self) -> SnapshotExport {
+        let manifest = self.final_manifest.get_or_insert_with(|| {
+            let final_hash = self.tree.final_hash;
+            self.tree.activate_branch(&mut self.state, &final_hash).expect("the final block is the tree's root");
+            self.manifest_builder.build_manifest(&self.state)
+        });
+        SnapshotExport::new(&self.state, manifest.clone())
+    }
+
+    /// Checks every rule of a payload. On success its delta remains applied.
+    fn execute_block(&mut self, block: &Block, transactions: Payload) -> Result<TentativeBlock, PayloadError> {
+        let (parent, height, stated) = (block.parent(), block.height(), block.header().payload);
+        self.tree.check_parent(&parent, height)?;
+        if transactions.len() != stated.transaction_count as usize {
+            return Err(PayloadError::TransactionCount {
+                actual: transactions.len(),
+                stated: stated.transaction_count,
+            });
+        }
+        if compute_transactions_root(&transactions) != stated.transactions_root {
+            return Err(PayloadError::TransactionsRoot);
+        }
+        let (byte_count, limit) = (count_payload_bytes(&transactions), self.genesis.parameters.max_payload_bytes);
+        if byte_count > limit {
+            return Err(PayloadError::TooLarge { byte_count, limit });
+        }
+
+        self.tree.activate_branch(&mut self.state, &parent)?;
+        let mut executor = Executor::new(&self.genesis, &mut self.state, height, &block.body().list_rewarded_miners());
+        let result = transactions.iter().enumerate().try_for_each(|(index, transaction)| {
+            executor.execute_transaction(transaction.body()).map_err(|cause| PayloadError::Transaction { index, cause })
+        });
+        let (delta, rejections) = executor.into_results();
+        let manifest = result
+            .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
+            .inspect_err(|_| self.state.revert_delta(&delta))?;
+        let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
+        Ok(TentativeBlock { hash: block.hash(), parent, height, payload, delta, manifest })
+    }
+
+    /// Compares the results of the block at the tip with `stated`, and returns its manifest.
+    fn check_results(
+        &mut self,
+        stated: &PayloadCommitment,
+        height: u64,
+        rejections_hash: Hash,
+    ) -> Result<Option<SnapshotManifest>, PayloadError> {
+        if rejections_hash != stated.rejections_hash {
+            return Err(PayloadError::RejectionsHash);
+        }
+        let manifest = self.build_manifest_if_due(height);
+        let expected = manifest.as_ref().map(SnapshotManifest::compute_root);
+        if expected != stated.state_root {
+            return Err(PayloadError::StateRoot { stated: stated.state_root, expected });
+        }
+        Ok(manifest)
+    }
+
+    fn build_manifest_if_due(&mut self, height: u64) -> Option<SnapshotManifest> {
+        self.genesis.parameters.is_snapshot_height(height).then(|| self.manifest_builder.build_manifest(&self.state))
+    }
+
+    fn record_inclusions(&self, block: &TentativeBlock, now: Duration) -> ExecutedPayload {
+        let reference = Arc::new((block.height, block.hash));
+        self.update_mempool(&block.payload.transactions, |mempool, transaction| {
+            mempool.add_inclusion(transaction, &reference, now);
+        });
+        block.payload.clone()
+    }
+
+    fn release_blocks(&self, blocks: impl IntoIterator<Item = TentativeBlock>) {
+        for block in blocks {
+            self.update_mempool(&block.payload.transactions, |mempool, transaction| {
+                mempool.remove_inclusion(transaction.id(), &block.hash);
+            });
+        }
+    }
+
+    fn remove_slots(&self, transactions: &[Transaction]) {
+        self.update_mempool(transactions, |mempool, transaction| {
+            mempool.remove_entries(get_slot(transaction.id()), |_| true);
+        });
+    }
+
+    /// Calls `update` for each item, and lets readers in between batches.
+    fn update_mempool<T>(&self, items: &[T], mut update: impl FnMut(&mut Mempool, &T)) {
+        for batch in items.chunks(LOCK_BATCH_SIZE) {
+            let mut mempool = self.mempool.write();
+            batch.iter().for_each(|item| update(&mut mempool, item));
+        }
+    }
+}

@@ -1,0 +1,345 @@
+//! Every pending transaction: those admitted from clients and peers, and those of validated tentative blocks.
+//!
+//! An admitted transaction is *waiting* while no validated block contains it. Only waiting transactions count against
+//! the limit. An admitted transaction leaves when a final block consumes its slot, or when it is evicted as stale.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, hash_map},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
+
+use foldhash::{HashMap, HashSet};
+use nilvara_types::{Amount, Hash, LaneKey, PublicKey, Transaction, TransactionId};
+use smallvec::SmallVec;
+
+use crate::{
+    Admission, AdmissionError, MempoolLimits, Origin,
+    admission::{MAX_SLOT_CANDIDATES, estimate_memory},
+    state::Overlay,
+    tables::{Field, Tables},
+};
+
+/// A sender may hold this multiple of the free bytes: 80% of the mempool alone, while small senders still find room.
+const SENDER_SHARE_FACTOR: usize = 4;
+/// The multiple for a transaction that precedes a pending one of its lane, which cannot drain without it.
+const GAP_SHARE_FACTOR: usize = 64;
+
+/// One sequence number of one lane.
+pub type Slot = (LaneKey, u64);
+
+/// The height and hash of a tentative block.
+pub type BlockReference = Arc<(u64, Hash)>;
+
+pub fn get_slot(id: &TransactionId) -> Slot {
+    (id.lane_key, id.sequence)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PendingTransaction {
+    pub transaction: Transaction,
+    /// The (height, hash) of each validated tentative block that contains the transaction, in validation order.
+    pub blocks: Vec<(u64, Hash)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MempoolUsage {
+    /// Includes the transactions of validated tentative blocks.
+    pub pending_count: usize,
+    pub waiting_count: usize,
+    /// The figure that [`MempoolLimits::max_bytes`] limits.
+    pub waiting_bytes: usize,
+}
+
+/// Orders transactions by age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Arrival {
+    time_us: u64,
+    serial_number: u64,
+}
+
+impl Arrival {
+    fn new(time: Duration, serial_number: u64) -> Self {
+        Self { time_us: time.as_micros().try_into().unwrap_or(u64::MAX), serial_number }
+    }
+
+    fn last_at(time: Duration) -> Self {
+        Self::new(time, u64::MAX)
+    }
+}
+
+struct Entry {
+    transaction: Transaction,
+    arrival: Arrival,
+    /// `None` for a transaction that is known from blocks only.
+    origin: Option<Origin>,
+    blocks: SmallVec<[BlockReference; 2]>,
+}
+
+#[derive(Default)]
+struct Sender {
+    waiting_bytes: usize,
+    pending_fees: u128,
+    /// The (lane, sequence) of each pending slot.
+    sequences: BTreeSet<(u16, u64)>,
+}
+
+/// What is derived from the entries.
+#[derive(Default)]
+struct Indexes {
+    senders: HashMap<PublicKey, Sender>,
+    waiting: BTreeMap<Arrival, Transaction>,
+    waiting_bytes: usize,
+    entry_count: usize,
+}
+
+impl Indexes {
+    fn add_entry(&mut self, entry: &Entry) {
+        let body = entry.transaction.body();
+        let sender = self.senders.entry(body.sender).or_default();
+        sender.pending_fees += u128::from(body.fee);
+        sender.sequences.insert((body.lane, body.sequence));
+        self.entry_count += 1;
+        if entry.blocks.is_empty() {
+            self.add_waiting(entry);
+        }
+    }
+
+    fn remove_entry(&mut self, entry: &Entry, is_last_of_slot: bool) {
+        if entry.blocks.is_empty() {
+            self.remove_waiting(entry);
+        }
+        self.entry_count -= 1;
+        let body = entry.transaction.body();
+        let sender = self.get_sender(entry);
+        sender.pending_fees -= u128::from(body.fee);
+        if is_last_of_slot {
+            sender.sequences.remove(&(body.lane, body.sequence));
+            if sender.sequences.is_empty() {
+                self.senders.remove(&body.sender);
+            }
+        }
+    }
+
+    fn add_waiting(&mut self, entry: &Entry) {
+        let byte_count = estimate_memory(&entry.transaction);
+        self.waiting.insert(entry.arrival, entry.transaction.clone());
+        self.waiting_bytes += byte_count;
+        self.get_sender(entry).waiting_bytes += byte_count;
+    }
+
+    fn remove_waiting(&mut self, entry: &Entry) {
+        let byte_count = estimate_memory(&entry.transaction);
+        self.waiting.remove(&entry.arrival);
+        self.waiting_bytes -= byte_count;
+        self.get_sender(entry).waiting_bytes -= byte_count;
+    }
+
+    fn get_sender(&mut self, entry: &Entry) -> &mut Sender {
+        self.senders.get_mut(&entry.transaction.body().sender).expect("the sender of every entry is indexed")
+    }
+}
+
+#[derive(Default)]
+pub struct Mempool {
+    pub limits: MempoolLimits,
+    slots: HashMap<Slot, SmallVec<[Entry; 1]>>,
+    indexes: Indexes,
+    arrival_count: u64,
+}
+
+impl Mempool {
+    pub fn new(limits: MempoolLimits) -> Self {
+        Self { limits, ..Self::default() }
+    }
+
+    /// Checks that there is room for a transaction that is not pending.
+    pub fn check_capacity(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
+        let (body, new_sender) = (transaction.body(), Sender::default());
+        let sender = self.indexes.senders.get(&body.sender).unwrap_or(&new_sender);
+        if self.slots.get(&get_slot(transaction.id())).is_some_and(|entries| entries.len() >= MAX_SLOT_CANDIDATES) {
+            return Err(AdmissionError::TooManyConflicts);
+        }
+        let byte_count = estimate_memory(transaction);
+        let free_bytes = self.limits.max_bytes.saturating_sub(self.indexes.waiting_bytes);
+        if byte_count > free_bytes {
+            return Err(AdmissionError::Full);
+        }
+        let fits_share = |factor| sender.waiting_bytes + byte_count <= free_bytes.saturating_mul(factor);
+        let fills_gap = || sender.sequences.range((body.lane, body.sequence)..=(body.lane, u64::MAX)).next().is_some();
+        if fits_share(SENDER_SHARE_FACTOR) || (fits_share(GAP_SHARE_FACTOR) && fills_gap()) {
+            Ok(())
+        } else {
+            Err(AdmissionError::SenderLimit)
+        }
+    }
+
+    /// Admits a transaction whose slot is not final. The sender's pending fees must fit in `fee_budget`.
+    pub fn admit_transaction(
+        &mut self,
+        transaction: &Transaction,
+        origin: Origin,
+        fee_budget: Amount,
+        now: Duration,
+    ) -> Result<Admission, AdmissionError> {
+        if let Some(entry) = find_entry_mut(&mut self.slots, transaction.id()) {
+            entry.origin = entry.origin.max(Some(origin));
+            return Ok(Admission::Duplicate);
+        }
+        let body = transaction.body();
+        let pending_fees = self.indexes.senders.get(&body.sender).map_or(0, |sender| sender.pending_fees);
+        let required = pending_fees + u128::from(body.fee);
+        if required > u128::from(fee_budget) || fee_budget == 0 {
+            return Err(AdmissionError::CannotPayFee { balance: fee_budget, required });
+        }
+        self.check_capacity(transaction)?;
+        self.insert_entry(transaction, Some(origin), None, now);
+        Ok(Admission::Admitted)
+    }
+
+    /// Records that the validated `block` contains `transaction`.
+    pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) {
+        let Some(entry) = find_entry_mut(&mut self.slots, transaction.id()) else {
+            return self.insert_entry(transaction, None, Some(block.clone()), now);
+        };
+        if entry.blocks.is_empty() {
+            self.indexes.remove_waiting(entry);
+        }
+        entry.blocks.push(block.clone());
+    }
+
+    /// Records that `block` was discarded. An admitted transaction waits again, even if that exceeds the limit.
+    pub fn remove_inclusion(&mut self, id: &TransactionId, block: &Hash) {
+        let Some(entry) = find_entry_mut(&mut self.slots, id) else { return };
+        if entry.origin.is_none() && entry.blocks.len() == 1 {
+            return self.remove_entries(get_slot(id), |other| other == id);
+        }
+        entry.blocks.retain(|reference| reference.1 != *block);
+        if entry.blocks.is_empty() {
+            self.indexes.add_waiting(entry);
+        }
+    }
+
+    /// Removes the transactions of `slot` whose id satisfies `predicate`.
+    pub fn remove_entries(&mut self, slot: Slot, predicate: impl Fn(&TransactionId) -> bool) {
+        let hash_map::Entry::Occupied(mut occupied) = self.slots.entry(slot) else { return };
+        let entries = occupied.get_mut();
+        while let Some(index) = entries.iter().position(|entry| predicate(entry.transaction.id())) {
+            let entry = entries.remove(index);
+            self.indexes.remove_entry(&entry, entries.is_empty());
+        }
+        if entries.is_empty() {
+            occupied.remove();
+        }
+    }
+
+    /// Returns, oldest first, the admitted transactions that arrived by `arrived_by` and are waiting or among
+    /// `rival_transactions`.
+    pub fn list_candidates<'a>(
+        &self,
+        arrived_by: Duration,
+        rival_transactions: impl Iterator<Item = &'a Transaction>,
+    ) -> Vec<&Transaction> {
+        let last_arrival = Arrival::last_at(arrived_by);
+        let rival_entries = rival_transactions.filter_map(|transaction| self.find_entry(transaction.id()));
+        let mut candidates: Vec<_> = rival_entries
+            .filter(|entry| entry.origin.is_some() && entry.arrival <= last_arrival)
+            .map(|entry| (entry.arrival, &entry.transaction))
+            .chain(self.indexes.waiting.range(..=last_arrival).map(|(arrival, transaction)| (*arrival, transaction)))
+            .collect();
+        candidates.sort_by_key(|candidate| candidate.0);
+        candidates.dedup_by_key(|candidate| candidate.0);
+        candidates.into_iter().map(|candidate| candidate.1).collect()
+    }
+
+    pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
+        self.indexes.waiting.range(..=Arrival::last_at(arrived_by)).map(|(_, transaction)| transaction)
+    }
+
+    /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or an unpayable fee.
+    pub fn list_stale(&self, tables: &Tables, overlay: &Overlay, arrived_by: Duration) -> Vec<TransactionId> {
+        let senders: HashSet<_> = self.list_waiting(arrived_by).map(|transaction| &transaction.body().sender).collect();
+        let mut stale_ids = Vec::new();
+        for sender in senders {
+            let fee_budget = overlay.get_fee_budget(tables, sender);
+            for (lane, sequences) in self.list_pending_sequences(sender) {
+                let lane_key = LaneKey::new(sender, lane);
+                let mut is_reachable = *sequences.start() == tables.get_final_value(sender, Field::Sequence(lane));
+                for entries in sequences.map(|sequence| &self.slots[&(lane_key, sequence)]) {
+                    let is_executable = |entry: &Entry| is_reachable && entry.transaction.body().fee <= fee_budget;
+                    let stale_entries = entries.iter().filter(|entry| {
+                        !is_executable(entry)
+                            && entry.blocks.is_empty()
+                            && entry.arrival <= Arrival::last_at(arrived_by)
+                    });
+                    stale_ids.extend(stale_entries.map(|entry| *entry.transaction.id()));
+                    is_reachable = entries.iter().any(is_executable);
+                }
+            }
+        }
+        stale_ids
+    }
+
+    pub fn list_pending_sequences(&self, sender: &PublicKey) -> Vec<(u16, RangeInclusive<u64>)> {
+        let mut runs: Vec<(u16, RangeInclusive<u64>)> = Vec::new();
+        for &(lane, sequence) in self.indexes.senders.get(sender).iter().flat_map(|sender| &sender.sequences) {
+            match runs.last_mut() {
+                Some((run_lane, run)) if *run_lane == lane && run.end() + 1 == sequence => {
+                    *run = *run.start()..=sequence
+                }
+                _ => runs.push((lane, sequence..=sequence)),
+            }
+        }
+        runs
+    }
+
+    pub fn is_pending(&self, id: &TransactionId) -> bool {
+        self.find_entry(id).is_some()
+    }
+
+    pub fn is_local(&self, id: &TransactionId) -> bool {
+        self.find_entry(id).is_some_and(|entry| entry.origin == Some(Origin::Local))
+    }
+
+    pub fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
+        let entry = self.find_entry(id)?;
+        let blocks = entry.blocks.iter().map(|reference| **reference).collect();
+        Some(PendingTransaction { transaction: entry.transaction.clone(), blocks })
+    }
+
+    pub fn find_oldest(&self, slot: &Slot) -> Option<&Transaction> {
+        Some(&self.slots.get(slot)?.first()?.transaction)
+    }
+
+    pub fn list_transactions(&self) -> impl Iterator<Item = &Transaction> {
+        self.slots.values().flatten().map(|entry| &entry.transaction)
+    }
+
+    pub fn get_usage(&self) -> MempoolUsage {
+        let Indexes { waiting, waiting_bytes, entry_count, .. } = &self.indexes;
+        MempoolUsage { pending_count: *entry_count, waiting_count: waiting.len(), waiting_bytes: *waiting_bytes }
+    }
+
+    fn find_entry(&self, id: &TransactionId) -> Option<&Entry> {
+        self.slots.get(&get_slot(id))?.iter().find(|entry| entry.transaction.id() == id)
+    }
+
+    fn insert_entry(
+        &mut self,
+        transaction: &Transaction,
+        origin: Option<Origin>,
+        block: Option<BlockReference>,
+        now: Duration,
+    ) {
+        self.arrival_count += 1;
+        let arrival = Arrival::new(now, self.arrival_count);
+        let entry = Entry { transaction: transaction.clone(), arrival, origin, blocks: block.into_iter().collect() };
+        self.indexes.add_entry(&entry);
+        self.slots.entry(get_slot(transaction.id())).or_default().push(entry);
+    }
+}
+
+fn find_entry_mut<'a>(slots: &'a mut HashMap<Slot, SmallVec<[Entry; 1]>>, id: &TransactionId) -> Option<&'a mut Entry> {
+    slots.get_mut(&get_slot(id))?.iter_mut().find(|entry| entry.transaction.id() == id)
+}

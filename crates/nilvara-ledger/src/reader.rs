@@ -1,0 +1,102 @@
+//! Queries from other threads. No query holds two locks at once.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use nilvara_types::{Amount, AssetId, Genesis, LaneKey, NATIVE_ASSET, PublicKey, Transaction, TransactionId};
+use parking_lot::RwLock;
+
+use crate::{
+    Admission, AdmissionError, MempoolUsage, PendingTransaction,
+    admission::check_includable,
+    mempool::Mempool,
+    tables::{Field, Tables},
+};
+
+/// One account after the final block at `final_height`.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AccountState {
+    pub final_height: u64,
+    /// The positive balances, by ascending asset.
+    pub balances: Vec<(AssetId, Amount)>,
+    /// The (lane, next sequence) of each used lane, by ascending lane. The next sequence of any other lane is 0.
+    pub next_sequences: Vec<(u16, u64)>,
+}
+
+/// A handle on the final state and the mempool of a [`Ledger`](crate::Ledger).
+#[derive(Clone)]
+pub struct LedgerReader {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) tables: Arc<RwLock<Tables>>,
+    pub(crate) mempool: Arc<RwLock<Mempool>>,
+}
+
+impl LedgerReader {
+    pub fn get_account(&self, key: &PublicKey) -> AccountState {
+        let tables = self.tables.read();
+        let mut account = AccountState { final_height: tables.final_height, ..AccountState::default() };
+        let cells = tables.find_account(key).into_iter().flat_map(|index| tables.list_cells(index));
+        for cell in cells.filter(|cell| cell.final_value > 0) {
+            match cell.key.field {
+                Field::Balance(asset) => account.balances.push((asset, cell.final_value)),
+                Field::Sequence(lane) => account.next_sequences.push((lane, cell.final_value)),
+            }
+        }
+        drop(tables);
+        account.balances.sort_unstable();
+        account.next_sequences.sort_unstable();
+        account
+    }
+
+    /// Returns the lowest sequence of a lane that no final block has consumed.
+    pub fn get_next_sequence(&self, lane_key: &LaneKey) -> u64 {
+        self.tables.read().get_final_sequence(lane_key)
+    }
+
+    pub fn find_pending(&self, id: &TransactionId) -> Option<PendingTransaction> {
+        self.mempool.read().find_pending(id)
+    }
+
+    /// Returns the maximal runs of pending sequence numbers as (lane, run), in ascending order.
+    ///
+    /// Call it before [`Self::get_account`]: a sequence that turns final between the two calls then appears in both
+    /// results instead of in neither.
+    pub fn list_pending_sequences(&self, sender: &PublicKey) -> Vec<(u16, RangeInclusive<u64>)> {
+        self.mempool.read().list_pending_sequences(sender)
+    }
+
+    /// Returns the oldest pending transaction of each (lane key, sequence).
+    pub fn find_by_slots(&self, slots: impl IntoIterator<Item = (LaneKey, u64)>) -> Vec<Option<Transaction>> {
+        slots.into_iter().map(|slot| self.mempool.read().find_oldest(&slot).cloned()).collect()
+    }
+
+    /// Predicts [`Ledger::admit`](crate::Ledger::admit) for a client's transaction, before the cost of verifying its
+    /// signatures. Counts only final funds toward the fee.
+    ///
+    /// Returns [`Admission::Duplicate`] only if a client has already submitted this id here, so that admitting it again
+    /// would have no effect.
+    pub fn precheck(&self, transaction: &Transaction) -> Result<Admission, AdmissionError> {
+        let balance = {
+            let tables = self.tables.read();
+            check_includable(&self.genesis, &tables, transaction.body())?;
+            tables.get_final_value(&transaction.body().sender, Field::Balance(NATIVE_ASSET))
+        };
+        let mempool = self.mempool.read();
+        if mempool.is_local(transaction.id()) {
+            return Ok(Admission::Duplicate);
+        }
+        if !mempool.is_pending(transaction.id()) {
+            // During a finalization the pending fees include some that `balance` has already paid, so only the
+            // admission itself compares their sum.
+            let fee = transaction.body().fee;
+            if fee > balance {
+                return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
+            }
+            mempool.check_capacity(transaction)?;
+        }
+        Ok(Admission::Admitted)
+    }
+
+    pub fn get_mempool_usage(&self) -> MempoolUsage {
+        self.mempool.read().get_usage()
+    }
+}

@@ -1,0 +1,258 @@
+//! The state root, and the export and import of the chunks that it commits to.
+//!
+//! A snapshot is three columns in row order, each cut into chunks of [`MAX_CHUNK_BYTES`]: account keys, cell keys and
+//! cell values. Rows are never removed and keys never change, so a full chunk of final keys is hashed only once.
+
+use std::{ops::Range, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use nilvara_types::{Amount, AssetId, BlockHeader, Domain, Hash, NATIVE_ASSET, PublicKey};
+use parking_lot::RwLock;
+
+use crate::{
+    SnapshotError,
+    state::{InitialState, State},
+    tables::{CellKey, Field, RowCounts, Tables},
+};
+
+pub const MAX_CHUNK_BYTES: usize = 1 << 20;
+const SNAPSHOT_VERSION: u8 = 1;
+const ACCOUNTS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 32;
+const CELLS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Column {
+    AccountKeys,
+    CellKeys,
+    CellValues,
+}
+
+/// The column and the rows of one chunk.
+type ChunkRange = (Column, Range<usize>);
+
+fn list_chunk_ranges(counts: RowCounts) -> impl Iterator<Item = ChunkRange> {
+    let columns = [
+        (Column::AccountKeys, counts.accounts, ACCOUNTS_PER_CHUNK),
+        (Column::CellKeys, counts.cells, CELLS_PER_CHUNK),
+        (Column::CellValues, counts.cells, CELLS_PER_CHUNK),
+    ];
+    columns.into_iter().flat_map(|(column, row_count, step)| {
+        (0..row_count).step_by(step).map(move |start| (column, start..row_count.min(start + step)))
+    })
+}
+
+fn encode_cell_key(key: CellKey) -> [u8; 8] {
+    let (kind, number) = match key.field {
+        Field::Balance(asset) => (0, asset),
+        Field::Sequence(lane) => (1, lane),
+    };
+    (u64::from(key.account) | u64::from(number) << 32 | kind << 48).to_le_bytes()
+}
+
+fn decode_cell_key(bytes: [u8; 8]) -> Option<CellKey> {
+    let word = u64::from_le_bytes(bytes);
+    let create_field = [Field::Balance, Field::Sequence].into_iter().nth((word >> 48) as usize)?;
+    Some(CellKey { account: word as u32, field: create_field((word >> 32) as u16) })
+}
+
+/// Encodes a chunk. Cell values are the final ones.
+fn encode_rows(tables: &Tables, (column, rows): ChunkRange) -> Vec<u8> {
+    fn encode_column<Row, const N: usize>(rows: &[Row], encode_row: impl Fn(&Row) -> [u8; N]) -> Vec<u8> {
+        rows.iter().map(encode_row).collect::<Vec<_>>().into_flattened()
+    }
+    match column {
+        Column::AccountKeys => encode_column(&tables.accounts[rows], |account| account.key.0),
+        Column::CellKeys => encode_column(&tables.cells[rows], |cell| encode_cell_key(cell.key)),
+        Column::CellValues => encode_column(&tables.cells[rows], |cell| cell.final_value.to_le_bytes()),
+    }
+}
+
+fn hash_chunk(bytes: &[u8]) -> Hash {
+    Hash::compute_raw(Domain::LedgerChunk, bytes)
+}
+
+/// What a header's `state_root` is the hash of.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotManifest {
+    pub version: u8,
+    pub account_count: u32,
+    pub cell_count: u32,
+    pub chunk_hashes: Vec<Hash>,
+}
+
+impl SnapshotManifest {
+    pub fn compute_root(&self) -> Hash {
+        Hash::compute(Domain::LedgerState, self)
+    }
+
+    pub fn verify_chunk(&self, index: usize, bytes: &[u8]) -> bool {
+        bytes.len() <= MAX_CHUNK_BYTES && self.chunk_hashes.get(index) == Some(&hash_chunk(bytes))
+    }
+
+    fn count_rows(&self) -> RowCounts {
+        RowCounts { accounts: self.account_count as usize, cells: self.cell_count as usize }
+    }
+}
+
+/// Computes manifests, and caches the hashes of the chunks that can no longer change.
+#[derive(Default)]
+pub struct ManifestBuilder {
+    immutable_hashes: HashMap<ChunkRange, Hash>,
+}
+
+impl ManifestBuilder {
+    /// Returns the manifest of the state at the tip.
+    pub fn build_manifest(&mut self, state: &State) -> SnapshotManifest {
+        let tables = state.tables.read();
+        let counts = tables.count_rows();
+        let mut differences_by_chunk = vec![Vec::new(); counts.cells.div_ceil(CELLS_PER_CHUNK)];
+        for (&cell, &difference) in &state.overlay.0 {
+            differences_by_chunk[cell as usize / CELLS_PER_CHUNK].push((cell as usize % CELLS_PER_CHUNK, difference));
+        }
+        let chunk_hashes = list_chunk_ranges(counts).map(|range| {
+            let (column, rows) = &range;
+            let is_immutable = match column {
+                Column::AccountKeys => rows.start + ACCOUNTS_PER_CHUNK <= tables.final_counts.accounts,
+                Column::CellKeys => rows.start + CELLS_PER_CHUNK <= tables.final_counts.cells,
+                Column::CellValues => false,
+            };
+            let compute_hash = || {
+                let mut bytes = encode_rows(&tables, range.clone());
+                if *column == Column::CellValues {
+                    let values = bytes.as_chunks_mut().0;
+                    for &(index, difference) in &differences_by_chunk[rows.start / CELLS_PER_CHUNK] {
+                        values[index] = u64::from_le_bytes(values[index]).wrapping_add(difference).to_le_bytes();
+                    }
+                }
+                hash_chunk(&bytes)
+            };
+            if is_immutable {
+                *self.immutable_hashes.entry(range.clone()).or_insert_with(compute_hash)
+            } else {
+                compute_hash()
+            }
+        });
+        SnapshotManifest {
+            version: SNAPSHOT_VERSION,
+            account_count: counts.accounts as u32,
+            cell_count: counts.cells as u32,
+            chunk_hashes: chunk_hashes.collect(),
+        }
+    }
+}
+
+/// The final state at one height, for another thread to encode while the ledger advances. Owns a copy of the values,
+/// 8 bytes per cell, and reads the keys from the ledger's tables.
+pub struct SnapshotExport {
+    manifest: SnapshotManifest,
+    tables: Arc<RwLock<Tables>>,
+    value_chunks: Vec<Vec<u8>>,
+}
+
+impl SnapshotExport {
+    /// `manifest` must be that of the final state.
+    pub(crate) fn new(state: &State, manifest: SnapshotManifest) -> Self {
+        let tables = state.tables.read();
+        let value_ranges = list_chunk_ranges(manifest.count_rows()).filter(|range| range.0 == Column::CellValues);
+        let value_chunks = value_ranges.map(|range| encode_rows(&tables, range)).collect();
+        Self { manifest, tables: state.tables.clone(), value_chunks }
+    }
+
+    pub fn manifest(&self) -> &SnapshotManifest {
+        &self.manifest
+    }
+
+    /// Returns the chunks in index order. Encodes each on demand, and releases the copied values as it advances.
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+        let mut value_chunks = self.value_chunks.into_iter();
+        list_chunk_ranges(self.manifest.count_rows()).map(move |range| match range.0 {
+            Column::CellValues => value_chunks.next().expect("every chunk of values was copied"),
+            Column::AccountKeys | Column::CellKeys => encode_rows(&self.tables.read(), range),
+        })
+    }
+}
+
+/// Collects and verifies the chunks of the snapshot that a final header commits to.
+pub struct SnapshotImporter {
+    pub(crate) block_hash: Hash,
+    pub(crate) height: u64,
+    manifest: SnapshotManifest,
+    chunks: Vec<Option<Vec<u8>>>,
+}
+
+impl SnapshotImporter {
+    /// The caller must have verified that `header` is final.
+    pub fn new(header: &BlockHeader, manifest: SnapshotManifest) -> Result<Self, SnapshotError> {
+        if header.payload.state_root != Some(manifest.compute_root()) {
+            return Err(SnapshotError::ManifestRoot);
+        }
+        if manifest.version != SNAPSHOT_VERSION {
+            return Err(SnapshotError::Version(manifest.version));
+        }
+        if list_chunk_ranges(manifest.count_rows()).count() != manifest.chunk_hashes.len() {
+            return Err(SnapshotError::Malformed("the chunk count does not match the row counts"));
+        }
+        let chunks = vec![None; manifest.chunk_hashes.len()];
+        Ok(Self { block_hash: header.compute_hash(), height: header.height, manifest, chunks })
+    }
+
+    /// Verifies and stores one chunk. Chunks may arrive in any order, and an error leaves the importer usable.
+    pub fn add_chunk(&mut self, index: usize, bytes: &[u8]) -> Result<(), SnapshotError> {
+        if !self.manifest.verify_chunk(index, bytes) {
+            return Err(SnapshotError::ChunkMismatch(index));
+        }
+        self.chunks[index] = Some(bytes.to_vec());
+        Ok(())
+    }
+
+    pub fn list_missing_chunks(&self) -> impl Iterator<Item = usize> {
+        (0..self.chunks.len()).filter(|&index| self.chunks[index].is_none())
+    }
+
+    pub(crate) fn into_state(self) -> Result<InitialState, SnapshotError> {
+        if let Some(index) = self.list_missing_chunks().next() {
+            return Err(SnapshotError::MissingChunk(index));
+        }
+        let counts = self.manifest.count_rows();
+        let mut tables = Tables::with_capacity(counts);
+        for (range, bytes) in list_chunk_ranges(counts).zip(self.chunks.into_iter().flatten()) {
+            decode_rows(&mut tables, range, &bytes)?;
+        }
+        let mut supplies: HashMap<AssetId, Amount> = HashMap::default();
+        for cell in &tables.cells {
+            if let Field::Balance(asset) = cell.key.field {
+                let supply = supplies.entry(asset).or_default();
+                *supply = supply.checked_add(cell.final_value).ok_or(SnapshotError::Malformed("a supply overflows"))?;
+            }
+        }
+        (tables.final_height, tables.final_counts) = (self.height, counts);
+        Ok(InitialState { tables, native_supply: supplies.get(&NATIVE_ASSET).copied().unwrap_or(0) })
+    }
+}
+
+/// Adds a chunk to `tables`, which must hold all earlier chunks.
+fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) -> Result<(), SnapshotError> {
+    if bytes.len() != rows.len() * if column == Column::AccountKeys { 32 } else { 8 } {
+        return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
+    }
+    match column {
+        Column::AccountKeys => {
+            for &key in bytes.as_chunks().0 {
+                tables.push_account(PublicKey(key));
+            }
+        }
+        Column::CellKeys => {
+            for &key in bytes.as_chunks().0 {
+                let key = decode_cell_key(key).filter(|key| (key.account as usize) < tables.accounts.len());
+                tables.push_cell(key.ok_or(SnapshotError::Malformed("a cell key has an unknown kind or account"))?);
+            }
+        }
+        Column::CellValues => {
+            for (cell, &value) in tables.cells[rows].iter_mut().zip(bytes.as_chunks().0) {
+                cell.final_value = u64::from_le_bytes(value);
+            }
+        }
+    }
+    Ok(())
+}

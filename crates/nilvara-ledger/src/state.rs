@@ -1,0 +1,270 @@
+//! The state at the tip of the active branch, held as one overlay on the final values.
+//!
+//! A block's [`Delta`] lists differences modulo 2^64. Differences commute, so the overlay is the sum of the active
+//! branch's deltas: a delta joins or leaves it at either end, and a read costs one look-up at any branch length.
+
+use std::{collections::hash_map::Entry, sync::Arc};
+
+use foldhash::HashMap;
+use nilvara_types::{Amount, AssetId, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey, compute_opening_balances_hash};
+use parking_lot::{RwLock, RwLockUpgradableReadGuard};
+
+use crate::{
+    GenesisError,
+    tables::{AccountIndex, CellIndex, CellKey, Field, RowCounts, Tables},
+};
+
+/// The number of rows or mempool entries that the writer changes under one acquisition of a write lock.
+pub const LOCK_BATCH_SIZE: usize = 1024;
+
+/// The effect of one block on the state of its parent.
+pub struct Delta {
+    parent_counts: RowCounts,
+    new_accounts: Vec<PublicKey>,
+    new_cells: Vec<CellKey>,
+    differences: Vec<(CellIndex, u64)>,
+    supply_difference: u64,
+}
+
+/// The nonzero differences between the tip's values and the final values.
+#[derive(Default)]
+pub struct Overlay(pub HashMap<CellIndex, u64>);
+
+impl Overlay {
+    fn add_difference(&mut self, cell: CellIndex, difference: u64) {
+        match self.0.entry(cell) {
+            Entry::Occupied(mut entry) => match entry.get().wrapping_add(difference) {
+                0 => {
+                    entry.remove();
+                }
+                sum => *entry.get_mut() = sum,
+            },
+            Entry::Vacant(entry) => {
+                entry.insert(difference);
+            }
+        }
+    }
+
+    fn subtract_differences(&mut self, differences: &[(CellIndex, u64)]) {
+        for &(cell, difference) in differences {
+            self.add_difference(cell, difference.wrapping_neg());
+        }
+    }
+
+    fn get_cell_value(&self, tables: &Tables, cell: CellIndex) -> u64 {
+        tables.cells[cell as usize].final_value.wrapping_add(self.0.get(&cell).copied().unwrap_or(0))
+    }
+
+    pub fn get_value(&self, tables: &Tables, key: &PublicKey, field: Field) -> u64 {
+        tables.find_field(key, field).map_or(0, |cell| self.get_cell_value(tables, cell))
+    }
+
+    /// Returns the larger of the final and the tip's native balance of `key`.
+    pub fn get_fee_budget(&self, tables: &Tables, key: &PublicKey) -> Amount {
+        let cell = tables.find_field(key, Field::Balance(NATIVE_ASSET));
+        cell.map_or(0, |cell| self.get_cell_value(tables, cell).max(tables.cells[cell as usize].final_value))
+    }
+}
+
+pub struct State {
+    pub tables: Arc<RwLock<Tables>>,
+    pub overlay: Overlay,
+    /// The sum of the native balances at the tip.
+    native_supply: Amount,
+}
+
+/// A final state that no reader can see yet.
+pub struct InitialState {
+    pub tables: Tables,
+    pub native_supply: Amount,
+}
+
+impl InitialState {
+    pub fn from_genesis(genesis: &Genesis, balances: &[OpeningBalance]) -> Result<Self, GenesisError> {
+        if compute_opening_balances_hash(balances) != genesis.opening_balances_hash {
+            return Err(GenesisError::BalancesHash);
+        }
+        let mut supplies: Vec<Amount> = vec![0; genesis.currencies.len()];
+        let mut tables = Tables::default();
+        for &OpeningBalance { account, asset, amount } in balances {
+            let supply = supplies.get_mut(usize::from(asset)).ok_or(GenesisError::UnknownAsset(asset))?;
+            *supply = supply.checked_add(amount).ok_or(GenesisError::SupplyOverflow(asset))?;
+            let account = tables.find_account(&account).unwrap_or_else(|| tables.push_account(account));
+            let key = CellKey { account, field: Field::Balance(asset) };
+            let cell = tables.find_cell(key).unwrap_or_else(|| tables.push_cell(key));
+            tables.cells[cell as usize].final_value += amount;
+        }
+        tables.final_counts = tables.count_rows();
+        Ok(Self { tables, native_supply: supplies.first().copied().unwrap_or(0) })
+    }
+}
+
+impl State {
+    pub fn new(initial: InitialState) -> Self {
+        let InitialState { tables, native_supply } = initial;
+        Self { tables: Arc::new(RwLock::new(tables)), overlay: Overlay::default(), native_supply }
+    }
+
+    /// Replaces the whole state. Existing readers see the new state.
+    pub fn replace_state(&mut self, initial: InitialState) {
+        let _old_tables = std::mem::replace(&mut *self.tables.write(), initial.tables);
+        self.overlay = Overlay::default();
+        self.native_supply = initial.native_supply;
+    }
+
+    /// Starts the delta of a child of the tip.
+    pub fn begin_delta(&mut self) -> DeltaWriter<'_> {
+        let tables = self.tables.upgradable_read();
+        DeltaWriter {
+            parent_counts: tables.count_rows(),
+            parent_supply: self.native_supply,
+            tables,
+            overlay: &mut self.overlay,
+            native_supply: &mut self.native_supply,
+            differences: Vec::new(),
+        }
+    }
+
+    /// Moves the tip to the child that `delta` belongs to.
+    pub fn apply_delta(&mut self, delta: &Delta) {
+        for batch in delta.new_accounts.chunks(LOCK_BATCH_SIZE) {
+            let mut tables = self.tables.write();
+            for &key in batch {
+                tables.push_account(key);
+            }
+        }
+        for batch in delta.new_cells.chunks(LOCK_BATCH_SIZE) {
+            let mut tables = self.tables.write();
+            for &key in batch {
+                tables.push_cell(key);
+            }
+        }
+        for &(cell, difference) in &delta.differences {
+            self.overlay.add_difference(cell, difference);
+        }
+        self.native_supply = self.native_supply.wrapping_add(delta.supply_difference);
+    }
+
+    /// Moves the tip, which `delta` belongs to, to its parent.
+    pub fn revert_delta(&mut self, delta: &Delta) {
+        self.overlay.subtract_differences(&delta.differences);
+        self.tables.write().truncate_rows(delta.parent_counts);
+        self.native_supply = self.native_supply.wrapping_sub(delta.supply_difference);
+    }
+
+    /// Moves the lowest delta of the active branch from the overlay into the final values, atomically for readers.
+    pub fn finalize_delta(&mut self, delta: &Delta) {
+        self.overlay.subtract_differences(&delta.differences);
+        let tables = &mut *self.tables.write();
+        for &(cell, difference) in &delta.differences {
+            let value = &mut tables.cells[cell as usize].final_value;
+            *value = value.wrapping_add(difference);
+        }
+        tables.final_height += 1;
+        tables.final_counts.accounts += delta.new_accounts.len();
+        tables.final_counts.cells += delta.new_cells.len();
+    }
+}
+
+/// A position in a delta that [`DeltaWriter::roll_back`] can return to.
+pub struct Savepoint {
+    counts: RowCounts,
+    difference_count: usize,
+}
+
+/// Changes the tip's state and records the changes. Excludes readers only while it appends or removes rows.
+pub struct DeltaWriter<'a> {
+    tables: RwLockUpgradableReadGuard<'a, Tables>,
+    overlay: &'a mut Overlay,
+    native_supply: &'a mut Amount,
+    parent_counts: RowCounts,
+    parent_supply: Amount,
+    differences: Vec<(CellIndex, u64)>,
+}
+
+impl DeltaWriter<'_> {
+    pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
+        self.tables.find_account(key)
+    }
+
+    pub fn get_value(&self, key: CellKey) -> u64 {
+        self.tables.find_cell(key).map_or(0, |cell| self.overlay.get_cell_value(&self.tables, cell))
+    }
+
+    /// Adds `increment` to a cell, which it creates if necessary.
+    pub fn increase_value(&mut self, key: CellKey, increment: u64) {
+        let cell = self.tables.find_cell(key);
+        let cell = cell.unwrap_or_else(|| self.tables.with_upgraded(|tables| tables.push_cell(key)));
+        let sum = self.overlay.get_cell_value(&self.tables, cell).checked_add(increment);
+        assert!(sum.is_some(), "{key:?} overflows although the supply of every asset fits in 64 bits");
+        self.record_difference(cell, increment);
+    }
+
+    /// Credits funds that have been debited elsewhere. Creates the account if necessary.
+    pub fn credit_account(&mut self, key: &PublicKey, asset: AssetId, amount: Amount) {
+        let account = self.find_account(key);
+        let account = account.unwrap_or_else(|| self.tables.with_upgraded(|tables| tables.push_account(*key)));
+        self.increase_value(CellKey { account, field: Field::Balance(asset) }, amount);
+    }
+
+    /// Debits `amount` and returns `true`, or changes nothing if the balance is lower.
+    pub fn debit_account(&mut self, account: AccountIndex, asset: AssetId, amount: Amount) -> bool {
+        let Some(cell) = self.tables.find_cell(CellKey { account, field: Field::Balance(asset) }) else {
+            return amount == 0;
+        };
+        let is_covered = self.overlay.get_cell_value(&self.tables, cell) >= amount;
+        if is_covered {
+            self.record_difference(cell, amount.wrapping_neg());
+        }
+        is_covered
+    }
+
+    /// Removes `fee` from the account and the supply and returns `true`, or changes nothing if the balance is lower.
+    pub fn burn_fee(&mut self, account: AccountIndex, fee: Amount) -> bool {
+        let is_paid = self.debit_account(account, NATIVE_ASSET, fee);
+        if is_paid {
+            *self.native_supply -= fee;
+        }
+        is_paid
+    }
+
+    /// Creates `reward` for `miner`, unless the native supply would overflow.
+    pub fn mint_reward(&mut self, miner: &PublicKey, reward: Amount) {
+        if let Some(supply) = self.native_supply.checked_add(reward).filter(|_| reward > 0) {
+            *self.native_supply = supply;
+            self.credit_account(miner, NATIVE_ASSET, reward);
+        }
+    }
+
+    pub fn create_savepoint(&self) -> Savepoint {
+        Savepoint { counts: self.tables.count_rows(), difference_count: self.differences.len() }
+    }
+
+    /// Undoes the credits and debits since `savepoint`, and removes the rows that they created.
+    pub fn roll_back(&mut self, savepoint: Savepoint) {
+        self.overlay.subtract_differences(&self.differences[savepoint.difference_count..]);
+        self.differences.truncate(savepoint.difference_count);
+        if self.tables.count_rows() != savepoint.counts {
+            self.tables.with_upgraded(|tables| tables.truncate_rows(savepoint.counts));
+        }
+    }
+
+    /// Returns the delta, which remains applied.
+    pub fn into_delta(mut self) -> Delta {
+        self.differences.shrink_to_fit();
+        Delta {
+            parent_counts: self.parent_counts,
+            new_accounts: self.tables.accounts[self.parent_counts.accounts..].iter().map(|row| row.key).collect(),
+            new_cells: self.tables.cells[self.parent_counts.cells..].iter().map(|row| row.key).collect(),
+            differences: self.differences,
+            supply_difference: self.native_supply.wrapping_sub(self.parent_supply),
+        }
+    }
+
+    fn record_difference(&mut self, cell: CellIndex, difference: u64) {
+        if difference != 0 {
+            self.overlay.add_difference(cell, difference);
+            self.differences.push((cell, difference));
+        }
+    }
+}
