@@ -7,13 +7,15 @@ use nilvara_types::{Block, BlockRisk, Certificate, ExecutedBlock, Hash, Rejectio
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// The log starts a new segment at the first commit after the current one has reached this size.
+    /// A commit that brings the active segment to this size starts a new segment.
     pub segment_bytes: u64,
+    /// The index writes its entries to disk once this many are in memory. An entry takes 16 bytes.
+    pub index_flush_entry_count: usize,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { segment_bytes: 64 << 20 }
+        Self { segment_bytes: 64 << 20, index_flush_entry_count: 1 << 19 }
     }
 }
 
@@ -54,7 +56,7 @@ pub struct BlockSummary {
     pub hash: Hash,
     pub timestamp_ms: u64,
     pub transaction_count: u32,
-    /// The length of the encoded [`ExecutedBlock`]; `None` for the block of an installed snapshot, which has no payload.
+    /// The length of the encoded [`ExecutedBlock`]; `None` for an installed snapshot's block, which has no payload.
     pub encoded_length: Option<u64>,
     pub risk: BlockRisk,
     /// Whether this is the last block of a finalization, and so has the shortest proof.

@@ -1,0 +1,118 @@
+//! The data directory: its lock, format version and layout.
+
+use std::{
+    fs::{self, File, TryLockError},
+    path::{Path, PathBuf},
+};
+
+use nilvara_types::PublicKey;
+
+use crate::{
+    Result, StorageError,
+    error::PathContext,
+    record::{read_optional_value_file, write_value_file},
+};
+
+pub const TEMPORARY_EXTENSION: &str = "tmp";
+pub const LOG_DIRECTORY: &str = "log";
+pub const INDEX_DIRECTORY: &str = "index";
+pub const EPOCH_DIRECTORY: &str = "epochs";
+pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
+const FORMAT_FILE: &str = "format";
+const LOCK_FILE: &str = "lock";
+const NEW_KEY_FILE: &str = "new-key";
+const FORMAT: &str = "nilvara-storage 1";
+
+/// Records that `key` was just generated, and so has never signed. The first [`Store::open`](crate::Store::open) turns
+/// this into an empty signing state, unless the log already holds a state of `key`.
+pub fn initialize_signing_state(data_directory: &Path, key: &PublicKey) -> Result<()> {
+    let directory = DataDirectory::lock(data_directory)?;
+    write_value_file(&directory.path.join(NEW_KEY_FILE), key)
+}
+
+/// A data directory that no other process can open while this value exists.
+pub struct DataDirectory {
+    pub path: PathBuf,
+    /// Whether the format file exists. It is written after the first log segment.
+    pub is_initialized: bool,
+    _lock: File,
+}
+
+impl DataDirectory {
+    pub fn lock(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path).with_path(path)?;
+        create_directory(&path)?;
+        let lock_path = path.join(LOCK_FILE);
+        let lock = File::create(&lock_path).with_path(&lock_path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => StorageError::Locked(path.clone()),
+            TryLockError::Error(cause) => StorageError::Io { path: lock_path, cause },
+        })?;
+        let format_path = path.join(FORMAT_FILE);
+        let is_initialized = format_path.try_exists().with_path(&format_path)?;
+        if is_initialized {
+            let found = fs::read_to_string(&format_path).with_path(&format_path)?.trim().to_owned();
+            if found != FORMAT {
+                return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
+            }
+        }
+        Ok(Self { path, is_initialized, _lock: lock })
+    }
+
+    /// Creates the subdirectories, removes interrupted writes, and makes an earlier process's renames durable.
+    pub fn prepare_subdirectories(&self) -> Result<()> {
+        for name in [LOG_DIRECTORY, INDEX_DIRECTORY, EPOCH_DIRECTORY, SNAPSHOT_DIRECTORY] {
+            let directory = self.path.join(name);
+            fs::create_dir_all(&directory).with_path(&directory)?;
+            for path in list_files(&directory, TEMPORARY_EXTENSION)? {
+                fs::remove_file(&path).with_path(&path)?;
+            }
+            sync_path(&directory)?;
+        }
+        sync_path(&self.path)
+    }
+
+    pub fn write_format_file(&self) -> Result<()> {
+        let path = self.path.join(FORMAT_FILE);
+        let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
+        fs::write(&temporary_path, format!("{FORMAT}\n")).with_path(&temporary_path)?;
+        sync_path(&temporary_path)?;
+        fs::rename(&temporary_path, &path).with_path(&path)?;
+        sync_path(&self.path)
+    }
+
+    pub fn read_new_key(&self) -> Result<Option<PublicKey>> {
+        read_optional_value_file(&self.path.join(NEW_KEY_FILE))
+    }
+
+    pub fn remove_new_key(&self) -> Result<()> {
+        let path = self.path.join(NEW_KEY_FILE);
+        fs::remove_file(&path).with_path(&path)?;
+        sync_path(&self.path)
+    }
+}
+
+fn create_directory(path: &Path) -> Result<()> {
+    let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
+    fs::create_dir_all(path).with_path(path)?;
+    missing.into_iter().try_for_each(sync_parent_directory)
+}
+
+fn sync_path(path: &Path) -> Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).with_path(path)
+}
+
+pub fn sync_parent_directory(path: &Path) -> Result<()> {
+    path.parent().map_or(Ok(()), sync_path)
+}
+
+pub fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory).with_path(directory)? {
+        let path = entry.with_path(directory)?.path();
+        if path.extension().is_some_and(|found| found == extension) {
+            paths.push(path);
+        }
+    }
+    Ok(paths)
+}

@@ -1,0 +1,41 @@
+//! Storage errors.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use nilvara_types::NetworkId;
+
+pub type Result<T> = std::result::Result<T, StorageError>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("{}: {cause}", path.display())]
+    Io { path: PathBuf, cause: io::Error },
+    #[error("{} is corrupt at offset {offset}: {cause}", path.display())]
+    Corrupt { path: PathBuf, offset: u64, cause: String },
+    #[error("{} lacks log segment {number}", directory.display())]
+    MissingSegment { directory: PathBuf, number: u64 },
+    #[error("data directory {} is in use by another process", .0.display())]
+    Locked(PathBuf),
+    #[error("{} names the format {found:?}, expected {expected:?}", path.display())]
+    UnsupportedFormat { path: PathBuf, found: String, expected: &'static str },
+    #[error("{} belongs to network {found}, but the genesis defines network {expected}", path.display())]
+    WrongNetwork { path: PathBuf, found: NetworkId, expected: NetworkId },
+    /// The arguments break the method's contract. Nothing was written, and the store remains usable.
+    #[error("invalid write: {0}")]
+    InvalidWrite(String),
+    #[error("the store refuses writes because an earlier write failed: {0}")]
+    Poisoned(String),
+}
+
+pub(crate) trait PathContext<T> {
+    fn with_path(self, path: &Path) -> Result<T>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, path: &Path) -> Result<T> {
+        self.map_err(|cause| StorageError::Io { path: path.to_owned(), cause })
+    }
+}

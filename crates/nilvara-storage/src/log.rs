@@ -1,0 +1,278 @@
+//! The log's records, and the state that replaying them yields.
+//!
+//! Every segment starts with the whole [`LogState`], so recovery replays only the last segment.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{
+    Block, BlockRisk, Certificate, ExecutedBlock, FinalityProof, Genesis, Hash, NetworkId, PublicKey, encode,
+};
+
+use crate::{
+    Result, StorageError,
+    block_record::{StoredBlock, encode_record, encode_record_without_payload},
+    history::{HEIGHTS_EXTENSION, HeightEntry, History, HistoryView, write_heights_file},
+    record::{RecordKind, read_optional_value_file, write_value_file},
+    segment::{
+        FIRST_RECORD_OFFSET, LOG_EXTENSION, Location, ScannedSegment, SegmentId, SegmentWriter, create_segment,
+        list_segments,
+    },
+};
+
+const PRUNING_FILE: &str = "pruned";
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct PruningBound {
+    /// The first segment whose heights are readable.
+    first_readable_number: u64,
+    /// The first segment that is kept: a block may be stored in an earlier segment than its finalization.
+    first_kept_number: u64,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct FinalizationRecord {
+    blocks: Vec<(Hash, BlockRisk)>,
+    pub proof: FinalityProof,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct LogState {
+    network_id: NetworkId,
+    /// The secret key of the index's hash function.
+    pub index_key: [u8; 16],
+    pub final_height: u64,
+    pub final_hash: Hash,
+    installed_height: u64,
+    pub signing_states: BTreeMap<PublicKey, Vec<u8>>,
+    pub evidence: Option<Box<[Certificate; 2]>>,
+    /// The stored blocks above `final_height`.
+    tentative_blocks: BTreeMap<Hash, StoredBlock>,
+}
+
+impl LogState {
+    /// Returns the entries of the finalized heights, or `None` if `record` names a block that is not stored.
+    fn apply_finalization(&mut self, record: &FinalizationRecord, location: Location) -> Option<Vec<HeightEntry>> {
+        let last = self.tentative_blocks.get(&record.blocks.last()?.0)?.layout;
+        let create_entry = |&(hash, risk): &(Hash, BlockRisk)| {
+            let block = *self.tentative_blocks.get(&hash)?;
+            Some(HeightEntry { block, risk, finalization: location, proven_height: last.height })
+        };
+        let entries = record.blocks.iter().map(create_entry).collect();
+        (self.final_height, self.final_hash) = (last.height, last.hash);
+        self.tentative_blocks.retain(|_, block| block.layout.height > last.height);
+        entries
+    }
+}
+
+/// Returns the state after `segment`, and the heights that it finalizes.
+fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry>)> {
+    let file = &segment.file;
+    let Some((&(RecordKind::LogState, extent), records)) = segment.records.split_first() else {
+        return Err(file.create_corruption_error(FIRST_RECORD_OFFSET, "the first record is not the log state"));
+    };
+    let (mut state, mut entries): (LogState, _) = (file.decode_extent(extent)?, Vec::new());
+    for &(kind, extent) in records {
+        let location = Location { segment: segment.id, extent };
+        match kind {
+            RecordKind::Block => {
+                let block = StoredBlock::read_layout(file, location)?;
+                state.tentative_blocks.insert(block.layout.hash, block);
+            }
+            RecordKind::Finalization => entries.extend(
+                state
+                    .apply_finalization(&file.decode_extent(extent)?, location)
+                    .ok_or_else(|| file.create_corruption_error(extent.offset, "a finalized block is not stored"))?,
+            ),
+            RecordKind::SigningState => {
+                let (key, signing_state) = file.decode_extent(extent)?;
+                state.signing_states.insert(key, signing_state);
+            }
+            RecordKind::Evidence => state.evidence = Some(file.decode_extent(extent)?),
+            RecordKind::LogState | RecordKind::Commit | RecordKind::Value => {
+                return Err(file.create_corruption_error(extent.offset, format!("unexpected {kind:?} record")));
+            }
+        }
+    }
+    Ok((state, entries))
+}
+
+/// Writes the first segment, unless `directory` has one.
+pub fn initialize_log(directory: &Path, genesis: &Genesis) -> Result<()> {
+    if !list_segments(directory, LOG_EXTENSION)?.is_empty() {
+        return Ok(());
+    }
+    let state = LogState {
+        network_id: genesis.compute_network_id(),
+        index_key: rand::random(),
+        final_height: 0,
+        final_hash: genesis.build_block().hash(),
+        installed_height: 0,
+        signing_states: BTreeMap::new(),
+        evidence: None,
+        tentative_blocks: BTreeMap::new(),
+    };
+    create_segment(directory, SegmentId::FIRST, &[(RecordKind::LogState, encode(&state))])
+}
+
+/// The writing end of the log. The caller validates the arguments, and stops writing after a failure.
+pub struct Log {
+    pub history: Arc<History>,
+    /// Includes the uncommitted records.
+    pub state: LogState,
+    pub segment: SegmentWriter,
+    uncommitted_entries: Vec<HeightEntry>,
+}
+
+impl Log {
+    pub fn open(directory: PathBuf, network_id: NetworkId) -> Result<Self> {
+        let create_missing_error = |number| StorageError::MissingSegment { directory: directory.clone(), number };
+        let bound: PruningBound = read_optional_value_file(&directory.join(PRUNING_FILE))?.unwrap_or_default();
+        let mut segments = list_segments(&directory, LOG_EXTENSION)?;
+        segments.retain(|segment| segment.number >= bound.first_kept_number);
+        if let Some((number, _)) = (bound.first_kept_number..).zip(&segments).find(|(number, id)| id.number != *number)
+        {
+            return Err(create_missing_error(number));
+        }
+        segments.retain(|segment| segment.number >= bound.first_readable_number);
+        let (&active, sealed) =
+            segments.split_last().ok_or_else(|| create_missing_error(bound.first_readable_number))?;
+
+        let scanned = ScannedSegment::scan(&directory, active)?;
+        if scanned.has_successor() {
+            return Err(create_missing_error(active.number + 1));
+        }
+        let (state, active_entries) = replay_segment(&scanned)?;
+        if state.network_id != network_id {
+            return Err(StorageError::WrongNetwork { path: directory, found: state.network_id, expected: network_id });
+        }
+        let segment = scanned.into_writer()?;
+
+        let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
+        for &id in sealed.iter().filter(|id| heights_files.binary_search(id).is_err()) {
+            write_heights_file(&directory, id, &replay_segment(&ScannedSegment::scan(&directory, id)?)?.1)?;
+        }
+        let view = HistoryView { segments, active_entries, installed_height: state.installed_height };
+        let history = Arc::new(History::new(directory, view));
+        history.remove_segments_below(bound.first_kept_number)?;
+        Ok(Self { history, state, segment, uncommitted_entries: Vec::new() })
+    }
+
+    /// Reads the stored blocks that extend the final block, parents first.
+    pub fn read_tentative_blocks(&self) -> Result<Vec<ExecutedBlock>> {
+        let mut blocks: Vec<_> = self.state.tentative_blocks.values().collect();
+        blocks.sort_by_key(|block| block.layout.height);
+        let mut connected = BTreeSet::from([self.state.final_hash]);
+        blocks
+            .into_iter()
+            .filter(|block| connected.contains(&block.layout.parent) && connected.insert(block.layout.hash))
+            .map(|block| block.read_executed_block(&*self.history.open_segment(block.location.segment)?))
+            .collect()
+    }
+
+    /// Returns the hash of the block that is final at `height`, committed or not, if it is held.
+    pub fn find_final_hash(&self, height: u64) -> Result<Option<Hash>> {
+        match self.uncommitted_entries.iter().find(|entry| entry.block.layout.height == height) {
+            Some(entry) => Ok(Some(entry.block.layout.hash)),
+            None => Ok(self.history.read_height(height, |entry, _| Ok(Some(entry.block.layout.hash)))?.into_option()),
+        }
+    }
+
+    pub fn append_block(&mut self, executed: &ExecutedBlock) -> Result<()> {
+        let block = &executed.block;
+        if block.height() > self.state.final_height && !self.state.tentative_blocks.contains_key(&block.hash()) {
+            let (layout, content) = encode_record(executed)?;
+            let location = self.segment.append_record(RecordKind::Block, &content)?;
+            self.state.tentative_blocks.insert(block.hash(), StoredBlock { layout, location });
+        }
+        Ok(())
+    }
+
+    pub fn append_signing_state(&mut self, key: PublicKey, signing_state: &[u8]) -> Result<()> {
+        self.segment.append_record(RecordKind::SigningState, &encode(&(key, signing_state)))?;
+        self.state.signing_states.insert(key, signing_state.to_vec());
+        Ok(())
+    }
+
+    pub fn append_evidence(&mut self, evidence: &[Certificate; 2]) -> Result<()> {
+        if self.state.evidence.is_none() {
+            self.segment.append_record(RecordKind::Evidence, &encode(evidence))?;
+            self.state.evidence = Some(Box::new(evidence.clone()));
+        }
+        Ok(())
+    }
+
+    pub fn append_finalization(&mut self, blocks: &[(ExecutedBlock, BlockRisk)], proof: &FinalityProof) -> Result<()> {
+        blocks.iter().try_for_each(|(executed, _)| self.append_block(executed))?;
+        let blocks = blocks.iter().map(|(executed, risk)| (executed.block.hash(), *risk)).collect();
+        let record = FinalizationRecord { blocks, proof: proof.clone() };
+        let location = self.segment.append_record(RecordKind::Finalization, &encode(&record))?;
+        let entries = self.state.apply_finalization(&record, location).expect("the blocks were just stored");
+        self.uncommitted_entries.extend(entries);
+        Ok(())
+    }
+
+    /// Makes the heights of the group that was just committed readable.
+    pub fn publish_heights(&mut self) {
+        self.history.view.write().active_entries.append(&mut self.uncommitted_entries);
+    }
+
+    /// Continues the committed log in a new segment.
+    pub fn rotate_segment(&mut self) -> Result<()> {
+        self.start_segment(self.state.final_height + 1, &[(RecordKind::LogState, encode(&self.state))])
+    }
+
+    /// Continues the committed log at `block`, with a gap below it. The new segment's rename is the atomic step.
+    pub fn skip_to_block(&mut self, block: &Block, risk: BlockRisk, proof: &FinalityProof) -> Result<()> {
+        let state = LogState { installed_height: block.height(), ..self.state.clone() };
+        let finalization = FinalizationRecord { blocks: vec![(block.hash(), risk)], proof: proof.clone() };
+        let records = [
+            (RecordKind::LogState, encode(&state)),
+            (RecordKind::Block, encode_record_without_payload(block)),
+            (RecordKind::Finalization, encode(&finalization)),
+        ];
+        self.start_segment(block.height(), &records)
+    }
+
+    fn start_segment(&mut self, first_height: u64, records: &[(RecordKind, Vec<u8>)]) -> Result<()> {
+        let directory = &self.history.directory;
+        let id = SegmentId { number: self.segment.id.number + 1, first_height };
+        let sealed_entries = self.history.view.read().active_entries.clone();
+        self.segment.sync_watermark()?;
+        write_heights_file(directory, self.segment.id, &sealed_entries)?;
+        create_segment(directory, id, records)?;
+        let scanned = ScannedSegment::scan(directory, id)?;
+        let (state, entries) = replay_segment(&scanned)?;
+        std::mem::replace(&mut self.segment, scanned.into_writer()?).mark_sealed()?;
+        self.state = state;
+
+        let mut view = self.history.view.write();
+        view.segments.push(id);
+        view.active_entries = entries;
+        view.installed_height = self.state.installed_height;
+        Ok(())
+    }
+
+    /// Deletes the segments that no height at or above `height` needs.
+    pub fn prune_below(&mut self, height: u64) -> Result<()> {
+        let view = self.history.view.read();
+        let pruned_count = view.count_segments_through(height).saturating_sub(1);
+        let first_readable = view.segments[pruned_count];
+        drop(view);
+        if pruned_count == 0 {
+            return Ok(());
+        }
+        let file = self.history.open_segment(first_readable)?;
+        let state: LogState = file.decode_extent(file.read_header(FIRST_RECORD_OFFSET)?.1)?;
+        let referenced_numbers = state.tentative_blocks.values().map(|block| block.location.segment.number);
+        let first_kept_number = referenced_numbers.min().unwrap_or(first_readable.number);
+        let bound = PruningBound { first_readable_number: first_readable.number, first_kept_number };
+        write_value_file(&self.history.directory.join(PRUNING_FILE), &bound)?;
+        self.history.view.write().segments.drain(..pruned_count);
+        self.history.remove_segments_below(first_kept_number)
+    }
+}

@@ -1,0 +1,179 @@
+//! Log segments: groups of records, each made durable by one fdatasync.
+//!
+//! A segment starts with two watermark slots in separate disk blocks. After each fdatasync the writer stores the synced
+//! length in the older slot, and the next fdatasync carries it to disk. A watermark therefore never exceeds what is
+//! durable: damage below it is corruption, and damage above it is a torn write.
+
+use std::path::{Path, PathBuf};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::encode;
+
+use crate::{
+    Result, StorageError,
+    directory::list_files,
+    record::{Extent, RecordFile, RecordKind, RecordWriter, write_atomically},
+};
+
+pub const LOG_EXTENSION: &str = "log";
+const SLOT_OFFSETS: [u64; 2] = [0, 4096];
+const WATERMARK_BYTES: u64 = 9;
+pub const FIRST_RECORD_OFFSET: u64 = 8192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SegmentId {
+    pub number: u64,
+    /// The segment's finalization records cover consecutive heights from this one.
+    pub first_height: u64,
+}
+
+impl SegmentId {
+    pub const FIRST: Self = Self { number: 0, first_height: 1 };
+
+    pub fn get_path(&self, directory: &Path, extension: &str) -> PathBuf {
+        directory.join(format!("{:010}-{:012}.{extension}", self.number, self.first_height))
+    }
+}
+
+/// Returns the segments that have a file with `extension`, in ascending order.
+pub fn list_segments(directory: &Path, extension: &str) -> Result<Vec<SegmentId>> {
+    let parse_name = |path: PathBuf| {
+        let (number, first_height) = path.file_stem()?.to_str()?.split_once('-')?;
+        Some(SegmentId { number: number.parse().ok()?, first_height: first_height.parse().ok()? })
+    };
+    let mut segments: Vec<_> = list_files(directory, extension)?.into_iter().filter_map(parse_name).collect();
+    segments.sort_unstable();
+    Ok(segments)
+}
+
+/// The content of one log record.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Location {
+    pub segment: SegmentId,
+    pub extent: Extent,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+struct Watermark {
+    synced_length: u64,
+    has_successor: bool,
+}
+
+/// The verified records of a segment's complete groups.
+pub struct ScannedSegment {
+    pub id: SegmentId,
+    pub file: RecordFile,
+    pub records: Vec<(RecordKind, Extent)>,
+    committed_length: u64,
+    watermark: Watermark,
+    slot_index: usize,
+}
+
+impl ScannedSegment {
+    pub fn scan(directory: &Path, id: SegmentId) -> Result<Self> {
+        let file = RecordFile::open_writable(&id.get_path(directory, LOG_EXTENSION))?;
+        let (watermark, slot_index) = read_watermark(&file)?;
+        let (mut records, mut group) = (Vec::new(), Vec::new());
+        let (mut offset, mut committed_length) = (FIRST_RECORD_OFFSET, FIRST_RECORD_OFFSET);
+        loop {
+            match file.read_header(offset).and_then(|record| file.read_extent(record.1).map(|_| record)) {
+                Ok((kind, extent)) => {
+                    offset = extent.get_end_offset();
+                    if kind == RecordKind::Commit {
+                        records.append(&mut group);
+                        committed_length = offset;
+                    } else {
+                        group.push((kind, extent));
+                    }
+                }
+                Err(StorageError::Corrupt { .. }) if committed_length >= watermark.synced_length => {
+                    return Ok(Self { id, file, records, committed_length, watermark, slot_index });
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    pub fn has_successor(&self) -> bool {
+        self.watermark.has_successor
+    }
+
+    /// Discards a torn group, and makes the complete ones durable.
+    pub fn into_writer(self) -> Result<SegmentWriter> {
+        self.file.rewrite_tail(self.watermark.synced_length..self.committed_length)?;
+        let records = RecordWriter::new(self.file, self.committed_length);
+        let mut writer = SegmentWriter { id: self.id, records, slot_index: self.slot_index };
+        writer.write_watermark(false)?;
+        Ok(writer)
+    }
+}
+
+/// Returns the highest valid watermark, and the index of its slot.
+fn read_watermark(file: &RecordFile) -> Result<(Watermark, usize)> {
+    let mut highest = None;
+    for (slot_index, offset) in SLOT_OFFSETS.into_iter().enumerate() {
+        match file.decode_extent(Extent { offset, length: WATERMARK_BYTES }) {
+            Ok(watermark) => highest = highest.max(Some((watermark, slot_index))),
+            Err(StorageError::Corrupt { .. }) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    highest.ok_or_else(|| file.create_corruption_error(0, "neither watermark slot is valid"))
+}
+
+pub struct SegmentWriter {
+    pub id: SegmentId,
+    records: RecordWriter,
+    /// The slot of the latest watermark.
+    slot_index: usize,
+}
+
+impl SegmentWriter {
+    pub fn get_length(&self) -> u64 {
+        self.records.get_end_offset()
+    }
+
+    pub fn append_record(&mut self, kind: RecordKind, content: &[u8]) -> Result<Location> {
+        Ok(Location { segment: self.id, extent: self.records.append_record(kind, content)? })
+    }
+
+    pub fn has_uncommitted_records(&self) -> bool {
+        self.records.has_unsynced_records()
+    }
+
+    pub fn commit_group(&mut self) -> Result<()> {
+        self.records.append_record(RecordKind::Commit, &[])?;
+        self.records.sync_data()?;
+        self.write_watermark(false)
+    }
+
+    /// Records that the next segment is durable, so that recovery detects its loss.
+    pub fn mark_sealed(mut self) -> Result<()> {
+        self.write_watermark(true)?;
+        self.records.sync_data()
+    }
+
+    /// Makes the latest watermark durable, so that the other slot can be overwritten without a further commit.
+    pub fn sync_watermark(&mut self) -> Result<()> {
+        self.records.sync_data()
+    }
+
+    fn write_watermark(&mut self, has_successor: bool) -> Result<()> {
+        self.slot_index ^= 1;
+        let watermark = Watermark { synced_length: self.get_length(), has_successor };
+        self.records.file().write_page(SLOT_OFFSETS[self.slot_index], &encode(&watermark))
+    }
+}
+
+/// Atomically creates a segment whose first group is `records`.
+pub fn create_segment(directory: &Path, id: SegmentId, records: &[(RecordKind, Vec<u8>)]) -> Result<()> {
+    write_atomically(&id.get_path(directory, LOG_EXTENSION), |writer| {
+        writer.skip_bytes(FIRST_RECORD_OFFSET)?;
+        for (kind, content) in records {
+            writer.append_record(*kind, content)?;
+        }
+        writer.append_record(RecordKind::Commit, &[])?;
+        let watermark = Watermark { synced_length: writer.get_end_offset(), has_successor: false };
+        writer.file().write_page(SLOT_OFFSETS[0], &encode(&watermark))
+    })
+}

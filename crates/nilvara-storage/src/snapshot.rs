@@ -1,0 +1,105 @@
+//! Snapshot files: the height, the metadata, the chunks and a closing commit record.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use nilvara_types::encode;
+use parking_lot::RwLock;
+
+use crate::{
+    Result, SnapshotMetadata,
+    directory::list_files,
+    record::{Extent, RecordFile, RecordKind, write_atomically},
+};
+
+const SNAPSHOT_EXTENSION: &str = "snapshot";
+const KEPT_SNAPSHOT_COUNT: usize = 2;
+
+/// A durable snapshot. It stays readable after newer snapshots have replaced it.
+pub struct Snapshot {
+    file: RecordFile,
+    height: u64,
+    metadata: Extent,
+    chunks: Vec<Extent>,
+}
+
+impl Snapshot {
+    fn open(path: &Path) -> Result<Self> {
+        let file = RecordFile::open(path)?;
+        let height_extent = file.read_header(0)?.1;
+        let metadata = file.read_header(height_extent.get_end_offset())?.1;
+        let mut chunks = Vec::new();
+        while let (RecordKind::Value, chunk) = file.read_header(chunks.last().unwrap_or(&metadata).get_end_offset())? {
+            chunks.push(chunk);
+        }
+        Ok(Self { height: file.decode_extent(height_extent)?, file, metadata, chunks })
+    }
+
+    pub fn height(&self) -> u64 {
+        self.height
+    }
+
+    pub fn chunk_count(&self) -> usize {
+        self.chunks.len()
+    }
+
+    pub fn read_metadata(&self) -> Result<SnapshotMetadata> {
+        self.file.decode_extent(self.metadata)
+    }
+
+    /// Returns `None` if `index` is not below [`Self::chunk_count`].
+    pub fn read_chunk(&self, index: usize) -> Result<Option<Vec<u8>>> {
+        self.chunks.get(index).map(|chunk| self.file.read_extent(*chunk)).transpose()
+    }
+}
+
+/// The newest snapshots at final heights.
+pub struct SnapshotSet {
+    directory: PathBuf,
+    /// By ascending height.
+    pub snapshots: RwLock<Vec<Arc<Snapshot>>>,
+}
+
+impl SnapshotSet {
+    pub fn open(directory: PathBuf, final_height: u64) -> Result<Self> {
+        let set = Self { directory, snapshots: RwLock::default() };
+        for path in list_files(&set.directory, SNAPSHOT_EXTENSION)? {
+            let snapshot = Snapshot::open(&path)?;
+            if snapshot.height <= final_height {
+                set.publish_snapshot(snapshot)?;
+            } else {
+                // A crash interrupted its installation.
+                snapshot.file.remove_file()?;
+            }
+        }
+        Ok(set)
+    }
+
+    pub fn write_snapshot(
+        &self,
+        metadata: &SnapshotMetadata,
+        chunks: impl Iterator<Item = Vec<u8>>,
+    ) -> Result<Snapshot> {
+        let height = metadata.block.height();
+        let path = self.directory.join(format!("{height:012}.{SNAPSHOT_EXTENSION}"));
+        write_atomically(&path, |writer| {
+            for content in [encode(&height), encode(metadata)].into_iter().chain(chunks) {
+                writer.append_record(RecordKind::Value, &content)?;
+            }
+            writer.append_record(RecordKind::Commit, &[]).map(drop)
+        })?;
+        Snapshot::open(&path)
+    }
+
+    /// Makes `snapshot` readable, and deletes the oldest beyond [`KEPT_SNAPSHOT_COUNT`].
+    pub fn publish_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+        let mut snapshots = self.snapshots.write();
+        snapshots.push(Arc::new(snapshot));
+        snapshots.sort_by_key(|snapshot| snapshot.height);
+        let evicted = (snapshots.len() > KEPT_SNAPSHOT_COUNT).then(|| snapshots.remove(0));
+        drop(snapshots);
+        evicted.map_or(Ok(()), |snapshot| snapshot.file.remove_file())
+    }
+}

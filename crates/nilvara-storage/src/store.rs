@@ -1,0 +1,284 @@
+//! The single writer of a data directory.
+
+use std::{path::Path, sync::Arc};
+
+use nilvara_types::{
+    Block, BlockRisk, Certificate, EpochProof, ExecutedBlock, FinalityProof, Genesis, Payload, PublicKey, SignerTable,
+};
+
+use crate::{
+    Lookup, Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
+    directory::{DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY},
+    index::{Index, IndexWriter},
+    log::{Log, initialize_log},
+    record::write_value_file,
+    snapshot::SnapshotSet,
+    worker::{Worker, WriteFailure},
+};
+
+type SnapshotJob = (SnapshotMetadata, Box<dyn Iterator<Item = Vec<u8>> + Send>);
+
+/// Appended records become durable and readable together at [`Store::commit`], or not at all.
+///
+/// After any error other than [`StorageError::InvalidWrite`], in a background thread too, every write returns
+/// [`StorageError::Poisoned`]. Readers keep working. Dropping the store waits for a queued snapshot.
+pub struct Store {
+    log: Log,
+    reader: StoreReader,
+    key: PublicKey,
+    segment_bytes: u64,
+    failure: WriteFailure,
+    /// The heights and payloads of the uncommitted finalizations.
+    uncommitted_payloads: Vec<(u64, Payload)>,
+    index_writer: IndexWriter,
+    /// The height of the latest snapshot that is stored or queued.
+    snapshot_height: u64,
+    snapshot_writer: Worker<SnapshotJob>,
+    /// Declared last, so that the lock outlives the background threads.
+    directory: DataDirectory,
+}
+
+fn require_valid(is_valid: bool, describe_cause: impl FnOnce() -> String) -> Result<()> {
+    if is_valid { Ok(()) } else { Err(StorageError::InvalidWrite(describe_cause())) }
+}
+
+fn check_proof_subject(proof: &FinalityProof, block: &Block) -> Result<()> {
+    require_valid(proof.headers.first() == Some(block.header()), || {
+        format!("the proof's first header is not that of block {} at height {}", block.hash(), block.height())
+    })
+}
+
+impl Store {
+    /// Opens or creates `data_directory`. Everything that it returns, or that a reader sees, is durable.
+    pub fn open(
+        data_directory: &Path,
+        genesis: &Genesis,
+        key: &PublicKey,
+        options: StoreOptions,
+    ) -> Result<(Self, Recovered)> {
+        let directory = DataDirectory::lock(data_directory)?;
+        directory.prepare_subdirectories()?;
+        let log_directory = directory.path.join(LOG_DIRECTORY);
+        if !directory.is_initialized {
+            initialize_log(&log_directory, genesis)?;
+            directory.write_format_file()?;
+        }
+        let log = Log::open(log_directory, genesis.compute_network_id())?;
+        let final_height = log.state.final_height;
+        let heights = log.history.view.read().get_first_height()..=final_height;
+        let index = Arc::new(Index::open(directory.path.join(INDEX_DIRECTORY), log.state.index_key, heights)?);
+        let snapshot_set = Arc::new(SnapshotSet::open(directory.path.join(SNAPSHOT_DIRECTORY), final_height)?);
+        let reader = StoreReader {
+            history: log.history.clone(),
+            index: index.clone(),
+            snapshot_set: snapshot_set.clone(),
+            epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
+            epoch_length: genesis.parameters.epoch_length,
+        };
+        let failure = WriteFailure::default();
+        let mut store = Self {
+            key: *key,
+            segment_bytes: options.segment_bytes,
+            uncommitted_payloads: Vec::new(),
+            index_writer: IndexWriter::spawn(index, log.history.clone(), options.index_flush_entry_count, &failure),
+            snapshot_height: reader.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()),
+            snapshot_writer: Worker::spawn("snapshot", 1, failure.clone(), move |(metadata, chunks): SnapshotJob| {
+                snapshot_set.publish_snapshot(snapshot_set.write_snapshot(&metadata, chunks)?)
+            }),
+            log,
+            reader,
+            failure,
+            directory,
+        };
+        store.index_unflushed_blocks()?;
+        store.import_new_key()?;
+        let recovered = Recovered {
+            signing_state: store.log.state.signing_states.get(key).cloned(),
+            final_height,
+            tentative_blocks: store.log.read_tentative_blocks()?,
+            evidence: store.log.state.evidence.clone(),
+        };
+        Ok((store, recovered))
+    }
+
+    fn index_unflushed_blocks(&self) -> Result<()> {
+        let mut indexed_height = self.reader.index.get_flushed_height();
+        while let Some(height) = self.reader.find_next_held_height(indexed_height + 1)? {
+            self.failure.guard_write(|| {
+                if let Lookup::Found((executed, _)) = self.reader.read_executed_block(height)? {
+                    self.index_writer.add_block(height, executed.payload);
+                }
+                Ok(())
+            })?;
+            indexed_height = height;
+        }
+        Ok(())
+    }
+
+    /// Moves the marker of key generation into the log, so that it cannot outlive the key's later signing states.
+    fn import_new_key(&mut self) -> Result<()> {
+        let Some(key) = self.directory.read_new_key()? else { return Ok(()) };
+        if !self.log.state.signing_states.contains_key(&key) {
+            self.log.append_signing_state(key, &[])?;
+            self.commit()?;
+        }
+        self.directory.remove_new_key()
+    }
+
+    pub fn create_reader(&self) -> StoreReader {
+        self.reader.clone()
+    }
+
+    fn guard_write(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        self.failure.clone().guard_write(|| write(self))
+    }
+
+    /// Appends a tentative block, unless it is stored or its height is final.
+    pub fn append_block(&mut self, block: &ExecutedBlock) -> Result<()> {
+        self.guard_write(|store| store.log.append_block(block))
+    }
+
+    /// Replaces the signing state of the key that the store was opened with.
+    pub fn append_signing_state(&mut self, signing_state: &[u8]) -> Result<()> {
+        self.guard_write(|store| store.log.append_signing_state(store.key, signing_state))
+    }
+
+    /// Appends two conflicting commit certificates, unless earlier evidence is stored.
+    pub fn append_evidence(&mut self, evidence: &[Certificate; 2]) -> Result<()> {
+        self.guard_write(|store| store.log.append_evidence(evidence))
+    }
+
+    /// Appends consecutive final blocks of one epoch, skipping heights that are already final. `proof` proves the last
+    /// block, and `next_table` is required if that is an epoch boundary. The caller has verified the certificate.
+    pub fn append_finalization(
+        &mut self,
+        blocks: &[(ExecutedBlock, BlockRisk)],
+        proof: &FinalityProof,
+        next_table: Option<&SignerTable>,
+    ) -> Result<()> {
+        self.guard_write(|store| {
+            let new_blocks = store.select_new_blocks(blocks)?;
+            let Some((last, _)) = new_blocks.last() else { return Ok(()) };
+            check_proof_subject(proof, &last.block)?;
+            let epoch = store.log.state.final_height / store.reader.epoch_length;
+            let (height, boundary_height) = (last.block.height(), (epoch + 1) * store.reader.epoch_length);
+            require_valid(height <= boundary_height, || {
+                format!("the finalization up to height {height} spans the epoch boundary at {boundary_height}")
+            })?;
+            if height == boundary_height {
+                let next_table = next_table.cloned().ok_or_else(|| {
+                    StorageError::InvalidWrite(format!("the epoch boundary at height {height} has no next_table"))
+                })?;
+                let epoch_proof = EpochProof { finality: proof.clone(), next_table };
+                write_value_file(&store.reader.get_epoch_path(epoch), &epoch_proof)?;
+            }
+            store.log.append_finalization(new_blocks, proof)?;
+            let payloads = new_blocks.iter().map(|(executed, _)| (executed.block.height(), executed.payload.clone()));
+            store.uncommitted_payloads.extend(payloads);
+            Ok(())
+        })
+    }
+
+    /// Checks that `blocks` agrees with the final chain, and returns the part above it.
+    fn select_new_blocks<'a>(
+        &self,
+        blocks: &'a [(ExecutedBlock, BlockRisk)],
+    ) -> Result<&'a [(ExecutedBlock, BlockRisk)]> {
+        let (mut height, mut hash) = (self.log.state.final_height, self.log.state.final_hash);
+        let (known_blocks, new_blocks) =
+            blocks.split_at(blocks.partition_point(|entry| entry.0.block.height() <= height));
+        for (ExecutedBlock { block, .. }, _) in known_blocks {
+            let is_consistent = self.log.find_final_hash(block.height())?.is_none_or(|stored| stored == block.hash());
+            require_valid(is_consistent, || {
+                format!("block {} conflicts with the final block at height {}", block.hash(), block.height())
+            })?;
+        }
+        for (ExecutedBlock { block, .. }, _) in new_blocks {
+            require_valid((block.height(), block.parent()) == (height + 1, hash), || {
+                format!("the block at height {} is not a child of block {hash} at height {height}", block.height())
+            })?;
+            (height, hash) = (block.height(), block.hash());
+        }
+        Ok(new_blocks)
+    }
+
+    /// Makes everything appended so far durable with one fdatasync, and then readable.
+    pub fn commit(&mut self) -> Result<()> {
+        self.guard_write(|store| {
+            if !store.log.segment.has_uncommitted_records() {
+                return Ok(());
+            }
+            store.log.segment.commit_group()?;
+            for (height, payload) in store.uncommitted_payloads.drain(..) {
+                store.index_writer.add_block(height, payload);
+            }
+            store.log.publish_heights();
+            if store.log.segment.get_length() >= store.segment_bytes {
+                store.log.rotate_segment()?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Commits, and queues the snapshot of a final block for a background thread, which drains `chunks`. It replaces a
+    /// queued snapshot that has not started, and is ignored unless it is newer than all others.
+    pub fn write_snapshot(
+        &mut self,
+        metadata: SnapshotMetadata,
+        chunks: impl Iterator<Item = Vec<u8>> + Send + 'static,
+    ) -> Result<()> {
+        let (height, final_height) = (metadata.block.height(), self.log.state.final_height);
+        require_valid(height <= final_height, || {
+            format!("the snapshot at height {height} is above the final height {final_height}")
+        })?;
+        self.commit()?;
+        if height > self.snapshot_height {
+            self.snapshot_height = height;
+            self.snapshot_writer.replace_job((metadata, Box::new(chunks)));
+        }
+        Ok(())
+    }
+
+    /// Commits, and then atomically makes the block of a verified snapshot the final block. Earlier final blocks stay
+    /// readable. `epoch_proofs` must include the proof of each epoch that closes above the current final height and at
+    /// or below the snapshot's height; others are ignored.
+    pub fn install_snapshot(
+        &mut self,
+        metadata: &SnapshotMetadata,
+        chunks: impl Iterator<Item = Vec<u8>>,
+        risk: BlockRisk,
+        proof: &FinalityProof,
+        epoch_proofs: &[EpochProof],
+    ) -> Result<()> {
+        let (height, final_height) = (metadata.block.height(), self.log.state.final_height);
+        require_valid(height > final_height, || {
+            format!("the snapshot at height {height} is not above the final height {final_height}")
+        })?;
+        check_proof_subject(proof, &metadata.block)?;
+        let find_epoch_proof = |epoch| {
+            let found = epoch_proofs.iter().find(|proof| proof.finality.certificate.statement.epoch == epoch);
+            found.map(|proof| (epoch, proof)).ok_or_else(|| {
+                StorageError::InvalidWrite(format!("the snapshot at height {height} lacks the proof of epoch {epoch}"))
+            })
+        };
+        let epochs = final_height / self.reader.epoch_length..height / self.reader.epoch_length;
+        let new_epoch_proofs: Vec<_> = epochs.map(find_epoch_proof).collect::<Result<_>>()?;
+        self.commit()?;
+        self.guard_write(|store| {
+            for (epoch, epoch_proof) in new_epoch_proofs {
+                write_value_file(&store.reader.get_epoch_path(epoch), epoch_proof)?;
+            }
+            let snapshot = store.reader.snapshot_set.write_snapshot(metadata, chunks)?;
+            store.log.skip_to_block(&metadata.block, risk, proof)?;
+            store.snapshot_height = height;
+            store.reader.snapshot_set.publish_snapshot(snapshot)
+        })
+    }
+
+    /// Deletes whole segments below `height`, but keeps every block from the older stored snapshot on. Deletes nothing
+    /// before the first snapshot. Cheap when no segment qualifies.
+    pub fn prune_below(&mut self, height: u64) -> Result<()> {
+        let snapshot_height = self.reader.snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
+        self.guard_write(|store| store.log.prune_below(height.min(snapshot_height)))
+    }
+}
