@@ -1,5 +1,11 @@
 //! The `nilvara` binary. Each subcommand is one module under `commands`.
 
+mod commands {
+    pub mod devnet;
+    pub mod fault;
+}
+mod shutdown;
+
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -13,10 +19,18 @@ struct Arguments {
 }
 
 #[derive(Subcommand)]
-enum Command {}
+enum Command {
+    /// Runs a network of node processes until SIGTERM or Ctrl-C.
+    Devnet(nilvara_testbed::DevnetOptions),
+    /// Partitions, delays or heals the network of a running devnet.
+    Fault(commands::fault::Arguments),
+}
 
 fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {}
+    match command {
+        Command::Devnet(options) => commands::devnet::run(options),
+        Command::Fault(arguments) => commands::fault::run(arguments),
+    }
 }
 
 fn main() -> ExitCode {

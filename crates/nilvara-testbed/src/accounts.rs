@@ -1,0 +1,212 @@
+//! The funded accounts of a devnet. Anyone who knows the seed can derive their keys.
+
+use std::{collections::BTreeMap, fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_config::{TableRow, read_table};
+use nilvara_types::{Amount, AssetId, Currency, NATIVE_ASSET, OpeningBalance, PublicKey, SecretKey, encode};
+use rayon::prelude::*;
+
+use crate::{manifest::ACCOUNTS_FILE, system::write_atomically};
+
+const ACCOUNTS_VERSION: u8 = 1;
+const MAX_ACCOUNT_COUNT: usize = 4_000_000;
+const MAX_CURRENCY_COUNT: usize = 1_000;
+const NATIVE_CODE: &str = "NIL";
+const DEFAULT_CURRENCY_CODES: [&str; 4] = ["USD", "EUR", "GBP", "JPY"];
+const FEE_BALANCE: Amount = 1_000_000_000_000;
+const BROKER_BALANCE: Amount = 1_000_000_000_000_000;
+const CUSTOMER_BALANCE: Amount = 1_000_000_000_000;
+const BROKER_COUNT: usize = 300;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DevnetAccount {
+    pub index: u64,
+    pub broker_index: u32,
+    pub address: PublicKey,
+    /// The opening balances. The first is in the native asset.
+    pub balances: Vec<(AssetId, Amount)>,
+}
+
+impl DevnetAccount {
+    fn new(index: u64, broker_index: u32) -> Self {
+        Self { index, broker_index, address: PublicKey::default(), balances: vec![(NATIVE_ASSET, FEE_BALANCE)] }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountSet {
+    key_label: String,
+    /// The assets after the native one.
+    pub currencies: Vec<Currency>,
+    /// By ascending `index`.
+    pub accounts: Vec<DevnetAccount>,
+}
+
+impl AccountSet {
+    fn derive_addresses(seed: u64, currencies: Vec<Currency>, mut accounts: Vec<DevnetAccount>) -> Self {
+        let key_label = format!("devnet-{seed}-account");
+        accounts.par_iter_mut().for_each(|account| {
+            account.address = SecretKey::derive_insecure(&key_label, account.index).public_key();
+        });
+        Self { key_label, currencies, accounts }
+    }
+
+    /// Assigns accounts to 300 brokers in turn. A broker's first account holds every currency, and the others one each.
+    pub fn generate(seed: u64, account_count: usize) -> Result<Self> {
+        ensure!(
+            (2..=MAX_ACCOUNT_COUNT).contains(&account_count),
+            "--account-count is {account_count}, expected 2 to {MAX_ACCOUNT_COUNT}"
+        );
+        let currencies = DEFAULT_CURRENCY_CODES.map(create_currency).to_vec();
+        let accounts = (0..account_count).map(|index| {
+            let mut account = DevnetAccount::new(index as u64, (index % BROKER_COUNT) as u32);
+            match index / BROKER_COUNT {
+                0 => account.balances.extend((1..=currencies.len() as AssetId).map(|asset| (asset, BROKER_BALANCE))),
+                rank => account.balances.push(((1 + rank % currencies.len()) as AssetId, CUSTOMER_BALANCE)),
+            }
+            account
+        });
+        let accounts = accounts.collect();
+        Ok(Self::derive_addresses(seed, currencies, accounts))
+    }
+
+    /// Reads a CSV file with one row per account and asset.
+    pub fn import(seed: u64, path: &Path) -> Result<Self> {
+        let mut importer = Importer::default();
+        read_table(path, &["account_index", "broker_index", "asset", "balance"], &[], |row| importer.add_row(row))?;
+        ensure!(!importer.accounts.is_empty(), "{}: the file has no account rows", path.display());
+        Ok(Self::derive_addresses(seed, importer.currencies, importer.accounts.into_values().collect()))
+    }
+
+    /// Reads the accounts of the devnet in `directory`.
+    pub fn read(directory: &Path) -> Result<Self> {
+        let path = directory.join(ACCOUNTS_FILE);
+        let decode = || {
+            let bytes = fs::read(&path)?;
+            ensure!(bytes.first() == Some(&ACCOUNTS_VERSION), "the format version is not {ACCOUNTS_VERSION}");
+            Ok(borsh::from_slice(&bytes[1..])?)
+        };
+        decode().with_context(|| format!("cannot read {}", path.display()))
+    }
+
+    pub(crate) fn write(&self, directory: &Path) -> Result<()> {
+        write_atomically(&directory.join(ACCOUNTS_FILE), encode(&(ACCOUNTS_VERSION, self)))
+    }
+
+    pub fn derive_key(&self, account_index: u64) -> SecretKey {
+        SecretKey::derive_insecure(&self.key_label, account_index)
+    }
+
+    pub fn find_account(&self, account_index: u64) -> Option<&DevnetAccount> {
+        let offset = self.accounts.binary_search_by_key(&account_index, |account| account.index).ok()?;
+        Some(&self.accounts[offset])
+    }
+
+    pub(crate) fn list_opening_balances(&self) -> Vec<OpeningBalance> {
+        let balances = self.accounts.iter().flat_map(|account| {
+            account.balances.iter().map(|&(asset, amount)| OpeningBalance { account: account.address, asset, amount })
+        });
+        balances.collect()
+    }
+}
+
+fn create_currency(code: &str) -> Currency {
+    let decimals = match code {
+        "CLP" | "ISK" | "JPY" | "KRW" | "VND" => 0,
+        "BHD" | "JOD" | "KWD" | "OMR" | "TND" => 3,
+        _ => 2,
+    };
+    Currency { code: code.to_owned(), decimals }
+}
+
+#[derive(Default)]
+struct Importer {
+    currencies: Vec<Currency>,
+    accounts: BTreeMap<u64, DevnetAccount>,
+    row_numbers: BTreeMap<(u64, AssetId), usize>,
+    supplies: BTreeMap<AssetId, Amount>,
+}
+
+impl Importer {
+    fn add_row(&mut self, row: &TableRow) -> Result<(), String> {
+        let (index, broker_index) = (row.parse_cell("account_index")?, row.parse_cell("broker_index")?);
+        let balance: Amount =
+            row.parse_cell("balance").map_err(|cause| cause + "; expected an integer in minor units")?;
+        let code = row.get_text("asset").to_ascii_uppercase();
+        let asset = self.register_asset(&code)?;
+        if let Some(earlier_row) = self.row_numbers.insert((index, asset), row.number) {
+            return Err(format!("row {earlier_row} already gives the {code} balance of account {index}"));
+        }
+        let fee_supply = if asset == NATIVE_ASSET { FEE_BALANCE * MAX_ACCOUNT_COUNT as u64 } else { 0 };
+        let supply = self.supplies.entry(asset).or_insert(fee_supply);
+        *supply =
+            supply.checked_add(balance).ok_or_else(|| format!("the {code} balances sum to more than 2^64 - 1"))?;
+        if self.accounts.len() == MAX_ACCOUNT_COUNT && !self.accounts.contains_key(&index) {
+            return Err(format!("the file has more than {MAX_ACCOUNT_COUNT} accounts"));
+        }
+        let account = self.accounts.entry(index).or_insert_with(|| DevnetAccount::new(index, broker_index));
+        if account.broker_index != broker_index {
+            return Err(format!("an earlier row assigns account {index} to broker {}", account.broker_index));
+        }
+        if asset == NATIVE_ASSET {
+            account.balances[0].1 += balance;
+        } else if balance > 0 {
+            account.balances.push((asset, balance));
+        }
+        Ok(())
+    }
+
+    fn register_asset(&mut self, code: &str) -> Result<AssetId, String> {
+        if code == NATIVE_CODE {
+            return Ok(NATIVE_ASSET);
+        }
+        if let Some(offset) = self.currencies.iter().position(|currency| currency.code == code) {
+            return Ok(offset as AssetId + 1);
+        }
+        if !(1..=12).contains(&code.len()) || !code.bytes().all(|byte| byte.is_ascii_alphanumeric()) {
+            return Err(format!("asset is {code:?}, expected a code of 1 to 12 letters and digits"));
+        }
+        if self.currencies.len() == MAX_CURRENCY_COUNT {
+            return Err(format!("the file has more than {MAX_CURRENCY_COUNT} assets"));
+        }
+        self.currencies.push(create_currency(code));
+        Ok(self.currencies.len() as AssetId)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn import_rows(rows: &str) -> Result<AccountSet> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        fs::write(&file, format!("account_index,broker_index,asset,balance\n{rows}")).unwrap();
+        AccountSet::import(1, file.path())
+    }
+
+    #[test]
+    fn import_merges_rows_and_adds_fee_funds() {
+        let set = import_rows("7,1,usd,500\n2,0,JPY,9\n7,1,JPY,4\n7,1,NIL,1\n").unwrap();
+        let account = set.find_account(7).unwrap();
+        assert_eq!(account.balances, [(NATIVE_ASSET, FEE_BALANCE + 1), (1, 500), (2, 4)]);
+        assert_eq!(account.address, set.derive_key(7).public_key());
+        assert_eq!(set.currencies[1], Currency { code: "JPY".into(), decimals: 0 });
+        assert_eq!(set.find_account(3), None);
+    }
+
+    #[test]
+    fn import_refuses_contradictory_rows() {
+        for (rows, expected) in [
+            ("1,0,USD,5\n1,0,usd,6\n", "row 3: row 2 already gives"),
+            ("1,0,USD,5\n1,2,EUR,6\n", "to broker 0"),
+            ("1,0,USD,18446744073709551615\n2,0,USD,1\n", "sum to more"),
+            ("1,0,USD,5.50\n", "minor units"),
+            ("", "no account rows"),
+        ] {
+            let error = import_rows(rows).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+}

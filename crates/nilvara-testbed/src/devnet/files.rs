@@ -1,0 +1,184 @@
+//! Writes the genesis, keys and node configuration of a devnet, and keeps those that exist.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use nilvara_config::{NodeConfig, get_balances_path, read_genesis, write_genesis, write_key_file};
+use nilvara_types::{Genesis, SecretKey, Signer};
+use rand::{SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
+
+use super::{DevnetOptions, options::apply_assignments, ports::NodeAddresses};
+use crate::{
+    AccountSet, NodeEntry,
+    manifest::GENESIS_FILE,
+    system::{count_cores, get_unix_time, rename_durably, write_atomically},
+};
+
+const TOTAL_FOUNDING_WEIGHT: f64 = 1e9;
+const EXPORTED_KEY_COUNT: usize = 4;
+const BOOTSTRAP_ADDRESS_COUNT: usize = 3;
+
+fn derive_node_key(options: &DevnetOptions, index: usize) -> SecretKey {
+    SecretKey::derive_insecure(&format!("devnet-{}-node", options.seed), index as u64)
+}
+
+/// Creates the genesis and the accounts, or checks that the existing genesis matches `options`.
+pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Result<Genesis> {
+    let parameters = apply_assignments(options.profile.to_parameters(), &options.parameter_overrides)?;
+    let accounts = match &options.accounts_file {
+        Some(path) => AccountSet::import(options.seed, path)?,
+        None => AccountSet::generate(options.seed, options.account_count)?,
+    };
+    let founders = (0..options.node_count).map(|index| Signer {
+        key: derive_node_key(options, index).public_key(),
+        weight: (options.get_weight_share(index) * TOTAL_FOUNDING_WEIGHT).ceil() as _,
+    });
+    // All machines of a deployment must compute the same genesis. Local devnets get distinct network ids instead.
+    let (name, timestamp_ms) = match options.hosts.is_empty() {
+        true => (format!("devnet-{:08x}", rand::random::<u32>()), get_unix_time().as_millis() as u64),
+        false => (format!("deployment-{}", options.seed), 0),
+    };
+    let balances = accounts.list_opening_balances();
+    let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &balances);
+
+    let path = directory.join(GENESIS_FILE);
+    if path.exists() {
+        let existing = read_genesis(&path)?;
+        check_same_network(&existing, &genesis).with_context(|| format!("cannot resume {}", directory.display()))?;
+        return Ok(existing);
+    }
+    accounts.write(directory)?;
+    let key_directory = directory.join("account-keys");
+    fs::create_dir_all(&key_directory)?;
+    for account in accounts.accounts.iter().take(EXPORTED_KEY_COUNT) {
+        let key_path = key_directory.join(format!("{}.key", account.index));
+        if !key_path.exists() {
+            write_key_file(&key_path, &accounts.derive_key(account.index))?;
+        }
+    }
+    // The genesis file appears last, because its presence marks the other files as complete.
+    let temporary_path = directory.join("genesis.new.json");
+    write_genesis(&temporary_path, &genesis, &balances)?;
+    rename_durably(&get_balances_path(&temporary_path), &get_balances_path(&path))?;
+    rename_durably(&temporary_path, &path)?;
+    Ok(genesis)
+}
+
+fn check_same_network(existing: &Genesis, requested: &Genesis) -> Result<()> {
+    let has_same_accounts = existing.opening_balances_hash == requested.opening_balances_hash
+        && existing.currencies == requested.currencies;
+    for (is_same, option_names) in [
+        (existing.founders == requested.founders, "--nodes, --attacker-share or --seed"),
+        (existing.parameters == requested.parameters, "--profile or --parameter"),
+        (has_same_accounts, "--accounts or --account-count"),
+    ] {
+        ensure!(is_same, "it was created with another {option_names}; repeat those options or use a new directory");
+    }
+    Ok(())
+}
+
+pub(super) fn describe_node(
+    options: &DevnetOptions,
+    directory: &Path,
+    binary: &Path,
+    index: usize,
+    addresses: &NodeAddresses,
+) -> NodeEntry {
+    let node_directory = directory.join("nodes").join(index.to_string());
+    let config_file = node_directory.join("node.toml");
+    let attack = options.attack.as_deref().filter(|_| index >= options.count_honest_nodes());
+    let (binary, config_argument) = (binary.to_string_lossy(), config_file.to_string_lossy());
+    let command: &[&str] = match attack {
+        Some(attack) => &[&binary, "attacker", "--config", &config_argument, "--attack", attack],
+        None => &[&binary, "node", "--config", &config_argument],
+    };
+    NodeEntry {
+        index,
+        api_url: addresses.api_url.clone(),
+        peer_address: addresses.advertised.clone(),
+        pid: None,
+        command: command.iter().map(ToString::to_string).collect(),
+        data_directory: node_directory.join("data"),
+        config_file,
+        log_file: node_directory.join("node.log"),
+        honest: attack.is_none(),
+        weight_share: options.get_weight_share(index),
+    }
+}
+
+/// Writes the node's key, first signing state and configuration. An existing configuration keeps its settings, apart
+/// from the addresses and `--set`.
+pub(super) fn prepare_node(
+    options: &DevnetOptions,
+    genesis: &Genesis,
+    node: &NodeEntry,
+    addresses: &[NodeAddresses],
+) -> Result<()> {
+    let key_file = node.config_file.with_file_name("node.key");
+    // Only a new key gets a first signing state. A node whose data was deleted must find its disk empty.
+    if !key_file.exists() {
+        let key = derive_node_key(options, node.index);
+        if !node.data_directory.exists() {
+            fs::create_dir_all(&node.data_directory)?;
+            nilvara_storage::initialize_signing_state(&node.data_directory, &key.public_key())?;
+        }
+        write_key_file(&key_file, &key)?;
+    }
+
+    let mut config = if node.config_file.exists() {
+        toml::from_str(&fs::read_to_string(&node.config_file)?)?
+    } else {
+        let total_hash_rate = genesis.parameters.get_vote_rate() * genesis.parameters.initial_vote_work as f64;
+        let mut config = NodeConfig {
+            genesis_file: Path::new("../..").join(GENESIS_FILE),
+            key_file: "node.key".into(),
+            data_directory: "data".into(),
+            hash_rate: total_hash_rate * node.weight_share,
+            ..NodeConfig::default()
+        };
+        let cores_per_node = count_cores().div_ceil(options.list_local_nodes().len());
+        config.ledger.verifier_thread_count = Some(cores_per_node.min(8));
+        config
+    };
+    let own_addresses = &addresses[node.index];
+    config.api.listen_address = own_addresses.api_listener;
+    config.network.listen_address = own_addresses.peer_listener;
+    config.network.advertised_address = Some(own_addresses.advertised.clone());
+    config.network.bootstrap_addresses =
+        choose_bootstrap_nodes(options, node.index).iter().map(|&index| addresses[index].advertised.clone()).collect();
+    write_atomically(&node.config_file, toml::to_string(&apply_assignments(config, &options.config_overrides)?)?)
+}
+
+/// Chooses honest nodes with lower indexes, so the bootstrap graph is connected and no node is dialed by all others.
+fn choose_bootstrap_nodes(options: &DevnetOptions, index: usize) -> Vec<usize> {
+    let candidate_count = index.max(BOOTSTRAP_ADDRESS_COUNT + 1).min(options.count_honest_nodes());
+    let candidates = (0..candidate_count).filter(|&candidate| candidate != index);
+    candidates.sample(&mut ChaCha8Rng::seed_from_u64(options.seed ^ index as u64), BOOTSTRAP_ADDRESS_COUNT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn machines_of_a_deployment_compute_the_same_genesis() {
+        let compute_network_id = |host_index, seed| {
+            let directory = tempfile::tempdir().unwrap();
+            let hosts = vec!["a".into(), "b".into()];
+            let options = DevnetOptions { hosts, host_index, seed, ..DevnetOptions::new("", 8) };
+            prepare_genesis(&options, directory.path()).unwrap().compute_network_id()
+        };
+        assert_eq!(compute_network_id(None, 1), compute_network_id(Some(1), 1));
+        assert_ne!(compute_network_id(None, 1), compute_network_id(None, 2));
+    }
+
+    #[test]
+    fn resuming_keeps_the_genesis_and_refuses_other_options() {
+        let directory = tempfile::tempdir().unwrap();
+        let prepare = |node_count| prepare_genesis(&DevnetOptions::new("", node_count), directory.path());
+        let genesis = prepare(4).unwrap();
+        assert!(format!("{:#}", prepare(5).unwrap_err()).contains("another --nodes"));
+        assert_eq!(prepare(4).unwrap(), genesis);
+    }
+}
