@@ -170,12 +170,7 @@ impl BlockTree {
     pub fn insert_votes(&mut self, parent: &Hash, votes: &[Vote], now: Duration) -> usize {
         let block = self.get_block_mut(parent);
         let old_count = block.votes.len();
-        for vote in votes {
-            if block.fingerprints.insert(vote.get_fingerprint()) {
-                block.votes.push(*vote);
-                block.vote_times.push(now);
-            }
-        }
+        votes.iter().for_each(|vote| block.insert_vote(vote, now));
         let new_count = block.votes.len() - old_count;
         let work = new_count as u128 * u128::from(block.vote_work());
         if new_count > 0 && block.validated_at.is_some() {
@@ -304,15 +299,20 @@ impl BlockTree {
         removed
     }
 
-    /// Removes a childless block that is off the best chain, and the support that its votes gave to its ancestors.
-    pub fn evict_leaf(&mut self, hash: &Hash) {
+    /// Removes a block that is off the best chain, its descendants, and the support that they gave to its ancestors.
+    /// Returns the removed blocks.
+    pub fn evict_subtree(&mut self, hash: &Hash) -> Vec<Hash> {
         let block = &self.blocks[hash];
+        let removed: Vec<Hash> = self.list_subtree(block).map(TreeBlock::hash).collect();
         let (parent, height, support) = (block.parent(), block.height(), block.side_support);
         self.add_support(*hash, height, -(support as i128));
-        self.blocks.remove(hash);
+        for hash in &removed {
+            self.blocks.remove(hash);
+        }
         self.get_block_mut(&parent).children.retain(|child| child != hash);
         self.record_absent_child(&parent, support);
         self.mark_stale(self.root_height);
+        removed
     }
 
     /// Frees the votes on the block. They still count, and their duplicates are still recognized.

@@ -7,6 +7,9 @@ use nilvara_types::{Block, Hash, Vote, Work};
 
 use crate::Omission;
 
+/// Only the miners of this many smallest votes on a block propose a child.
+const LEADING_VOTE_COUNT: usize = 16;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PayloadState {
     Unchecked,
@@ -30,7 +33,8 @@ pub struct TreeBlock {
     pub(super) absent_child_support: u128,
     pub(super) votes: Vec<Vote>,
     pub(super) vote_times: Vec<Duration>,
-    pub(super) fingerprints: HashSet<u64>,
+    leading_votes: Vec<Vote>,
+    fingerprints: HashSet<u64>,
 }
 
 impl TreeBlock {
@@ -48,6 +52,7 @@ impl TreeBlock {
             absent_child_support: 0,
             votes: Vec::with_capacity(capacity),
             vote_times: Vec::with_capacity(capacity),
+            leading_votes: Vec::with_capacity(LEADING_VOTE_COUNT),
             fingerprints: HashSet::with_capacity_and_hasher(capacity, Default::default()),
         }
     }
@@ -118,6 +123,25 @@ impl TreeBlock {
     pub fn list_votes_arrived_by(&self, time: Duration) -> &[Vote] {
         let times = &self.vote_times[self.vote_times.len() - self.votes.len()..];
         &self.votes[..times.partition_point(|arrival| *arrival <= time)]
+    }
+
+    /// The smallest votes directly on this block, by ascending hash.
+    pub fn leading_votes(&self) -> &[Vote] {
+        &self.leading_votes
+    }
+
+    /// Adds `vote` unless it is a duplicate.
+    pub(super) fn insert_vote(&mut self, vote: &Vote, now: Duration) {
+        if !self.fingerprints.insert(vote.get_fingerprint()) {
+            return;
+        }
+        self.votes.push(*vote);
+        self.vote_times.push(now);
+        if self.leading_votes.get(LEADING_VOTE_COUNT - 1).is_none_or(|last| vote.hash() < last.hash()) {
+            self.leading_votes.truncate(LEADING_VOTE_COUNT - 1);
+            let index = self.leading_votes.partition_point(|other| other.hash() < vote.hash());
+            self.leading_votes.insert(index, *vote);
+        }
     }
 
     pub(super) fn compute_direct_work(&self) -> u128 {
