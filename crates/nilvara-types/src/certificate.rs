@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, PublicKey, Signature, SignatureClaim, hash::Hash, verify_batch};
+use crate::{Domain, NetworkId, PublicKey, Signature, SignatureClaim, hash::Hash, verify_batch};
 
 /// An index into [`SignerTable::signers`].
 pub type SignerIndex = u16;
@@ -131,4 +131,28 @@ pub struct TieBreak {
     pub height: u64,
     pub block: Hash,
     pub signature: Signature,
+}
+
+impl TieBreak {
+    pub fn compute_signing_hash(&self) -> Hash {
+        Hash::compute(Domain::TieBreak, &(self.boundary, self.height, self.block))
+    }
+}
+
+/// A signer's periodic signed timestamp, from which other nodes measure its delay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub key: PublicKey,
+    /// The signer's wall clock, in milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
+    pub final_height: u64,
+    /// Whether the signer has caught up and the restart rule lets it sign.
+    pub is_signing: bool,
+    pub signature: Signature,
+}
+
+impl Heartbeat {
+    pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
+        Hash::compute(Domain::Heartbeat, &(network_id, self.timestamp_ms, self.final_height, self.is_signing))
+    }
 }

@@ -35,6 +35,7 @@ pub enum Domain {
     Gossip = 21,
     Checkpoint = 22,
     LedgerChunk = 23,
+    Heartbeat = 30,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attestation, Block, Certificate, TieBreak, Vote, hash::Hash};
+use crate::{Attestation, Block, Certificate, Heartbeat, TieBreak, Vote, hash::Hash};
 
 /// Names one connected peer within one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,6 +17,7 @@ pub enum ConsensusMessage {
     Attestation(Attestation),
     Certificate(Certificate),
     TieBreak(TieBreak),
+    Heartbeat(Heartbeat),
     /// Sent to one peer, and never gossiped.
     BranchRequest(BranchRequest),
 }
