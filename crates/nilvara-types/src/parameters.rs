@@ -20,7 +20,7 @@ pub struct Parameters {
     pub attacker_share: f64,
     /// `ε`, per block.
     pub risk_bound: f64,
-    /// `θ₁`, of the bound on when a rival can have started.
+    /// `θ₁`, of the bound on the attacker's votes in a rival's quorum.
     pub start_theta: f64,
     /// `θ₂`, of the vote margin.
     pub margin_theta: f64,
@@ -74,9 +74,9 @@ impl Profile {
 
     pub fn to_parameters(self) -> Parameters {
         let (votes_per_block, block_interval_ms, start_theta, margin_theta) = match self {
-            Self::Fast => (512, 2_000, 0.2, 0.15),
-            Self::OneBlock => (1024, 15_000, 0.2, 0.15),
-            Self::K51 => (51, 15_000, 0.9, 0.45),
+            Self::Fast => (512, 1_000, 0.25, 0.11),
+            Self::OneBlock => (1024, 15_000, 0.19, 0.18),
+            Self::K51 => (51, 15_000, 0.57, 0.41),
         };
         Parameters {
             votes_per_block,
@@ -91,7 +91,7 @@ impl Profile {
             leader_timeout_ms: 2_000,
             holdout_ms: 2_000,
             late_vote_heights: 16,
-            stall_heights: 48,
+            stall_heights: (96_000 / block_interval_ms).max(48),
 
             stall_timeout_ms: 10_000,
             epoch_length: 3_600_000 / block_interval_ms,
