@@ -2,6 +2,7 @@
 
 mod consensus;
 mod engine;
+pub mod finality;
 mod omission;
 mod status;
 mod tree;

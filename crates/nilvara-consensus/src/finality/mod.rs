@@ -1,0 +1,369 @@
+//! Certificates: collects signatures, decides when this node signs, and finds the root and the final block.
+//!
+//! In each poll the engine calls, in order: [`Finality::poll_messages`]; [`Finality::find_finality_proof`] and
+//! [`Finality::handle_final_blocks`] while finality advances; [`Finality::find_root`]; and, after the fork choice and
+//! confirmation, [`Finality::poll_signing`].
+
+mod chain_view;
+mod conflict;
+mod delay_monitor;
+mod pool;
+mod repair;
+mod restart;
+pub mod safety;
+mod signing;
+mod tie_break;
+mod verification;
+
+use std::{sync::Arc, time::Duration};
+
+use nilvara_types::{
+    Attestation, Block, Certificate, CertificateError, Checkpoint, FinalityProof, Hash, Heartbeat, PeerId,
+    PendingReason, Phase, SignerIndex, SignerTable, Statement, TieBreak, Vote, is_quorum,
+};
+
+pub use self::{
+    chain_view::{BlockId, ChainView},
+    restart::{SIGNING_RECORD_VERSION, SigningRecord},
+    safety::{Refusal, SafetyRules, SafetyView, SigningState},
+    tie_break::draw_tie_break_signer,
+};
+use self::{
+    chain_view::{is_descendant, is_validated, list_ancestors, resolve_block},
+    conflict::FinalHistory,
+    delay_monitor::DelayMonitor,
+    pool::AttestationPool,
+    repair::RepairState,
+    restart::OwnVotes,
+    signing::Progress,
+    tie_break::TieBreaks,
+    verification::{Inbox, Received, SignedMessage, is_in_epoch},
+};
+use crate::{Effect, EngineSetup, LOCAL_PEER, Now, SigningStatus};
+
+struct Timeouts {
+    delay_bound: Duration,
+    /// Without a new final block for this long, the node resends signatures and reports why it withholds finality.
+    overdue: Duration,
+    /// Without a higher root or confirmed block for this long, the tie-break starts.
+    stall: Duration,
+    /// Without a new final block for this long, a restarted key resumes from its stored state.
+    restart: Duration,
+}
+
+impl Timeouts {
+    fn new(setup: &EngineSetup) -> Self {
+        let parameters = &setup.genesis.parameters;
+        let [delay_bound, block_interval, stall_timeout] =
+            [parameters.delay_bound_ms, parameters.block_interval_ms, parameters.stall_timeout_ms]
+                .map(Duration::from_millis);
+        Self {
+            delay_bound,
+            overdue: block_interval + delay_bound,
+            stall: 2 * block_interval + stall_timeout,
+            restart: setup.options.restart_timeout.unwrap_or(block_interval + 2 * (stall_timeout + delay_bound)),
+        }
+    }
+}
+
+pub struct Finality {
+    keyring: Arc<dyn crate::Keyring>,
+    timeouts: Timeouts,
+    sign_without_margin: bool,
+
+    checkpoint: Checkpoint,
+    previous_checkpoint: Option<Checkpoint>,
+    own_index: Option<SignerIndex>,
+    pool: AttestationPool,
+    tie_breaks: TieBreaks,
+    /// The last height for which the tie-break signer was drawn.
+    drawn_height: Option<u64>,
+    progress: Progress,
+
+    history: FinalHistory,
+    /// The latest commit certificate that finalized a block.
+    final_certificate: Option<Certificate>,
+    /// When the final block last changed.
+    advanced_at: Duration,
+    /// When the node was last syncing.
+    synced_at: Duration,
+    tip_height: u64,
+    is_syncing: bool,
+    is_halted: bool,
+
+    rules: SafetyRules,
+    relied_certificate: Option<Certificate>,
+    own_votes: OwnVotes,
+    last_signed_height: Option<u64>,
+
+    monitor: DelayMonitor,
+    next_heartbeat_at: Duration,
+    inbox: Inbox,
+    repair: RepairState,
+    queued_effects: Vec<Effect>,
+}
+
+impl Finality {
+    /// `checkpoint` starts the epoch that finalizes the child of the start block. A signing state that
+    /// [`SigningRecord::decode`] rejects counts as an empty disk.
+    pub fn new(setup: &EngineSetup, checkpoint: Checkpoint, now: Now) -> Self {
+        let genesis_block = BlockId { height: 0, hash: checkpoint.boundary };
+        let final_block = setup.snapshot.as_ref().map_or(genesis_block, |snapshot| (&snapshot.block).into());
+        let record = setup.signing_state.as_deref().and_then(|bytes| SigningRecord::decode(bytes).ok());
+        let timeouts = Timeouts::new(setup);
+        let monitor = DelayMonitor::new(now, timeouts.delay_bound, &checkpoint.table);
+        let key = setup.keyring.public_key();
+        let mut finality = Self {
+            keyring: setup.keyring.clone(),
+            timeouts,
+            sign_without_margin: setup.options.sign_without_margin,
+            own_index: checkpoint.table.find_index(&key),
+            pool: AttestationPool::new(&checkpoint.table, final_block.height),
+            checkpoint,
+            previous_checkpoint: None,
+            tie_breaks: TieBreaks::default(),
+            drawn_height: None,
+            progress: Progress::new(now),
+            history: FinalHistory::new(final_block),
+            final_certificate: None,
+            advanced_at: now.monotonic,
+            synced_at: now.monotonic,
+            tip_height: final_block.height,
+            is_syncing: false,
+            is_halted: false,
+            rules: SafetyRules::new(record.as_ref().map(|record| record.state)),
+            relied_certificate: record.and_then(|record| record.certificate),
+            own_votes: OwnVotes::default(),
+            last_signed_height: None,
+            // The offset spreads the heartbeats of nodes that start together.
+            next_heartbeat_at: now.monotonic + monitor.get_heartbeat_interval() * u32::from(key.0[0]) / 256,
+            monitor,
+            inbox: Inbox::default(),
+            repair: RepairState::default(),
+            queued_effects: Vec::new(),
+        };
+        finality.restore_relied_certificate();
+        finality
+    }
+
+    fn restore_relied_certificate(&mut self) {
+        if let Some(certificate) = &self.relied_certificate
+            && is_in_epoch(&certificate.statement, &self.checkpoint)
+        {
+            self.pool.insert_certificate(certificate.clone());
+        }
+    }
+
+    fn is_in_next_epoch(&self, statement: &Statement) -> bool {
+        statement.epoch == self.checkpoint.epoch + 1
+    }
+
+    pub fn handle_attestation(&mut self, now: Now, source: PeerId, attestation: Attestation) {
+        let is_deferred = self.is_in_next_epoch(&attestation.statement);
+        self.inbox
+            .push_message(Received { at: now, source, message: SignedMessage::Attestation(attestation) }, is_deferred);
+    }
+
+    pub fn handle_certificate(&mut self, source: PeerId, certificate: Certificate) {
+        let is_deferred = self.is_in_next_epoch(&certificate.statement);
+        self.inbox.push_certificate(source, certificate, is_deferred);
+    }
+
+    pub fn handle_tie_break(&mut self, now: Now, source: PeerId, tie_break: TieBreak) {
+        self.inbox.push_message(Received { at: now, source, message: SignedMessage::TieBreak(tie_break) }, false);
+    }
+
+    pub fn handle_heartbeat(&mut self, now: Now, source: PeerId, heartbeat: Heartbeat) {
+        self.inbox.push_message(Received { at: now, source, message: SignedMessage::Heartbeat(heartbeat) }, false);
+    }
+
+    /// Records a vote that this process has mined.
+    pub fn handle_own_vote(&mut self, vote: &Vote) {
+        self.own_votes.record_vote(vote);
+    }
+
+    pub fn handle_peer_connected(&mut self, peer: PeerId) {
+        self.repair.add_peer(peer);
+    }
+
+    pub fn handle_peer_disconnected(&mut self, peer: PeerId) {
+        self.repair.remove_peer(peer);
+        self.inbox.remove_peer(peer);
+    }
+
+    pub fn set_syncing(&mut self, is_syncing: bool) {
+        self.is_syncing = is_syncing;
+    }
+
+    /// Verifies and adopts a certificate from a block's body. `table` is that of the certificate's epoch and boundary.
+    pub fn verify_included_certificate(
+        &mut self,
+        certificate: &Certificate,
+        table: &SignerTable,
+    ) -> Result<(), CertificateError> {
+        self.verify_certificate(certificate, table)?;
+        match self.is_in_next_epoch(&certificate.statement) {
+            true => self.inbox.push_certificate(LOCAL_PEER, certificate.clone(), true),
+            false => self.accept_certificate(certificate),
+        }
+        Ok(())
+    }
+
+    /// Verifies and relays the received messages, and detects conflicting certificates.
+    pub fn poll_messages(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
+        self.tip_height = resolve_block(chain, chain.get_tip()).height;
+        self.tie_breaks.prune_below(self.history.get_height(), self.tip_height);
+        self.process_inbox(effects);
+        self.check_open_certificates(chain);
+        self.request_missing_blocks(now, chain, effects);
+        effects.append(&mut self.queued_effects);
+    }
+
+    fn list_open_commit_certificates(&self) -> impl Iterator<Item = &Certificate> + Clone {
+        self.pool.list_open_certificates().filter(|certificate| certificate.statement.phase == Phase::Commit)
+    }
+
+    /// Returns the proof of the highest block that can become final, which never lies beyond the epoch's end.
+    pub fn find_finality_proof(&self, chain: &impl ChainView) -> Option<FinalityProof> {
+        let certificate = self
+            .list_open_commit_certificates()
+            .find(|certificate| !self.is_halted && is_validated(chain, (&certificate.statement).into()))?;
+        let proven_height = certificate.statement.height.min(self.checkpoint.get_end_height());
+        let mut headers: Vec<_> = list_ancestors(chain, certificate.statement.block)
+            .take_while(|block| block.height() >= proven_height)
+            .map(|block| block.header().clone())
+            .collect();
+        headers.reverse();
+        Some(FinalityProof { headers, certificate: certificate.clone() })
+    }
+
+    /// Records consecutive final blocks of one epoch. `next_table` is present exactly if the last is a boundary.
+    pub fn handle_final_blocks(
+        &mut self,
+        now: Now,
+        blocks: &[Arc<Block>],
+        certificate: Option<&Certificate>,
+        next_table: Option<&SignerTable>,
+    ) {
+        let Some(last_block) = blocks.last().filter(|block| block.height() > self.history.get_height()) else { return };
+        blocks.iter().for_each(|block| self.history.append_block(block.into()));
+        self.advanced_at = now.monotonic;
+        if !self.rules.is_resumed()
+            && let Some(anchor_height) = self.own_votes.find_anchor_height(blocks)
+        {
+            self.rules.resume_at_anchor(anchor_height);
+        }
+        if let Some(certificate) = certificate {
+            self.final_certificate = Some(certificate.clone());
+            self.accept_certificate(certificate);
+        }
+        for open_certificate in self.list_open_commit_certificates().cloned().collect::<Vec<_>>() {
+            self.check_against_history(&open_certificate);
+        }
+        self.pool.prune_final(last_block.height());
+        if let Some(next_table) = next_table {
+            self.start_epoch(now, last_block.hash(), next_table);
+        }
+    }
+
+    fn start_epoch(&mut self, now: Now, boundary: Hash, table: &SignerTable) {
+        self.monitor.change_table(now, &self.checkpoint.table, table);
+        let checkpoint =
+            Checkpoint { epoch: self.checkpoint.epoch + 1, boundary, table: table.clone(), ..self.checkpoint };
+        self.previous_checkpoint = Some(std::mem::replace(&mut self.checkpoint, checkpoint));
+        self.own_index = table.find_index(&self.keyring.public_key());
+        self.pool = AttestationPool::new(table, self.history.get_height());
+        self.tie_breaks = TieBreaks::default();
+        self.drawn_height = None;
+        self.progress = Progress::new(now);
+        self.restore_relied_certificate();
+        self.inbox.release_deferred();
+    }
+
+    /// Returns the highest validated block with a certificate of this epoch, or else the final block.
+    pub fn find_root(&self, chain: &impl ChainView) -> Hash {
+        let root = self.pool.list_certified_blocks().find(|&block| is_validated(chain, block));
+        root.map_or(chain.get_final_block().hash(), |block| block.hash)
+    }
+
+    /// Signs and resends what is due, and returns the monotonic time by which the engine must poll again.
+    pub fn poll_signing(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) -> Duration {
+        effects.append(&mut self.queued_effects);
+        if self.is_syncing {
+            self.synced_at = now.monotonic;
+        }
+        self.send_heartbeat(now, effects);
+        let next_evaluation_at = self.monitor.evaluate_samples(now, &self.checkpoint.table, self.history.get_height());
+        self.sign_blocks(now, chain, effects);
+        self.resend_signatures(now, effects);
+        // An epoch change has released deferred messages if the inbox is not empty here.
+        if self.inbox.is_empty() { next_evaluation_at.min(self.next_heartbeat_at) } else { now.monotonic }
+    }
+
+    /// Returns the highest known certificate of `phase` on `parent` or one of its ancestors. A commit certificate may
+    /// be of the previous epoch.
+    pub fn find_highest_certificate(
+        &self,
+        chain: &impl ChainView,
+        parent: &Hash,
+        phase: Phase,
+    ) -> Option<&Certificate> {
+        let parent = resolve_block(chain, *parent);
+        self.pool.list_certificates().chain(&self.final_certificate).find(|certificate| {
+            let block = BlockId::from(&certificate.statement);
+            certificate.statement.phase == phase
+                && (self.history.find_block(block.height) == Some(block) || is_descendant(chain, parent, block))
+        })
+    }
+
+    /// Returns the blocks that signatures name and that the node may need to sign or finalize.
+    pub fn list_pinned_blocks(&self) -> Vec<Hash> {
+        let own_prepare = self.rules.get_state().find_for_epoch(self.checkpoint.epoch).map(|state| state.prepared);
+        (self.pool.list_certified_blocks().chain(self.pool.list_supported_blocks()))
+            .chain(self.tie_breaks.list_blocks())
+            .chain(own_prepare)
+            .filter(|block| block.height > self.history.get_height())
+            .map(|block| block.hash)
+            .collect()
+    }
+
+    pub fn get_checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint
+    }
+
+    pub fn get_status(&self, now: Now) -> SigningStatus {
+        let table = &self.checkpoint.table;
+        let weights = self.monitor.get_weights();
+        let compute_share = |weight: u128| weight as f64 / weights.total.max(1) as f64;
+        SigningStatus {
+            epoch: self.checkpoint.epoch,
+            signer_count: table.signers.len(),
+            signer_risk: table.signer_risk,
+            own_weight_share: self
+                .own_index
+                .map_or(0.0, |index| compute_share(table.signers[usize::from(index)].weight.into())),
+            is_signing: self.find_resumed_rules(now).is_some(),
+            last_signed_height: self.last_signed_height,
+            participating_weight_share: compute_share(weights.signing),
+            late_weight_share: compute_share(weights.present - weights.timely),
+            measured_delay: self.monitor.measure_quorum_delay(now, table),
+            is_halted: self.is_halted,
+        }
+    }
+
+    fn is_finality_overdue(&self, now: Now) -> bool {
+        now.monotonic >= self.advanced_at + self.timeouts.overdue
+    }
+
+    /// Returns `Syncing`, `DelayExceeded` or `InsufficientSigners` if that is why finality does not advance.
+    pub fn find_withheld_reason(&self, now: Now) -> Option<PendingReason> {
+        if self.is_syncing {
+            return Some(PendingReason::Syncing);
+        }
+        let weights = self.monitor.get_weights();
+        let lacks_signers = self.is_halted || !is_quorum(weights.signing, weights.total);
+        let reason =
+            self.monitor.find_suspension_reason().or(lacks_signers.then_some(PendingReason::InsufficientSigners));
+        reason.filter(|_| self.is_finality_overdue(now))
+    }
+}

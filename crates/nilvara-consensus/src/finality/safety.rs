@@ -1,0 +1,177 @@
+//! The safety rules. Every prepare and commit signature passes through [`SafetyRules::authorize`].
+//!
+//! The rules hold for any delay and any signing policy. `docs/protocol.md` has the proof, and `nilvara-model-check`
+//! explores this module exhaustively.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{Phase, Statement};
+
+use super::BlockId;
+
+/// The verified facts that the rules consult.
+pub trait SafetyView {
+    /// Returns the epoch that finalizes the child of the final block.
+    fn get_epoch(&self) -> u64;
+    fn get_final_block(&self) -> BlockId;
+    /// Returns whether `block` is validated and is `ancestor` or one of its descendants. False if unknown.
+    fn is_descendant(&self, block: BlockId, ancestor: BlockId) -> bool;
+    /// Returns the blocks with a prepare or commit certificate of this epoch.
+    fn list_certified_blocks(&self) -> impl Iterator<Item = BlockId>;
+}
+
+/// A constant-size summary of what a key has signed. The default is the state of a key that has never signed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct SigningState {
+    /// The height of the last restart anchor. The key signs nothing while its node's final block is lower.
+    pub anchor_height: u64,
+    /// The epoch that the remaining fields describe.
+    pub epoch: u64,
+    /// The highest prepared block.
+    pub prepared: BlockId,
+    /// Every prepared block above this height is `prepared` or one of its ancestors.
+    pub fork_height: u64,
+    /// The height of the highest commit, or 0.
+    pub commit_height: u64,
+}
+
+impl SigningState {
+    /// Returns the state that applies in `epoch`, or `None` if the key has signed in a later epoch.
+    pub fn find_for_epoch(self, epoch: u64) -> Option<Self> {
+        let fresh_state = Self { anchor_height: self.anchor_height, epoch, ..Self::default() };
+        (epoch >= self.epoch).then_some(if epoch == self.epoch { self } else { fresh_state })
+    }
+}
+
+/// The rule that forbids a signature.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refusal {
+    /// The key has not resumed since start-up.
+    NotResumed,
+    /// The statement is not of the node's epoch, or the node is behind the signing state.
+    WrongEpochOrBehind,
+    /// The block is not a validated, strict descendant of the final block.
+    NotAboveFinal,
+    /// A prepare must be higher than every earlier prepare.
+    HeightAlreadyPrepared,
+    /// A prepare must strictly extend a certified or final block at or above the highest commit.
+    Locked,
+    /// A commit needs a prepare certificate.
+    NotCertified,
+    /// Every higher prepared block must extend a committed block.
+    ConflictingPrepare,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Mode {
+    StartedFromEmptyDisk,
+    StartedFromStoredState,
+    Resumed,
+}
+
+/// The signing state of one key in one process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct SafetyRules {
+    state: SigningState,
+    mode: Mode,
+}
+
+impl SafetyRules {
+    /// `stored_state` is `None` on an empty disk. The key signs nothing until one of the `resume` methods succeeds.
+    pub fn new(stored_state: Option<SigningState>) -> Self {
+        let mode = if stored_state.is_some() { Mode::StartedFromStoredState } else { Mode::StartedFromEmptyDisk };
+        Self { state: stored_state.unwrap_or_default(), mode }
+    }
+
+    pub fn get_state(&self) -> SigningState {
+        self.state
+    }
+
+    pub fn is_resumed(&self) -> bool {
+        self.mode == Mode::Resumed
+    }
+
+    /// Resumes above a final block at `anchor_height` that was created after start-up. Safe with any disk, because no
+    /// forgotten signature names a descendant of that block.
+    pub fn resume_at_anchor(&mut self, anchor_height: u64) {
+        self.state.anchor_height = self.state.anchor_height.max(anchor_height);
+        self.mode = Mode::Resumed;
+    }
+
+    /// Resumes on the assumption that the stored state is current. Has no effect after a start from an empty disk.
+    pub fn resume_from_stored_state(&mut self) {
+        if self.mode == Mode::StartedFromStoredState {
+            self.mode = Mode::Resumed;
+        }
+    }
+
+    /// Raises the state to cover a verified signature of this key that a peer has returned.
+    pub fn observe_own_signature(&mut self, statement: &Statement) {
+        let Some(mut state) = self.state.find_for_epoch(statement.epoch) else { return };
+        let block = BlockId::from(statement);
+        match statement.phase {
+            Phase::Prepare if block.height >= state.prepared.height && block != state.prepared => {
+                state.prepared = block;
+                state.fork_height = block.height;
+            }
+            Phase::Prepare => {}
+            Phase::Commit => state.commit_height = state.commit_height.max(block.height),
+        }
+        self.state = state;
+    }
+
+    /// Records `statement` as signed if the rules allow it, and returns the block whose certificate that relies on.
+    /// The caller makes the state, that certificate and the blocks durable before it sends the signature.
+    pub fn authorize(&mut self, statement: &Statement, view: &impl SafetyView) -> Result<Option<BlockId>, Refusal> {
+        if !self.is_resumed() {
+            return Err(Refusal::NotResumed);
+        }
+        let (block, final_block) = (BlockId::from(statement), view.get_final_block());
+        let mut state = self.state.find_for_epoch(statement.epoch).ok_or(Refusal::WrongEpochOrBehind)?;
+        if statement.epoch != view.get_epoch() || final_block.height < state.anchor_height {
+            return Err(Refusal::WrongEpochOrBehind);
+        }
+        if block.height <= final_block.height || !view.is_descendant(block, final_block) {
+            return Err(Refusal::NotAboveFinal);
+        }
+        let certified_block = match statement.phase {
+            Phase::Prepare => record_prepare(&mut state, block, view)?,
+            Phase::Commit => record_commit(&mut state, block, view)?,
+        };
+        self.state = state;
+        Ok(certified_block)
+    }
+}
+
+fn record_prepare(
+    state: &mut SigningState,
+    block: BlockId,
+    view: &impl SafetyView,
+) -> Result<Option<BlockId>, Refusal> {
+    if block.height <= state.prepared.height {
+        return Err(Refusal::HeightAlreadyPrepared);
+    }
+    let mut justification = None;
+    if state.commit_height > view.get_final_block().height {
+        let heights = state.commit_height..block.height;
+        let is_justification =
+            |certified: &BlockId| heights.contains(&certified.height) && view.is_descendant(block, *certified);
+        justification = Some(view.list_certified_blocks().find(is_justification).ok_or(Refusal::Locked)?);
+    }
+    if !view.is_descendant(block, state.prepared) {
+        state.fork_height = state.prepared.height;
+    }
+    state.prepared = block;
+    Ok(justification)
+}
+
+fn record_commit(state: &mut SigningState, block: BlockId, view: &impl SafetyView) -> Result<Option<BlockId>, Refusal> {
+    if !view.list_certified_blocks().any(|certified| certified == block) {
+        return Err(Refusal::NotCertified);
+    }
+    let has_higher_prepare = state.prepared.height > block.height;
+    if state.fork_height > block.height || (has_higher_prepare && !view.is_descendant(state.prepared, block)) {
+        return Err(Refusal::ConflictingPrepare);
+    }
+    state.commit_height = state.commit_height.max(block.height);
+    Ok(Some(block))
+}
