@@ -33,8 +33,8 @@ pub struct TreeBlock {
     pub(super) absent_child_support: u128,
     pub(super) votes: Vec<Vote>,
     pub(super) vote_times: Vec<Duration>,
-    leading_votes: Vec<Vote>,
-    fingerprints: HashSet<u64>,
+    pub(super) leading_votes: Vec<Vote>,
+    pub(super) fingerprints: HashSet<u64>,
 }
 
 impl TreeBlock {
