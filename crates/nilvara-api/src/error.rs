@@ -12,10 +12,8 @@ pub enum ErrorCode {
     InvalidTransaction,
     /// The sender's native balance does not cover the fee.
     UnfundedFee,
-    /// The node holds another pending transaction with this sequence number. Either may still become final.
+    /// The node holds too many pending transactions with this sequence number. Any of them may still become final.
     SequenceInUse,
-    /// The sequence number is too far above the lane's next one.
-    SequenceTooHigh,
     ForbiddenHost,
     NotFound,
     MethodNotAllowed,
@@ -26,6 +24,8 @@ pub enum ErrorCode {
     UnsupportedMediaType,
     Overloaded,
     Syncing,
+    /// Finality is withheld. Only the readiness check returns this.
+    NotReady,
     Internal,
 }
 
@@ -38,13 +38,13 @@ impl ErrorCode {
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,
             Self::RequestTimeout => 408,
-            Self::SequenceInUse | Self::SequenceTooHigh => 409,
+            Self::SequenceInUse => 409,
             Self::HistoryUnavailable => 410,
             Self::RequestTooLarge => 413,
             Self::UnsupportedMediaType => 415,
             Self::Overloaded => 429,
             Self::Internal => 500,
-            Self::Syncing => 503,
+            Self::Syncing | Self::NotReady => 503,
         }
     }
 

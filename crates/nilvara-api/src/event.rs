@@ -2,7 +2,7 @@
 
 use std::{fmt, str::FromStr};
 
-use nilvara_types::{Amount, AssetId, Operation, ParseError, PublicKey, TransactionBody, TransactionId};
+use nilvara_types::{Amount, AssetId, Genesis, Operation, ParseError, PublicKey, TransactionBody, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{
     DeserializeFromStr, DisplayFromStr, SerializeDisplay, StringWithSeparator, formats::CommaSeparator, serde_as,
@@ -64,6 +64,15 @@ pub struct Leg<'a> {
     pub asset: AssetId,
     pub amount: Amount,
     pub reference: &'a str,
+}
+
+impl Leg<'_> {
+    /// Returns `None` if `genesis` does not define the asset.
+    pub fn to_view(self, genesis: &Genesis) -> Option<TransferView> {
+        let Self { operation_index, kind, sender, recipient, amount, .. } = self;
+        let asset = genesis.currencies.get(usize::from(self.asset))?.code.clone();
+        Some(TransferView { operation_index, kind, sender, recipient, asset, amount, reference: self.reference.into() })
+    }
 }
 
 /// Returns the movements of funds that `body` requests, in order.

@@ -47,7 +47,7 @@ pub struct ConsensusView {
     pub vote_work: u64,
     /// Votes per second.
     pub measured_vote_rate: f64,
-    pub mempool_transaction_count: usize,
+    pub pending_transaction_count: usize,
     /// The validated blocks above the final block, by ascending height.
     pub blocks: Vec<TentativeBlockView>,
     pub signing: SigningView,

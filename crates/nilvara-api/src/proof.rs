@@ -41,6 +41,17 @@ pub struct CheckpointView {
     pub checkpoint: Encoded<Checkpoint>,
 }
 
+impl From<Checkpoint> for CheckpointView {
+    fn from(checkpoint: Checkpoint) -> Self {
+        Self {
+            epoch: checkpoint.epoch,
+            boundary_hash: checkpoint.boundary,
+            checkpoint_hash: checkpoint.compute_hash(),
+            checkpoint: Encoded(checkpoint),
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]

@@ -21,6 +21,11 @@ pub enum Status {
 }
 
 impl Status {
+    /// Returns the status of a transaction whose sequence number a final block has consumed.
+    pub fn from_rejection(rejection: Option<RejectionReason>) -> Self {
+        if rejection.is_some() { Self::Rejected } else { Self::Final }
+    }
+
     /// Returns whether the status is permanent.
     pub fn is_outcome(self) -> bool {
         matches!(self, Self::Final | Self::Rejected)
@@ -109,6 +114,13 @@ pub struct TransactionStatus {
     /// Present in the result of a submission that this node refused. A refusal is not an outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,
+}
+
+impl TransactionStatus {
+    /// Returns the status with its reason, such as `pending (awaiting_votes)`.
+    pub fn describe_state(&self) -> String {
+        self.reason.map_or_else(|| self.status.to_string(), |reason| format!("{} ({reason})", self.status))
+    }
 }
 
 /// Has exactly one of its two fields.

@@ -37,11 +37,15 @@ pub struct NodeConfig {
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
     pub listen_address: SocketAddr,
+    /// The limit on open connections. Waiting requests may use half of them, and streams a quarter.
+    pub max_connection_count: u16,
+    /// Host names besides `localhost` that a loopback listener accepts, such as the name of a reverse proxy.
+    pub allowed_hosts: Vec<String>,
 }
 
 impl Default for ApiConfig {
     fn default() -> Self {
-        Self { listen_address: ([127, 0, 0, 1], 7420).into() }
+        Self { listen_address: ([127, 0, 0, 1], 7420).into(), max_connection_count: 4_096, allowed_hosts: Vec::new() }
     }
 }
 

@@ -1,1 +1,14 @@
 //! The HTTP server of a node.
+
+mod backend;
+mod context;
+mod dashboard;
+mod error;
+mod extract;
+mod history;
+mod lookup;
+mod routes;
+mod server;
+
+pub use backend::*;
+pub use server::serve_api;

@@ -1,0 +1,150 @@
+//! The state that all requests share, and the limits on their resources.
+
+use std::{num::NonZeroUsize, sync::Arc};
+
+use lru::LruCache;
+use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Risk};
+use nilvara_config::ApiConfig;
+use nilvara_storage::{Lookup, StoreReader};
+use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, watch};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Backend, FinalityState,
+    error::{HttpError, Result},
+};
+
+/// The limit on the request bodies that are being received or processed.
+const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
+/// The limit on the ids of all batch look-ups in progress.
+const MAX_LOOKUP_ID_COUNT: usize = 1 << 18;
+const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(4).expect("4 is not zero");
+const THREADS_PER_POOL: usize = 2;
+
+type StoredBlock = (ExecutedBlock, BlockRisk);
+
+/// Blocking work runs in two pools, so that a status query never queues behind a scan.
+#[derive(Clone, Copy)]
+pub enum Pool {
+    PointReads,
+    Scans,
+}
+
+pub struct Context {
+    pub backend: Arc<dyn Backend>,
+    pub network_id: NetworkId,
+    pub finality: watch::Receiver<FinalityState>,
+    pub shutdown: CancellationToken,
+    pub body_bytes: Limit,
+    pub lookup_ids: Limit,
+    pub waiters: Limit,
+    pub streams: Limit,
+    pools: [Arc<Semaphore>; 2],
+    blocks: Mutex<LruCache<u64, Arc<OnceCell<StoredBlock>>>>,
+}
+
+/// A bounded resource that refuses a request instead of queueing it.
+pub struct Limit {
+    semaphore: Arc<Semaphore>,
+    capacity: usize,
+    unit: &'static str,
+}
+
+impl Limit {
+    pub fn new(capacity: usize, unit: &'static str) -> Self {
+        Self { semaphore: Arc::new(Semaphore::new(capacity)), capacity, unit }
+    }
+
+    pub fn acquire_permits(&self, count: u32) -> Result<OwnedSemaphorePermit> {
+        self.semaphore.clone().try_acquire_many_owned(count).map_err(|_| {
+            let message = format!("the node is at its limit of {} {}; retry later", self.capacity, self.unit);
+            HttpError::new(ErrorCode::Overloaded, message)
+        })
+    }
+}
+
+impl Context {
+    pub fn new(backend: Arc<dyn Backend>, config: &ApiConfig) -> Self {
+        let connection_count = usize::from(config.max_connection_count);
+        Self {
+            network_id: backend.genesis().compute_network_id(),
+            finality: backend.watch_finality(),
+            backend,
+            shutdown: CancellationToken::new(),
+            body_bytes: Limit::new(MAX_BUFFERED_BODY_BYTES, "bytes of request bodies"),
+            lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),
+            waiters: Limit::new(connection_count / 2, "waiting requests"),
+            streams: Limit::new(connection_count / 4, "streams"),
+            pools: [(); 2].map(|()| Arc::new(Semaphore::new(THREADS_PER_POOL))),
+            blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
+        }
+    }
+
+    pub fn get_final_height(&self) -> u64 {
+        self.finality.borrow().height
+    }
+
+    /// Returns the current figures of the final block at `height`, given the bounds stored with it.
+    pub fn compute_risk(&self, height: u64, stored: BlockRisk) -> Risk {
+        let bounds = self.finality.borrow().compute_current_risk(height, stored);
+        Risk::new(bounds, &self.backend.genesis().parameters)
+    }
+
+    /// Runs `work` on a blocking thread. The connection limit bounds the queue.
+    pub async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        pool: Pool,
+        work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = self.pools[pool as usize].clone().acquire_owned().await;
+        let context = self.clone();
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            work(&context)
+        });
+        task.await.map_err(HttpError::from_internal)?
+    }
+
+    /// Returns the final block at `height`. Concurrent readers of one height share one read.
+    pub async fn read_executed_block(self: &Arc<Self>, height: u64) -> Result<StoredBlock> {
+        let cell = self.blocks.lock().get_or_insert(height, Arc::default).clone();
+        let read_block = move |context: &Self| context.read_final(height, StoreReader::read_executed_block);
+        cell.get_or_try_init(|| self.run_blocking(Pool::Scans, read_block)).await.cloned()
+    }
+
+    /// Returns what `read` finds in the store for `height`, or an error that says why there is nothing.
+    pub fn read_final<T>(
+        &self,
+        height: u64,
+        read: impl FnOnce(&StoreReader, u64) -> nilvara_storage::Result<Lookup<T>>,
+    ) -> Result<T> {
+        self.check_final(height)?;
+        let lookup = read(self.backend.store(), height)?;
+        lookup.into_option().ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
+    }
+
+    pub fn check_final(&self, height: u64) -> Result<()> {
+        let final_height = self.get_final_height();
+        if height > final_height {
+            let message = format!("height {height} is not final on this node, whose final height is {final_height}");
+            return Err(HttpError::new(ErrorCode::NotFound, message));
+        }
+        Ok(())
+    }
+
+    /// Checks that the store holds every final block from `first_height` on.
+    pub fn check_history(&self, first_height: u64) -> Result<()> {
+        if first_height < self.backend.store().get_first_contiguous_height() {
+            return Err(self.create_history_error(&format!("every block from height {first_height} on")));
+        }
+        Ok(())
+    }
+
+    pub fn create_history_error(&self, subject: &str) -> HttpError {
+        let first_height = self.backend.store().get_first_contiguous_height();
+        let message = format!("this node does not store {subject}; its history starts at height {first_height}");
+        HttpError::new(ErrorCode::HistoryUnavailable, message)
+    }
+}

@@ -1,0 +1,58 @@
+//! The routes. Each handler is registered once, for both the router and the OpenAPI schema.
+
+mod accounts;
+mod blocks;
+mod node;
+mod proofs;
+mod streams;
+mod transactions;
+
+use std::sync::Arc;
+
+use axum::{Json, Router, extract::State, http::Method, routing::get};
+use nilvara_api::{ErrorCode, Progress};
+use utoipa::OpenApi;
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use crate::{context::Context, dashboard, error::HttpError};
+
+type SharedContext = State<Arc<Context>>;
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Nilvara node API", description = "Amounts are decimal strings of minor units."),
+    components(schemas(Progress))
+)]
+struct Schema;
+
+pub fn build_router(context: Arc<Context>) -> Router {
+    let (router, mut schema) = OpenApiRouter::with_openapi(Schema::openapi())
+        .routes(routes!(node::get_status))
+        .routes(routes!(node::check_readiness))
+        .routes(routes!(node::get_network))
+        .routes(routes!(node::get_consensus))
+        .routes(routes!(node::get_metrics))
+        .routes(routes!(transactions::submit_transactions))
+        .routes(routes!(transactions::get_transaction))
+        .routes(routes!(transactions::get_transactions))
+        .routes(routes!(accounts::get_account))
+        .routes(routes!(accounts::get_history))
+        .routes(routes!(blocks::get_block))
+        .routes(routes!(blocks::get_block_transactions))
+        .routes(routes!(blocks::get_block_bytes))
+        .routes(routes!(streams::stream_events))
+        .routes(routes!(streams::stream_final_blocks))
+        .routes(routes!(proofs::get_transaction_proof))
+        .routes(routes!(proofs::get_epoch_proof))
+        .routes(routes!(proofs::get_checkpoint))
+        .split_for_parts();
+    schema.info.license = None;
+    router
+        .route("/openapi.json", get(Json(Arc::new(schema))))
+        .merge(dashboard::build_router())
+        .fallback(async || HttpError::new(ErrorCode::NotFound, "no such route; /openapi.json lists the routes"))
+        .method_not_allowed_fallback(async |method: Method| {
+            HttpError::new(ErrorCode::MethodNotAllowed, format!("this route does not accept {method}"))
+        })
+        .with_state(context)
+}

@@ -1,0 +1,113 @@
+//! The state of the node.
+
+use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
+use nilvara_api::{
+    ConsensusView, ErrorCode, ErrorResponse, NetworkInfo, NodeStatus, Reason, SigningView, TentativeBlockView,
+};
+use nilvara_consensus::{ConsensusStatus, SigningStatus, TentativeBlockStatus};
+
+use super::SharedContext;
+use crate::{
+    context::Context,
+    error::{HttpError, Result},
+};
+
+/// The durable final block, and why finality is withheld if it is.
+#[utoipa::path(get, path = "/v1/status", responses((status = OK, body = NodeStatus)))]
+pub async fn get_status(State(context): SharedContext) -> Json<NodeStatus> {
+    Json(build_status(&context, &context.backend.get_consensus_status()))
+}
+
+/// Succeeds while finality advances on this node.
+#[utoipa::path(get, path = "/v1/ready", responses(
+    (status = OK, body = NodeStatus),
+    (status = SERVICE_UNAVAILABLE, body = ErrorResponse),
+))]
+pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeStatus>> {
+    let consensus = context.backend.get_consensus_status();
+    let status = build_status(&context, &consensus);
+    match status.withheld_reason {
+        _ if consensus.signing.is_halted => {
+            Err(HttpError::new(ErrorCode::NotReady, "conflicting commit certificates have halted finality"))
+        }
+        Some(reason) => Err(HttpError::new(ErrorCode::NotReady, format!("finality is withheld: {reason}"))),
+        None => Ok(Json(status)),
+    }
+}
+
+/// The network's id and genesis: its currencies, fee and consensus parameters.
+#[utoipa::path(get, path = "/v1/network", responses((status = OK, body = NetworkInfo)))]
+pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
+    Json(NetworkInfo {
+        network_id: context.network_id,
+        software_version: env!("CARGO_PKG_VERSION").into(),
+        genesis: context.backend.genesis().clone(),
+    })
+}
+
+/// Tentative blocks with their vote margins, the signers' participation, and the peers.
+#[utoipa::path(get, path = "/v1/consensus", responses((status = OK, body = ConsensusView)))]
+pub async fn get_consensus(State(context): SharedContext) -> Json<ConsensusView> {
+    let consensus = context.backend.get_consensus_status();
+    Json(ConsensusView {
+        status: build_status(&context, &consensus),
+        miner: context.backend.miner(),
+        root_height: consensus.root_height,
+        tip_hash: consensus.tip_hash,
+        vote_work: consensus.vote_work,
+        measured_vote_rate: consensus.measured_vote_rate,
+        pending_transaction_count: context.backend.ledger().get_mempool_usage().pending_count,
+        blocks: consensus.blocks.iter().map(convert_block).collect(),
+        signing: convert_signing(&consensus.signing),
+        peers: context.backend.list_peers(),
+    })
+}
+
+/// Prometheus metrics.
+#[utoipa::path(get, path = "/metrics", responses((status = OK, content_type = "application/openmetrics-text")))]
+pub async fn get_metrics(State(context): SharedContext) -> impl IntoResponse {
+    ([(CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], context.backend.encode_metrics())
+}
+
+fn build_status(context: &Context, consensus: &ConsensusStatus) -> NodeStatus {
+    let first_stored_height = context.backend.store().get_first_contiguous_height();
+    let finality = context.finality.borrow();
+    NodeStatus {
+        network_id: context.network_id,
+        final_height: finality.height,
+        final_hash: finality.hash,
+        tip_height: consensus.tip_height.max(finality.height),
+        withheld_reason: consensus.withheld_reason.map(Reason::from),
+        first_stored_height,
+        is_signing: consensus.signing.is_signing,
+    }
+}
+
+fn convert_block(block: &TentativeBlockStatus) -> TentativeBlockView {
+    TentativeBlockView {
+        height: block.height,
+        hash: block.hash,
+        parent_hash: block.parent,
+        is_on_best_chain: block.is_on_best_chain,
+        is_held_out: block.is_held_out,
+        age_seconds: block.age.as_secs_f64(),
+        confirmed_after_seconds: block.confirmed_after.map(|duration| duration.as_secs_f64()),
+        support: block.support,
+        rival_support: block.rival_support,
+        required_margin: block.required_margin,
+    }
+}
+
+fn convert_signing(signing: &SigningStatus) -> SigningView {
+    SigningView {
+        epoch: signing.epoch,
+        signer_count: signing.signer_count,
+        signer_risk: signing.signer_risk,
+        own_weight_share: signing.own_weight_share,
+        last_signed_height: signing.last_signed_height,
+        participating_weight_share: signing.participating_weight_share,
+        late_weight_share: signing.late_weight_share,
+        measured_delay_seconds: signing.measured_delay.map(|duration| duration.as_secs_f64()),
+        is_halted: signing.is_halted,
+    }
+}

@@ -1,0 +1,86 @@
+//! The proofs from which a client builds a receipt.
+
+use axum::{Json, extract::State};
+use nilvara_api::{
+    CheckpointQuery, CheckpointView, Encoded, EpochProofView, ErrorCode, ErrorResponse, Reason, TransactionProof,
+};
+use nilvara_storage::StoreReader;
+use nilvara_types::{Checkpoint, EpochProof, RejectionReason, Transaction, TransactionId, merkle};
+
+use super::SharedContext;
+use crate::{
+    context::{Context, Pool},
+    error::{HttpError, Result},
+    extract::{Path, Query},
+    lookup::{Record, find_records},
+};
+
+/// Proves that a final block contains the transaction, and whether it settled there.
+#[utoipa::path(get, path = "/v1/transactions/{id}/proof", params(("id" = String, Path)), responses(
+    (status = OK, body = TransactionProof),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_transaction_proof(
+    State(context): SharedContext,
+    Path(id): Path<TransactionId>,
+) -> Result<Json<TransactionProof>> {
+    let outcome = match find_records(&context, &[id]).await?[0] {
+        Record::Outcome(outcome) if outcome.rejection != Some(RejectionReason::Conflict) => outcome,
+        Record::Unknown(Reason::HistoryUnavailable) => {
+            return Err(context.create_history_error("the block that consumed this sequence number"));
+        }
+        record => {
+            let status = record.to_status(&context, id);
+            let message = format!("no final block contains the transaction, which is {}", status.describe_state());
+            return Err(HttpError::new(ErrorCode::NotFound, message));
+        }
+    };
+    let (height, index) = (outcome.block.height, outcome.index as usize);
+    let (executed, _) = context.read_executed_block(height).await?;
+    let build_proof = move |context: &Context| {
+        Ok(Json(TransactionProof {
+            transaction: Encoded(executed.payload[index].clone()),
+            transaction_index: outcome.index,
+            merkle_path: merkle::build_path(executed.payload.iter().map(Transaction::witness_hash), index),
+            rejections: Encoded(executed.rejections.clone()),
+            finality: Encoded(context.read_final(height, StoreReader::read_finality_proof)?),
+        }))
+    };
+    context.run_blocking(Pool::Scans, build_proof).await
+}
+
+/// Proves the boundary that closes an epoch, and gives the next epoch's signer table.
+#[utoipa::path(get, path = "/v1/epochs/{epoch}/proof", params(("epoch" = u64, Path)), responses(
+    (status = OK, body = EpochProofView),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_epoch_proof(State(context): SharedContext, Path(epoch): Path<u64>) -> Result<Json<EpochProofView>> {
+    let proof = context.run_blocking(Pool::PointReads, move |context| read_epoch_proof(context, epoch)).await?;
+    Ok(Json(EpochProofView { epoch, proof: Encoded(proof) }))
+}
+
+/// The boundary and signer table that start an epoch.
+#[utoipa::path(get, path = "/v1/checkpoint", params(CheckpointQuery), responses(
+    (status = OK, body = CheckpointView),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_checkpoint(
+    State(context): SharedContext,
+    Query(query): Query<CheckpointQuery>,
+) -> Result<Json<CheckpointView>> {
+    let build_checkpoint = move |context: &Context| {
+        let mut checkpoint = Checkpoint::from_genesis(context.backend.genesis());
+        checkpoint.epoch = query.epoch.unwrap_or(context.get_final_height() / checkpoint.epoch_length);
+        if let Some(previous_epoch) = checkpoint.epoch.checked_sub(1) {
+            let proof = read_epoch_proof(context, previous_epoch)?;
+            (checkpoint.boundary, checkpoint.table) = (proof.finality.headers[0].compute_hash(), proof.next_table);
+        }
+        Ok(Json(checkpoint.into()))
+    };
+    context.run_blocking(Pool::PointReads, build_checkpoint).await
+}
+
+fn read_epoch_proof(context: &Context, epoch: u64) -> Result<EpochProof> {
+    let proof = context.backend.store().read_epoch_proof(epoch)?;
+    proof.ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("epoch {epoch} has not ended on this node")))
+}

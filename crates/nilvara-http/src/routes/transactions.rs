@@ -1,0 +1,181 @@
+//! Submission and status.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::State,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use borsh::BorshDeserialize;
+use nilvara_api::{
+    ApiError, ErrorCode, ErrorResponse, LookupRequest, MAX_BATCH_LENGTH, Reason, StatusList, SubmitRequest,
+    TransactionStatus, WaitQuery,
+};
+use nilvara_ledger::AdmissionError;
+use nilvara_types::{Transaction, TransactionId, verify_transactions};
+
+use super::SharedContext;
+use crate::{
+    SubmitError,
+    context::{Context, Pool},
+    error::{HttpError, Result, build_error_response},
+    extract::{Path, Query, RequestBody, check_batch_length},
+    lookup::{Outcome, Record, find_records, wait_for_statuses},
+};
+
+/// One submitted transaction, the backend's answer, and what the node knew about its id afterwards.
+struct Submission {
+    transaction: Transaction,
+    error: Option<SubmitError>,
+    record: Record,
+}
+
+/// Submits one or many signed transactions.
+///
+/// A binary body is the concatenation of their encodings. A resend has no further effect, and returns the current
+/// status. If any part of the body is malformed, nothing is submitted.
+#[utoipa::path(
+    post,
+    path = "/v1/transactions",
+    request_body(content((SubmitRequest = "application/json"), ("application/octet-stream"))),
+    responses(
+        (status = OK, body = StatusList, description = "No transaction was refused"),
+        (status = MULTI_STATUS, body = StatusList, description = "Some were refused; their results have an `error`"),
+        (status = "default", body = ErrorResponse, description = "All were refused, or the request is invalid"),
+    )
+)]
+pub async fn submit_transactions(State(context): SharedContext, body: RequestBody) -> Result<Response> {
+    let transactions = if body.is_binary { decode_binary(&body.bytes) } else { decode_json(&body) }?;
+    check_batch_length(transactions.len(), "transactions")?;
+    let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
+    let answers = context.backend.submit_transactions(transactions.clone()).await;
+    let records = find_records(&context, &ids).await?;
+    let submissions = transactions.into_iter().zip(answers).zip(records);
+    let submissions =
+        submissions.map(|((transaction, answer), record)| Submission { transaction, error: answer.err(), record });
+    let submissions = verify_remaining_signatures(&context, submissions.collect()).await?;
+    let results: Vec<_> = submissions.into_iter().map(|submission| submission.into_status(&context)).collect();
+
+    let refusal_count = results.iter().filter(|result| result.error.is_some()).count();
+    let error = results[0].error.clone().filter(|_| refusal_count == results.len());
+    Ok(match error.as_ref().map(|error| error.code) {
+        Some(code) => build_error_response(code, StatusList { results, error }),
+        None if refusal_count > 0 => (StatusCode::MULTI_STATUS, Json(StatusList { results, error })).into_response(),
+        None => Json(StatusList { results, error }).into_response(),
+    })
+}
+
+/// The status of one transaction.
+#[utoipa::path(get, path = "/v1/transactions/{id}", params(("id" = String, Path), WaitQuery), responses(
+    (status = OK, body = TransactionStatus),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_transaction(
+    State(context): SharedContext,
+    Path(id): Path<TransactionId>,
+    Query(query): Query<WaitQuery>,
+) -> Result<Json<TransactionStatus>> {
+    Ok(Json(wait_for_statuses(&context, &[id], query).await?.remove(0)))
+}
+
+/// The status of many transactions. With `wait`, waits for all of them.
+#[utoipa::path(post, path = "/v1/transactions/lookup", params(WaitQuery), request_body = LookupRequest, responses(
+    (status = OK, body = StatusList),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_transactions(
+    State(context): SharedContext,
+    Query(query): Query<WaitQuery>,
+    body: RequestBody,
+) -> Result<Json<StatusList>> {
+    let LookupRequest { ids } = body.parse_json()?;
+    check_batch_length(ids.len(), "ids")?;
+    // A long wait must not hold the body budget that submissions need.
+    let _permit = context.lookup_ids.acquire_permits(ids.len() as u32)?;
+    drop(body);
+    Ok(Json(StatusList { results: wait_for_statuses(&context, &ids, query).await?, error: None }))
+}
+
+fn decode_json(body: &RequestBody) -> Result<Vec<Transaction>> {
+    match body.parse_json()? {
+        SubmitRequest { transaction: Some(transaction), transactions: None } => Ok(vec![transaction.0]),
+        SubmitRequest { transaction: None, transactions: Some(transactions) } => {
+            Ok(transactions.into_iter().map(|transaction| transaction.0).collect())
+        }
+        _ => Err(HttpError::from_malformed("expected exactly one of the fields transaction and transactions")),
+    }
+}
+
+/// Stops after one transaction more than the limit.
+fn decode_binary(mut bytes: &[u8]) -> Result<Vec<Transaction>> {
+    let mut transactions = Vec::new();
+    while !bytes.is_empty() && transactions.len() <= MAX_BATCH_LENGTH {
+        let index = transactions.len();
+        let create_error = |error| HttpError::from_malformed(format!("transaction {index} is malformed: {error}"));
+        transactions.push(Transaction::deserialize(&mut bytes).map_err(create_error)?);
+    }
+    Ok(transactions)
+}
+
+/// The backend skips the signature of a known id or a consumed sequence number. A bad one must still be refused.
+async fn verify_remaining_signatures(
+    context: &Arc<Context>,
+    mut submissions: Vec<Submission>,
+) -> Result<Vec<Submission>> {
+    if !submissions.iter().any(|submission| submission.needs_verification(context)) {
+        return Ok(submissions);
+    }
+    let verify_signatures = move |context: &Context| {
+        for submission in submissions.iter_mut().filter(|submission| submission.needs_verification(context)) {
+            if !verify_transactions(&context.network_id, std::slice::from_ref(&submission.transaction)) {
+                submission.error = Some(SubmitError::InvalidSignature);
+            }
+        }
+        Ok(submissions)
+    };
+    context.run_blocking(Pool::Scans, verify_signatures).await
+}
+
+impl Submission {
+    /// Returns the error to report. A transaction that is already pending or final is not refused, unless its
+    /// signature is invalid.
+    fn get_refusal(&self) -> Option<&SubmitError> {
+        let is_unknown = matches!(self.record, Record::Unknown(Reason::NotSeen | Reason::Syncing));
+        self.error.as_ref().filter(|error| is_unknown || matches!(error, SubmitError::InvalidSignature))
+    }
+
+    fn needs_verification(&self, context: &Context) -> bool {
+        let is_held = matches!(
+            self.record,
+            Record::Pending { witness_hash, .. } | Record::Outcome(Outcome { witness_hash, .. })
+                if witness_hash == self.transaction.witness_hash()
+        );
+        !is_held && self.get_refusal().is_none() && !self.transaction.is_verified(&context.network_id)
+    }
+
+    fn into_status(self, context: &Context) -> TransactionStatus {
+        let error = self.get_refusal().map(|error| convert_error(context, error));
+        TransactionStatus { error, ..self.record.to_status(context, *self.transaction.id()) }
+    }
+}
+
+fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
+    match error {
+        SubmitError::InvalidSignature => {
+            ApiError::new(ErrorCode::InvalidSignature, format!("invalid signature for network {}", context.network_id))
+        }
+        SubmitError::Overloaded => ApiError::new(ErrorCode::Overloaded, "the node is overloaded; retry later"),
+        SubmitError::Syncing => ApiError::new(ErrorCode::Syncing, "the node is syncing; retry later"),
+        SubmitError::Admission(error) => {
+            let code = match error {
+                AdmissionError::CannotPayFee { .. } => ErrorCode::UnfundedFee,
+                AdmissionError::TooManyConflicts => ErrorCode::SequenceInUse,
+                _ if error.is_retryable() => ErrorCode::Overloaded,
+                _ => ErrorCode::InvalidTransaction,
+            };
+            ApiError::new(code, error)
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Accepts connections, and bounds their number and their idle time.
+
+use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    http::{HeaderName, HeaderValue, Request, header, uri::Authority},
+    response::{IntoResponse, Response},
+    serve::Listener,
+};
+use hyper::{
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use nilvara_api::ErrorCode;
+use nilvara_config::ApiConfig;
+use tokio::{
+    net::{TcpListener, TcpStream},
+    sync::OwnedSemaphorePermit,
+    task::JoinSet,
+    time::timeout,
+};
+use tokio_io_timeout::TimeoutWriter;
+
+use crate::{
+    Backend,
+    context::{Context, Limit},
+    error::{HttpError, Result},
+    routes::build_router,
+};
+
+/// Closes a connection that is idle, or whose request header arrives too slowly.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+/// Closes a connection whose peer has stopped reading.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+/// Connections over the limit get a refusal: this many at a time, each for at most `REFUSAL_TIMEOUT`.
+const MAX_REFUSAL_COUNT: usize = 64;
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
+
+/// Added to every response that lacks them.
+const DEFAULT_HEADERS: [(HeaderName, &str); 3] = [
+    (header::CACHE_CONTROL, "no-store"),
+    (header::CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'"),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+];
+
+struct Server {
+    context: Arc<Context>,
+    router: TowerToHyperService<Router>,
+    /// `None` accepts any host name.
+    allowed_hosts: Option<Vec<String>>,
+}
+
+/// Serves the API until `shutdown` completes. Waiting requests then get their current status, and streams end.
+pub async fn serve_api(
+    mut listener: TcpListener,
+    backend: Arc<dyn Backend>,
+    config: ApiConfig,
+    shutdown: impl Future<Output = ()>,
+) {
+    let context = Arc::new(Context::new(backend, &config));
+    let is_public = listener.local_addr().is_ok_and(|address| !address.ip().is_loopback());
+    let server = Arc::new(Server {
+        router: TowerToHyperService::new(build_router(context.clone())),
+        context,
+        allowed_hosts: (!is_public).then(|| [config.allowed_hosts, vec!["localhost".into()]].concat()),
+    });
+    let max_connection_count = usize::from(config.max_connection_count);
+    let limit = Limit::new(max_connection_count, "connections");
+    let (mut connections, mut shutdown) = (JoinSet::new(), pin!(shutdown));
+    loop {
+        let can_accept = connections.len() < max_connection_count + MAX_REFUSAL_COUNT;
+        tokio::select! {
+            (stream, _) = Listener::accept(&mut listener), if can_accept => {
+                connections.spawn(server.clone().serve_connection(stream, limit.acquire_permits(1)));
+            }
+            Some(_) = connections.join_next() => {}
+            () = &mut shutdown => break,
+        }
+    }
+    drop(listener);
+    server.context.shutdown.cancel();
+    let _ = timeout(SHUTDOWN_TIMEOUT, connections.join_all()).await;
+}
+
+impl Server {
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, permit: Result<OwnedSemaphorePermit>) {
+        let _ = stream.set_nodelay(true);
+        let mut stream = TimeoutWriter::new(stream);
+        stream.set_timeout(Some(WRITE_TIMEOUT));
+        let service = service_fn(|request| async {
+            let mut response = match &permit {
+                Ok(_) => self.handle_request(request).await.into_response(),
+                Err(error) => error.clone().into_response(),
+            };
+            for (name, value) in DEFAULT_HEADERS {
+                response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
+            }
+            Ok::<_, Infallible>(response)
+        });
+        let mut builder = http1::Builder::new();
+        builder.timer(TokioTimer::new()).max_buf_size(MAX_CONNECTION_BUFFER_BYTES).keep_alive(permit.is_ok());
+        builder.header_read_timeout(if permit.is_ok() { HEADER_TIMEOUT } else { REFUSAL_TIMEOUT });
+        let mut connection = pin!(builder.serve_connection(TokioIo::new(Box::pin(stream)), service));
+        if self.context.shutdown.run_until_cancelled(&mut connection).await.is_none() {
+            connection.as_mut().graceful_shutdown();
+            let _ = connection.await;
+        }
+    }
+
+    async fn handle_request(&self, request: Request<Incoming>) -> Result<Response> {
+        self.check_host(&request)?;
+        let Ok(response) = self.router.call(request).await;
+        Ok(response)
+    }
+
+    /// Stops a web page from reaching a loopback listener through a DNS name that it has rebound to 127.0.0.1.
+    fn check_host(&self, request: &Request<Incoming>) -> Result<()> {
+        let (Some(allowed_hosts), Some(value)) = (&self.allowed_hosts, request.headers().get(header::HOST)) else {
+            return Ok(());
+        };
+        let authority = Authority::try_from(value.as_bytes())
+            .map_err(|error| HttpError::from_malformed(format!("Host header: {error}")))?;
+        let host = authority.host();
+        if host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+            || allowed_hosts.iter().any(|allowed| allowed.eq_ignore_ascii_case(host))
+        {
+            return Ok(());
+        }
+        Err(HttpError::new(ErrorCode::ForbiddenHost, format!("host {host} is not in the node's api.allowed_hosts")))
+    }
+}
