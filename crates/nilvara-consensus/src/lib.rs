@@ -1,5 +1,6 @@
 //! Parallel proof-of-work and certificates as a state machine without I/O.
 
+mod confirmation;
 mod consensus;
 mod engine;
 pub mod finality;
@@ -7,6 +8,7 @@ mod omission;
 mod status;
 mod tree;
 
+pub use confirmation::*;
 pub use consensus::*;
 pub use engine::*;
 pub use omission::*;

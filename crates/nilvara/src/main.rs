@@ -3,6 +3,7 @@
 mod commands {
     pub mod devnet;
     pub mod fault;
+    pub mod risk;
 }
 mod shutdown;
 
@@ -24,12 +25,15 @@ enum Command {
     Devnet(nilvara_testbed::DevnetOptions),
     /// Partitions, delays or heals the network of a running devnet.
     Fault(commands::fault::Arguments),
+    /// Computes a failure bound and the expected latency.
+    Risk(commands::risk::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Devnet(options) => commands::devnet::run(options),
         Command::Fault(arguments) => commands::fault::run(arguments),
+        Command::Risk(arguments) => commands::risk::run(arguments),
     }
 }
 

@@ -1,0 +1,147 @@
+//! The margin of one block of the best chain.
+
+use std::time::Duration;
+
+use nilvara_risk::{MarginRule, OpposingVotes, compute_attacker_rate};
+use nilvara_types::{Hash, Parameters};
+
+use super::cutoff::Cutoff;
+use crate::{BlockTree, TreeBlock};
+
+/// The inputs that all blocks share in one evaluation.
+pub struct Evaluation<'a> {
+    pub parameters: &'a Parameters,
+    pub rule: &'a MarginRule,
+    pub tree: &'a BlockTree,
+    pub now: Duration,
+    pub previous_time: Duration,
+    /// `2Δ`: the age from which a vote, a block or a root counts.
+    pub maturity: Duration,
+    pub measured_work_rate: f64,
+}
+
+/// The work of the votes in a block's subtree that is not mature support.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ImmatureWork {
+    /// Support that is younger than `2Δ`.
+    recent: u128,
+    /// Votes on blocks that are not validated.
+    unvalidated: u128,
+}
+
+impl ImmatureWork {
+    /// Adds the votes directly on `block`.
+    pub fn add_block(&mut self, evaluation: &Evaluation, block: &TreeBlock) {
+        let is_mature = |time: &Duration| *time + evaluation.maturity <= evaluation.now;
+        let times = block.vote_times();
+        let (total, mature_count) = match block.validated_at() {
+            Some(time) if is_mature(&time) => (&mut self.recent, times.partition_point(is_mature)),
+            Some(_) => (&mut self.recent, 0),
+            None => (&mut self.unvalidated, 0),
+        };
+        *total += (times.len() - mature_count) as u128 * u128::from(block.vote_work());
+    }
+}
+
+/// The votes of a block whose hold-out has ended at every honest node.
+#[derive(Clone, Copy, Debug)]
+struct Tally {
+    mature_support: f64,
+    /// Excludes the votes that are provably the attacker's, which the bound already covers.
+    opposing: OpposingVotes,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct TrackedBlock {
+    pub hash: Hash,
+    pub cutoff: Option<Cutoff>,
+    /// Since when the block has been the root or its ancestor.
+    pub rooted_at: Option<Duration>,
+    pub immature_work: ImmatureWork,
+    tally: Option<Tally>,
+    /// Whether every honest vote supported the block between the last two evaluations, both shifted back by `Δ`.
+    is_unanimous: bool,
+    /// The lead over the largest sibling that the mature support needs.
+    pub required_margin: Option<f64>,
+    /// The smallest bound that the block and its ancestors meet.
+    pub vote_risk: f64,
+    pub confirmed_at: Option<Duration>,
+}
+
+impl TrackedBlock {
+    pub fn new(hash: Hash, cutoff: Option<Cutoff>) -> Self {
+        Self {
+            hash,
+            cutoff,
+            rooted_at: None,
+            immature_work: ImmatureWork::default(),
+            tally: None,
+            is_unanimous: false,
+            required_margin: None,
+            vote_risk: 1.0,
+            confirmed_at: None,
+        }
+    }
+
+    /// Returns whether the block had been the root or its ancestor for `maturity` at `time`.
+    pub fn is_mature_root(&self, time: Duration, maturity: Duration) -> bool {
+        self.rooted_at.is_some_and(|rooted_at| rooted_at + maturity <= time)
+    }
+
+    /// Applies the rule to `block`, which `self` tracks. If the block can become confirmed, returns the earliest
+    /// likely time.
+    pub fn evaluate_margin(&mut self, evaluation: &Evaluation, block: &TreeBlock, parent: &Self) -> Option<Duration> {
+        let Evaluation { parameters, rule, tree, now, maturity, .. } = *evaluation;
+        let (previous_tally, confirmed_at) = (self.tally.take(), self.confirmed_at.take());
+        (self.is_unanimous, self.required_margin, self.vote_risk) = (false, None, 1.0);
+        let (older_work, validated_at) = (parent.cutoff?.older_work, block.validated_at()?);
+
+        let vote_work = tree.get_parent(block)?.vote_work() as f64;
+        let support_work = tree.get_support(block);
+        let outside_work =
+            tree.get_received_work().saturating_sub(older_work + support_work + self.immature_work.unvalidated);
+        let [support, mature_support, rival_support, outside_votes] =
+            [support_work, support_work - self.immature_work.recent, tree.get_rival_support(block), outside_work]
+                .map(|work| work as f64 / vote_work);
+        // The tree bounds the support of siblings that it refused, without receiving their votes.
+        let outside_votes = outside_votes.max(f64::from(parameters.votes_per_block) + rival_support);
+        let attacker_votes = compute_attacker_rate(parameters, 0.0) * now.saturating_sub(validated_at).as_secs_f64();
+
+        let is_parent_unanimous = parent.is_unanimous || parent.is_mature_root(evaluation.previous_time, maturity);
+        let unanimous_tally = previous_tally.filter(|tally| {
+            is_parent_unanimous
+                && tally.mature_support > rival_support
+                && rival_support - tally.opposing.rival_support <= attacker_votes
+        });
+        self.is_unanimous = unanimous_tally.is_some();
+        let opposing = unanimous_tally.map_or(OpposingVotes { rival_support, outside_votes }, |tally| tally.opposing);
+
+        let measured_vote_rate = evaluation.measured_work_rate / vote_work;
+        let attacker_rate = compute_attacker_rate(parameters, measured_vote_rate);
+        let required_support = rule.compute_required_support(opposing, attacker_rate);
+        self.required_margin = Some((required_support - rival_support).max(0.0));
+
+        let eligible_at = validated_at + block.omission().get_longest_holdout(parameters) + maturity;
+        if now < eligible_at {
+            return Some(eligible_at);
+        }
+        self.tally = Some(Tally { mature_support, opposing });
+        // Support that the attacker could have mined alone indicates that the node is cut off.
+        if support < attacker_votes {
+            return None;
+        }
+        let own_risk = rule.compute_vote_risk(mature_support, opposing, attacker_rate);
+        self.vote_risk = if parent.is_mature_root(now, maturity) { own_risk } else { own_risk.max(parent.vote_risk) };
+        if self.vote_risk <= parameters.risk_bound {
+            self.confirmed_at = confirmed_at.or(Some(now));
+            None
+        } else if own_risk <= parameters.risk_bound {
+            parent.rooted_at.map(|rooted_at| rooted_at + maturity)
+        } else {
+            // Half of the expected wait, so that the evaluations converge on the crossing from below.
+            let seconds =
+                0.5 * (required_support - mature_support) / parameters.get_vote_rate().max(measured_vote_rate);
+            Some(now + Duration::from_secs_f64(seconds.clamp(0.0, maturity.as_secs_f64())))
+        }
+    }
+}
