@@ -1,0 +1,176 @@
+//! A signed chain and a temporary data directory.
+
+// Each test binary uses a different subset.
+#![allow(dead_code)]
+
+use std::{
+    fs,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use nilvara_storage::{Lookup, Recovered, Result, SnapshotMetadata, Store, StoreOptions, StoreReader};
+use nilvara_types::*;
+use tempfile::TempDir;
+
+pub const EPOCH_LENGTH: u64 = 20;
+
+/// A few blocks per segment, and about one block per index run.
+pub const SMALL_FILES: StoreOptions = StoreOptions { segment_bytes: 16 << 10, index_flush_entry_count: 8 };
+
+pub fn create_account(number: u64) -> PublicKey {
+    PublicKey(Hash::compute(Domain::KeyDerivation, &number).0)
+}
+
+pub fn create_risk(height: u64) -> BlockRisk {
+    BlockRisk { vote_risk: 1e-4 / height as f64, signer_risk: 1e-9 }
+}
+
+pub fn create_chunks(height: u64) -> Vec<Vec<u8>> {
+    [0, 1, 1024, 5000].map(|length| vec![height as u8; length]).into()
+}
+
+/// Transaction `index` goes from account `index` to account `1000 + height % 7`. Every third one is rejected.
+pub fn create_block(parent: &Block, transaction_count: u32) -> ExecutedBlock {
+    let height = parent.height() + 1;
+    let create_transaction = |index: u32| {
+        let (recipient, reference) = (create_account(1000 + height % 7), "r".repeat(index as usize % 100));
+        let operations = vec![Operation::Transfer(Transfer { recipient, asset: 0, amount: 1, reference })];
+        let sender = create_account(index.into());
+        let body = TransactionBody { sender, lane: 0, sequence: height, expiry_height: height, fee: 1, operations };
+        Transaction::new(body, Signature([7; 64])).unwrap()
+    };
+    let reasons = [RejectionReason::InsufficientFunds, RejectionReason::Expired].into_iter().cycle();
+    let body = BlockBody { votes: vec![Vote::new(parent.hash(), create_account(0), 0, 0)], ..BlockBody::default() };
+    let header = BlockHeader {
+        height,
+        parent: parent.hash(),
+        timestamp_ms: height * 2000,
+        body_hash: body.compute_hash(),
+        payload: PayloadCommitment { transaction_count, ..PayloadCommitment::default() },
+        next_table_hash: height
+            .is_multiple_of(EPOCH_LENGTH)
+            .then(|| create_genesis().build_signer_table().compute_hash()),
+        ..BlockHeader::default()
+    };
+    ExecutedBlock {
+        block: Arc::new(Block::new(header, body, Signature([1; 64])).unwrap()),
+        payload: Arc::new((0..transaction_count).map(create_transaction).collect()),
+        rejections: Rejections((1..transaction_count).step_by(3).zip(reasons).collect()),
+    }
+}
+
+pub fn create_key() -> SecretKey {
+    SecretKey::derive_insecure("storage", 0)
+}
+
+pub fn create_genesis() -> Genesis {
+    let parameters = Parameters { epoch_length: EPOCH_LENGTH, ..Profile::Fast.to_parameters() };
+    Genesis::new("storage", 0, parameters, &[], vec![Signer { key: create_key().public_key(), weight: 1 }], &[])
+}
+
+pub struct Fixture {
+    pub directory: TempDir,
+    pub genesis: Genesis,
+    pub options: StoreOptions,
+    chain: Vec<ExecutedBlock>,
+}
+
+impl Fixture {
+    pub fn new(block_count: usize, transaction_count: u32, options: StoreOptions) -> Self {
+        let genesis = create_genesis();
+        let first = create_block(&genesis.build_block(), transaction_count);
+        let chain = std::iter::successors(Some(first), |parent| Some(create_block(&parent.block, transaction_count)));
+        Self { directory: TempDir::new().unwrap(), chain: chain.take(block_count).collect(), genesis, options }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.directory.path()
+    }
+
+    pub fn open_store(&self) -> Result<(Store, Recovered)> {
+        Store::open(self.path(), &self.genesis, &create_key().public_key(), self.options.clone())
+    }
+
+    pub fn get_block(&self, height: u64) -> &ExecutedBlock {
+        &self.chain[height as usize - 1]
+    }
+
+    pub fn create_proof(&self, height: u64) -> FinalityProof {
+        let (block, epoch) = (&self.get_block(height).block, (height - 1) / EPOCH_LENGTH);
+        let boundary = self.get_block(epoch * EPOCH_LENGTH + 1).block.parent();
+        let statement = Statement { epoch, boundary, height, block: block.hash(), phase: Phase::Commit };
+        let signatures = Arc::new(vec![(0, create_key().sign(&statement.compute_signing_hash()))]);
+        FinalityProof { headers: vec![block.header().clone()], certificate: Certificate { statement, signatures } }
+    }
+
+    pub fn create_metadata(&self, height: u64) -> SnapshotMetadata {
+        SnapshotMetadata { block: self.get_block(height).block.clone(), chain_state: vec![1], ledger_manifest: vec![2] }
+    }
+
+    pub fn append_finalization(&self, store: &mut Store, heights: RangeInclusive<u64>) -> Result<()> {
+        let next_table = heights.end().is_multiple_of(EPOCH_LENGTH).then(|| self.genesis.build_signer_table());
+        let proof = self.create_proof(*heights.end());
+        let blocks: Vec<_> = heights.map(|height| (self.get_block(height).clone(), create_risk(height))).collect();
+        store.append_finalization(&blocks, &proof, next_table.as_ref())
+    }
+
+    /// Finalizes and commits each height by itself.
+    pub fn commit_heights(&self, store: &mut Store, heights: RangeInclusive<u64>) -> Result<()> {
+        for height in heights {
+            self.append_finalization(store, height..=height)?;
+            store.commit()?;
+        }
+        Ok(())
+    }
+
+    pub fn install_snapshot(&self, store: &mut Store, height: u64, epoch_count: u64) -> Result<()> {
+        let create_epoch_proof = |number| EpochProof {
+            finality: self.create_proof(number * EPOCH_LENGTH),
+            next_table: self.genesis.build_signer_table(),
+        };
+        let epoch_proofs: Vec<_> = (1..=epoch_count).map(create_epoch_proof).collect();
+        let (metadata, chunks) = (self.create_metadata(height), create_chunks(height).into_iter());
+        store.install_snapshot(&metadata, chunks, create_risk(height), &self.create_proof(height), &epoch_proofs)
+    }
+
+    /// Returns the files of `subdirectory` that have `extension`, by ascending name.
+    pub fn list_files(&self, subdirectory: &str, extension: &str) -> Vec<PathBuf> {
+        let paths = fs::read_dir(self.path().join(subdirectory)).unwrap().map(|entry| entry.unwrap().path());
+        let mut paths: Vec<_> = paths.filter(|path| path.extension().is_some_and(|found| found == extension)).collect();
+        paths.sort();
+        paths
+    }
+
+    /// Verifies the stored proof of `height` from the genesis, through the stored epoch proofs.
+    pub fn assert_proven(&self, reader: &StoreReader, height: u64) {
+        let checkpoint = (0..(height - 1) / EPOCH_LENGTH)
+            .fold(Checkpoint::from_genesis(&self.genesis), |start, epoch| {
+                start.verify_epoch(&reader.read_epoch_proof(epoch).unwrap().unwrap()).unwrap()
+            });
+        let proof = reader.read_finality_proof(height).unwrap().into_option().unwrap();
+        assert_eq!(checkpoint.verify_finality(&proof), Ok(self.get_block(height).block.header()));
+    }
+
+    pub fn assert_indexed(&self, reader: &StoreReader, height: u64) {
+        let executed = self.get_block(height);
+        for (index, transaction) in (0..).zip(executed.payload.iter()) {
+            let found =
+                reader.find_transaction(&transaction.id().lane_key, transaction.id().sequence).unwrap().unwrap();
+            assert_eq!((found.block.height, found.block.hash, found.index), (height, executed.block.hash(), index));
+            assert_eq!((&found.transaction, found.rejection), (transaction, executed.rejections.find_reason(index)));
+        }
+    }
+
+    pub fn assert_held(&self, reader: &StoreReader, heights: RangeInclusive<u64>) {
+        for height in heights {
+            let expected = self.get_block(height).clone();
+            assert_eq!(reader.read_block(height).unwrap(), Lookup::Found(expected.block.clone()));
+            assert_eq!(reader.read_block_bytes(height, 0..u64::MAX).unwrap(), Lookup::Found(encode(&expected)));
+            assert_eq!(reader.read_executed_block(height).unwrap(), Lookup::Found((expected, create_risk(height))));
+            self.assert_proven(reader, height);
+            self.assert_indexed(reader, height);
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! Restart after torn writes, power loss and corruption.
+
+mod common;
+
+use std::{fs, path::PathBuf};
+
+use common::*;
+use nilvara_storage::{StorageError, Store, StoreOptions, initialize_signing_state};
+
+const FIRST_RECORD_OFFSET: usize = 8192;
+const SECTOR_BYTES: usize = 512;
+
+/// The bytes of one segment after each of two commits.
+struct CommitImages {
+    fixture: Fixture,
+    path: PathBuf,
+    first: Vec<u8>,
+    second: Vec<u8>,
+}
+
+impl CommitImages {
+    fn new(transaction_count: u32) -> Self {
+        let fixture = Fixture::new(3, transaction_count, StoreOptions::default());
+        let (mut store, _) = fixture.open_store().unwrap();
+        let path = fixture.list_files("log", "log").remove(0);
+        let [first, second] = [1, 2].map(|height| {
+            store.append_signing_state(&[height as u8]).unwrap();
+            fixture.commit_heights(&mut store, height..=height).unwrap();
+            fs::read(&path).unwrap()
+        });
+        Self { fixture, path, first, second }
+    }
+
+    /// Returns the segment as written just before the second commit's fdatasync.
+    fn build_unsynced_image(&self) -> Vec<u8> {
+        [&self.first, &self.second[self.first.len()..]].concat()
+    }
+
+    fn recover_image(&self, image: &[u8], expected_height: u64) -> Store {
+        fs::write(&self.path, image).unwrap();
+        let (store, recovered) = self.fixture.open_store().unwrap();
+        assert_eq!(recovered.final_height, expected_height);
+        assert_eq!(recovered.signing_state, Some(vec![expected_height as u8]));
+        assert_eq!(recovered.tentative_blocks, []);
+        self.fixture.assert_held(&store.create_reader(), 1..=expected_height);
+        store
+    }
+
+    fn assert_corruption_reported(&self, image: &[u8], damaged_offset: usize) {
+        fs::write(&self.path, image).unwrap();
+        let Err(StorageError::Corrupt { path, offset, .. }) = self.fixture.open_store() else {
+            panic!("damage at offset {damaged_offset} was not reported");
+        };
+        assert_eq!(path, self.path);
+        assert!((offset..offset + 1028).contains(&(damaged_offset as u64)), "{offset} for {damaged_offset}");
+        assert_eq!(fs::read(&self.path).unwrap(), image, "a refused segment must not be modified");
+    }
+}
+
+#[test]
+fn unsynced_group_truncated_at_any_byte_is_discarded() {
+    let images = CommitImages::new(1);
+    let image = images.build_unsynced_image();
+    for length in images.first.len()..image.len() {
+        images.recover_image(&image[..length], 1);
+    }
+    images.recover_image(&image, 2);
+}
+
+#[test]
+fn unsynced_group_with_any_subset_of_sectors_lost_is_discarded() {
+    let images = CommitImages::new(6);
+    let sectors = images.first.len() / SECTOR_BYTES..images.second.len().div_ceil(SECTOR_BYTES);
+    assert!(sectors.len() >= 4);
+    for lost_mask in 1..1 << sectors.len() {
+        for fill_byte in [0, 0xa5] {
+            let mut image = images.build_unsynced_image();
+            for (offset, byte) in image.iter_mut().enumerate().skip(images.first.len()) {
+                if lost_mask >> (offset / SECTOR_BYTES - sectors.start) & 1 == 1 {
+                    *byte = fill_byte;
+                }
+            }
+            images.fixture.commit_heights(&mut images.recover_image(&image, 1), 2..=3).unwrap();
+            images.fixture.assert_held(&images.fixture.open_store().unwrap().0.create_reader(), 1..=3);
+        }
+    }
+}
+
+#[test]
+fn discarded_records_do_not_complete_a_later_group() {
+    let images = CommitImages::new(6);
+    let mut image = images.build_unsynced_image();
+    image[images.first.len()] ^= 1;
+    drop(images.recover_image(&image, 1));
+    assert_eq!(fs::read(&images.path).unwrap().len(), images.first.len());
+}
+
+#[test]
+fn one_torn_watermark_slot_loses_nothing() {
+    let images = CommitImages::new(1);
+    let mut both_torn = images.second.clone();
+    for slot_offset in [0, 4096] {
+        let mut image = images.second.clone();
+        image[slot_offset] ^= 1;
+        both_torn[slot_offset] ^= 1;
+        images.recover_image(&image, 2);
+    }
+    images.assert_corruption_reported(&both_torn, 0);
+}
+
+#[test]
+fn bit_flip_or_truncation_at_any_synced_byte_names_file_and_offset() {
+    let images = CommitImages::new(1);
+    for offset in FIRST_RECORD_OFFSET..images.second.len() {
+        let mut image = images.second.clone();
+        image[offset] ^= 1 << (offset % 8);
+        images.assert_corruption_reported(&image, offset);
+        images.assert_corruption_reported(&image[..offset], offset);
+    }
+}
+
+#[test]
+fn corruption_in_a_sealed_segment_is_reported_by_the_read() {
+    let fixture = Fixture::new(12, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
+    let segment_path = fixture.list_files("log", "log").remove(0);
+    let mut image = fs::read(&segment_path).unwrap();
+    image[FIRST_RECORD_OFFSET + 500] ^= 1;
+    fs::write(&segment_path, image).unwrap();
+
+    let reader = fixture.open_store().unwrap().0.create_reader();
+    assert!(
+        matches!(reader.read_block_bytes(1, 0..10), Err(StorageError::Corrupt { path, .. }) if path == segment_path)
+    );
+    fixture.assert_held(&reader, 2..=12);
+}
+
+#[test]
+fn any_missing_segment_is_an_error() {
+    let fixture = Fixture::new(12, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
+    let paths = fixture.list_files("log", "log");
+    assert!(paths.len() >= 3);
+    for (expected, path) in (0..).zip(paths) {
+        fs::rename(&path, fixture.path().join("moved")).unwrap();
+        assert!(matches!(fixture.open_store(), Err(StorageError::MissingSegment { number, .. }) if number == expected));
+        fs::rename(fixture.path().join("moved"), &path).unwrap();
+    }
+}
+
+#[test]
+fn derived_files_are_rebuilt_from_the_log() {
+    let fixture = Fixture::new(30, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=30).unwrap();
+    fs::write(&fixture.list_files("index", "run")[1], "damaged").unwrap();
+    fixture.assert_held(&fixture.open_store().unwrap().0.create_reader(), 1..=30);
+
+    fs::remove_dir_all(fixture.path().join("index")).unwrap();
+    fixture.list_files("log", "heights").into_iter().try_for_each(fs::remove_file).unwrap();
+    fixture.assert_held(&fixture.open_store().unwrap().0.create_reader(), 1..=30);
+}
+
+#[test]
+fn signing_state_evidence_and_tentative_blocks_survive_rotation() {
+    let fixture = Fixture::new(12, 6, StoreOptions { segment_bytes: 0, ..SMALL_FILES });
+    let (mut store, _) = fixture.open_store().unwrap();
+    let evidence = [1, 2].map(|height| fixture.create_proof(height).certificate);
+    let sibling = create_block(&fixture.get_block(9).block, 1);
+    store.append_signing_state(b"state").unwrap();
+    store.append_evidence(&evidence).unwrap();
+    (1..=12).try_for_each(|height| store.append_block(fixture.get_block(height))).unwrap();
+    store.append_block(&sibling).unwrap();
+    store.append_block(&create_block(&sibling.block, 1)).unwrap();
+    fixture.commit_heights(&mut store, 1..=10).unwrap();
+    store.append_signing_state(b"uncommitted").unwrap();
+    drop(store);
+
+    let (store, recovered) = fixture.open_store().unwrap();
+    assert_eq!(recovered.signing_state, Some(b"state".into()));
+    assert_eq!(recovered.evidence, Some(Box::new(evidence)));
+    assert_eq!(recovered.tentative_blocks, [11, 12].map(|height| fixture.get_block(height).clone()));
+    fixture.assert_held(&store.create_reader(), 1..=10);
+}
+
+#[test]
+fn signing_state_belongs_to_one_key_and_is_never_reset() {
+    let (fixture, key) = (Fixture::new(0, 0, SMALL_FILES), create_key().public_key());
+    let directory = fixture.path().join("missing/data");
+    let open_store = |key| Store::open(&directory, &fixture.genesis, &key, SMALL_FILES).unwrap();
+    assert_eq!(open_store(key).1.signing_state, None);
+
+    initialize_signing_state(&directory, &key).unwrap();
+    assert_eq!(open_store(create_account(1)).1.signing_state, None);
+    let (mut store, recovered) = open_store(key);
+    assert_eq!(recovered.signing_state, Some(Vec::new()));
+    store.append_signing_state(b"signed").unwrap();
+    store.commit().unwrap();
+    drop(store);
+
+    initialize_signing_state(&directory, &key).unwrap();
+    assert_eq!(open_store(create_account(1)).1.signing_state, None);
+    assert_eq!(open_store(key).1.signing_state, Some(b"signed".into()));
+}
+
+#[test]
+fn directory_is_locked_and_bound_to_one_network_and_format() {
+    let mut fixture = Fixture::new(0, 0, SMALL_FILES);
+    let opened = fixture.open_store().unwrap();
+    assert!(matches!(fixture.open_store(), Err(StorageError::Locked(_))));
+    assert!(matches!(initialize_signing_state(fixture.path(), &create_account(1)), Err(StorageError::Locked(_))));
+    drop(opened);
+    fixture.genesis.name = "other".into();
+    assert!(matches!(fixture.open_store(), Err(StorageError::WrongNetwork { .. })));
+    fs::write(fixture.path().join("format"), "nilvara-storage 2\n").unwrap();
+    assert!(matches!(fixture.open_store(), Err(StorageError::UnsupportedFormat { .. })));
+}
