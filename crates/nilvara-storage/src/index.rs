@@ -21,7 +21,7 @@ use parking_lot::RwLock;
 use siphasher::sip::SipHasher13;
 
 use crate::{
-    Result, StorageError,
+    Result, StorageError, StoreOptions,
     directory::list_files,
     error::PathContext,
     history::History,
@@ -30,9 +30,6 @@ use crate::{
 };
 
 const MERGE_WIDTH: usize = 8;
-
-/// Limits a run to about 35 GB, which is also the free disk space that a merge needs.
-const MAX_LEVEL: u8 = 4;
 
 /// Limits the arrays that a look-up searches, and the blocks that recovery reads again.
 const MAX_UNFLUSHED_BLOCKS: usize = 256;
@@ -199,11 +196,11 @@ impl Index {
     }
 
     /// Deletes the runs below `first_height`, and merges until no level has [`MERGE_WIDTH`] consecutive runs.
-    fn compact_runs(&self, first_height: u64) -> Result<()> {
+    fn compact_runs(&self, first_height: u64, max_level: u8) -> Result<()> {
         let pruned_count = self.get_view().runs.partition_point(|run| run.header.last_height < first_height);
         self.replace_runs(0, pruned_count, None)?;
         let is_mergeable = |runs: &[Arc<Run>]| {
-            runs.iter().map(|run| run.header.level).all_equal_value().is_ok_and(|level| level < MAX_LEVEL)
+            runs.iter().map(|run| run.header.level).all_equal_value().is_ok_and(|level| level < max_level)
         };
         loop {
             let runs = self.get_view().runs.clone();
@@ -250,14 +247,15 @@ pub struct IndexWriter {
 }
 
 impl IndexWriter {
-    pub fn spawn(index: Arc<Index>, history: Arc<History>, flush_entry_count: usize, failure: &WriteFailure) -> Self {
+    pub fn spawn(index: Arc<Index>, history: Arc<History>, options: &StoreOptions, failure: &WriteFailure) -> Self {
+        let StoreOptions { index_flush_entry_count, max_index_level, .. } = *options;
         let (merged_index, flushed_index) = (index.clone(), index.clone());
         let merger = Worker::spawn("index-merge", 1, failure.clone(), move |()| {
             let first_height = history.view.read().get_first_height();
-            merged_index.compact_runs(first_height)
+            merged_index.compact_runs(first_height, max_index_level)
         });
         let flusher = Worker::spawn("index-flush", MAX_QUEUED_BLOCKS, failure.clone(), move |height| {
-            if flushed_index.flush_blocks(height, flush_entry_count)? {
+            if flushed_index.flush_blocks(height, index_flush_entry_count)? {
                 merger.replace_job(());
             }
             Ok(())

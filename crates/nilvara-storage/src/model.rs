@@ -11,11 +11,15 @@ pub struct StoreOptions {
     pub segment_bytes: u64,
     /// The index writes its entries to disk once this many are in memory. An entry takes 16 bytes.
     pub index_flush_entry_count: usize,
+    /// How many times index runs are merged. The default limits a run, and so the free disk space that a merge needs,
+    /// to about 35 GB. With 0 the index saves some CPU, but a look-up slows down in proportion to the history, which
+    /// suits only a short retention. See `journal/storage.md`.
+    pub max_index_level: u8,
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { segment_bytes: 64 << 20, index_flush_entry_count: 1 << 19 }
+        Self { segment_bytes: 64 << 20, index_flush_entry_count: 1 << 19, max_index_level: 4 }
     }
 }
 

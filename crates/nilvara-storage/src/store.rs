@@ -80,7 +80,7 @@ impl Store {
             key: *key,
             segment_bytes: options.segment_bytes,
             uncommitted_payloads: Vec::new(),
-            index_writer: IndexWriter::spawn(index, log.history.clone(), options.index_flush_entry_count, &failure),
+            index_writer: IndexWriter::spawn(index, log.history.clone(), &options, &failure),
             snapshot_height: reader.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()),
             snapshot_writer: Worker::spawn("snapshot", 1, failure.clone(), move |(metadata, chunks): SnapshotJob| {
                 snapshot_set.publish_snapshot(snapshot_set.write_snapshot(&metadata, chunks)?)

@@ -94,7 +94,8 @@ fn invalid_finalizations_are_refused_and_overlaps_are_skipped() {
 
 #[test]
 fn index_is_exact_during_flushes_and_merges() {
-    let fixture = Fixture::new(270, 30, StoreOptions { segment_bytes: 256 << 10, index_flush_entry_count: 200 });
+    let fixture =
+        Fixture::new(270, 30, StoreOptions { segment_bytes: 256 << 10, index_flush_entry_count: 200, ..SMALL_FILES });
     let (mut store, _) = fixture.open_store().unwrap();
     let reader = store.create_reader();
     fixture.commit_heights(&mut store, 1..=1).unwrap();

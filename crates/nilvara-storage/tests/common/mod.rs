@@ -17,7 +17,8 @@ use tempfile::TempDir;
 pub const EPOCH_LENGTH: u64 = 20;
 
 /// A few blocks per segment, and about one block per index run.
-pub const SMALL_FILES: StoreOptions = StoreOptions { segment_bytes: 16 << 10, index_flush_entry_count: 8 };
+pub const SMALL_FILES: StoreOptions =
+    StoreOptions { segment_bytes: 16 << 10, index_flush_entry_count: 8, max_index_level: 4 };
 
 pub fn create_account(number: u64) -> PublicKey {
     PublicKey(Hash::compute(Domain::KeyDerivation, &number).0)
