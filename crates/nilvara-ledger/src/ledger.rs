@@ -234,7 +234,7 @@ impl Ledger {
         self.tree.activate_branch(&mut self.state, block).expect("the block is in the tree");
         let mempool = self.mempool.read();
         let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions());
-        omits_candidate(&self.state, &payload.transactions, &candidates, self.genesis.parameters.max_payload_bytes)
+        omits_candidate(&self.state, &payload, &candidates, self.genesis.parameters.max_payload_bytes)
     }
 
     /// Finalizes a validated child of the final block, and discards the blocks that conflict with it. Readers see the

@@ -7,7 +7,7 @@ use nilvara_types::{Amount, NATIVE_ASSET, PublicKey, Transaction};
 use smallvec::SmallVec;
 
 use crate::{
-    InclusionError,
+    ExecutedPayload, InclusionError,
     execution::{Executor, count_payload_bytes, list_credits},
     mempool::{Slot, get_slot},
     state::State,
@@ -55,9 +55,9 @@ pub fn select_transactions<'a>(
 
 /// Returns whether [`select_transactions`] would have added one of `candidates` to `payload`, the tip's transactions,
 /// wherever that candidate stood in the leader's arrival order.
-pub fn omits_candidate(state: &State, payload: &[Transaction], candidates: &[&Transaction], max_bytes: u64) -> bool {
+pub fn omits_candidate(state: &State, payload: &ExecutedPayload, candidates: &[&Transaction], max_bytes: u64) -> bool {
     let tables = state.tables.read();
-    let free_bytes = LazyCell::new(|| max_bytes - count_payload_bytes(payload));
+    let free_bytes = LazyCell::new(|| max_bytes - count_payload_bytes(&payload.transactions));
     let native_credits = LazyCell::new(|| sum_native_credits(payload));
     candidates.iter().any(|candidate| {
         let body = candidate.body();
@@ -73,9 +73,11 @@ pub fn omits_candidate(state: &State, payload: &[Transaction], candidates: &[&Tr
     })
 }
 
-fn sum_native_credits(payload: &[Transaction]) -> HashMap<&PublicKey, Amount> {
+fn sum_native_credits(payload: &ExecutedPayload) -> HashMap<&PublicKey, Amount> {
     let mut sums: HashMap<&PublicKey, Amount> = HashMap::default();
-    for (recipient, asset, amount) in payload.iter().flat_map(|transaction| list_credits(transaction.body())) {
+    let settled =
+        payload.transactions.iter().zip(0..).filter(|&(_, index)| payload.rejections.find_reason(index).is_none());
+    for (recipient, asset, amount) in settled.flat_map(|(transaction, _)| list_credits(transaction.body())) {
         if asset == NATIVE_ASSET {
             let sum = sums.entry(recipient).or_default();
             *sum = sum.saturating_add(amount);

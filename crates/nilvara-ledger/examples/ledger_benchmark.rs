@@ -1,0 +1,186 @@
+//! Times the ledger's stages on one thread, with skewed senders and several tentative blocks, while another thread
+//! queries accounts. Checks at the end that the currencies are conserved and that a snapshot restores the state.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    hint::black_box,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
+use nilvara_types::*;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+const OPENING_AMOUNT: Amount = 1 << 40;
+const TENTATIVE_BLOCK_COUNT: usize = 8;
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 1_000_000)]
+    accounts: usize,
+    #[arg(long, default_value_t = 100)]
+    blocks: u64,
+    #[arg(long, default_value_t = 40_000)]
+    transfers_per_block: usize,
+    #[arg(long, default_value_t = 1)]
+    transfers_per_transaction: usize,
+    /// Eight accounts send half of the transactions, and this many send the rest. Default: all accounts.
+    #[arg(long)]
+    senders: Option<usize>,
+}
+
+fn derive_key(index: usize) -> PublicKey {
+    PublicKey(Hash::compute(Domain::KeyDerivation, &(index as u64)).0)
+}
+
+fn count_currencies(account: usize) -> AssetId {
+    1 + (account % 3) as AssetId
+}
+
+fn create_transaction(arguments: &Arguments, sequences: &mut [u64], rng: &mut ChaCha8Rng) -> Transaction {
+    let sender_count = if rng.random() { 8 } else { arguments.senders.unwrap_or(arguments.accounts) };
+    let sender = rng.random_range(0..sender_count);
+    let operations = (0..arguments.transfers_per_transaction).map(|_| {
+        let recipient = rng.random_range(0..arguments.accounts);
+        let asset = rng.random_range(1..=count_currencies(sender).min(count_currencies(recipient)));
+        let (amount, reference) = (rng.random_range(1..1000), "INVOICE-00000001".into());
+        Operation::Transfer(Transfer { recipient: derive_key(recipient), asset, amount, reference })
+    });
+    let body = TransactionBody {
+        sender: derive_key(sender),
+        lane: 0,
+        sequence: sequences[sender],
+        expiry_height: u64::MAX,
+        fee: 10 * arguments.transfers_per_transaction as u64,
+        operations: operations.collect(),
+    };
+    sequences[sender] += 1;
+    Transaction::new(body, Signature([0; 64])).unwrap()
+}
+
+fn read_resident_megabytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/statm").expect("the benchmark runs on Linux");
+    status.split(' ').nth(1).unwrap().parse::<u64>().unwrap() * 4096 / 1_000_000
+}
+
+/// Queries about 20,000 accounts a second until `is_stopped`, and returns the sorted latencies.
+fn measure_queries(reader: &LedgerReader, account_count: usize, is_stopped: &AtomicBool) -> Vec<Duration> {
+    let mut latencies = Vec::new();
+    while !is_stopped.load(Ordering::Relaxed) {
+        for _ in 0..22 {
+            let (key, start) = (derive_key(rand::random_range(0..account_count)), Instant::now());
+            black_box((reader.list_pending_sequences(&key), reader.get_account(&key)));
+            latencies.push(start.elapsed());
+        }
+        thread::sleep(Duration::from_millis(1));
+    }
+    latencies.sort_unstable();
+    latencies
+}
+
+#[derive(Default)]
+struct Timings(BTreeMap<&'static str, Vec<Duration>>);
+
+impl Timings {
+    fn measure_stage<T>(&mut self, stage: &'static str, action: impl FnOnce() -> T) -> T {
+        let start = Instant::now();
+        let result = action();
+        self.0.entry(stage).or_default().push(start.elapsed());
+        result
+    }
+
+    fn print_stages(self, transfers_per_block: usize) {
+        for (stage, mut durations) in self.0 {
+            durations.sort_unstable();
+            let median = durations[durations.len() / 2];
+            match durations[..] {
+                [_, .., maximum] => println!(
+                    "{stage}: median {median:.1?} per block, {:?} per transfer; maximum {maximum:.1?}",
+                    median / transfers_per_block as u32
+                ),
+                _ => println!("{stage}: {median:.1?}"),
+            }
+        }
+    }
+}
+
+fn main() {
+    let arguments = Arguments::parse();
+    let list_balances = |index| {
+        let account = derive_key(index);
+        (0..=count_currencies(index)).map(move |asset| OpeningBalance { account, asset, amount: OPENING_AMOUNT })
+    };
+    let balances: Vec<_> = (0..arguments.accounts).flat_map(list_balances).collect();
+    let currency_supply = (balances.len() - arguments.accounts) as u128 * u128::from(OPENING_AMOUNT);
+    let parameters = Parameters { snapshot_interval: arguments.blocks + 1, ..Profile::Fast.to_parameters() };
+    let currencies = ["USD", "EUR", "GBP"].map(|code| Currency { code: code.into(), decimals: 2 });
+    let genesis = Arc::new(Genesis::new("benchmark", 0, parameters, &currencies, Vec::new(), &balances));
+    let (limits, mut timings) = (MempoolLimits::default(), Timings::default());
+    let mut ledger =
+        timings.measure_stage("genesis", || Ledger::from_genesis(genesis.clone(), &balances, limits)).unwrap();
+    drop(balances);
+    println!("resident at genesis: {} MB", read_resident_megabytes());
+
+    let (mut sequences, mut rng) = (vec![0; arguments.accounts], ChaCha8Rng::seed_from_u64(1));
+    let (mut tip, mut tentative_blocks) = (genesis.build_block(), VecDeque::new());
+    let create_child = |parent: &Block, payload| {
+        let header = BlockHeader { height: parent.height() + 1, parent: parent.hash(), payload, ..*parent.header() };
+        Block::new(header, BlockBody::default(), parent.signature()).unwrap()
+    };
+    let (reader, is_stopped) = (ledger.reader(), AtomicBool::new(false));
+    let transaction_count = arguments.transfers_per_block / arguments.transfers_per_transaction;
+    let latencies = thread::scope(|scope| {
+        let queries = scope.spawn(|| measure_queries(&reader, arguments.accounts, &is_stopped));
+        for height in 1..=arguments.blocks {
+            let now = Duration::from_secs(height);
+            let transactions: Vec<_> =
+                (0..transaction_count).map(|_| create_transaction(&arguments, &mut sequences, &mut rng)).collect();
+            let results = timings.measure_stage("admit", || ledger.admit(&transactions, Origin::Peer, now));
+            assert!(results.iter().all(|result| *result == Ok(Admission::Admitted)));
+            let selection = Selection::Mempool { arrived_by: now };
+            let built = timings
+                .measure_stage("build (leader only)", || ledger.build_payload(tip.hash(), height, &[], selection));
+            tip = create_child(&tip, built.unwrap().commitment());
+            timings.measure_stage("check", || ledger.check_payload(&tip, Arc::new(transactions), now)).unwrap();
+            tentative_blocks.push_back(tip.hash());
+            if tentative_blocks.len() > TENTATIVE_BLOCK_COUNT {
+                let hash = tentative_blocks.pop_front().unwrap();
+                timings.measure_stage("finalize", || drop(ledger.finalize(&hash).unwrap()));
+            }
+            if height.is_multiple_of(arguments.blocks.div_ceil(4)) {
+                println!("resident at height {height}: {} MB", read_resident_megabytes());
+            }
+        }
+        is_stopped.store(true, Ordering::Relaxed);
+        queries.join().unwrap()
+    });
+
+    let built = timings
+        .measure_stage("state root", || ledger.build_payload(tip.hash(), tip.height() + 1, &[], Selection::Given(&[])));
+    tip = create_child(&tip, built.unwrap().commitment());
+    for hash in tentative_blocks {
+        ledger.finalize(&hash).unwrap();
+    }
+    ledger.apply_final(&tip, Payload::default()).unwrap();
+    let export = timings.measure_stage("snapshot capture", || ledger.export_snapshot());
+    let mut importer = SnapshotImporter::new(tip.header(), export.manifest().clone()).unwrap();
+    println!("snapshot: {} cells in {} chunks", export.manifest().cell_count, export.manifest().chunk_hashes.len());
+    let restored = timings.measure_stage("snapshot encoding and import", || {
+        export.into_chunks().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, &chunk).unwrap());
+        Ledger::from_snapshot(genesis, importer, limits).unwrap().reader()
+    });
+    let balances = (0..arguments.accounts).flat_map(|index| restored.get_account(&derive_key(index)).balances);
+    let currency_balances = balances.filter(|balance| balance.0 != NATIVE_ASSET);
+    assert_eq!(currency_balances.map(|balance| u128::from(balance.1)).sum::<u128>(), currency_supply);
+
+    timings.print_stages(transaction_count * arguments.transfers_per_transaction);
+    let [p50, p99, maximum] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+    println!("{} queries: p50 {p50:.1?}, p99 {p99:.1?}, maximum {maximum:.1?}", latencies.len());
+}

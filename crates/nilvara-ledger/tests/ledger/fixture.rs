@@ -1,0 +1,154 @@
+//! Builders for ledgers, transactions and blocks. The ledger verifies no signatures, so all signatures are zero.
+
+use std::{sync::Arc, time::Duration};
+
+use nilvara_ledger::*;
+use nilvara_types::*;
+
+pub const USD: AssetId = 1;
+pub const EUR: AssetId = 2;
+pub const FEE: Amount = 10;
+pub const REWARD: Amount = 25;
+pub const SNAPSHOT_INTERVAL: u64 = 4;
+pub const START: Duration = Duration::ZERO;
+pub const WHOLE_MEMPOOL: Selection = Selection::Mempool { arrived_by: Duration::MAX };
+
+pub fn derive_key(account: u32) -> PublicKey {
+    PublicKey(Hash::compute(Domain::KeyDerivation, &account).0)
+}
+
+pub fn create_transfer(recipient: u32, asset: AssetId, amount: Amount) -> Operation {
+    Operation::Transfer(Transfer { recipient: derive_key(recipient), asset, amount, reference: String::new() })
+}
+
+pub fn create_transaction(sender: u32, lane: u16, sequence: u64, operations: &[Operation]) -> Transaction {
+    let (sender, fee, operations) = (derive_key(sender), FEE * operations.len() as u64, operations.to_vec());
+    let body = TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations };
+    Transaction::new(body, Signature([0; 64])).unwrap()
+}
+
+pub fn create_noop(sender: u32, sequence: u64) -> Transaction {
+    create_transaction(sender, 0, sequence, &[Operation::Noop])
+}
+
+/// Each side is (account, amount). The maker pays USD, and the taker pays EUR from its lane 0.
+pub fn create_exchange(maker: (u32, Amount), taker: (u32, Amount), sequence: u64, expiry_height: u64) -> Transaction {
+    let terms = ExchangeTerms {
+        maker: derive_key(maker.0),
+        maker_asset: USD,
+        maker_amount: maker.1,
+        taker: derive_key(taker.0),
+        taker_asset: EUR,
+        taker_amount: taker.1,
+        taker_lane: 0,
+        taker_sequence: sequence,
+        expiry_height,
+        reference: String::new(),
+    };
+    let exchange = Exchange { terms, maker_signature: Signature([0; 64]) };
+    create_transaction(taker.0, 0, sequence, &[Operation::Exchange(Box::new(exchange))])
+}
+
+pub fn edit_transaction(transaction: Transaction, edit: impl FnOnce(&mut TransactionBody)) -> Transaction {
+    let mut body = transaction.body().clone();
+    edit(&mut body);
+    Transaction::new(body, *transaction.signature()).unwrap()
+}
+
+pub fn create_child(parent: &Block, miners: &[PublicKey], payload: PayloadCommitment) -> Block {
+    let votes = miners.iter().map(|&miner| Vote::new(parent.hash(), miner, 0, 0)).collect();
+    let body = BlockBody { votes, ..BlockBody::default() };
+    let (height, body_hash) = (parent.height() + 1, body.compute_hash());
+    let header = BlockHeader { height, parent: parent.hash(), body_hash, payload, ..BlockHeader::default() };
+    Block::new(header, body, Signature([0; 64])).unwrap()
+}
+
+pub struct Setup {
+    pub genesis: Genesis,
+    pub balances: Vec<OpeningBalance>,
+    pub limits: MempoolLimits,
+}
+
+impl Setup {
+    /// Each balance is (account, asset, amount).
+    pub fn new(balances: &[(u32, AssetId, Amount)]) -> Self {
+        let convert_balance =
+            |&(account, asset, amount)| OpeningBalance { account: derive_key(account), asset, amount };
+        let balances: Vec<_> = balances.iter().map(convert_balance).collect();
+        let parameters = Parameters { snapshot_interval: SNAPSHOT_INTERVAL, ..Profile::Fast.to_parameters() };
+        let currencies = ["USD", "EUR"].map(|code| Currency { code: code.into(), decimals: 2 });
+        let genesis = Genesis::new("test", 0, parameters, &currencies, Vec::new(), &balances);
+        let genesis = Genesis { operation_fee: FEE, vote_reward: REWARD, ..genesis };
+        Self { genesis, balances, limits: MempoolLimits::default() }
+    }
+
+    /// Accounts 0 and 1 have 1,000,000 native units each. Account 0 has 100 USD, and account 1 has 100 EUR.
+    pub fn with_two_accounts() -> Self {
+        Self::new(&[(0, NATIVE_ASSET, 1_000_000), (0, USD, 100), (1, NATIVE_ASSET, 1_000_000), (1, EUR, 100)])
+    }
+
+    pub fn create_ledger(&self) -> Result<Ledger, GenesisError> {
+        Ledger::from_genesis(Arc::new(self.genesis.clone()), &self.balances, self.limits)
+    }
+
+    pub fn create_chain(&self) -> Chain {
+        Chain { ledger: self.create_ledger().unwrap(), final_block: self.genesis.build_block() }
+    }
+}
+
+pub struct Chain {
+    pub ledger: Ledger,
+    pub final_block: Block,
+}
+
+impl Chain {
+    pub fn admit_one(&mut self, transaction: &Transaction) -> Result<Admission, AdmissionError> {
+        self.ledger.admit(std::slice::from_ref(transaction), Origin::Local, START)[0]
+    }
+
+    pub fn propose_on(
+        &mut self,
+        parent: &Block,
+        miners: &[PublicKey],
+        selection: Selection,
+    ) -> (Block, ExecutedPayload) {
+        let built = self.ledger.build_payload(parent.hash(), parent.height() + 1, miners, selection).unwrap();
+        let block = create_child(parent, miners, built.commitment());
+        let executed = self.ledger.bind_payload(built, &block, START).unwrap();
+        (block, executed)
+    }
+
+    /// Proposes a child of the final block.
+    pub fn propose_block(&mut self, selection: Selection) -> (Block, ExecutedPayload) {
+        self.propose_on(&self.final_block.clone(), &[], selection)
+    }
+
+    pub fn finalize_block(&mut self, block: &Block) -> ExecutedPayload {
+        self.final_block = block.clone();
+        self.ledger.finalize(&block.hash()).unwrap()
+    }
+
+    pub fn append_final(&mut self, miners: &[PublicKey], selection: Selection) -> ExecutedPayload {
+        let (block, _) = self.propose_on(&self.final_block.clone(), miners, selection);
+        self.finalize_block(&block)
+    }
+
+    /// Finalizes a block with exactly `transactions`, and returns its rejections.
+    pub fn settle_all(&mut self, transactions: &[Transaction]) -> Vec<(u32, RejectionReason)> {
+        let executed = self.append_final(&[], Selection::Given(transactions));
+        assert_eq!(*executed.transactions, transactions);
+        executed.rejections.0.clone()
+    }
+
+    pub fn get_account(&self, account: u32) -> AccountState {
+        self.ledger.reader().get_account(&derive_key(account))
+    }
+
+    /// Returns an importer with every chunk of the final state, which must be at a snapshot height.
+    pub fn copy_snapshot(&mut self) -> SnapshotImporter {
+        let export = self.ledger.export_snapshot();
+        let mut importer = SnapshotImporter::new(self.final_block.header(), export.manifest().clone()).unwrap();
+        export.into_chunks().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, &chunk).unwrap());
+        importer
+    }
+}

@@ -1,0 +1,146 @@
+use std::time::Duration;
+
+use nilvara_ledger::{Admission::*, *};
+use nilvara_types::*;
+
+use crate::fixture::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+#[test]
+fn precheck_and_admission_name_the_cause() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    chain.settle_all(&[create_noop(0, 0)]);
+    let create_variant = |fee| edit_transaction(create_noop(0, 1), |body| body.fee = fee);
+    for (transaction, expected) in [
+        (create_noop(0, 0), Err(AdmissionError::SequenceConsumed { sequence: 0, next_sequence: 1 })),
+        (create_noop(5, 0), Err(AdmissionError::CannotPayFee { balance: 0, required: 10 })),
+        (create_transaction(0, 0, 1, &[create_transfer(1, 3, 1)]), Err(AdmissionError::UnknownAsset(3))),
+        (create_variant(9), Err(AdmissionError::FeeTooLow { fee: 9, minimum: 10 })),
+        (create_variant(10), Ok(Admitted)),
+        (create_variant(11), Ok(Admitted)),
+        (create_variant(12), Ok(Admitted)),
+        (create_variant(13), Ok(Admitted)),
+        (create_variant(14), Err(AdmissionError::TooManyConflicts)),
+        (create_variant(10), Ok(Duplicate)),
+    ] {
+        assert_eq!(chain.ledger.reader().precheck(&transaction), expected);
+        assert_eq!(chain.admit_one(&transaction), expected);
+    }
+    assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, [create_variant(10)]);
+    assert_eq!(chain.ledger.reader().get_mempool_usage(), MempoolUsage::default());
+}
+
+#[test]
+fn pending_fees_cannot_exceed_the_balance() {
+    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 25)]).create_chain();
+    let results = chain.ledger.admit(&[0, 1, 2].map(|sequence| create_noop(0, sequence)), Origin::Peer, START);
+    assert_eq!(results, [Ok(Admitted), Ok(Admitted), Err(AdmissionError::CannotPayFee { balance: 25, required: 30 })]);
+}
+
+#[test]
+fn busy_sender_leaves_room_for_others_and_for_its_own_gap() {
+    let mut setup = Setup::new(&(0..100).map(|account| (account, NATIVE_ASSET, 100_000)).collect::<Vec<_>>());
+    setup.limits.max_bytes = 100_000;
+    let mut chain = setup.create_chain();
+    let busy_error = (1..1000).find_map(|sequence| chain.admit_one(&create_noop(0, sequence)).err()).unwrap();
+    assert_eq!(chain.admit_one(&create_noop(0, 0)), Ok(Admitted));
+    assert_eq!(chain.admit_one(&create_noop(1, 0)), Ok(Admitted));
+    let full_error = (2..99).find_map(|sender| chain.admit_one(&create_noop(sender, 0)).err()).unwrap();
+    assert_eq!((busy_error, full_error), (AdmissionError::SenderLimit, AdmissionError::Full));
+    assert!(busy_error.is_retryable() && full_error.is_retryable());
+    let usage = chain.ledger.reader().get_mempool_usage();
+    assert!((99_000..=100_000).contains(&usage.waiting_bytes));
+
+    chain.propose_block(WHOLE_MEMPOOL);
+    assert_eq!(chain.ledger.reader().get_mempool_usage(), MempoolUsage { waiting_count: 0, waiting_bytes: 0, ..usage });
+    assert_eq!(chain.admit_one(&create_noop(99, 0)), Ok(Admitted));
+}
+
+#[test]
+fn lane_of_100_000_transactions_arrives_in_reverse_and_settles_in_one_block() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let transactions: Vec<_> = (0..100_000).rev().map(|sequence| create_noop(0, sequence)).collect();
+    assert!(chain.ledger.admit(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
+    assert_eq!(chain.ledger.reader().list_pending_sequences(&derive_key(0)), [(0, 0..=99_999)]);
+    assert!(chain.append_final(&[], WHOLE_MEMPOOL).transactions.iter().eq(transactions.iter().rev()));
+}
+
+#[test]
+fn selection_is_oldest_first_within_the_age_and_size_limits() {
+    let mut setup = Setup::with_two_accounts();
+    setup.genesis.parameters.max_payload_bytes = 3 * create_noop(0, 0).encoded_length() as u64;
+    let mut chain = setup.create_chain();
+    let transactions = [create_noop(1, 0), create_noop(0, 0), create_noop(1, 1), create_noop(0, 1)];
+    for (batch, seconds) in transactions.chunks(1).zip(0..) {
+        chain.ledger.admit(batch, Origin::Peer, SECOND * seconds);
+    }
+    assert_eq!(*chain.propose_block(Selection::Mempool { arrived_by: SECOND }).1.transactions, transactions[..2]);
+    assert_eq!(*chain.propose_block(WHOLE_MEMPOOL).1.transactions, transactions[..3]);
+}
+
+#[test]
+fn reorganization_keeps_admitted_transactions_and_drops_the_others() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let reader = chain.ledger.reader();
+    let transactions = [0, 1, 2, 3].map(|sequence| create_noop(0, sequence));
+    chain.ledger.admit(&transactions[..1], Origin::Peer, START);
+    chain.admit_one(&transactions[1]).unwrap();
+    let (losing_block, _) = chain.propose_block(Selection::Given(&transactions));
+    assert_eq!(reader.precheck(&transactions[2]), Ok(Admitted));
+    assert_eq!(chain.admit_one(&transactions[2]), Ok(Duplicate));
+    assert_eq!(reader.find_pending(transactions[3].id()).unwrap().blocks, [(1, losing_block.hash())]);
+    assert_eq!(chain.ledger.list_local_waiting(SECOND, 10), []);
+
+    chain.settle_all(&[]);
+    assert_eq!(reader.find_pending(transactions[3].id()), None);
+    assert_eq!(chain.ledger.list_local_waiting(SECOND, 10), transactions[1..3]);
+    assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, transactions[..3]);
+}
+
+#[test]
+fn eviction_removes_only_old_transactions_that_cannot_execute() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let timeout = MempoolLimits::default().stale_timeout;
+    let slots = [(0, 0), (0, 1), (0, 3), (0, u64::MAX), (1, 0), (1, 1)];
+    chain.ledger.admit(&slots.map(|(sender, sequence)| create_noop(sender, sequence)), Origin::Local, START);
+    chain.ledger.admit(&[create_noop(0, 4)], Origin::Local, SECOND);
+    chain.settle_all(&[create_transaction(1, 9, 0, &[create_transfer(2, NATIVE_ASSET, 1_000_000 - FEE)])]);
+    assert_eq!(chain.ledger.evict_stale(timeout - SECOND), 0);
+    assert_eq!(chain.ledger.evict_stale(timeout), 4);
+    assert_eq!(chain.ledger.reader().list_pending_sequences(&derive_key(0)), [(0, 0..=1), (0, 4..=4)]);
+    assert_eq!(chain.ledger.evict_stale(timeout * 100), 1);
+    assert_eq!(chain.ledger.reader().get_mempool_usage().pending_count, 2);
+}
+
+#[test]
+fn omission_requires_an_old_executable_transaction() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let transactions = [create_noop(0, 0), create_noop(0, 1), create_noop(0, 3)];
+    chain.ledger.admit(&transactions, Origin::Peer, SECOND);
+    let conflict = [create_noop(0, 0), create_transaction(0, 0, 1, &[create_transfer(1, USD, 1)])];
+    let temporary_drain = [
+        create_transaction(0, 1, 0, &[create_transfer(1, NATIVE_ASSET, 1_000_000 - FEE)]),
+        create_transaction(1, 0, 0, &[create_transfer(0, NATIVE_ASSET, 1_000)]),
+    ];
+    for (payload, expected) in [
+        (&transactions[..2], false),
+        (&transactions[..1], true),
+        (&[], true),
+        (&conflict, false),
+        (&temporary_drain, false),
+    ] {
+        let hash = chain.propose_block(Selection::Given(payload)).0.hash();
+        assert_eq!(chain.ledger.omits_overdue(&hash, SECOND), expected);
+        assert!(!chain.ledger.omits_overdue(&hash, START));
+    }
+}
+
+#[test]
+fn rejected_credit_to_the_sender_does_not_hide_an_omission() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    chain.admit_one(&create_noop(0, 0)).unwrap();
+    let overdraft = create_transaction(1, 0, 0, &[create_transfer(0, NATIVE_ASSET, Amount::MAX)]);
+    let (block, _) = chain.propose_block(Selection::Given(&[overdraft]));
+    assert!(chain.ledger.omits_overdue(&block.hash(), START));
+}

@@ -1,0 +1,78 @@
+use nilvara_ledger::*;
+use nilvara_types::*;
+
+use crate::fixture::*;
+
+/// Enough accounts for several chunks in every column.
+const ACCOUNT_COUNT: u32 = 140_000;
+
+fn advance_to_snapshot(chain: &mut Chain) {
+    for _ in 0..SNAPSHOT_INTERVAL {
+        let sequence = chain.ledger.final_height();
+        let recipients = [ACCOUNT_COUNT - 1, ACCOUNT_COUNT + sequence as u32];
+        let operations = recipients.map(|recipient| create_transfer(recipient, NATIVE_ASSET, 1));
+        chain.settle_all(&[create_transaction(0, 0, sequence, &operations)]);
+    }
+}
+
+#[test]
+fn export_outlives_later_blocks_and_each_chunk_verifies_alone() {
+    let setup = Setup::new(&(0..ACCOUNT_COUNT).map(|account| (account, NATIVE_ASSET, 1_000)).collect::<Vec<_>>());
+    let mut chain = setup.create_chain();
+    advance_to_snapshot(&mut chain);
+    let (export, final_block) = (chain.ledger.export_snapshot(), chain.final_block.clone());
+    advance_to_snapshot(&mut chain);
+
+    let mut importer = SnapshotImporter::new(final_block.header(), export.manifest().clone()).unwrap();
+    let chunks: Vec<_> = export.into_chunks().collect();
+    assert_eq!(chunks.len(), 5 + 2 + 2);
+    for (index, chunk) in chunks.iter().enumerate().rev() {
+        let mut corrupt_chunk = chunk.clone();
+        corrupt_chunk[0] ^= 1;
+        assert_eq!(importer.add_chunk(index, &corrupt_chunk), Err(SnapshotError::ChunkMismatch(index)));
+        assert_eq!(importer.add_chunk(index + 1, chunk), Err(SnapshotError::ChunkMismatch(index + 1)));
+        importer.add_chunk(index, chunk).unwrap();
+        assert!(importer.list_missing_chunks().eq(0..index));
+    }
+    let ledger = Ledger::from_snapshot(setup.genesis.into(), importer, setup.limits).unwrap();
+    let mut restored = Chain { ledger, final_block };
+    assert_eq!(restored.get_account(ACCOUNT_COUNT - 1).balances, [(NATIVE_ASSET, 1_004)]);
+    advance_to_snapshot(&mut restored);
+    assert_eq!(restored.final_block, chain.final_block);
+}
+
+#[test]
+fn installation_keeps_readers_and_unconsumed_transactions() {
+    let setup = Setup::with_two_accounts();
+    let (mut source, mut lagging) = (setup.create_chain(), setup.create_chain());
+    advance_to_snapshot(&mut source);
+    let outdated = source.copy_snapshot();
+    advance_to_snapshot(&mut source);
+    let reader = lagging.ledger.reader();
+    lagging.ledger.admit(&[create_noop(0, 0), create_noop(1, 0)], Origin::Local, START);
+    lagging.propose_block(WHOLE_MEMPOOL);
+
+    let manifest = source.ledger.export_snapshot().manifest().clone();
+    let altered = SnapshotManifest { cell_count: u32::MAX, ..manifest.clone() };
+    assert_eq!(SnapshotImporter::new(source.final_block.header(), altered).err(), Some(SnapshotError::ManifestRoot));
+    let incomplete = SnapshotImporter::new(source.final_block.header(), manifest).unwrap();
+    assert_eq!(lagging.ledger.install_snapshot(incomplete), Err(SnapshotError::MissingChunk(0)));
+
+    lagging.ledger.install_snapshot(source.copy_snapshot()).unwrap();
+    assert_eq!(lagging.ledger.install_snapshot(outdated), Err(SnapshotError::Outdated { height: 4, final_height: 8 }));
+    assert_eq!(reader.get_account(&derive_key(0)), source.get_account(0));
+    assert_eq!(lagging.ledger.final_hash(), source.final_block.hash());
+    assert_eq!(lagging.ledger.list_local_waiting(START, 10), [create_noop(1, 0)]);
+}
+
+#[test]
+fn chunk_encoding_is_pinned() {
+    let mut chain = Setup::new(&[(0, EUR, 0x0102), (1, NATIVE_ASSET, FEE + 7)]).create_chain();
+    chain.settle_all(&[create_transaction(1, 0x0304, 0, &[Operation::Noop])]);
+    let expected = [
+        [derive_key(0).0, derive_key(1).0].concat(),
+        [[0, 0, 0, 0, 2, 0, 0, 0], [1, 0, 0, 0, 0, 0, 0, 0], [1, 0, 0, 0, 4, 3, 1, 0]].concat(),
+        [0x0102, 7, 1].map(u64::to_le_bytes).concat(),
+    ];
+    assert_eq!(chain.ledger.export_snapshot().into_chunks().collect::<Vec<_>>(), expected);
+}
