@@ -162,8 +162,10 @@ impl BlockTree {
 
     /// Adds a new block whose parent the tree holds.
     pub fn insert_block(&mut self, block: Arc<Block>, now: Duration, own_vote_mined_at: Option<Duration>) {
-        self.get_block_mut(&block.parent()).children.push(block.hash());
-        self.blocks.insert(block.hash(), TreeBlock { own_vote_mined_at, ..TreeBlock::new(block, now) });
+        let parent = self.get_block_mut(&block.parent());
+        parent.children.push(block.hash());
+        let extends_final_block = parent.extends_final_block;
+        self.blocks.insert(block.hash(), TreeBlock { own_vote_mined_at, extends_final_block, ..TreeBlock::new(block, now) });
     }
 
     /// Adds `votes`, which name `parent` and meet its work. Returns how many were new.
@@ -280,11 +282,17 @@ impl BlockTree {
         self.best_chain.push_back(BestChainEntry { hash, outside_work: self.total_support - support });
     }
 
-    /// Makes the validated block `hash` final, and keeps `retained_heights` of its ancestors with their side branches.
-    /// Returns the removed blocks.
+    /// Makes a validated descendant of the final block final, and keeps `retained_heights` of its ancestors with their
+    /// side branches. Returns the removed blocks.
     pub fn finalize_block(&mut self, hash: &Hash, retained_heights: u64) -> Vec<Hash> {
         if !self.is_ancestor(hash, &self.root().hash()) {
             self.move_root(hash);
+        }
+        let mut stack = vec![self.final_block().hash()];
+        while let Some(passed) = stack.pop() {
+            let block = self.get_block_mut(&passed);
+            block.extends_final_block = false;
+            stack.extend(block.children.iter().filter(|child| *child != hash));
         }
         self.final_height = self.blocks[hash].height();
         let mut removed = Vec::new();

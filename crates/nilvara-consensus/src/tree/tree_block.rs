@@ -26,6 +26,7 @@ pub struct TreeBlock {
     pub(super) payload: PayloadState,
     pub(super) validated_at: Option<Duration>,
     pub(super) is_held_out: bool,
+    pub(super) extends_final_block: bool,
     pub(super) own_vote_mined_at: Option<Duration>,
     /// The block's support while it is off the best chain.
     pub(super) side_support: u128,
@@ -47,6 +48,7 @@ impl TreeBlock {
             payload: PayloadState::Unchecked,
             validated_at: None,
             is_held_out: false,
+            extends_final_block: true,
             own_vote_mined_at: None,
             side_support: 0,
             absent_child_support: 0,
@@ -89,6 +91,11 @@ impl TreeBlock {
 
     pub fn is_payload_invalid(&self) -> bool {
         self.payload == PayloadState::Invalid
+    }
+
+    /// Whether this is the final block or one of its descendants.
+    pub fn extends_final_block(&self) -> bool {
+        self.extends_final_block
     }
 
     pub fn is_held_out(&self) -> bool {

@@ -1,0 +1,70 @@
+//! When a block with a valid payload enters the fork choice.
+
+use std::time::Duration;
+
+use nilvara_types::{ConsensusMessage, Hash, Vote};
+
+use super::{Chain, validation::get_late_vote_limit};
+use crate::{Effect, Omission, PayloadVerdict, TreeBlock};
+
+/// A block may omit `k` divided by this many overdue votes, so that a few lost messages cause no hold-out.
+const OMISSION_TOLERANCE_DIVISOR: usize = 16;
+
+impl Chain {
+    /// Validates the block, and those of its descendants whose verdicts arrived first.
+    pub(crate) fn handle_payload_verdict(&mut self, now: Duration, hash: Hash, verdict: PayloadVerdict) {
+        let omission = match verdict {
+            PayloadVerdict::Valid { omission } => Some(omission),
+            PayloadVerdict::Invalid => None,
+        };
+        self.tree.set_payload_result(&hash, omission);
+        let mut stack = vec![hash];
+        while let Some(hash) = stack.pop() {
+            if let Some(block) = self.tree.get_block(&hash).filter(|block| self.tree.is_ready_for_validation(block)) {
+                stack.extend(self.tree.list_children(block).map(TreeBlock::hash));
+                self.start_holdout(now, hash);
+            }
+        }
+    }
+
+    fn start_holdout(&mut self, now: Duration, hash: Hash) {
+        let block = self.tree.get_block(&hash).expect("the tree holds a block that is ready for validation");
+        let parent = self.tree.get_parent(block).expect("such a block has a validated parent");
+        let has_room = block.block().body().late_votes.len() < get_late_vote_limit(self.parameters());
+        let tolerance = self.quorum_size() / OMISSION_TOLERANCE_DIVISOR;
+        let vote_omission = Omission::classify_block(self.parameters(), now, |arrived_by| {
+            has_room && self.list_omitted_votes(block, arrived_by).nth(tolerance).is_some()
+        });
+        let is_stalled = self.is_child_stalled(&parent.hash());
+        let omission = if is_stalled { vote_omission } else { vote_omission.max(block.omission()) };
+
+        let end = if omission == Omission::Overdue {
+            now + omission.get_longest_holdout(self.parameters())
+        } else {
+            // The hold-out of a leader of a later rank ends early if the timeouts of all earlier ranks expire.
+            let turn_at = self.compute_turn_time(parent, &block.block().body().votes[0]);
+            turn_at.unwrap_or(now).min(now + Duration::from_millis(self.parameters().holdout_ms))
+        };
+        if vote_omission != Omission::None {
+            // The omitted votes may have been lost in a partition. Each miner resends its own.
+            let omitted = self.list_omitted_votes(block, now.saturating_sub(self.delay_bound()));
+            let own_votes: Vec<Vote> = omitted.filter(|vote| vote.miner() == self.own_key).copied().collect();
+            let messages = own_votes.into_iter().map(ConsensusMessage::Vote);
+            self.effects.extend(messages.map(|message| Effect::Broadcast { message, source: None }));
+        }
+        if end > now {
+            self.holdouts.insert((end, hash));
+        }
+        self.tree.mark_validated(&hash, now, omission, end > now);
+    }
+
+    /// Returns the votes that the block could have included, and that had arrived, on blocks that had been validated,
+    /// by `arrived_by`.
+    fn list_omitted_votes(&self, block: &TreeBlock, arrived_by: Duration) -> impl Iterator<Item = &Vote> {
+        let hash = block.hash();
+        self.list_vote_parents(&block.parent())
+            .into_iter()
+            .filter(move |parent| parent.validated_at().is_some_and(|time| time <= arrived_by))
+            .flat_map(move |parent| self.list_votes_outside_chain(&hash, parent, arrived_by))
+    }
+}

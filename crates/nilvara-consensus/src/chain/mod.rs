@@ -1,0 +1,164 @@
+//! Votes and blocks: validation, the tree that holds them, proposing, and fetching what is missing.
+
+mod admission;
+mod assembly;
+mod error;
+mod holdout;
+mod orphans;
+mod peers;
+mod proposer;
+mod pruning;
+mod retarget;
+mod state;
+#[cfg(test)]
+mod tests;
+mod validation;
+mod weights;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+pub(crate) use admission::BlockSource;
+pub use error::BlockError;
+use foldhash::HashMap;
+use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable};
+use orphans::OrphanPool;
+use peers::PeerState;
+use proposer::Proposal;
+use state::ChainState;
+pub(crate) use validation::CertificateLayer;
+
+use crate::{BlockTree, ChainSnapshot, Effect, EngineSetup, Keyring, SetupError};
+
+/// A vote that this process mined.
+#[derive(Clone, Copy, Debug)]
+struct OwnVote {
+    parent_height: u64,
+    mined_at: Duration,
+}
+
+/// The proof-of-work layer of one node. All times are on its monotonic clock.
+pub struct Chain {
+    genesis: Arc<Genesis>,
+    keyring: Arc<dyn Keyring>,
+    own_key: PublicKey,
+    tree: BlockTree,
+    /// The state after each block of `tree`.
+    states: HashMap<Hash, ChainState>,
+    orphans: OrphanPool,
+    own_votes: HashMap<Hash, OwnVote>,
+    /// The held-out blocks, by the end of their hold-out.
+    holdouts: BTreeSet<(Duration, Hash)>,
+    peers: HashMap<PeerId, PeerState>,
+    /// The block whose payload the driver is building.
+    proposal: Option<Proposal>,
+    next_request_id: u64,
+    mining_parent: Option<Hash>,
+    next_sweep_at: Duration,
+    is_syncing: bool,
+    /// Effects of inputs, until the next poll.
+    effects: Vec<Effect>,
+}
+
+impl Chain {
+    pub(crate) fn new(setup: &EngineSetup, now: Duration) -> Result<Self, SetupError> {
+        let genesis = setup.genesis.clone();
+        let (block, state) = match &setup.snapshot {
+            Some(snapshot) => (snapshot.block.clone(), ChainState::from_snapshot(&genesis.parameters, snapshot)?),
+            None => (Arc::new(genesis.build_block()), ChainState::from_genesis(&genesis)),
+        };
+        Ok(Self {
+            keyring: setup.keyring.clone(),
+            own_key: setup.keyring.public_key(),
+            states: HashMap::from_iter([(block.hash(), state)]),
+            tree: BlockTree::new(block, now),
+            orphans: OrphanPool::new(Duration::from_millis(genesis.parameters.delay_bound_ms) / 2),
+            own_votes: HashMap::default(),
+            holdouts: BTreeSet::new(),
+            peers: HashMap::default(),
+            proposal: None,
+            next_request_id: 0,
+            mining_parent: None,
+            next_sweep_at: now,
+            is_syncing: false,
+            effects: Vec::new(),
+            genesis,
+        })
+    }
+
+    pub fn tree(&self) -> &BlockTree {
+        &self.tree
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        &self.genesis.parameters
+    }
+
+    fn quorum_size(&self) -> usize {
+        self.parameters().votes_per_block as usize
+    }
+
+    fn delay_bound(&self) -> Duration {
+        Duration::from_millis(self.parameters().delay_bound_ms)
+    }
+
+    /// Returns whether the node holds the block, in the tree or as an orphan.
+    pub fn contains_block(&self, hash: &Hash) -> bool {
+        self.tree.get_block(hash).is_some() || self.orphans.contains_block(hash)
+    }
+
+    /// Returns whether a child of `parent` is a stalled block, which must have no transactions.
+    pub fn is_child_stalled(&self, parent: &Hash) -> bool {
+        self.states.get(parent).is_some_and(|state| state.is_child_stalled(self.parameters()))
+    }
+
+    /// Returns the checkpoint of the epoch that the final block's children belong to.
+    pub(crate) fn build_checkpoint(&self) -> Checkpoint {
+        self.states[&self.tree.final_block().hash()].build_checkpoint(&self.genesis)
+    }
+
+    /// Returns the table of the next epoch, if the final block is a boundary.
+    pub(crate) fn get_next_table(&self) -> Option<&SignerTable> {
+        self.states[&self.tree.final_block().hash()].get_next_table(self.parameters())
+    }
+
+    /// Returns the snapshot at the final block, if that is at a snapshot height.
+    fn build_snapshot(&self) -> Option<ChainSnapshot> {
+        let block = self.tree.final_block().block();
+        self.parameters().is_snapshot_height(block.height()).then(|| ChainSnapshot {
+            block: block.clone(),
+            chain_state: self.states[&block.hash()].encode_snapshot(self.parameters()),
+        })
+    }
+
+    pub(crate) fn set_syncing(&mut self, is_syncing: bool) {
+        self.is_syncing = is_syncing;
+    }
+
+    pub(crate) fn drain_effects(&mut self, effects: &mut Vec<Effect>) {
+        effects.append(&mut self.effects);
+    }
+
+    /// Ends expired hold-outs, moves the root to the validated block `root`, and updates the tip.
+    pub(crate) fn update_fork_choice(&mut self, now: Duration, root: &Hash) {
+        while let Some(&(_, hash)) = self.holdouts.first().filter(|(end, _)| *end <= now) {
+            self.holdouts.pop_first();
+            self.tree.end_holdout(&hash);
+        }
+        self.tree.update_fork_choice(root);
+    }
+
+    /// Mines and proposes on the tip, and acts on expired timers. Returns the time of the next timer.
+    pub(crate) fn poll_timers(&mut self, now: Duration, layer: &impl CertificateLayer) -> Duration {
+        self.update_mining_job();
+        let proposal_at = self.poll_proposal(now).unwrap_or(Duration::MAX);
+        if self.orphans.next_request_at() <= now {
+            self.request_missing_blocks(now);
+        }
+        if self.next_sweep_at <= now {
+            self.next_sweep_at = now + 4 * self.delay_bound();
+            self.sweep_tree(now, &layer.list_required_blocks());
+        }
+        let holdout_end = self.holdouts.first().map_or(Duration::MAX, |(end, _)| *end);
+        proposal_at.min(holdout_end).min(self.orphans.next_request_at()).min(self.next_sweep_at)
+    }
+}

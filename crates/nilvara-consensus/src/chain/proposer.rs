@@ -1,0 +1,94 @@
+//! What the node mines on, and when it proposes.
+
+use std::time::Duration;
+
+use nilvara_types::{BlockBody, Certificate, Hash, PayloadCommitment, Vote};
+
+use super::{BlockSource, CertificateLayer, Chain};
+use crate::{Effect, MiningJob, Omission, PayloadContent, PayloadRequest, PayloadVerdict, TreeBlock};
+
+#[derive(Debug)]
+pub(super) struct Proposal {
+    request_id: u64,
+    parent: Hash,
+    body: BlockBody,
+}
+
+impl Chain {
+    pub(super) fn update_mining_job(&mut self) {
+        let tip = self.tree.tip();
+        if self.mining_parent.replace(tip.hash()) != Some(tip.hash()) {
+            self.effects.push(Effect::Mine(MiningJob { parent: tip.hash(), work: tip.vote_work() }));
+        }
+    }
+
+    /// Returns when the miner of `leader_vote` may propose a child of `parent`: once `k` votes are known, after one
+    /// `leader_timeout` for each other miner with a smaller vote. A miner whose child is invalid or omits overdue items
+    /// has had its turn. Returns `None` below `k` votes.
+    pub(super) fn compute_turn_time(&self, parent: &TreeBlock, leader_vote: &Vote) -> Option<Duration> {
+        let quorum_at = *parent.vote_times().get(self.quorum_size() - 1)?;
+        let leading_votes = parent.leading_votes();
+        let smaller_votes = &leading_votes[..leading_votes.partition_point(|vote| vote.hash() < leader_vote.hash())];
+        let is_awaited = |&(index, vote): &(usize, &Vote)| {
+            let has_failed = self.tree.list_children(parent).any(|child| {
+                child.block().header().leader == vote.miner()
+                    && (child.is_payload_invalid() || child.omission() == Omission::Overdue)
+            });
+            let mut counted = smaller_votes[..index].iter().chain([leader_vote]);
+            !has_failed && counted.all(|other| other.miner() != vote.miner())
+        };
+        let rank = smaller_votes.iter().enumerate().filter(is_awaited).count() as u64;
+        Some(quorum_at.max(parent.validated_at()?) + Duration::from_millis(rank * self.parameters().leader_timeout_ms))
+    }
+
+    /// Requests a payload if it is this node's turn on the tip. Returns the time of that turn if it lies ahead.
+    pub(super) fn poll_proposal(&mut self, now: Duration) -> Option<Duration> {
+        let tip = self.tree.tip();
+        let parent = tip.hash();
+        if self.is_syncing
+            || tip.votes().len() < self.quorum_size()
+            || self.proposal.as_ref().is_some_and(|proposal| proposal.parent == parent)
+            || self.tree.list_children(tip).any(|child| child.block().header().leader == self.own_key)
+        {
+            return None;
+        }
+        let own_index = tip.leading_votes().iter().position(|vote| vote.miner() == self.own_key)?;
+        let turn_at = self.compute_turn_time(tip, &tip.leading_votes()[own_index])?;
+        if turn_at > now {
+            return Some(turn_at);
+        }
+        let body = self.assemble_body(&parent, self.list_includable_votes(&parent))?;
+        let is_stalled = self.is_child_stalled(&parent);
+        self.effects.push(Effect::BuildPayload(PayloadRequest {
+            request_id: self.next_request_id,
+            parent,
+            height: tip.height() + 1,
+            rewarded_miners: body.list_rewarded_miners(),
+            content: if is_stalled { PayloadContent::Given(Default::default()) } else { PayloadContent::Mempool },
+        }));
+        self.proposal = Some(Proposal { request_id: self.next_request_id, parent, body });
+        self.next_request_id += 1;
+        None
+    }
+
+    /// Publishes the proposal with `certificates`, which a child of the tip may carry, unless the tip has changed.
+    pub(crate) fn handle_built_payload(
+        &mut self,
+        now: Duration,
+        request_id: u64,
+        payload: PayloadCommitment,
+        certificates: Vec<Certificate>,
+        layer: &mut impl CertificateLayer,
+    ) {
+        let Some(proposal) = self.proposal.take_if(|proposal| proposal.request_id == request_id) else { return };
+        if proposal.parent != self.tree.tip().hash() {
+            return;
+        }
+        let body = BlockBody { certificates, ..proposal.body };
+        let block = self.assemble_block(&proposal.parent, body, payload).expect("an assembled body is valid");
+        self.effects.push(Effect::BlockProposed { request_id, block: block.clone() });
+        let hash = block.hash();
+        self.handle_block(now, block, BlockSource::Proposal, layer);
+        self.handle_payload_verdict(now, hash, PayloadVerdict::Valid { omission: Omission::None });
+    }
+}

@@ -1,0 +1,89 @@
+//! Block validation in stages, cheapest first. The driver checks the payload afterwards.
+
+use nilvara_types::{BLOCK_VERSION, Block, Certificate, CertificateError, Genesis, Hash, Parameters, SignerTable, Vote};
+
+use super::{
+    error::{BlockError, ensure},
+    state::ChainState,
+};
+use crate::Keyring;
+
+pub(super) const MAX_UNCLE_COUNT: usize = 256;
+
+pub(super) fn get_late_vote_limit(parameters: &Parameters) -> usize {
+    8 * parameters.votes_per_block as usize
+}
+
+/// What the chain needs from the certificate layer.
+pub(crate) trait CertificateLayer {
+    fn verify_certificate(&mut self, certificate: &Certificate, table: &SignerTable) -> Result<(), CertificateError>;
+
+    /// Returns the blocks that must be neither refused nor evicted.
+    fn list_required_blocks(&self) -> Vec<Hash>;
+}
+
+pub(super) fn compute_median_timestamp(votes: &[Vote]) -> u64 {
+    let mut timestamps: Vec<u64> = votes.iter().map(Vote::timestamp_ms).collect();
+    *timestamps.select_nth_unstable(votes.len() / 2).1
+}
+
+/// Checks the rules that need no other block.
+pub(super) fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Block) -> Result<(), BlockError> {
+    let (header, body) = (block.header(), block.body());
+    ensure!(header.version == BLOCK_VERSION, BlockError::Version(header.version));
+    let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);
+    ensure!(count == expected, BlockError::QuorumSize { count, expected });
+    let (count, limit) = (body.late_votes.len(), get_late_vote_limit(parameters));
+    ensure!(count <= limit, BlockError::LateVoteCount { count, limit });
+    let (count, limit) = (body.uncle_headers.len(), MAX_UNCLE_COUNT);
+    ensure!(count <= limit, BlockError::UncleCount { count, limit });
+    let is_phase_ascending = body.certificates.is_sorted_by(|left, right| left.statement.phase < right.statement.phase);
+    ensure!(is_phase_ascending, BlockError::CertificateOrder);
+    let has_state_root = header.payload.state_root.is_some();
+    ensure!(has_state_root == parameters.is_snapshot_height(header.height), BlockError::StateRootPresence);
+
+    for votes in [&body.votes, &body.late_votes] {
+        ensure!(votes.is_sorted_by(|left, right| left.hash() < right.hash()), BlockError::VoteOrder);
+    }
+    for vote in &body.votes {
+        ensure!(vote.parent() == header.parent, BlockError::QuorumVoteParent(vote.hash()));
+    }
+    ensure!(header.leader == body.votes[0].miner(), BlockError::Leader);
+    let (actual, expected) = (header.timestamp_ms, compute_median_timestamp(&body.votes));
+    ensure!(actual == expected, BlockError::Timestamp { actual, expected });
+    ensure!(keyring.verify_claims(&[block.to_signature_claim()]), BlockError::LeaderSignature);
+    Ok(())
+}
+
+/// Checks a well-formed block against the state after its parent, except for its certificates' signatures. Returns the
+/// state after the block.
+pub(super) fn check_transition(
+    genesis: &Genesis,
+    parent: &ChainState,
+    block: &Block,
+) -> Result<ChainState, BlockError> {
+    let (parameters, header) = (&genesis.parameters, block.header());
+    let (actual, expected) = (header.height, parent.height() + 1);
+    ensure!(actual == expected, BlockError::Height { actual, expected });
+    let (actual, expected) = (header.vote_work, parent.get_child_vote_work());
+    ensure!(actual == expected, BlockError::VoteWork { actual, expected });
+    let count = header.payload.transaction_count;
+    ensure!(count == 0 || !parent.is_child_stalled(parameters), BlockError::StalledPayload(count));
+
+    let mut state = parent.apply_body(genesis, header.timestamp_ms, block.body())?;
+    ensure!(header.next_table_hash == state.compute_next_table_hash(parameters), BlockError::NextTableHash);
+    ensure!(header.chain_state_hash == state.compute_snapshot_hash(parameters), BlockError::ChainStateHash);
+    state.set_block_hash(parameters, block.hash());
+    Ok(state)
+}
+
+pub(super) fn check_certificate_signatures(
+    parent: &ChainState,
+    block: &Block,
+    layer: &mut impl CertificateLayer,
+) -> Result<(), BlockError> {
+    for certificate in &block.body().certificates {
+        layer.verify_certificate(certificate, parent.find_table(&certificate.statement)?)?;
+    }
+    Ok(())
+}

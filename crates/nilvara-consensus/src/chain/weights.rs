@@ -1,0 +1,204 @@
+//! The sliding window of mined work, and the signer table that it yields.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    mem,
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use nilvara_risk::{SignerSample, compute_signer_risk};
+use nilvara_types::{Genesis, MAX_SIGNERS, PublicKey, Signer, SignerTable, Work};
+
+/// One epoch tracks the keys with the most work, up to this many. The work of the others earns no weight.
+const MAX_TRACKED_KEYS: usize = 2 * MAX_SIGNERS;
+
+/// The weight that one epoch of the window distributes.
+const EPOCH_WEIGHT: u128 = 1 << 32;
+
+/// The votes of one block, summed by miner.
+#[derive(Debug, Default)]
+pub(super) struct MinedWork {
+    by_miner: HashMap<PublicKey, u128>,
+    largest_vote_work: Work,
+}
+
+impl MinedWork {
+    pub fn add_vote(&mut self, miner: PublicKey, work: Work) {
+        *self.by_miner.entry(miner).or_default() += u128::from(work);
+        self.largest_vote_work = self.largest_vote_work.max(work);
+    }
+
+    pub fn compute_total(&self) -> u128 {
+        self.by_miner.values().sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct EpochWork {
+    by_miner: Arc<BTreeMap<PublicKey, u128>>,
+    total_work: u128,
+    /// Work of blocks that may have had a rival branch whose honest votes no block could include.
+    contested_work: u128,
+    largest_vote_work: Work,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) struct WeightWindow {
+    /// The last `window_epochs` complete epochs, oldest first.
+    complete: Arc<VecDeque<EpochWork>>,
+    current: EpochWork,
+}
+
+impl WeightWindow {
+    /// Adds votes to the epoch of their parent's children, `epoch_age` epochs before the current one. Withheld votes
+    /// therefore cannot move into a later window.
+    pub fn add_work(&mut self, epoch_age: usize, mined: &MinedWork) {
+        let epoch = match epoch_age {
+            0 => Some(&mut self.current),
+            _ => Arc::make_mut(&mut self.complete).iter_mut().nth_back(epoch_age - 1),
+        };
+        let Some(epoch) = epoch else { return };
+        epoch.total_work += mined.compute_total();
+        epoch.largest_vote_work = epoch.largest_vote_work.max(mined.largest_vote_work);
+        let by_miner = Arc::make_mut(&mut epoch.by_miner);
+        for (miner, work) in &mined.by_miner {
+            *by_miner.entry(*miner).or_default() += work;
+        }
+        if by_miner.len() > MAX_TRACKED_KEYS {
+            let mut ranking: Vec<_> = by_miner.iter().map(|(miner, work)| (Reverse(*work), *miner)).collect();
+            let first_dropped = *ranking.select_nth_unstable(MAX_TRACKED_KEYS).1;
+            by_miner.retain(|miner, work| (Reverse(*work), *miner) < first_dropped);
+        }
+    }
+
+    pub fn add_contested_work(&mut self, work: u128) {
+        self.current.contested_work += work;
+    }
+
+    pub fn close_epoch(&mut self, window_epochs: u64) {
+        let complete = Arc::make_mut(&mut self.complete);
+        complete.push_back(mem::take(&mut self.current));
+        if complete.len() as u64 > window_epochs {
+            complete.pop_front();
+        }
+    }
+
+    /// Returns the table of the complete epochs, or `None` if its `signer_risk` exceeds the risk bound. The founders
+    /// hold the weight of the window's epochs that precede the genesis block. `open_contested_work` is contested work
+    /// that has not been added yet.
+    pub fn build_table(&self, genesis: &Genesis, open_contested_work: u128) -> Option<SignerTable> {
+        let total_work: u128 = self.complete.iter().map(|epoch| epoch.total_work).sum();
+        let mut mined: BTreeMap<PublicKey, u128> = BTreeMap::new();
+        for (miner, work) in self.complete.iter().flat_map(|epoch| epoch.by_miner.iter()) {
+            *mined.entry(*miner).or_default() += work;
+        }
+
+        let (window_epochs, mined_epochs) = (u128::from(genesis.parameters.window_epochs), self.complete.len() as u128);
+        let mut weights: BTreeMap<PublicKey, u128> =
+            mined.iter().map(|(miner, work)| (*miner, work * EPOCH_WEIGHT / total_work * mined_epochs)).collect();
+        let founding_weight: u128 = genesis.founders.iter().map(|founder| u128::from(founder.weight)).sum();
+        for founder in &genesis.founders {
+            *weights.entry(founder.key).or_default() +=
+                u128::from(founder.weight) * EPOCH_WEIGHT / founding_weight * (window_epochs - mined_epochs);
+        }
+        weights.retain(|_, weight| *weight * MAX_SIGNERS as u128 >= EPOCH_WEIGHT * window_epochs);
+
+        let weighted_work: u128 = weights.keys().filter_map(|key| mined.get(key)).sum();
+        let contested_work = open_contested_work + self.complete.iter().map(|epoch| epoch.contested_work).sum::<u128>();
+        // In the worst case the attacker mined all contested work, while all honest work went to a rival branch.
+        let honest_ratio = (1.0 - genesis.parameters.attacker_share) / genesis.parameters.attacker_share;
+        let sample = SignerSample {
+            weighted_work,
+            lost_work: (total_work - weighted_work).saturating_add((contested_work as f64 * honest_ratio) as u128),
+            founder_work: weighted_work * (window_epochs - mined_epochs) / mined_epochs,
+            max_vote_work: self.complete.iter().map(|epoch| epoch.largest_vote_work).max()?,
+        };
+        let signer_risk = compute_signer_risk(&genesis.parameters, &sample);
+        let signers = weights.into_iter().map(|(key, weight)| Signer { key, weight: weight as u64 }).collect();
+        (signer_risk <= genesis.parameters.risk_bound).then_some(SignerTable { signers, signer_risk })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Parameters, Profile};
+
+    use super::*;
+
+    const FOUNDER: u32 = 0;
+
+    fn create_key(index: u32) -> PublicKey {
+        let mut key = PublicKey::default();
+        key.0[..4].copy_from_slice(&index.to_be_bytes());
+        key
+    }
+
+    fn create_genesis() -> Genesis {
+        let parameters = Parameters { window_epochs: 4, ..Profile::Fast.to_parameters() };
+        Genesis::new("test", 0, parameters, &[], vec![Signer { key: create_key(FOUNDER), weight: 7 }], &[])
+    }
+
+    /// Adds an epoch with the given (key index, vote count) pairs.
+    fn add_epoch(window: &mut WeightWindow, vote_counts: impl IntoIterator<Item = (u32, usize)>) {
+        let mut mined = MinedWork::default();
+        for (index, vote_count) in vote_counts {
+            (0..vote_count).for_each(|_| mined.add_vote(create_key(index), 1));
+        }
+        window.add_work(0, &mined);
+        window.close_epoch(4);
+    }
+
+    fn list_percentages(window: &WeightWindow) -> Vec<(PublicKey, u128)> {
+        let table = window.build_table(&create_genesis(), 0).unwrap();
+        let total_weight = table.compute_total_weight();
+        table.signers.iter().map(|signer| (signer.key, u128::from(signer.weight) * 100 / total_weight)).collect()
+    }
+
+    #[test]
+    fn founders_and_old_work_age_out() {
+        let mut window = WeightWindow::default();
+        add_epoch(&mut window, [(1, 4_096)]);
+        assert_eq!(list_percentages(&window), [(create_key(FOUNDER), 75), (create_key(1), 25)]);
+        (0..3).for_each(|_| add_epoch(&mut window, [(2, 4_096)]));
+        assert_eq!(list_percentages(&window), [(create_key(1), 25), (create_key(2), 75)]);
+        add_epoch(&mut window, [(2, 4_096)]);
+        assert_eq!(list_percentages(&window), [(create_key(2), 100)]);
+    }
+
+    #[test]
+    fn keys_below_the_floor_have_no_weight() {
+        let mut window = WeightWindow::default();
+        (0..4).for_each(|_| add_epoch(&mut window, [(1, 19_996), (2, 3), (3, 1)]));
+        assert_eq!(list_percentages(&window), [(create_key(1), 99), (create_key(2), 0)]);
+    }
+
+    #[test]
+    fn too_few_votes_yield_no_table() {
+        let mut window = WeightWindow::default();
+        add_epoch(&mut window, []);
+        assert_eq!(window.build_table(&create_genesis(), 0), None);
+        add_epoch(&mut window, [(1, 100)]);
+        assert_eq!(window.build_table(&create_genesis(), 0), None);
+    }
+
+    #[test]
+    fn contested_work_raises_the_signer_risk() {
+        let mut window = WeightWindow::default();
+        (0..4).for_each(|_| add_epoch(&mut window, [(1, 2_500)]));
+        let find_risk = |work| window.build_table(&create_genesis(), work).map(|table| table.signer_risk);
+        assert!(find_risk(300).unwrap() > find_risk(0).unwrap());
+        assert_eq!(find_risk(1_200), None);
+    }
+
+    #[test]
+    fn single_use_keys_are_bounded_and_count_as_lost_work() {
+        let mut window = WeightWindow::default();
+        (0..4).for_each(|_| add_epoch(&mut window, (2..30_002).map(|index| (index, 1)).chain([(1, 80_000)])));
+        assert_eq!(window.complete[0].by_miner.len(), MAX_TRACKED_KEYS);
+        assert_eq!(window.complete[0].by_miner[&create_key(1)], 80_000);
+        assert_eq!(window.build_table(&create_genesis(), 0), None);
+    }
+}

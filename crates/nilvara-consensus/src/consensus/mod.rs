@@ -1,0 +1,235 @@
+//! The honest engine: composes the chain, confirmation and finality.
+
+mod report;
+
+use std::{sync::Arc, time::Duration};
+
+use foldhash::HashSet;
+use nilvara_risk::GenesisError;
+use nilvara_types::{
+    Block, BlockRisk, Certificate, CertificateError, Checkpoint, ConsensusMessage, FinalityProof, Hash, PeerId, Phase,
+    SignerTable,
+};
+
+use crate::{
+    BlockTree, Chain, ConsensusStatus, Effect, Engine, EngineSetup, Finalization, Input, Now, TreeBlock,
+    chain::{BlockSource, CertificateLayer},
+    confirmation::Confirmation,
+    finality::{ChainView, Finality},
+};
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum SetupError {
+    #[error("invalid genesis: {0}")]
+    Genesis(#[from] GenesisError),
+    #[error("the chain state of the snapshot at height {0} does not match its block's chain_state_hash")]
+    SnapshotHash(u64),
+    #[error("the chain state of the snapshot at height {height} is not in format version {expected_version}")]
+    SnapshotFormat { height: u64, expected_version: u8 },
+}
+
+pub struct Consensus {
+    chain: Chain,
+    confirmation: Confirmation,
+    finality: Finality,
+    peers: HashSet<PeerId>,
+    /// Whether the node has lost all its peers, and so may have missed votes.
+    is_isolated: bool,
+    /// When a certificate last made a block final.
+    finalized_at: Option<Duration>,
+}
+
+struct View<'a>(&'a Chain, &'a Confirmation);
+
+impl ChainView for View<'_> {
+    fn get_final_block(&self) -> &Arc<Block> {
+        self.0.tree().final_block().block()
+    }
+
+    fn find_validated_block(&self, hash: &Hash) -> Option<&Arc<Block>> {
+        self.0.tree().get_validated(hash).filter(|block| block.extends_final_block()).map(TreeBlock::block)
+    }
+
+    fn contains_block(&self, hash: &Hash) -> bool {
+        self.0.contains_block(hash)
+    }
+
+    fn get_tip(&self) -> Hash {
+        self.0.tree().tip().hash()
+    }
+
+    fn get_confirmed_tip(&self) -> Hash {
+        self.1.get_confirmed_tip()
+    }
+}
+
+impl CertificateLayer for Finality {
+    fn verify_certificate(&mut self, certificate: &Certificate, table: &SignerTable) -> Result<(), CertificateError> {
+        self.verify_included_certificate(certificate, table)
+    }
+
+    fn list_required_blocks(&self) -> Vec<Hash> {
+        self.list_pinned_blocks()
+    }
+}
+
+impl Consensus {
+    pub fn new(setup: EngineSetup, now: Now) -> Result<Self, SetupError> {
+        nilvara_risk::check_genesis(&setup.genesis)?;
+        let chain = Chain::new(&setup, now.monotonic)?;
+        Ok(Self {
+            confirmation: Confirmation::new(chain.parameters(), now.monotonic),
+            finality: Finality::new(&setup, chain.build_checkpoint(), now),
+            chain,
+            peers: HashSet::default(),
+            is_isolated: false,
+            finalized_at: None,
+        })
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    pub fn tree(&self) -> &BlockTree {
+        self.chain.tree()
+    }
+
+    /// The current epoch, its boundary and its signer table.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        self.finality.get_checkpoint()
+    }
+
+    /// Returns the highest block that was confirmed at the last poll, or else the final block.
+    pub fn get_confirmed_tip(&self) -> Hash {
+        self.confirmation.get_confirmed_tip()
+    }
+
+    fn view(&self) -> View<'_> {
+        View(&self.chain, &self.confirmation)
+    }
+
+    /// Returns the certificates for a child of `parent`: the newest commit certificate that its ancestors lack, or else
+    /// the newest such prepare certificate.
+    pub fn select_certificates(&self, parent: &Hash) -> Vec<Certificate> {
+        let find_certificate = |phase| {
+            let certificate = self.finality.find_highest_certificate(&self.view(), parent, phase);
+            certificate.filter(|certificate| self.chain.can_include_certificate(parent, certificate)).cloned()
+        };
+        Vec::from_iter(find_certificate(Phase::Commit).or_else(|| find_certificate(Phase::Prepare)))
+    }
+
+    fn handle_message(&mut self, now: Now, source: PeerId, message: ConsensusMessage) {
+        match message {
+            ConsensusMessage::Vote(vote) => self.chain.handle_vote(now.monotonic, vote, Some(source)),
+            ConsensusMessage::Block(block) => {
+                self.chain.handle_block(now.monotonic, block, BlockSource::Peer(source), &mut self.finality);
+            }
+            ConsensusMessage::BranchRequest(request) => self.chain.handle_branch_request(now.monotonic, source, &request),
+            ConsensusMessage::Attestation(attestation) => self.finality.handle_attestation(now, source, attestation),
+            ConsensusMessage::Certificate(certificate) => self.finality.handle_certificate(source, certificate),
+            ConsensusMessage::TieBreak(tie_break) => self.finality.handle_tie_break(now, source, tie_break),
+            ConsensusMessage::Heartbeat(heartbeat) => self.finality.handle_heartbeat(now, source, heartbeat),
+        }
+    }
+
+    fn handle_final_blocks(&mut self, now: Now, blocks: &[Arc<Block>], certificate: Option<&Certificate>) {
+        let final_height = self.tree().final_block().height();
+        let blocks = &blocks[blocks.partition_point(|block| block.height() <= final_height)..];
+        let mut epochs = blocks.split_inclusive(|block| block.header().next_table_hash.is_some()).peekable();
+        while let Some(blocks) = epochs.next() {
+            for block in blocks {
+                self.chain.handle_final_block(now.monotonic, block, &mut self.finality);
+            }
+            let certificate = certificate.filter(|_| epochs.peek().is_none());
+            self.finality.handle_final_blocks(now, blocks, certificate, self.chain.get_next_table());
+        }
+    }
+
+    fn finalize_blocks(&mut self, now: Now, proof: FinalityProof, effects: &mut Vec<Effect>) {
+        let (tree, signer_risk) = (self.chain.tree(), self.checkpoint().table.signer_risk);
+        let last_block = tree.get_block(&proof.headers[0].compute_hash()).expect("a proof names a validated block");
+        let mut blocks: Vec<_> = (tree.list_ancestors(last_block))
+            .take_while(|block| block.height() > tree.final_block().height())
+            .map(|block| {
+                let vote_risk = self.confirmation.get_final_vote_risk(block);
+                (block.block().clone(), BlockRisk { vote_risk, signer_risk })
+            })
+            .collect();
+        blocks.reverse();
+
+        let final_blocks: Vec<Arc<Block>> = blocks.iter().map(|(block, _)| block.clone()).collect();
+        let snapshots: Vec<_> = final_blocks.iter().filter_map(|block| self.chain.finalize_block(&block.hash())).collect();
+        let next_table = self.chain.get_next_table().cloned();
+        self.finality.handle_final_blocks(now, &final_blocks, Some(&proof.certificate), next_table.as_ref());
+        self.finalized_at = Some(now.monotonic);
+        effects.push(Effect::Finalize(Finalization { blocks, proof, next_table }));
+        effects.extend(snapshots.into_iter().map(Effect::Snapshot));
+    }
+}
+
+impl Engine for Consensus {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        let time = now.monotonic;
+        match input {
+            Input::Message { source, message } => self.handle_message(now, source, message),
+            Input::VoteMined(vote) => {
+                self.chain.handle_own_vote(time, vote);
+                self.confirmation.record_own_vote(time, self.chain.tree());
+                self.finality.handle_own_vote(&vote);
+            }
+            Input::PayloadBuilt { request_id, commitment } => {
+                let certificates = self.select_certificates(&self.tree().tip().hash());
+                self.chain.handle_built_payload(time, request_id, commitment, certificates, &mut self.finality);
+            }
+            Input::PayloadChecked { block, verdict } => self.chain.handle_payload_verdict(time, block, verdict),
+            Input::FinalBlocks { blocks, certificate } => self.handle_final_blocks(now, &blocks, certificate.as_ref()),
+            Input::StoredBlock(block) => {
+                self.chain.handle_block(time, block, BlockSource::Disk, &mut self.finality);
+                self.confirmation.record_reconnection(time);
+            }
+            Input::PeerConnected(peer) => {
+                // A node that starts above the genesis block has missed the votes from before its first connection.
+                if self.peers.is_empty() && (self.is_isolated || self.tree().tip().height() > 0) {
+                    self.confirmation.record_reconnection(time);
+                }
+                self.peers.insert(peer);
+                self.chain.handle_peer_connected(peer);
+                self.finality.handle_peer_connected(peer);
+            }
+            Input::PeerDisconnected(peer) => {
+                self.peers.remove(&peer);
+                self.is_isolated = self.peers.is_empty();
+                self.chain.handle_peer_disconnected(peer);
+                self.finality.handle_peer_disconnected(peer);
+            }
+            Input::Syncing(is_syncing) => {
+                if self.chain.is_syncing() && !is_syncing {
+                    self.confirmation.record_reconnection(time);
+                }
+                self.chain.set_syncing(is_syncing);
+                self.finality.set_syncing(is_syncing);
+            }
+        }
+    }
+
+    fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
+        self.chain.drain_effects(effects);
+        self.finality.poll_messages(now, &View(&self.chain, &self.confirmation), effects);
+        while let Some(proof) = self.finality.find_finality_proof(&self.view()) {
+            self.finalize_blocks(now, proof, effects);
+        }
+        let root = self.finality.find_root(&self.view());
+        self.chain.update_fork_choice(now.monotonic, &root);
+        let chain_deadline = self.chain.poll_timers(now.monotonic, &self.finality);
+        self.chain.drain_effects(effects);
+        let confirmation_deadline = self.confirmation.update(now.monotonic, self.chain.tree());
+        self.confirmation.poll_lowered_risks(effects);
+        let signing_deadline = self.finality.poll_signing(now, &View(&self.chain, &self.confirmation), effects);
+        chain_deadline.min(confirmation_deadline).min(signing_deadline)
+    }
+
+    fn get_status(&self, now: Now) -> ConsensusStatus {
+        self.build_status(now)
+    }
+}
