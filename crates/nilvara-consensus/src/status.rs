@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Hash, PendingReason, PublicKey, Work};
+use nilvara_types::{Hash, PendingReason, Work};
 
 #[derive(Clone, Debug, Default)]
 pub struct ConsensusStatus {

@@ -1,1 +1,5 @@
 //! Deterministic simulator and attacker strategies.
+
+mod cluster;
+
+pub use cluster::*;

@@ -130,6 +130,10 @@ impl Chain {
         })
     }
 
+    pub(crate) fn is_syncing(&self) -> bool {
+        self.is_syncing
+    }
+
     pub(crate) fn set_syncing(&mut self, is_syncing: bool) {
         self.is_syncing = is_syncing;
     }

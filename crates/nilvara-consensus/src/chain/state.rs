@@ -35,7 +35,7 @@ struct Epoch {
 }
 
 /// The votes on `parent` that one block includes.
-#[derive(Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct VoteGroup {
     parent: Hash,
     /// Ascending.
