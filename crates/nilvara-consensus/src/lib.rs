@@ -1,7 +1,7 @@
 //! Parallel proof-of-work and certificates as a state machine without I/O.
 
-mod confirmation;
 mod chain;
+mod confirmation;
 mod consensus;
 mod engine;
 pub mod finality;
@@ -10,8 +10,8 @@ mod omission;
 mod status;
 mod tree;
 
-pub use confirmation::*;
 pub use chain::{BlockError, Chain};
+pub use confirmation::*;
 pub use consensus::*;
 pub use engine::*;
 pub use insecure_keyring::*;

@@ -160,7 +160,8 @@ impl Cluster {
         while node.mining_distance < 0.0 {
             node.mining_distance -= (1.0 - self.random.random::<f64>()).ln();
             let miner = InsecureKeyring::from_index(index).0;
-            let mut attempts = std::iter::repeat_with(|| Vote::new(job.parent, miner, now.wall_ms, self.random.random()));
+            let mut attempts =
+                std::iter::repeat_with(|| Vote::new(job.parent, miner, now.wall_ms, self.random.random()));
             let vote = attempts.find(|vote| vote.meets_work(job.work)).expect("the attempts are unlimited");
             node.engine.handle_input(now, Input::VoteMined(vote));
             node.poll_at = now.monotonic;
@@ -225,7 +226,9 @@ impl Cluster {
             Effect::Snapshot(snapshot) => self.nodes[index].snapshot = Some(snapshot),
             // A full mesh needs no relaying.
             Effect::Broadcast { .. } | Effect::RiskLowered { .. } | Effect::DiscardBlocks(_) => {}
-            Effect::Penalize { .. } | Effect::Halt { .. } => panic!("node {index} of an honest cluster emitted {effect:?}"),
+            Effect::Penalize { .. } | Effect::Halt { .. } => {
+                panic!("node {index} of an honest cluster emitted {effect:?}")
+            }
         }
     }
 
@@ -241,7 +244,8 @@ impl Cluster {
     fn sync_lagging_nodes(&mut self, source: usize) {
         let now = self.get_now();
         for index in 0..self.nodes.len() {
-            let missing = self.nodes[source].final_blocks.get(self.nodes[index].final_blocks.len()..).unwrap_or_default();
+            let missing =
+                self.nodes[source].final_blocks.get(self.nodes[index].final_blocks.len()..).unwrap_or_default();
             if missing.len() >= SYNC_LAG && self.nodes[source].side == self.nodes[index].side {
                 let blocks = missing.to_vec();
                 self.nodes[index].final_blocks.extend_from_slice(&blocks);

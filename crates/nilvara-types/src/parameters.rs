@@ -90,7 +90,7 @@ impl Profile {
             initial_vote_work: 1024,
             leader_timeout_ms: 2_000,
             holdout_ms: 2_000,
-            late_vote_heights: 16,
+            late_vote_heights: (32_000 / block_interval_ms).max(16),
             stall_heights: (96_000 / block_interval_ms).max(48),
 
             stall_timeout_ms: 10_000,

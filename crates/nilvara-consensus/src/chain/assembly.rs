@@ -64,8 +64,10 @@ impl Chain {
     pub fn assemble_body(&self, parent: &Hash, mut votes: Vec<Vote>) -> Option<BlockBody> {
         let state = self.states.get(parent)?;
         let vote_parents = self.list_vote_parents(parent);
-        let by_hash: HashMap<_, _> =
-            vote_parents.iter().map(|block| (block.hash(), (block, state.find_included_votes(&block.hash())))).collect();
+        let by_hash: HashMap<_, _> = vote_parents
+            .iter()
+            .map(|block| (block.hash(), (block, state.find_included_votes(&block.hash()))))
+            .collect();
         votes.retain(|vote| {
             let entry = by_hash.get(&vote.parent());
             entry.is_some_and(|(block, included)| vote.meets_work(block.vote_work()) && !included.contains_vote(vote))

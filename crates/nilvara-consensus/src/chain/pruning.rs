@@ -22,7 +22,11 @@ impl Chain {
         assert!(block.parent() == final_hash, "final block {hash} does not extend final block {final_hash}");
         if self.tree.get_block(&hash).is_none() {
             let state = check_transition(&self.genesis, &self.states[&final_hash], block);
-            self.insert_block(now, block, state.unwrap_or_else(|error| panic!("final block {hash} is invalid: {error}")));
+            self.insert_block(
+                now,
+                block,
+                state.unwrap_or_else(|error| panic!("final block {hash} is invalid: {error}")),
+            );
         }
         self.handle_payload_verdict(now, hash, PayloadVerdict::Valid { omission: Omission::None });
         assert!(self.tree.get_validated(&hash).is_some(), "final block {hash} has an invalid payload");

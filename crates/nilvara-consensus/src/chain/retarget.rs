@@ -36,7 +36,12 @@ impl Retarget {
     /// Records that the block at `height` includes a certificate over `blocks`. Takes one step, by a factor of at most
     /// 9/8 either way, if they end an interval and cover the previous step. Each interval starts at the sample that
     /// ended the previous one, so the next step undoes the effect of a false timestamp.
-    pub fn record_blocks(&mut self, parameters: &Parameters, height: u64, mut blocks: [WorkSample; SAMPLE_BLOCK_COUNT]) {
+    pub fn record_blocks(
+        &mut self,
+        parameters: &Parameters,
+        height: u64,
+        mut blocks: [WorkSample; SAMPLE_BLOCK_COUNT],
+    ) {
         let end = *blocks.select_nth_unstable(SAMPLE_BLOCK_COUNT / 2).1;
         let start = *self.interval_start.get_or_insert(end);
         if end.height < start.height + INTERVAL_HEIGHTS || blocks.iter().all(|block| block.height < self.step_height) {
@@ -66,13 +71,18 @@ mod tests {
     /// Returns the work after two intervals of blocks of `k` votes, whose timestamps `get_timestamp` gives by height.
     /// No certificate covers the first step, so there is no second one.
     fn run_intervals(get_timestamp: impl Fn(u64) -> u64) -> Work {
+        let parameters = Parameters { votes_per_block: 512, block_interval_ms: 2_000, ..Profile::Fast.to_parameters() };
         let mut retarget = Retarget::new(WORK);
         for first_height in 0..=2 * INTERVAL_HEIGHTS {
             let blocks = std::array::from_fn(|index| {
                 let height = first_height + index as u64;
-                WorkSample { timestamp_ms: get_timestamp(height), height, cumulative_work: (height * 512 * WORK).into() }
+                WorkSample {
+                    timestamp_ms: get_timestamp(height),
+                    height,
+                    cumulative_work: (height * 512 * WORK).into(),
+                }
             });
-            retarget.record_blocks(&Profile::Fast.to_parameters(), first_height + 100, blocks);
+            retarget.record_blocks(&parameters, first_height + 100, blocks);
         }
         retarget.vote_work
     }

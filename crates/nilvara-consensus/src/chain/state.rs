@@ -303,7 +303,7 @@ impl ChainState {
             self.prepared = self.ancestors[index];
             if index >= SAMPLE_BLOCK_COUNT {
                 let blocks = array::from_fn(|offset| self.ancestors[index - offset].sample);
- self.retarget.record_blocks(parameters, self.height() + 1, blocks);
+                self.retarget.record_blocks(parameters, self.height() + 1, blocks);
             }
         }
     }

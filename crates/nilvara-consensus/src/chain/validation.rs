@@ -1,6 +1,8 @@
 //! Block validation in stages, cheapest first. The driver checks the payload afterwards.
 
-use nilvara_types::{BLOCK_VERSION, Block, Certificate, CertificateError, Genesis, Hash, Parameters, SignerTable, Vote};
+use nilvara_types::{
+    BLOCK_VERSION, Block, Certificate, CertificateError, Genesis, Hash, Parameters, SignerTable, Vote,
+};
 
 use super::{
     error::{BlockError, ensure},

@@ -32,6 +32,7 @@ pub struct Consensus {
     chain: Chain,
     confirmation: Confirmation,
     finality: Finality,
+    sign_without_margin: bool,
     peers: HashSet<PeerId>,
     /// Whether the node has lost all its peers, and so may have missed votes.
     is_isolated: bool,
@@ -81,6 +82,7 @@ impl Consensus {
             confirmation: Confirmation::new(chain.parameters(), now.monotonic),
             finality: Finality::new(&setup, chain.build_checkpoint(), now),
             chain,
+            sign_without_margin: setup.options.sign_without_margin,
             peers: HashSet::default(),
             is_isolated: false,
             finalized_at: None,
@@ -125,7 +127,9 @@ impl Consensus {
             ConsensusMessage::Block(block) => {
                 self.chain.handle_block(now.monotonic, block, BlockSource::Peer(source), &mut self.finality);
             }
-            ConsensusMessage::BranchRequest(request) => self.chain.handle_branch_request(now.monotonic, source, &request),
+            ConsensusMessage::BranchRequest(request) => {
+                self.chain.handle_branch_request(now.monotonic, source, &request)
+            }
             ConsensusMessage::Attestation(attestation) => self.finality.handle_attestation(now, source, attestation),
             ConsensusMessage::Certificate(certificate) => self.finality.handle_certificate(source, certificate),
             ConsensusMessage::TieBreak(tie_break) => self.finality.handle_tie_break(now, source, tie_break),
@@ -152,14 +156,16 @@ impl Consensus {
         let mut blocks: Vec<_> = (tree.list_ancestors(last_block))
             .take_while(|block| block.height() > tree.final_block().height())
             .map(|block| {
-                let vote_risk = self.confirmation.get_final_vote_risk(block);
+                let vote_risk =
+                    if self.sign_without_margin { 1.0 } else { self.confirmation.get_final_vote_risk(block) };
                 (block.block().clone(), BlockRisk { vote_risk, signer_risk })
             })
             .collect();
         blocks.reverse();
 
         let final_blocks: Vec<Arc<Block>> = blocks.iter().map(|(block, _)| block.clone()).collect();
-        let snapshots: Vec<_> = final_blocks.iter().filter_map(|block| self.chain.finalize_block(&block.hash())).collect();
+        let snapshots: Vec<_> =
+            final_blocks.iter().filter_map(|block| self.chain.finalize_block(&block.hash())).collect();
         let next_table = self.chain.get_next_table().cloned();
         self.finality.handle_final_blocks(now, &final_blocks, Some(&proof.certificate), next_table.as_ref());
         self.finalized_at = Some(now.monotonic);

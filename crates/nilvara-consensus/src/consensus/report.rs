@@ -22,19 +22,10 @@ impl Consensus {
             tip_hash: tree.tip().hash(),
             withheld_reason: self.finality.find_withheld_reason(now).or_else(|| self.find_chain_reason(now.monotonic)),
             vote_work: tree.tip().vote_work(),
-            measured_vote_rate: self.measure_vote_rate(now.monotonic),
+            measured_vote_rate: self.confirmation.get_measured_work_rate() / tree.tip().vote_work() as f64,
             blocks: tentative_blocks.filter_map(|block| self.build_block_status(now.monotonic, block)).collect(),
             signing: self.finality.get_status(now),
         }
-    }
-
-    /// Returns the votes received per second over the last half of the late vote range.
-    fn measure_vote_rate(&self, now: Duration) -> f64 {
-        let parameters = self.chain.parameters();
-        let period = Duration::from_millis(parameters.block_interval_ms * parameters.late_vote_heights) / 2;
-        let count_recent = |times: &[Duration]| times.len() - times.partition_point(|time| *time + period <= now);
-        let vote_count: usize = self.tree().list_blocks().map(|block| count_recent(block.vote_times())).sum();
-        vote_count as f64 / period.as_secs_f64()
     }
 
     fn build_block_status(&self, now: Duration, block: &TreeBlock) -> Option<TentativeBlockStatus> {

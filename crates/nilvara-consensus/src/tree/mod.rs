@@ -165,7 +165,8 @@ impl BlockTree {
         let parent = self.get_block_mut(&block.parent());
         parent.children.push(block.hash());
         let extends_final_block = parent.extends_final_block;
-        self.blocks.insert(block.hash(), TreeBlock { own_vote_mined_at, extends_final_block, ..TreeBlock::new(block, now) });
+        self.blocks
+            .insert(block.hash(), TreeBlock { own_vote_mined_at, extends_final_block, ..TreeBlock::new(block, now) });
     }
 
     /// Adds `votes`, which name `parent` and meet its work. Returns how many were new.

@@ -10,7 +10,8 @@ const NOW: Duration = Duration::ZERO;
 
 fn create_block(parent: Hash, height: u64, nonce: u64) -> Arc<Block> {
     let body = BlockBody { votes: vec![Vote::new(parent, PublicKey::default(), 0, nonce)], ..BlockBody::default() };
-    let header = BlockHeader { parent, height, vote_work: 1 + nonce % 3, body_hash: body.compute_hash(), ..Default::default() };
+    let header =
+        BlockHeader { parent, height, vote_work: 1 + nonce % 3, body_hash: body.compute_hash(), ..Default::default() };
     Arc::new(Block::new(header, body, Signature([0; 64])).unwrap())
 }
 

@@ -13,7 +13,9 @@ fn deliver_messages(sender: &mut Fixture, receiver: &mut Fixture) {
         match message {
             ConsensusMessage::Vote(vote) => drop(receiver.receive_votes(&[vote])),
             ConsensusMessage::Block(block) => drop(receiver.receive_block(&block)),
-            ConsensusMessage::BranchRequest(request) => receiver.chain.handle_branch_request(sender.now, PEER, &request),
+            ConsensusMessage::BranchRequest(request) => {
+                receiver.chain.handle_branch_request(sender.now, PEER, &request)
+            }
             other => panic!("unexpected message {other:?}"),
         }
     }
@@ -135,7 +137,8 @@ fn branch_requests_are_limited_in_rate_and_size() {
 fn a_stall_frees_old_votes_and_small_losing_branches() {
     let mut fixture = Fixture::new();
     let blocks = fixture.extend_tip(20);
-    let [small, required, large] = [(0, 2), (1, 1), (2, 6)].map(|(index, length)| fixture.add_branch(&blocks[index], length));
+    let [small, required, large] =
+        [(0, 2), (1, 1), (2, 6)].map(|(index, length)| fixture.add_branch(&blocks[index], length));
     fixture.layer.required_blocks.push(required[0].hash());
     let effects = fixture.advance_clock(20_000);
     assert!(matches!(&effects[..], [Effect::DiscardBlocks(hashes)] if *hashes == [small[0].hash(), small[1].hash()]));

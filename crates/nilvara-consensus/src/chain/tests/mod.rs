@@ -134,7 +134,10 @@ impl Fixture {
     fn create_certificate(&self, block: &Block, phase: Phase) -> Certificate {
         let boundary = self.chain.genesis.build_block().hash();
         let statement = Statement { epoch: 0, boundary, height: block.height(), block: block.hash(), phase };
-        Certificate { statement, signatures: vec![(0, self.chain.keyring.sign(&statement.compute_signing_hash()))].into() }
+        Certificate {
+            statement,
+            signatures: vec![(0, self.chain.keyring.sign(&statement.compute_signing_hash()))].into(),
+        }
     }
 
     fn poll_effects(&mut self) -> Vec<Effect> {

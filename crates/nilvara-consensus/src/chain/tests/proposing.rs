@@ -61,7 +61,8 @@ fn a_block_is_held_out_if_a_smaller_vote_is_known() {
         let mut fixture = Fixture::new();
         let block = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
         let leader_hash = block.body().votes[0].hash();
-        let vote = fixture.find_vote(block.parent(), 2, |vote| vote.meets_work(WORK) && (vote.hash() < leader_hash) == is_smaller);
+        let vote = fixture
+            .find_vote(block.parent(), 2, |vote| vote.meets_work(WORK) && (vote.hash() < leader_hash) == is_smaller);
         fixture.receive_votes(&[vote]);
         fixture.receive_block(&block);
         assert_eq!(measure_holdout(&mut fixture, &block), expected_ms);

@@ -28,9 +28,12 @@ fn format_rules_are_enforced() {
     assert_error!(fixture, block, BlockError::Version(2), |header, _| header.version = 2);
     assert_error!(fixture, block, BlockError::QuorumSize { count: 0, .. }, |_, body| body.votes.clear());
     assert_error!(fixture, block, BlockError::LateVoteCount { .. }, |_, body| body.late_votes = body.votes.repeat(9));
-    assert_error!(fixture, block, BlockError::UncleCount { .. }, |_, body| body.uncle_headers.resize(257, Default::default()));
+    assert_error!(fixture, block, BlockError::UncleCount { .. }, |_, body| body
+        .uncle_headers
+        .resize(257, Default::default()));
     assert_error!(fixture, block, BlockError::CertificateOrder, |_, body| body.certificates = vec![certificate; 2]);
-    assert_error!(fixture, block, BlockError::StateRootPresence, |header, _| header.payload.state_root = Some(Hash::ZERO));
+    assert_error!(fixture, block, BlockError::StateRootPresence, |header, _| header.payload.state_root =
+        Some(Hash::ZERO));
     assert_error!(fixture, block, BlockError::VoteOrder, |_, body| body.votes[2] = body.votes[1]);
     assert_error!(fixture, block, BlockError::VoteOrder, |_, body| body.late_votes = vec![foreign_vote; 2]);
     assert_error!(fixture, block, BlockError::QuorumVoteParent(_), |_, body| body.votes[31] = foreign_vote);
