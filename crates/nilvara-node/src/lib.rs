@@ -1,1 +1,24 @@
-//! The node: wires consensus, ledger, storage, network and HTTP together.
+//! The node: wires consensus, ledger, storage, network and HTTP together. `docs/architecture.md` shows the threads.
+
+mod backend;
+mod consensus_worker;
+mod context;
+mod ledger_worker;
+mod metrics;
+mod miner;
+mod recovery;
+mod runtime;
+mod snapshots;
+mod storage_worker;
+mod sync;
+mod verifier;
+
+use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
+pub use runtime::run_node;
+
+/// Creates the consensus participant, at start-up and again after the node has installed a snapshot.
+pub type EngineFactory = Box<dyn Fn(EngineSetup, Now) -> anyhow::Result<Box<dyn Engine>> + Send>;
+
+pub fn create_honest_engine(setup: EngineSetup, now: Now) -> anyhow::Result<Box<dyn Engine>> {
+    Ok(Box::new(Consensus::new(setup, now)?))
+}

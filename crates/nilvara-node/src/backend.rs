@@ -1,0 +1,93 @@
+//! The node as the HTTP server sees it.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use futures::future::BoxFuture;
+use nilvara_api::PeerView;
+use nilvara_consensus::ConsensusStatus;
+use nilvara_http::{Backend, FinalityState, SubmitError};
+use nilvara_ledger::{Admission, LedgerReader};
+use nilvara_network::Network;
+use nilvara_storage::StoreReader;
+use nilvara_types::{Block, Genesis, Hash, PublicKey, Transaction};
+use tokio::sync::{oneshot, watch};
+
+use crate::{
+    context::Context,
+    metrics::encode_metrics,
+    verifier::{Submission, Submitter},
+};
+
+pub struct NodeBackend {
+    pub context: Arc<Context>,
+    pub network: Network,
+}
+
+impl NodeBackend {
+    /// Returns no results if the verifier's backlog is full.
+    async fn verify_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
+        let (reply, results) = oneshot::channel();
+        if transactions.is_empty() || !self.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) }) {
+            return Vec::new();
+        }
+        results.await.unwrap_or_default()
+    }
+}
+
+impl Backend for NodeBackend {
+    fn genesis(&self) -> &Genesis {
+        &self.context.genesis
+    }
+
+    fn miner(&self) -> PublicKey {
+        self.context.miner
+    }
+
+    fn store(&self) -> &StoreReader {
+        &self.context.store
+    }
+
+    fn ledger(&self) -> &LedgerReader {
+        &self.context.ledger
+    }
+
+    fn watch_finality(&self) -> watch::Receiver<FinalityState> {
+        self.context.finality.subscribe()
+    }
+
+    fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
+        self.context.consensus_status.read().clone()
+    }
+
+    fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>> {
+        self.context.tentative_blocks.read().get(hash).cloned()
+    }
+
+    fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {
+        Box::pin(async move {
+            if self.context.is_syncing.load(Ordering::Relaxed) {
+                return vec![Err(SubmitError::Syncing); transactions.len()];
+            }
+            let prechecks: Vec<_> = transactions.iter().map(|transaction| self.ledger().precheck(transaction)).collect();
+            let new_transactions = transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
+            let mut results = self.verify_and_admit(new_transactions.map(|entry| entry.0).collect()).await.into_iter();
+            let get_result = |precheck| match precheck {
+                Ok(Admission::Admitted) => results.next().unwrap_or(Err(SubmitError::Overloaded)),
+                Ok(Admission::Duplicate) => Ok(()),
+                Err(error) => Err(SubmitError::Admission(error)),
+            };
+            prechecks.into_iter().map(get_result).collect()
+        })
+    }
+
+    fn list_peers(&self) -> Vec<PeerView> {
+        let peers = self.network.list_peers().into_iter();
+        peers
+            .map(|peer| PeerView { address: peer.address, is_outbound: peer.is_outbound, round_trip_seconds: peer.round_trip_time.as_secs_f64() })
+            .collect()
+    }
+
+    fn encode_metrics(&self) -> String {
+        encode_metrics(&self.context, &self.network)
+    }
+}

@@ -1,0 +1,250 @@
+//! The thread that owns the ledger. Work on blocks goes before admission to the mempool.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context as _;
+use crossbeam_channel::{Receiver, select_biased};
+use foldhash::HashMap;
+use nilvara_consensus::{ChainSnapshot, Finalization, Input, Omission, PayloadContent, PayloadRequest, PayloadVerdict};
+use nilvara_http::SubmitError;
+use nilvara_ledger::{Admission, BuiltPayload, Ledger, Origin, Selection};
+use nilvara_network::Network;
+use nilvara_types::{Block, ConsensusMessage, ExecutedBlock, Hash, Payload, PeerId, Transaction};
+
+use crate::{
+    consensus_worker::ConsensusTask,
+    context::Context,
+    snapshots::SnapshotAssembler,
+    storage_worker::{Completion, StorageTask},
+    sync::{FinalBatch, VerifiedSnapshot},
+    verifier::{Submission, Submitter},
+};
+
+/// The interval at which a client's transaction that no block contains is gossiped again.
+const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_REGOSSIP_COUNT: usize = 16_384;
+
+pub enum LedgerTask {
+    BuildPayload(PayloadRequest),
+    BindPayload { built: Box<BuiltPayload>, block: Arc<Block> },
+    CheckPayload { block: Arc<Block>, source: Option<PeerId> },
+    /// `is_valid` tells whether every signature is valid.
+    PayloadVerified { block: Hash, payload: Payload, is_valid: bool },
+    DiscardBlocks(Vec<Hash>),
+    Persist { signing_state: Vec<u8>, blocks: Vec<Arc<Block>>, messages: Vec<ConsensusMessage> },
+    Finalize(Finalization),
+    ChainSnapshot(ChainSnapshot),
+    /// The store has committed `batch`. `completion` is present if sync fetched it.
+    BatchStored { batch: FinalBatch, completion: Option<Completion> },
+    SnapshotStored { snapshot: Box<VerifiedSnapshot>, completion: Completion },
+}
+
+/// A block that waits for its payload or for the execution of its parent.
+struct UncheckedBlock {
+    block: Arc<Block>,
+    payload: Option<Payload>,
+}
+
+pub struct LedgerWorker {
+    context: Arc<Context>,
+    network: Network,
+    ledger: Ledger,
+    snapshots: SnapshotAssembler,
+    unchecked_blocks: HashMap<Hash, UncheckedBlock>,
+}
+
+impl LedgerWorker {
+    pub fn new(context: Arc<Context>, network: Network, ledger: Ledger, snapshots: SnapshotAssembler) -> Self {
+        Self { context, network, ledger, snapshots, unchecked_blocks: HashMap::default() }
+    }
+
+    pub fn run_tasks(mut self, tasks: &Receiver<LedgerTask>, submissions: &Receiver<Vec<Submission>>) -> anyhow::Result<()> {
+        let ticker = crossbeam_channel::tick(REGOSSIP_INTERVAL);
+        loop {
+            select_biased! {
+                recv(tasks) -> task => self.handle_task(task?)?,
+                recv(ticker) -> _ => self.maintain_mempool(),
+                recv(submissions) -> batch => batch?.into_iter().for_each(|submission| self.admit_submission(submission)),
+            }
+        }
+    }
+
+    fn get_time(&self) -> Duration {
+        self.context.started_at.elapsed()
+    }
+
+    fn handle_task(&mut self, task: LedgerTask) -> anyhow::Result<()> {
+        match task {
+            LedgerTask::BuildPayload(request) => self.build_payload(&request),
+            LedgerTask::BindPayload { built, block } => match self.ledger.bind_payload(*built, &block, self.get_time()) {
+                Ok(_) => drop(self.context.tentative_blocks.write().insert(block.hash(), block)),
+                Err(error) => tracing::debug!(%error, "sync has overtaken a proposed block"),
+            },
+            LedgerTask::CheckPayload { block, source } => self.start_check(block, source),
+            LedgerTask::PayloadVerified { block, is_valid: false, .. } => {
+                self.unchecked_blocks.remove(&block);
+                self.context.send_input(Input::PayloadChecked { block, verdict: PayloadVerdict::Invalid });
+            }
+            LedgerTask::PayloadVerified { block, payload, is_valid: true } => {
+                self.unchecked_blocks.entry(block).and_modify(|unchecked| unchecked.payload = Some(payload));
+                self.execute_ready_blocks();
+            }
+            LedgerTask::DiscardBlocks(hashes) => {
+                for hash in &hashes {
+                    self.unchecked_blocks.remove(hash);
+                    self.context.tentative_blocks.write().remove(hash);
+                }
+                self.ledger.discard(&hashes);
+                self.network.discard_blocks(hashes);
+            }
+            LedgerTask::Persist { signing_state, blocks, messages } => {
+                // A block that the ledger lacks is final already, or conflicts with a final block.
+                let blocks = blocks.into_iter().filter_map(|block| self.find_executed(block)).collect();
+                self.context.send_to_storage(StorageTask::Persist { signing_state, blocks, messages });
+            }
+            LedgerTask::Finalize(finalization) => self.store_finalization(finalization)?,
+            LedgerTask::ChainSnapshot(snapshot) => self.snapshots.add_chain_half(snapshot),
+            LedgerTask::BatchStored { batch, completion } => self.apply_batch(batch, completion)?,
+            LedgerTask::SnapshotStored { snapshot, completion } => {
+                let VerifiedSnapshot { metadata, importer, .. } = *snapshot;
+                self.ledger.install_snapshot(importer)?;
+                let snapshot = ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state };
+                self.context.send_to_consensus(ConsensusTask::Restart(snapshot));
+                self.publish_final_block(Some(completion));
+            }
+        }
+        if let Some((metadata, export)) = self.snapshots.take_snapshot() {
+            self.context.send_to_storage(StorageTask::WriteSnapshot { metadata, export });
+        }
+        Ok(())
+    }
+
+    fn build_payload(&mut self, request: &PayloadRequest) {
+        let selection = match &request.content {
+            PayloadContent::Given(transactions) => Selection::Given(transactions),
+            PayloadContent::Mempool => {
+                Selection::Mempool { arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age) }
+            }
+        };
+        match self.ledger.build_payload(request.parent, request.height, &request.rewarded_miners, selection) {
+            Ok(built) => {
+                self.context.send_to_consensus(ConsensusTask::PayloadBuilt { request_id: request.request_id, built: built.into() });
+            }
+            Err(error) => tracing::debug!(%error, "sync has overtaken a payload request"),
+        }
+    }
+
+    fn start_check(&mut self, block: Arc<Block>, source: Option<PeerId>) {
+        let payload = self.ledger.get_executed(&block.hash()).map(|executed| executed.transactions);
+        match &payload {
+            Some(payload) => self.network.publish_payload(block.clone(), payload.clone()),
+            None => self.network.fetch_payload(block.clone(), source),
+        }
+        self.unchecked_blocks.entry(block.hash()).or_insert(UncheckedBlock { block, payload });
+        self.execute_ready_blocks();
+    }
+
+    /// Executes every block that has its payload and an executed parent, parents first.
+    fn execute_ready_blocks(&mut self) {
+        let mut candidates: Vec<_> =
+            self.unchecked_blocks.values().filter_map(|entry| Some((entry.block.clone(), entry.payload.clone()?))).collect();
+        candidates.sort_unstable_by_key(|(block, _)| block.height());
+        for (block, payload) in candidates {
+            let hash = block.hash();
+            let verdict = match self.ledger.check_payload(&block, payload, self.get_time()) {
+                Ok(_) => {
+                    let now = self.context.read_clocks();
+                    self.context.histograms.observe_block(now, &block);
+                    self.context.tentative_blocks.write().insert(hash, block);
+                    let omits_arrival = |arrived_by| self.ledger.omits_overdue(&hash, arrived_by);
+                    PayloadVerdict::Valid { omission: Omission::classify_block(&self.context.genesis.parameters, now.monotonic, omits_arrival) }
+                }
+                Err(error) if error.is_invalid_block() => {
+                    tracing::warn!(block = %hash, %error, "invalid payload");
+                    PayloadVerdict::Invalid
+                }
+                Err(_) => continue,
+            };
+            self.unchecked_blocks.remove(&hash);
+            self.context.send_input(Input::PayloadChecked { block: hash, verdict });
+        }
+    }
+
+    fn find_executed(&self, block: Arc<Block>) -> Option<ExecutedBlock> {
+        let executed = self.ledger.get_executed(&block.hash())?;
+        Some(ExecutedBlock { block, payload: executed.transactions, rejections: Arc::unwrap_or_clone(executed.rejections) })
+    }
+
+    fn store_finalization(&mut self, finalization: Finalization) -> anyhow::Result<()> {
+        let Finalization { blocks, proof, next_table } = finalization;
+        let new_blocks = blocks.into_iter().filter(|(block, _)| block.height() > self.ledger.final_height());
+        let blocks: Option<Vec<_>> = new_blocks.map(|(block, risk)| Some((self.find_executed(block)?, risk))).collect();
+        let blocks = blocks.context("the engine finalized a block that does not extend the stored final block")?;
+        self.context.send_to_storage(StorageTask::StoreBatch { batch: FinalBatch { blocks, proof, next_table }, completion: None });
+        Ok(())
+    }
+
+    fn apply_batch(&mut self, batch: FinalBatch, completion: Option<Completion>) -> anyhow::Result<()> {
+        for (executed, _) in &batch.blocks {
+            if executed.block.height() > self.ledger.final_height() {
+                self.snapshots.apply_final_block(&mut self.ledger, executed)?;
+            }
+        }
+        if completion.is_some() {
+            let blocks = batch.blocks.into_iter().map(|(executed, _)| executed.block).collect();
+            self.context.send_input(Input::FinalBlocks { blocks, certificate: Some(batch.proof.certificate) });
+        }
+        self.publish_final_block(completion);
+        Ok(())
+    }
+
+    /// Reports the ledger's final block, which is durable, to clients.
+    fn publish_final_block(&mut self, completion: Option<Completion>) {
+        let (height, hash) = (self.ledger.final_height(), self.ledger.final_hash());
+        self.context.finality.send_modify(|state| (state.height, state.hash) = (height, hash));
+        tracing::debug!(height, %hash, "final block");
+        self.context.tentative_blocks.write().retain(|_, block| block.height() > height);
+        self.unchecked_blocks.retain(|_, unchecked| unchecked.block.height() > height);
+        self.network.prune(height);
+        self.execute_ready_blocks();
+        if let Some(completion) = completion {
+            completion.send(()).ok();
+        }
+    }
+
+    fn admit_submission(&mut self, Submission { transactions, submitter }: Submission) {
+        let is_verified = |transaction: &Transaction| transaction.is_verified(&self.context.network_id);
+        let verified: Vec<_> = transactions.iter().filter(|transaction| is_verified(transaction)).cloned().collect();
+        let (origin, source) = match submitter {
+            Submitter::Peer(peer) => (Origin::Peer, Some(peer)),
+            Submitter::Client(_) => (Origin::Local, None),
+        };
+        let results = self.ledger.admit(&verified, origin, self.get_time());
+        let admitted: Vec<_> =
+            verified.into_iter().zip(&results).filter(|entry| *entry.1 == Ok(Admission::Admitted)).map(|entry| entry.0).collect();
+        if !admitted.is_empty() {
+            self.network.publish_transactions(admitted, source);
+        }
+        match submitter {
+            Submitter::Peer(peer) if results.len() < transactions.len() => self.network.penalize(peer, "invalid transaction signature"),
+            Submitter::Peer(_) => {}
+            Submitter::Client(reply) => {
+                let mut results = results.into_iter().map(|result| result.map(drop).map_err(SubmitError::Admission));
+                let get_result = |transaction| {
+                    is_verified(transaction).then(|| results.next()).flatten().unwrap_or(Err(SubmitError::InvalidSignature))
+                };
+                reply.send(transactions.iter().map(get_result).collect()).ok();
+            }
+        }
+    }
+
+    fn maintain_mempool(&mut self) {
+        let now = self.get_time();
+        self.ledger.evict_stale(now);
+        let expected_wait = REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
+        let waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), MAX_REGOSSIP_COUNT);
+        if !waiting.is_empty() {
+            self.network.publish_transactions(waiting, None);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! Prometheus metrics. Only the histograms are updated on the hot path; a scrape reads everything else.
+
+use std::sync::atomic::AtomicU64;
+
+use nilvara_consensus::Now;
+use nilvara_network::Network;
+use nilvara_types::{Block, PendingReason, Vote};
+use prometheus_client::{
+    metrics::{
+        counter::ConstCounter,
+        family::Family,
+        gauge::{ConstGauge, Gauge},
+        histogram::Histogram,
+    },
+    registry::Registry,
+};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::context::Context;
+
+const DELAY_BUCKETS: [f64; 19] = [0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 30.0];
+const CONFIRMATION_BUCKETS: [f64; 19] = [4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 11.0, 12.0, 13.0, 14.0, 15.0, 17.5, 20.0, 25.0, 30.0, 40.0, 60.0, 120.0];
+const REASON_LABELS: [(PendingReason, &str); 7] = [
+    (PendingReason::AwaitingBlock, "awaiting_block"),
+    (PendingReason::AwaitingVotes, "awaiting_votes"),
+    (PendingReason::AwaitingCertificate, "awaiting_certificate"),
+    (PendingReason::RivalVotes, "rival_votes"),
+    (PendingReason::DelayExceeded, "delay_exceeded"),
+    (PendingReason::InsufficientSigners, "insufficient_signers"),
+    (PendingReason::Syncing, "syncing"),
+];
+
+pub struct Histograms {
+    vote_delay: Histogram,
+    block_delay: Histogram,
+    pub confirmation: Histogram,
+}
+
+impl Default for Histograms {
+    fn default() -> Self {
+        Self { vote_delay: Histogram::new(DELAY_BUCKETS), block_delay: Histogram::new(DELAY_BUCKETS), confirmation: Histogram::new(CONFIRMATION_BUCKETS) }
+    }
+}
+
+fn compute_age_seconds(now: Now, timestamp_ms: u64) -> f64 {
+    now.wall_ms.saturating_sub(timestamp_ms) as f64 / 1000.0
+}
+
+impl Histograms {
+    pub fn observe_vote(&self, now: Now, vote: &Vote) {
+        self.vote_delay.observe(compute_age_seconds(now, vote.timestamp_ms()));
+    }
+
+    /// A block is younger than its newest vote, so the recorded delay is an upper bound.
+    pub fn observe_block(&self, now: Now, block: &Block) {
+        let newest_vote_ms = block.body().votes.iter().chain(&block.body().late_votes).map(Vote::timestamp_ms).max();
+        let delay_seconds = compute_age_seconds(now, newest_vote_ms.unwrap_or(now.wall_ms));
+        self.block_delay.observe(delay_seconds);
+        let transaction_count = block.header().payload.transaction_count;
+        tracing::debug!(height = block.height(), hash = %block.hash(), transaction_count, delay_seconds, "validated block");
+    }
+}
+
+pub fn encode_metrics(context: &Context, network: &Network) -> String {
+    let status = context.consensus_status.read().clone();
+    let (signing, traffic, mempool) = (&status.signing, network.get_statistics(), context.ledger.get_mempool_usage());
+    let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
+    let rival_count = status.blocks.iter().filter(|block| !block.is_on_best_chain).count();
+    let gauges = [
+        ("process_resident_memory_bytes", "Resident memory", memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem) as f64),
+        ("nilvara_final_height", "Height of the durable final block", context.finality.borrow().height as f64),
+        ("nilvara_tip_height", "Height of the best block", status.tip_height as f64),
+        ("nilvara_rival_blocks", "Tentative blocks off the best chain", rival_count as f64),
+        ("nilvara_vote_rate", "Measured votes per second", status.measured_vote_rate),
+        ("nilvara_vote_work", "Expected hash attempts per vote", status.vote_work as f64),
+        ("nilvara_epoch", "Current epoch", signing.epoch as f64),
+        ("nilvara_signing", "1 if this node has weight and signs", f64::from(signing.is_signing)),
+        ("nilvara_halted", "1 if conflicting commit certificates have halted finality", f64::from(signing.is_halted)),
+        ("nilvara_signer_risk", "Bound on the attacker holding a third of the weight", signing.signer_risk),
+        ("nilvara_own_weight_ratio", "This node's share of the signer weight", signing.own_weight_share),
+        ("nilvara_participating_weight_ratio", "Share of the weight that is present", signing.participating_weight_share),
+        ("nilvara_late_weight_ratio", "Share of the weight beyond the delay bound", signing.late_weight_share),
+        ("nilvara_pending_transactions", "Admitted transactions that are not final", mempool.pending_count as f64),
+        ("nilvara_waiting_transactions", "Admitted transactions that no block contains", mempool.waiting_count as f64),
+        ("nilvara_mempool_usage_ratio", "Share of max_mempool_bytes in use", mempool.waiting_bytes as f64 / context.config.ledger.max_mempool_bytes as f64),
+        ("nilvara_peers", "Connected peers", network.list_peers().len() as f64),
+    ];
+    let counters = [
+        ("process_cpu_seconds", "CPU time", cpu_time.tv_sec as f64 + cpu_time.tv_nsec as f64 / 1e9),
+        ("nilvara_sent_bytes", "Bytes sent to peers", traffic.sent_bytes as f64),
+        ("nilvara_received_bytes", "Bytes received from peers", traffic.received_bytes as f64),
+        ("nilvara_socket_writes", "Writes to peer sockets", traffic.socket_write_count as f64),
+        ("nilvara_transactions_received", "Transactions from peers, with duplicates", traffic.received_transaction_count as f64),
+        ("nilvara_transactions_distinct", "Distinct transactions from peers", traffic.distinct_transaction_count as f64),
+        ("nilvara_messages_received", "Consensus messages, with duplicates", traffic.received_message_count as f64),
+        ("nilvara_messages_distinct", "Distinct consensus messages", traffic.distinct_message_count as f64),
+        ("nilvara_queue_drops", "Messages dropped at a full queue or a rate limit", traffic.queue_drop_count as f64),
+        ("nilvara_peer_penalties", "Protocol violations by peers", traffic.penalty_count as f64),
+    ];
+    let histograms = [
+        ("nilvara_vote_delay_seconds", "From a vote's timestamp to its validation", &context.histograms.vote_delay),
+        ("nilvara_block_delay_seconds", "From a block's newest vote to its full validation", &context.histograms.block_delay),
+        ("nilvara_confirmation_seconds", "From a block's validation to its confirmation", &context.histograms.confirmation),
+    ];
+    let withheld = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
+    for (reason, label) in REASON_LABELS {
+        withheld.get_or_create(&[("reason", label)]).set(f64::from(status.withheld_reason == Some(reason)));
+    }
+
+    let mut registry = Registry::default();
+    registry.register("nilvara_finality_withheld", "1 for the reason why finality does not advance", withheld);
+    gauges.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value)));
+    counters.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));
+    histograms.into_iter().for_each(|(name, help, histogram)| registry.register(name, help, histogram.clone()));
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
+    text
+}

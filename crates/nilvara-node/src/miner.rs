@@ -1,0 +1,77 @@
+//! The hash puzzle, throttled to a configured rate.
+
+use std::time::Duration;
+
+use nilvara_consensus::{MiningJob, Now};
+use nilvara_types::{PublicKey, Vote};
+
+const SLICE_INTERVAL: Duration = Duration::from_millis(20);
+/// Bounds how long one slice delays the consensus thread: about 2 ms.
+const MAX_SLICE_ATTEMPTS: f64 = 16_384.0;
+/// A paused process does not make up for more than this time.
+const MAX_BACKLOG: Duration = Duration::from_millis(500);
+
+/// Runs on the consensus thread between two fork choices, so every vote names the current tip.
+pub struct Miner {
+    key: PublicKey,
+    hash_rate: f64,
+    pub job: Option<MiningJob>,
+    nonce: u64,
+    attempt_budget: f64,
+    last_slice_time: Duration,
+}
+
+impl Miner {
+    pub fn new(key: PublicKey, hash_rate: f64, first_nonce: u64, now: Now) -> Self {
+        Self { key, hash_rate, job: None, nonce: first_nonce, attempt_budget: 0.0, last_slice_time: now.monotonic }
+    }
+
+    /// Makes the attempts that have become due since the last call, and returns the solutions.
+    pub fn mine_votes(&mut self, now: Now) -> Vec<Vote> {
+        let elapsed = now.monotonic - std::mem::replace(&mut self.last_slice_time, now.monotonic);
+        let Some(job) = self.job else { return Vec::new() };
+        let max_budget = self.hash_rate * MAX_BACKLOG.as_secs_f64() + 1.0;
+        self.attempt_budget = max_budget.min(self.attempt_budget + self.hash_rate * elapsed.as_secs_f64());
+        let attempt_count = self.attempt_budget.min(MAX_SLICE_ATTEMPTS).floor();
+        self.attempt_budget -= attempt_count;
+        let attempts = (0..attempt_count as u64).map(|_| {
+            self.nonce = self.nonce.wrapping_add(1);
+            Vote::new(job.parent, self.key, now.wall_ms, self.nonce)
+        });
+        attempts.filter(|vote| vote.meets_work(job.work)).collect()
+    }
+
+    pub fn get_next_slice_time(&self) -> Duration {
+        self.last_slice_time + if self.attempt_budget >= 1.0 { Duration::ZERO } else { SLICE_INTERVAL }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::Hash;
+
+    use super::*;
+
+    fn count_votes(hash_rate: f64, work: u64, times_ms: impl IntoIterator<Item = u64>) -> usize {
+        let mut miner = Miner::new(PublicKey::default(), hash_rate, 0, Now::default());
+        miner.job = Some(MiningJob { parent: Hash::ZERO, work });
+        let slices = times_ms.into_iter().map(|wall_ms| Now { monotonic: Duration::from_millis(wall_ms), wall_ms });
+        slices.map(|now| miner.mine_votes(now).len()).sum()
+    }
+
+    #[test]
+    fn attempts_follow_the_hash_rate() {
+        assert_eq!(count_votes(0.5, 1, (0..=101_000).step_by(20)), 50);
+        assert!((9_999..=10_000).contains(&count_votes(1_000.0, 1, (0..=10_000).step_by(8))));
+    }
+
+    #[test]
+    fn one_attempt_in_work_is_a_vote() {
+        assert!((900..1_100).contains(&count_votes(6_400.0, 64, (0..=10_000).step_by(20))));
+    }
+
+    #[test]
+    fn a_pause_is_not_made_up_for() {
+        assert_eq!(count_votes(1_000.0, 1, [60_000]), 501);
+    }
+}

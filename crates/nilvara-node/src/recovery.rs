@@ -1,0 +1,64 @@
+//! Rebuilds the ledger and the engine's inputs from the data directory.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use nilvara_config::{NodeConfig, read_opening_balances};
+use nilvara_consensus::{ChainSnapshot, Input};
+use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
+use nilvara_storage::{Recovered, StoreReader};
+use nilvara_types::Genesis;
+
+use crate::snapshots::SnapshotAssembler;
+
+pub struct RecoveredState {
+    /// Holds the final state and the stored tentative blocks.
+    pub ledger: Ledger,
+    pub snapshots: SnapshotAssembler,
+    /// Where the engine starts.
+    pub chain_snapshot: Option<ChainSnapshot>,
+    /// Brings the engine from `chain_snapshot` to the stored tip.
+    pub inputs: Vec<Input>,
+}
+
+fn load_base_state(config: &NodeConfig, genesis: &Arc<Genesis>, store: &StoreReader) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
+    let limits = MempoolLimits { max_bytes: config.ledger.max_mempool_bytes, ..MempoolLimits::default() };
+    let Some(snapshot) = store.get_latest_snapshot() else {
+        let balances = read_opening_balances(&config.genesis_file, genesis)?;
+        return Ok((Ledger::from_genesis(genesis.clone(), &balances, limits)?, None));
+    };
+    let metadata = snapshot.read_metadata()?;
+    let mut importer = SnapshotImporter::new(metadata.block.header(), borsh::from_slice(&metadata.ledger_manifest)?)?;
+    for index in 0..snapshot.chunk_count() {
+        importer.add_chunk(index, &snapshot.read_chunk(index)?.unwrap_or_default())?;
+    }
+    let chain_snapshot = ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state };
+    Ok((Ledger::from_snapshot(genesis.clone(), importer, limits)?, Some(chain_snapshot)))
+}
+
+/// Loads the latest snapshot and replays the blocks above it. Signatures were verified before they were stored.
+pub fn recover_state(config: &NodeConfig, genesis: &Arc<Genesis>, store: &StoreReader, recovered: &Recovered) -> anyhow::Result<RecoveredState> {
+    let (mut ledger, chain_snapshot) = load_base_state(config, genesis, store)?;
+    let (mut snapshots, mut blocks, mut inputs) = (SnapshotAssembler::default(), Vec::new(), Vec::new());
+    let heights = ledger.final_height() + 1..=recovered.final_height;
+    // Decoding takes as long as execution, so it runs one block ahead on its own thread.
+    std::thread::scope(|scope| {
+        let (sender, receiver) = crossbeam_channel::bounded(1);
+        scope.spawn(move || heights.into_iter().try_for_each(|height| sender.send((height, store.read_executed_block(height))).ok()));
+        receiver.into_iter().try_for_each(|(height, lookup)| {
+            let (executed, _) = lookup?.into_option().with_context(|| format!("the store lacks the block at height {height}"))?;
+            blocks.push(executed.block.clone());
+            snapshots.apply_final_block(&mut ledger, &executed)
+        })
+    })?;
+    if let Some(proof) = store.read_finality_proof(recovered.final_height)?.into_option() {
+        inputs.push(Input::FinalBlocks { blocks, certificate: Some(proof.certificate) });
+    }
+    for executed in &recovered.tentative_blocks {
+        ledger
+            .check_payload(&executed.block, executed.payload.clone(), std::time::Duration::ZERO)
+            .with_context(|| format!("the stored block at height {} does not execute", executed.block.height()))?;
+        inputs.push(Input::StoredBlock(executed.block.clone()));
+    }
+    Ok(RecoveredState { ledger, snapshots, chain_snapshot, inputs })
+}

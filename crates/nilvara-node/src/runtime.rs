@@ -1,0 +1,201 @@
+//! Start-up and shutdown of the node's threads.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Context as _;
+use crossbeam_channel::{bounded, unbounded};
+use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use nilvara_consensus::{ConsensusStatus, EngineOptions, EngineSetup, Input};
+use nilvara_http::FinalityState;
+use nilvara_network::{Event, Network, NetworkSetup};
+use nilvara_storage::{Store, StoreOptions};
+use nilvara_types::PendingReason;
+use parking_lot::RwLock;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    sync::{mpsc, oneshot, watch},
+};
+
+use crate::{
+    EngineFactory,
+    backend::NodeBackend,
+    consensus_worker::{ConsensusTask, ConsensusWorker},
+    context::Context,
+    ledger_worker::LedgerWorker,
+    recovery::recover_state,
+    storage_worker::{StorageTask, StorageWorker},
+    sync::{self, IncomingRequest},
+    verifier::{Submission, Submitter, VerifierQueue, run_verifier},
+};
+
+/// Network messages are dropped beyond this many queued consensus tasks.
+const MAX_CONSENSUS_TASKS: usize = 1024;
+const MAX_STORAGE_TASKS: usize = 256;
+const MAX_VERIFIED_BATCHES: usize = 16;
+const MAX_SYNC_REQUESTS: usize = 256;
+const MAX_DEFAULT_THREADS: usize = 8;
+/// How long open HTTP requests may delay a shutdown.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Lets the consensus, network and ledger threads preempt the calling thread. Only Linux has per-thread priorities.
+fn lower_thread_priority() {
+    if cfg!(target_os = "linux") {
+        rustix::process::nice(5).ok();
+    }
+}
+
+/// Routes a network event. Returns `false` if it was dropped at a full queue.
+fn route_event(context: &Context, sync_requests: &mpsc::Sender<IncomingRequest>, event: Event) -> bool {
+    match event {
+        Event::PeerConnected(peer) => context.send_input(Input::PeerConnected(peer)),
+        Event::PeerDisconnected(peer) => context.send_input(Input::PeerDisconnected(peer)),
+        Event::Messages(messages) => {
+            if context.consensus_tasks.len() >= MAX_CONSENSUS_TASKS || context.lacks_checkpoint.load(Ordering::Relaxed) {
+                return false;
+            }
+            context.send_to_consensus(ConsensusTask::Messages(messages));
+        }
+        Event::Transactions { source, transactions } => {
+            return context.verifier.push_submission(Submission { transactions, submitter: Submitter::Peer(source) });
+        }
+        Event::PayloadChunk { transactions, .. } => context.verifier.push_chunk(transactions),
+        Event::PayloadComplete { block, payload } => context.verifier.push_payload(context, block, payload),
+        Event::Request { peer, request_id, body } => {
+            return sync_requests.try_send(IncomingRequest { peer, request_id, body }).is_ok();
+        }
+    }
+    true
+}
+
+/// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that
+/// hold no durable state.
+pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Result<()> {
+    let genesis = Arc::new(read_genesis(&config.genesis_file)?);
+    nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
+    let key = read_key_file(&config.key_file)?;
+    let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), StoreOptions::default())?;
+    let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
+    let (final_height, final_hash) = (state.ledger.final_height(), state.ledger.final_hash());
+    drop(recovered.tentative_blocks);
+
+    let (consensus_tasks, consensus_receiver) = unbounded();
+    let (ledger_tasks, ledger_receiver) = unbounded();
+    let (storage_tasks, storage_receiver) = bounded(MAX_STORAGE_TASKS);
+    let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
+    let (request_sender, request_receiver) = mpsc::channel(MAX_SYNC_REQUESTS);
+    let withheld_reason = Some(PendingReason::Syncing);
+    let status = ConsensusStatus { final_height, final_hash, tip_height: final_height, withheld_reason, ..Default::default() };
+    let context = Arc::new(Context {
+        network_id: genesis.compute_network_id(),
+        miner: key.public_key(),
+        started_at: Instant::now(),
+        store: store.create_reader(),
+        ledger: state.ledger.reader(),
+        finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
+        consensus_status: RwLock::new(Arc::new(status)),
+        tentative_blocks: RwLock::default(),
+        histograms: Default::default(),
+        has_caught_up: false.into(),
+        is_syncing: false.into(),
+        lacks_checkpoint: sync::lacks_checkpoint(&genesis, &store.create_reader(), config.consensus.checkpoint)?.into(),
+        is_halted: recovered.evidence.is_some().into(),
+        verifier: VerifierQueue::new(config.ledger.verification_delay),
+        consensus_tasks,
+        ledger_tasks,
+        storage_tasks,
+        genesis: genesis.clone(),
+        config,
+    });
+    let config = &context.config;
+    state.inputs.into_iter().for_each(|input| context.send_input(input));
+
+    let network_setup = NetworkSetup {
+        config: config.network.clone(),
+        network_id: context.network_id,
+        max_payload_bytes: genesis.parameters.max_payload_bytes,
+        address_file: Some(config.data_directory.join("peers")),
+    };
+    let event_context = context.clone();
+    let network = nilvara_network::start(network_setup, move |event| route_event(&event_context, &request_sender, event))
+        .with_context(|| format!("cannot listen for peers on {}", config.network.listen_address))?;
+
+    let options = EngineOptions { restart_timeout: config.consensus.restart_timeout, sign_without_margin: config.consensus.sign_without_margin };
+    let setup = EngineSetup { genesis, keyring: Arc::new(key), snapshot: state.chain_snapshot, signing_state: recovered.signing_state, options };
+    let consensus = ConsensusWorker::new(context.clone(), network.clone(), create_engine, setup)?;
+    let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);
+    let storage = StorageWorker::new(context.clone(), network.clone(), store);
+
+    let (failures, failure_receiver) = mpsc::unbounded_channel();
+    let default_thread_count = thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
+    spawn_worker("consensus", &failures, move || consensus.run_tasks(&consensus_receiver))?;
+    spawn_worker("ledger", &failures, move || ledger.run_tasks(&ledger_receiver, &submission_receiver))?;
+    let storage_thread = spawn_worker("storage", &failures, move || storage.run_tasks(&storage_receiver))?;
+    for _ in 0..config.ledger.verifier_thread_count.map_or(default_thread_count, usize::from) {
+        let (context, submission_sender) = (context.clone(), submission_sender.clone());
+        spawn_worker("verifier", &failures, move || {
+            lower_thread_priority();
+            run_verifier(&context, &submission_sender)
+        })?;
+    }
+
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(default_thread_count.div_ceil(2))
+        .thread_name("api")
+        .on_thread_start(lower_thread_priority)
+        .enable_all()
+        .build()?;
+    runtime.spawn(sync::serve_requests(context.clone(), network.clone(), request_receiver));
+    let result = runtime.block_on(serve_until_stopped(&context, &network, failure_receiver));
+    network.stop();
+    runtime.shutdown_background();
+    context.send_to_storage(StorageTask::Stop);
+    storage_thread.join().ok();
+    tracing::info!(final_height = context.store.get_final_height(), "node stopped");
+    result
+}
+
+fn spawn_worker(
+    name: &'static str,
+    failures: &mpsc::UnboundedSender<anyhow::Error>,
+    run_worker: impl FnOnce() -> anyhow::Result<()> + Send + 'static,
+) -> std::io::Result<thread::JoinHandle<()>> {
+    let failures = failures.clone();
+    thread::Builder::new().name(name.into()).spawn(move || {
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(run_worker));
+        if let Err(error) = result.unwrap_or_else(|_| Err(anyhow::anyhow!("it panicked"))) {
+            failures.send(error.context(format!("the {name} thread failed"))).ok();
+        }
+    })
+}
+
+async fn serve_until_stopped(context: &Arc<Context>, network: &Network, mut failures: mpsc::UnboundedReceiver<anyhow::Error>) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let api_config = context.config.api.clone();
+    let listener = TcpListener::bind(api_config.listen_address)
+        .await
+        .with_context(|| format!("cannot listen for HTTP on {}", api_config.listen_address))?;
+    tracing::info!(
+        api = %listener.local_addr()?,
+        peers = %network.get_listen_address(),
+        miner = %context.miner,
+        final_height = context.store.get_final_height(),
+        "node started"
+    );
+    let (stop_sender, stop_receiver) = oneshot::channel::<()>();
+    let backend = Arc::new(NodeBackend { context: context.clone(), network: network.clone() });
+    let server = tokio::spawn(nilvara_http::serve_api(listener, backend, api_config, async { stop_receiver.await.unwrap_or_default() }));
+    let result = tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
+        Some(error) = failures.recv() => Err(error),
+        Err(error) = sync::follow_peers(context, network) => Err(error.context("sync failed")),
+    };
+    drop(stop_sender);
+    tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await.ok();
+    result
+}

@@ -1,0 +1,16 @@
+//! Catch-up on final history, by replay or from a certified snapshot.
+//!
+//! Every byte is checked against a commit certificate before it is stored, so a peer that lies or stalls costs only
+//! time. The engine fetches tentative blocks by itself.
+
+mod blocks;
+mod follower;
+mod peers;
+mod protocol;
+mod server;
+mod snapshot;
+
+pub use blocks::FinalBatch;
+pub use follower::{follow_peers, lacks_checkpoint};
+pub use server::{IncomingRequest, serve_requests};
+pub use snapshot::VerifiedSnapshot;
