@@ -92,12 +92,23 @@ pub struct LedgerConfig {
     /// The limit on the memory of the transactions that no validated block contains yet, about 850 bytes each.
     pub max_mempool_bytes: usize,
     /// `None` uses one thread per core, up to 8.
-    pub verifier_thread_count: Option<usize>,
+    pub verifier_thread_count: Option<std::num::NonZeroUsize>,
+    /// How long a transaction waits for others to share its verification batch. Trades gossip latency for CPU time.
+    #[serde(with = "humantime_serde")]
+    pub verification_delay: Duration,
+    /// A leader includes only transactions that it has held this long, so that most peers already have them.
+    #[serde(with = "humantime_serde")]
+    pub min_transaction_age: Duration,
 }
 
 impl Default for LedgerConfig {
     fn default() -> Self {
-        Self { max_mempool_bytes: 128 << 20, verifier_thread_count: None }
+        Self {
+            max_mempool_bytes: 128 << 20,
+            verifier_thread_count: None,
+            verification_delay: Duration::from_millis(25),
+            min_transaction_age: Duration::ZERO,
+        }
     }
 }
 
@@ -108,6 +119,9 @@ pub struct StorageConfig {
     /// receipts and statements of deleted blocks are no longer served. Turn it on if another node keeps the history.
     /// See `journal/storage.md`.
     pub retained_heights: Option<u64>,
+    /// An empty node replays every block instead of starting at a snapshot, and so serves the whole history. Off because
+    /// joining then takes time in proportion to that history. Turn it on for an archive node. See `journal/sync.md`.
+    pub replay_history: bool,
 }
 
 impl NodeConfig {

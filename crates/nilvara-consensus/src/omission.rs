@@ -21,9 +21,13 @@ pub enum Omission {
 impl Omission {
     /// Classifies a block that is validated at the monotonic time `now`. `omits_arrival(time)` returns whether the
     /// block omits an item that had arrived by `time`.
-    pub fn classify_block(parameters: &Parameters, now: Duration, omits_arrival: impl Fn(Duration) -> bool) -> Self {
+    pub fn classify_block(
+        parameters: &Parameters,
+        now: Duration,
+        mut omits_arrival: impl FnMut(Duration) -> bool,
+    ) -> Self {
         let delay_bound = Duration::from_millis(parameters.delay_bound_ms);
-        let omits_age = |age| now.checked_sub(age).is_some_and(&omits_arrival);
+        let mut omits_age = |age| now.checked_sub(age).is_some_and(&mut omits_arrival);
         if !omits_age(2 * delay_bound) {
             Self::None
         } else if omits_age(4 * delay_bound) {

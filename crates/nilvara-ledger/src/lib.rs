@@ -16,7 +16,7 @@ mod snapshot;
 mod state;
 mod tables;
 
-pub use admission::{Admission, AdmissionError, MempoolLimits, Origin};
+pub use admission::{Admission, AdmissionError, MempoolLimits, Origin, estimate_memory};
 pub use block_tree::ExecutedPayload;
 pub use error::{GenesisError, InclusionError, PayloadError, SnapshotError};
 pub use ledger::{BuiltPayload, Ledger};

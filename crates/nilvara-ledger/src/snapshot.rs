@@ -206,6 +206,11 @@ impl SnapshotImporter {
         Ok(())
     }
 
+    /// Returns the chunks added so far, in index order.
+    pub fn list_chunks(&self) -> impl Iterator<Item = &Vec<u8>> {
+        self.chunks.iter().flatten()
+    }
+
     pub fn list_missing_chunks(&self) -> impl Iterator<Item = usize> {
         (0..self.chunks.len()).filter(|&index| self.chunks[index].is_none())
     }

@@ -27,7 +27,9 @@ impl NodeBackend {
     /// Returns no results if the verifier's backlog is full.
     async fn verify_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
         let (reply, results) = oneshot::channel();
-        if transactions.is_empty() || !self.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) }) {
+        if transactions.is_empty()
+            || !self.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) })
+        {
             return Vec::new();
         }
         results.await.unwrap_or_default()
@@ -68,8 +70,10 @@ impl Backend for NodeBackend {
             if self.context.is_syncing.load(Ordering::Relaxed) {
                 return vec![Err(SubmitError::Syncing); transactions.len()];
             }
-            let prechecks: Vec<_> = transactions.iter().map(|transaction| self.ledger().precheck(transaction)).collect();
-            let new_transactions = transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
+            let prechecks: Vec<_> =
+                transactions.iter().map(|transaction| self.ledger().precheck(transaction)).collect();
+            let new_transactions =
+                transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
             let mut results = self.verify_and_admit(new_transactions.map(|entry| entry.0).collect()).await.into_iter();
             let get_result = |precheck| match precheck {
                 Ok(Admission::Admitted) => results.next().unwrap_or(Err(SubmitError::Overloaded)),
@@ -83,7 +87,11 @@ impl Backend for NodeBackend {
     fn list_peers(&self) -> Vec<PeerView> {
         let peers = self.network.list_peers().into_iter();
         peers
-            .map(|peer| PeerView { address: peer.address, is_outbound: peer.is_outbound, round_trip_seconds: peer.round_trip_time.as_secs_f64() })
+            .map(|peer| PeerView {
+                address: peer.address,
+                is_outbound: peer.is_outbound,
+                round_trip_seconds: peer.round_trip_time.as_secs_f64(),
+            })
             .collect()
     }
 

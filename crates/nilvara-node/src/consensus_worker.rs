@@ -22,7 +22,10 @@ const MAX_BUILT_PAYLOADS: usize = 8;
 pub enum ConsensusTask {
     Input(Input),
     Messages(Vec<(PeerId, ConsensusMessage)>),
-    PayloadBuilt { request_id: u64, built: Box<BuiltPayload> },
+    PayloadBuilt {
+        request_id: u64,
+        built: Box<BuiltPayload>,
+    },
     /// Replaces the engine with one that starts at an installed snapshot.
     Restart(ChainSnapshot),
 }
@@ -42,7 +45,12 @@ pub struct ConsensusWorker {
 }
 
 impl ConsensusWorker {
-    pub fn new(context: Arc<Context>, network: Network, create_engine: EngineFactory, setup: EngineSetup) -> anyhow::Result<Self> {
+    pub fn new(
+        context: Arc<Context>,
+        network: Network,
+        create_engine: EngineFactory,
+        setup: EngineSetup,
+    ) -> anyhow::Result<Self> {
         let now = context.read_clocks();
         Ok(Self {
             engine: create_engine(setup.clone(), now)?,
@@ -101,7 +109,8 @@ impl ConsensusWorker {
                 self.built_payloads.push_front((request_id, built));
             }
             ConsensusTask::Restart(snapshot) => {
-                self.engine = (self.create_engine)(EngineSetup { snapshot: Some(snapshot), ..self.setup.clone() }, now)?;
+                self.engine =
+                    (self.create_engine)(EngineSetup { snapshot: Some(snapshot), ..self.setup.clone() }, now)?;
                 self.built_payloads.clear();
                 self.engine.handle_input(now, Input::Syncing(self.context.is_syncing.load(Relaxed)));
                 self.peers.iter().for_each(|peer| self.engine.handle_input(now, Input::PeerConnected(*peer)));
@@ -140,7 +149,9 @@ impl ConsensusWorker {
                 network.publish_payload(block.clone(), built.transactions().clone());
                 context.send_to_ledger(LedgerTask::BindPayload { built, block });
             }
-            Effect::CheckPayload { block, source } => context.send_to_ledger(LedgerTask::CheckPayload { block, source }),
+            Effect::CheckPayload { block, source } => {
+                context.send_to_ledger(LedgerTask::CheckPayload { block, source })
+            }
             Effect::DiscardBlocks(hashes) => context.send_to_ledger(LedgerTask::DiscardBlocks(hashes)),
             Effect::Persist { .. } | Effect::Finalize(_) if context.is_halted.load(Relaxed) => {}
             Effect::Persist { signing_state, blocks, messages } => {
@@ -152,7 +163,9 @@ impl ConsensusWorker {
                 context.send_to_ledger(LedgerTask::Finalize(finalization));
             }
             Effect::Snapshot(snapshot) => context.send_to_ledger(LedgerTask::ChainSnapshot(snapshot)),
-            Effect::RiskLowered { height, vote_risk } => context.finality.send_modify(|state| state.lower_risk(height, vote_risk)),
+            Effect::RiskLowered { height, vote_risk } => {
+                context.finality.send_modify(|state| state.lower_risk(height, vote_risk))
+            }
             Effect::Halt { evidence } => halt_finality(context, evidence),
         }
         Ok(())

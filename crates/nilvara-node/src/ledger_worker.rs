@@ -26,17 +26,37 @@ const MAX_REGOSSIP_COUNT: usize = 16_384;
 
 pub enum LedgerTask {
     BuildPayload(PayloadRequest),
-    BindPayload { built: Box<BuiltPayload>, block: Arc<Block> },
-    CheckPayload { block: Arc<Block>, source: Option<PeerId> },
+    BindPayload {
+        built: Box<BuiltPayload>,
+        block: Arc<Block>,
+    },
+    CheckPayload {
+        block: Arc<Block>,
+        source: Option<PeerId>,
+    },
     /// `is_valid` tells whether every signature is valid.
-    PayloadVerified { block: Hash, payload: Payload, is_valid: bool },
+    PayloadVerified {
+        block: Hash,
+        payload: Payload,
+        is_valid: bool,
+    },
     DiscardBlocks(Vec<Hash>),
-    Persist { signing_state: Vec<u8>, blocks: Vec<Arc<Block>>, messages: Vec<ConsensusMessage> },
+    Persist {
+        signing_state: Vec<u8>,
+        blocks: Vec<Arc<Block>>,
+        messages: Vec<ConsensusMessage>,
+    },
     Finalize(Finalization),
     ChainSnapshot(ChainSnapshot),
     /// The store has committed `batch`. `completion` is present if sync fetched it.
-    BatchStored { batch: FinalBatch, completion: Option<Completion> },
-    SnapshotStored { snapshot: Box<VerifiedSnapshot>, completion: Completion },
+    BatchStored {
+        batch: FinalBatch,
+        completion: Option<Completion>,
+    },
+    SnapshotStored {
+        snapshot: Box<VerifiedSnapshot>,
+        completion: Completion,
+    },
 }
 
 /// A block that waits for its payload or for the execution of its parent.
@@ -58,7 +78,11 @@ impl LedgerWorker {
         Self { context, network, ledger, snapshots, unchecked_blocks: HashMap::default() }
     }
 
-    pub fn run_tasks(mut self, tasks: &Receiver<LedgerTask>, submissions: &Receiver<Vec<Submission>>) -> anyhow::Result<()> {
+    pub fn run_tasks(
+        mut self,
+        tasks: &Receiver<LedgerTask>,
+        submissions: &Receiver<Vec<Submission>>,
+    ) -> anyhow::Result<()> {
         let ticker = crossbeam_channel::tick(REGOSSIP_INTERVAL);
         loop {
             select_biased! {
@@ -76,7 +100,8 @@ impl LedgerWorker {
     fn handle_task(&mut self, task: LedgerTask) -> anyhow::Result<()> {
         match task {
             LedgerTask::BuildPayload(request) => self.build_payload(&request),
-            LedgerTask::BindPayload { built, block } => match self.ledger.bind_payload(*built, &block, self.get_time()) {
+            LedgerTask::BindPayload { built, block } => match self.ledger.bind_payload(*built, &block, self.get_time())
+            {
                 Ok(_) => drop(self.context.tentative_blocks.write().insert(block.hash(), block)),
                 Err(error) => tracing::debug!(%error, "sync has overtaken a proposed block"),
             },
@@ -122,13 +147,16 @@ impl LedgerWorker {
     fn build_payload(&mut self, request: &PayloadRequest) {
         let selection = match &request.content {
             PayloadContent::Given(transactions) => Selection::Given(transactions),
-            PayloadContent::Mempool => {
-                Selection::Mempool { arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age) }
-            }
+            PayloadContent::Mempool => Selection::Mempool {
+                arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age),
+            },
         };
         match self.ledger.build_payload(request.parent, request.height, &request.rewarded_miners, selection) {
             Ok(built) => {
-                self.context.send_to_consensus(ConsensusTask::PayloadBuilt { request_id: request.request_id, built: built.into() });
+                self.context.send_to_consensus(ConsensusTask::PayloadBuilt {
+                    request_id: request.request_id,
+                    built: built.into(),
+                });
             }
             Err(error) => tracing::debug!(%error, "sync has overtaken a payload request"),
         }
@@ -146,8 +174,11 @@ impl LedgerWorker {
 
     /// Executes every block that has its payload and an executed parent, parents first.
     fn execute_ready_blocks(&mut self) {
-        let mut candidates: Vec<_> =
-            self.unchecked_blocks.values().filter_map(|entry| Some((entry.block.clone(), entry.payload.clone()?))).collect();
+        let mut candidates: Vec<_> = self
+            .unchecked_blocks
+            .values()
+            .filter_map(|entry| Some((entry.block.clone(), entry.payload.clone()?)))
+            .collect();
         candidates.sort_unstable_by_key(|(block, _)| block.height());
         for (block, payload) in candidates {
             let hash = block.hash();
@@ -157,7 +188,13 @@ impl LedgerWorker {
                     self.context.histograms.observe_block(now, &block);
                     self.context.tentative_blocks.write().insert(hash, block);
                     let omits_arrival = |arrived_by| self.ledger.omits_overdue(&hash, arrived_by);
-                    PayloadVerdict::Valid { omission: Omission::classify_block(&self.context.genesis.parameters, now.monotonic, omits_arrival) }
+                    PayloadVerdict::Valid {
+                        omission: Omission::classify_block(
+                            &self.context.genesis.parameters,
+                            now.monotonic,
+                            omits_arrival,
+                        ),
+                    }
                 }
                 Err(error) if error.is_invalid_block() => {
                     tracing::warn!(block = %hash, %error, "invalid payload");
@@ -172,7 +209,11 @@ impl LedgerWorker {
 
     fn find_executed(&self, block: Arc<Block>) -> Option<ExecutedBlock> {
         let executed = self.ledger.get_executed(&block.hash())?;
-        Some(ExecutedBlock { block, payload: executed.transactions, rejections: Arc::unwrap_or_clone(executed.rejections) })
+        Some(ExecutedBlock {
+            block,
+            payload: executed.transactions,
+            rejections: Arc::unwrap_or_clone(executed.rejections),
+        })
     }
 
     fn store_finalization(&mut self, finalization: Finalization) -> anyhow::Result<()> {
@@ -180,7 +221,10 @@ impl LedgerWorker {
         let new_blocks = blocks.into_iter().filter(|(block, _)| block.height() > self.ledger.final_height());
         let blocks: Option<Vec<_>> = new_blocks.map(|(block, risk)| Some((self.find_executed(block)?, risk))).collect();
         let blocks = blocks.context("the engine finalized a block that does not extend the stored final block")?;
-        self.context.send_to_storage(StorageTask::StoreBatch { batch: FinalBatch { blocks, proof, next_table }, completion: None });
+        self.context.send_to_storage(StorageTask::StoreBatch {
+            batch: FinalBatch { blocks, proof, next_table },
+            completion: None,
+        });
         Ok(())
     }
 
@@ -220,18 +264,27 @@ impl LedgerWorker {
             Submitter::Client(_) => (Origin::Local, None),
         };
         let results = self.ledger.admit(&verified, origin, self.get_time());
-        let admitted: Vec<_> =
-            verified.into_iter().zip(&results).filter(|entry| *entry.1 == Ok(Admission::Admitted)).map(|entry| entry.0).collect();
+        let admitted: Vec<_> = verified
+            .into_iter()
+            .zip(&results)
+            .filter(|entry| *entry.1 == Ok(Admission::Admitted))
+            .map(|entry| entry.0)
+            .collect();
         if !admitted.is_empty() {
             self.network.publish_transactions(admitted, source);
         }
         match submitter {
-            Submitter::Peer(peer) if results.len() < transactions.len() => self.network.penalize(peer, "invalid transaction signature"),
+            Submitter::Peer(peer) if results.len() < transactions.len() => {
+                self.network.penalize(peer, "invalid transaction signature")
+            }
             Submitter::Peer(_) => {}
             Submitter::Client(reply) => {
                 let mut results = results.into_iter().map(|result| result.map(drop).map_err(SubmitError::Admission));
                 let get_result = |transaction| {
-                    is_verified(transaction).then(|| results.next()).flatten().unwrap_or(Err(SubmitError::InvalidSignature))
+                    is_verified(transaction)
+                        .then(|| results.next())
+                        .flatten()
+                        .unwrap_or(Err(SubmitError::InvalidSignature))
                 };
                 reply.send(transactions.iter().map(get_result).collect()).ok();
             }
@@ -241,7 +294,8 @@ impl LedgerWorker {
     fn maintain_mempool(&mut self) {
         let now = self.get_time();
         self.ledger.evict_stale(now);
-        let expected_wait = REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
+        let expected_wait =
+            REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
         let waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), MAX_REGOSSIP_COUNT);
         if !waiting.is_empty() {
             self.network.publish_transactions(waiting, None);

@@ -18,8 +18,10 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::context::Context;
 
-const DELAY_BUCKETS: [f64; 19] = [0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 30.0];
-const CONFIRMATION_BUCKETS: [f64; 19] = [4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 11.0, 12.0, 13.0, 14.0, 15.0, 17.5, 20.0, 25.0, 30.0, 40.0, 60.0, 120.0];
+const DELAY_BUCKETS: [f64; 19] =
+    [0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 30.0];
+const CONFIRMATION_BUCKETS: [f64; 19] =
+    [4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 11.0, 12.0, 13.0, 14.0, 15.0, 17.5, 20.0, 25.0, 30.0, 40.0, 60.0, 120.0];
 const REASON_LABELS: [(PendingReason, &str); 7] = [
     (PendingReason::AwaitingBlock, "awaiting_block"),
     (PendingReason::AwaitingVotes, "awaiting_votes"),
@@ -38,7 +40,11 @@ pub struct Histograms {
 
 impl Default for Histograms {
     fn default() -> Self {
-        Self { vote_delay: Histogram::new(DELAY_BUCKETS), block_delay: Histogram::new(DELAY_BUCKETS), confirmation: Histogram::new(CONFIRMATION_BUCKETS) }
+        Self {
+            vote_delay: Histogram::new(DELAY_BUCKETS),
+            block_delay: Histogram::new(DELAY_BUCKETS),
+            confirmation: Histogram::new(CONFIRMATION_BUCKETS),
+        }
     }
 }
 
@@ -67,7 +73,11 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let rival_count = status.blocks.iter().filter(|block| !block.is_on_best_chain).count();
     let gauges = [
-        ("process_resident_memory_bytes", "Resident memory", memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem) as f64),
+        (
+            "process_resident_memory_bytes",
+            "Resident memory",
+            memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem) as f64,
+        ),
         ("nilvara_final_height", "Height of the durable final block", context.finality.borrow().height as f64),
         ("nilvara_tip_height", "Height of the best block", status.tip_height as f64),
         ("nilvara_rival_blocks", "Tentative blocks off the best chain", rival_count as f64),
@@ -78,11 +88,19 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
         ("nilvara_halted", "1 if conflicting commit certificates have halted finality", f64::from(signing.is_halted)),
         ("nilvara_signer_risk", "Bound on the attacker holding a third of the weight", signing.signer_risk),
         ("nilvara_own_weight_ratio", "This node's share of the signer weight", signing.own_weight_share),
-        ("nilvara_participating_weight_ratio", "Share of the weight that is present", signing.participating_weight_share),
+        (
+            "nilvara_participating_weight_ratio",
+            "Share of the weight that is present",
+            signing.participating_weight_share,
+        ),
         ("nilvara_late_weight_ratio", "Share of the weight beyond the delay bound", signing.late_weight_share),
         ("nilvara_pending_transactions", "Admitted transactions that are not final", mempool.pending_count as f64),
         ("nilvara_waiting_transactions", "Admitted transactions that no block contains", mempool.waiting_count as f64),
-        ("nilvara_mempool_usage_ratio", "Share of max_mempool_bytes in use", mempool.waiting_bytes as f64 / context.config.ledger.max_mempool_bytes as f64),
+        (
+            "nilvara_mempool_usage_ratio",
+            "Share of max_mempool_bytes in use",
+            mempool.waiting_bytes as f64 / context.config.ledger.max_mempool_bytes as f64,
+        ),
         ("nilvara_peers", "Connected peers", network.list_peers().len() as f64),
     ];
     let counters = [
@@ -90,8 +108,16 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
         ("nilvara_sent_bytes", "Bytes sent to peers", traffic.sent_bytes as f64),
         ("nilvara_received_bytes", "Bytes received from peers", traffic.received_bytes as f64),
         ("nilvara_socket_writes", "Writes to peer sockets", traffic.socket_write_count as f64),
-        ("nilvara_transactions_received", "Transactions from peers, with duplicates", traffic.received_transaction_count as f64),
-        ("nilvara_transactions_distinct", "Distinct transactions from peers", traffic.distinct_transaction_count as f64),
+        (
+            "nilvara_transactions_received",
+            "Transactions from peers, with duplicates",
+            traffic.received_transaction_count as f64,
+        ),
+        (
+            "nilvara_transactions_distinct",
+            "Distinct transactions from peers",
+            traffic.distinct_transaction_count as f64,
+        ),
         ("nilvara_messages_received", "Consensus messages, with duplicates", traffic.received_message_count as f64),
         ("nilvara_messages_distinct", "Distinct consensus messages", traffic.distinct_message_count as f64),
         ("nilvara_queue_drops", "Messages dropped at a full queue or a rate limit", traffic.queue_drop_count as f64),
@@ -99,8 +125,16 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
     ];
     let histograms = [
         ("nilvara_vote_delay_seconds", "From a vote's timestamp to its validation", &context.histograms.vote_delay),
-        ("nilvara_block_delay_seconds", "From a block's newest vote to its full validation", &context.histograms.block_delay),
-        ("nilvara_confirmation_seconds", "From a block's validation to its confirmation", &context.histograms.confirmation),
+        (
+            "nilvara_block_delay_seconds",
+            "From a block's newest vote to its full validation",
+            &context.histograms.block_delay,
+        ),
+        (
+            "nilvara_confirmation_seconds",
+            "From a block's validation to its confirmation",
+            &context.histograms.confirmation,
+        ),
     ];
     let withheld = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
     for (reason, label) in REASON_LABELS {

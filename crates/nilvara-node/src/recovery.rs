@@ -21,7 +21,11 @@ pub struct RecoveredState {
     pub inputs: Vec<Input>,
 }
 
-fn load_base_state(config: &NodeConfig, genesis: &Arc<Genesis>, store: &StoreReader) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
+fn load_base_state(
+    config: &NodeConfig,
+    genesis: &Arc<Genesis>,
+    store: &StoreReader,
+) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
     let limits = MempoolLimits { max_bytes: config.ledger.max_mempool_bytes, ..MempoolLimits::default() };
     let Some(snapshot) = store.get_latest_snapshot() else {
         let balances = read_opening_balances(&config.genesis_file, genesis)?;
@@ -37,16 +41,24 @@ fn load_base_state(config: &NodeConfig, genesis: &Arc<Genesis>, store: &StoreRea
 }
 
 /// Loads the latest snapshot and replays the blocks above it. Signatures were verified before they were stored.
-pub fn recover_state(config: &NodeConfig, genesis: &Arc<Genesis>, store: &StoreReader, recovered: &Recovered) -> anyhow::Result<RecoveredState> {
+pub fn recover_state(
+    config: &NodeConfig,
+    genesis: &Arc<Genesis>,
+    store: &StoreReader,
+    recovered: &Recovered,
+) -> anyhow::Result<RecoveredState> {
     let (mut ledger, chain_snapshot) = load_base_state(config, genesis, store)?;
     let (mut snapshots, mut blocks, mut inputs) = (SnapshotAssembler::default(), Vec::new(), Vec::new());
     let heights = ledger.final_height() + 1..=recovered.final_height;
     // Decoding takes as long as execution, so it runs one block ahead on its own thread.
     std::thread::scope(|scope| {
         let (sender, receiver) = crossbeam_channel::bounded(1);
-        scope.spawn(move || heights.into_iter().try_for_each(|height| sender.send((height, store.read_executed_block(height))).ok()));
+        scope.spawn(move || {
+            heights.into_iter().try_for_each(|height| sender.send((height, store.read_executed_block(height))).ok())
+        });
         receiver.into_iter().try_for_each(|(height, lookup)| {
-            let (executed, _) = lookup?.into_option().with_context(|| format!("the store lacks the block at height {height}"))?;
+            let (executed, _) =
+                lookup?.into_option().with_context(|| format!("the store lacks the block at height {height}"))?;
             blocks.push(executed.block.clone());
             snapshots.apply_final_block(&mut ledger, &executed)
         })

@@ -9,7 +9,7 @@ use std::{
 use anyhow::Context as _;
 use crossbeam_channel::{bounded, unbounded};
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
-use nilvara_consensus::{ConsensusStatus, EngineOptions, EngineSetup, Input};
+use nilvara_consensus::{ConsensusStatus, EngineOptions, EngineSetup, Input, finality::SigningRecord};
 use nilvara_http::FinalityState;
 use nilvara_network::{Event, Network, NetworkSetup};
 use nilvara_storage::{Store, StoreOptions};
@@ -55,7 +55,8 @@ fn route_event(context: &Context, sync_requests: &mpsc::Sender<IncomingRequest>,
         Event::PeerConnected(peer) => context.send_input(Input::PeerConnected(peer)),
         Event::PeerDisconnected(peer) => context.send_input(Input::PeerDisconnected(peer)),
         Event::Messages(messages) => {
-            if context.consensus_tasks.len() >= MAX_CONSENSUS_TASKS || context.lacks_checkpoint.load(Ordering::Relaxed) {
+            if context.consensus_tasks.len() >= MAX_CONSENSUS_TASKS || context.lacks_checkpoint.load(Ordering::Relaxed)
+            {
                 return false;
             }
             context.send_to_consensus(ConsensusTask::Messages(messages));
@@ -79,6 +80,7 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
     let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), StoreOptions::default())?;
+    recovered.signing_state.as_deref().map(SigningRecord::decode).transpose()?;
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let (final_height, final_hash) = (state.ledger.final_height(), state.ledger.final_hash());
     drop(recovered.tentative_blocks);
@@ -89,7 +91,8 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
     let (request_sender, request_receiver) = mpsc::channel(MAX_SYNC_REQUESTS);
     let withheld_reason = Some(PendingReason::Syncing);
-    let status = ConsensusStatus { final_height, final_hash, tip_height: final_height, withheld_reason, ..Default::default() };
+    let status =
+        ConsensusStatus { final_height, final_hash, tip_height: final_height, withheld_reason, ..Default::default() };
     let context = Arc::new(Context {
         network_id: genesis.compute_network_id(),
         miner: key.public_key(),
@@ -121,11 +124,21 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
         address_file: Some(config.data_directory.join("peers")),
     };
     let event_context = context.clone();
-    let network = nilvara_network::start(network_setup, move |event| route_event(&event_context, &request_sender, event))
-        .with_context(|| format!("cannot listen for peers on {}", config.network.listen_address))?;
+    let network =
+        nilvara_network::start(network_setup, move |event| route_event(&event_context, &request_sender, event))
+            .with_context(|| format!("cannot listen for peers on {}", config.network.listen_address))?;
 
-    let options = EngineOptions { restart_timeout: config.consensus.restart_timeout, sign_without_margin: config.consensus.sign_without_margin };
-    let setup = EngineSetup { genesis, keyring: Arc::new(key), snapshot: state.chain_snapshot, signing_state: recovered.signing_state, options };
+    let options = EngineOptions {
+        restart_timeout: config.consensus.restart_timeout,
+        sign_without_margin: config.consensus.sign_without_margin,
+    };
+    let setup = EngineSetup {
+        genesis,
+        keyring: Arc::new(key),
+        snapshot: state.chain_snapshot,
+        signing_state: recovered.signing_state,
+        options,
+    };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), create_engine, setup)?;
     let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);
     let storage = StorageWorker::new(context.clone(), network.clone(), store);
@@ -173,7 +186,11 @@ fn spawn_worker(
     })
 }
 
-async fn serve_until_stopped(context: &Arc<Context>, network: &Network, mut failures: mpsc::UnboundedReceiver<anyhow::Error>) -> anyhow::Result<()> {
+async fn serve_until_stopped(
+    context: &Arc<Context>,
+    network: &Network,
+    mut failures: mpsc::UnboundedReceiver<anyhow::Error>,
+) -> anyhow::Result<()> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let api_config = context.config.api.clone();
     let listener = TcpListener::bind(api_config.listen_address)
@@ -188,7 +205,9 @@ async fn serve_until_stopped(context: &Arc<Context>, network: &Network, mut fail
     );
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();
     let backend = Arc::new(NodeBackend { context: context.clone(), network: network.clone() });
-    let server = tokio::spawn(nilvara_http::serve_api(listener, backend, api_config, async { stop_receiver.await.unwrap_or_default() }));
+    let server = tokio::spawn(nilvara_http::serve_api(listener, backend, api_config, async {
+        stop_receiver.await.unwrap_or_default()
+    }));
     let result = tokio::select! {
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),

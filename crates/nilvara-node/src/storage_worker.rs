@@ -78,7 +78,9 @@ impl StorageWorker {
                 self.store.append_finalization(&batch.blocks, &batch.proof, batch.next_table.as_ref())?;
                 self.held_ledger_tasks.push(LedgerTask::BatchStored { batch, completion });
             }
-            StorageTask::WriteSnapshot { metadata, export } => self.store.write_snapshot(metadata, export.into_chunks())?,
+            StorageTask::WriteSnapshot { metadata, export } => {
+                self.store.write_snapshot(metadata, export.into_chunks())?
+            }
             StorageTask::InstallSnapshot { snapshot, completion } => {
                 self.store.commit()?;
                 // The engine may have reached the snapshot's height during the download.

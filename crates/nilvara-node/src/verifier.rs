@@ -137,10 +137,13 @@ impl VerifierQueue {
 
     /// Verifies what gossip has not, and then sends [`LedgerTask::PayloadVerified`].
     pub fn push_payload(&self, context: &Context, block: Hash, payload: Payload) {
-        let unverified: Vec<_> = payload.iter().filter(|entry| !entry.is_verified(&context.network_id)).cloned().collect();
+        let unverified: Vec<_> =
+            payload.iter().filter(|entry| !entry.is_verified(&context.network_id)).cloned().collect();
         let check = Arc::new(PayloadCheck { block, payload, has_failed: AtomicBool::new(false) });
         let chunks = unverified.chunks(BATCH_SIZE);
-        self.push_payload_batches(chunks.map(|chunk| Batch::Payload { transactions: chunk.to_vec(), check: Some(check.clone()) }));
+        self.push_payload_batches(
+            chunks.map(|chunk| Batch::Payload { transactions: chunk.to_vec(), check: Some(check.clone()) }),
+        );
         release_check(context, check);
     }
 }
@@ -168,9 +171,12 @@ fn verify_submissions(network_id: &NetworkId, submissions: &[Submission]) {
 pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submission>>) -> anyhow::Result<()> {
     loop {
         match context.verifier.wait_for_batch() {
-            Batch::Payload { transactions, check: None } => drop(verify_transactions(&context.network_id, &transactions)),
+            Batch::Payload { transactions, check: None } => {
+                verify_transactions(&context.network_id, &transactions);
+            }
             Batch::Payload { transactions, check: Some(check) } => {
-                if !check.has_failed.load(Ordering::Relaxed) && !verify_transactions(&context.network_id, &transactions) {
+                if !check.has_failed.load(Ordering::Relaxed) && !verify_transactions(&context.network_id, &transactions)
+                {
                     check.has_failed.store(true, Ordering::Relaxed);
                 }
                 release_check(context, check);
@@ -194,7 +200,9 @@ mod tests {
     fn sign_transaction(sequence: u64, network_id: &NetworkId) -> Transaction {
         let key = SecretKey::derive_insecure("verifier", 0);
         let (sender, operations) = (key.public_key(), vec![Operation::Noop]);
-        TransactionBody { sender, lane: 0, sequence, expiry_height: 9, fee: 1, operations }.sign(network_id, &key).unwrap()
+        TransactionBody { sender, lane: 0, sequence, expiry_height: 9, fee: 1, operations }
+            .sign(network_id, &key)
+            .unwrap()
     }
 
     fn create_gossip(transactions: Vec<Transaction>) -> Submission {
@@ -204,8 +212,9 @@ mod tests {
     #[test]
     fn an_invalid_signature_does_not_affect_its_batch() {
         let network_id = Hash([1; 32]);
-        let transactions: Vec<_> =
-            (0..6).map(|sequence| sign_transaction(sequence, if sequence == 4 { &Hash::ZERO } else { &network_id })).collect();
+        let transactions: Vec<_> = (0..6)
+            .map(|sequence| sign_transaction(sequence, if sequence == 4 { &Hash::ZERO } else { &network_id }))
+            .collect();
         let submissions: Vec<_> = transactions.chunks(3).map(|chunk| create_gossip(chunk.to_vec())).collect();
         verify_submissions(&network_id, &submissions);
         let marks: Vec<_> = transactions.iter().map(|transaction| transaction.is_verified(&network_id)).collect();
@@ -216,7 +225,8 @@ mod tests {
     fn a_backlog_refuses_clients_first_and_never_delays_a_payload() {
         let queue = VerifierQueue::new(Duration::ZERO);
         let transactions = vec![sign_transaction(0, &Hash::ZERO); BATCH_SIZE];
-        let create_client = || Submission { transactions: transactions.clone(), submitter: Submitter::Client(oneshot::channel().0) };
+        let create_client =
+            || Submission { transactions: transactions.clone(), submitter: Submitter::Client(oneshot::channel().0) };
         assert!((0..100).any(|_| !queue.push_submission(create_client())));
         assert!(queue.push_submission(create_gossip(transactions.clone())));
         assert!((0..1000).any(|_| !queue.push_submission(create_gossip(transactions.clone()))));

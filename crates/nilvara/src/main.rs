@@ -3,6 +3,7 @@
 mod commands {
     pub mod devnet;
     pub mod fault;
+    pub mod node;
     pub mod risk;
 }
 mod shutdown;
@@ -21,6 +22,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Runs one node until SIGTERM or Ctrl-C.
+    Node(commands::node::Arguments),
     /// Runs a network of node processes until SIGTERM or Ctrl-C.
     Devnet(nilvara_testbed::DevnetOptions),
     /// Partitions, delays or heals the network of a running devnet.
@@ -31,6 +34,7 @@ enum Command {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Node(arguments) => commands::node::run(arguments, Box::new(nilvara_node::create_honest_engine)),
         Command::Devnet(options) => commands::devnet::run(options),
         Command::Fault(arguments) => commands::fault::run(arguments),
         Command::Risk(arguments) => commands::risk::run(arguments),

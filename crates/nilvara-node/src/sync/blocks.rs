@@ -2,7 +2,8 @@
 
 use futures::{Stream, StreamExt};
 use nilvara_types::{
-    BlockHeader, BlockRisk, Checkpoint, EpochProof, ExecutedBlock, FinalityProof, PeerId, SignerTable, compute_transactions_root,
+    BlockHeader, BlockRisk, Checkpoint, EpochProof, ExecutedBlock, FinalityProof, PeerId, SignerTable,
+    compute_transactions_root,
 };
 
 use super::{
@@ -36,14 +37,23 @@ fn holds_block(status: &PeerStatus, height: u64) -> bool {
 }
 
 /// Returns the verified proof that closes the epoch of `checkpoint`, and the next checkpoint.
-pub async fn fetch_epoch(transport: &impl Transport, peer: PeerId, checkpoint: &Checkpoint) -> Result<(EpochProof, Checkpoint), FetchError> {
+pub async fn fetch_epoch(
+    transport: &impl Transport,
+    peer: PeerId,
+    checkpoint: &Checkpoint,
+) -> Result<(EpochProof, Checkpoint), FetchError> {
     let proof = transport.fetch_value(peer, Request::EpochProof { epoch: checkpoint.epoch }).await?;
     let next_checkpoint = checkpoint.verify_epoch(&proof).map_err(FetchError::from_cause)?;
     Ok((proof, next_checkpoint))
 }
 
 /// Returns a verified proof whose first header is at `height`.
-pub async fn fetch_proof(transport: &impl Transport, peer: PeerId, checkpoint: &Checkpoint, height: u64) -> Result<FinalityProof, FetchError> {
+pub async fn fetch_proof(
+    transport: &impl Transport,
+    peer: PeerId,
+    checkpoint: &Checkpoint,
+    height: u64,
+) -> Result<FinalityProof, FetchError> {
     let proof = transport.fetch_value(peer, Request::Proof { height }).await?;
     let header = checkpoint.verify_finality(&proof).map_err(FetchError::from_cause)?;
     require_valid(header.height == height, "the proof starts at another height")?;
@@ -58,7 +68,10 @@ impl CertifiedRange {
             let (last_header, mut next_table) = (&proof.headers[final_count - 1], None);
             if last_header.height == checkpoint.get_end_height() {
                 let (_, next_checkpoint) = fetch_epoch(peers.transport, peer, checkpoint).await?;
-                require_valid(next_checkpoint.boundary == last_header.compute_hash(), "the epoch proof names another boundary")?;
+                require_valid(
+                    next_checkpoint.boundary == last_header.compute_hash(),
+                    "the epoch proof names another boundary",
+                )?;
                 next_table = Some(next_checkpoint.table);
             }
             Ok(Self { proof, final_count, next_table })
@@ -71,7 +84,11 @@ impl CertifiedRange {
     }
 
     /// Yields the blocks in order. Ends early at a block that no peer delivers.
-    pub fn stream_blocks(&self, peers: &PeerSet<'_, impl Transport>, max_payload_bytes: u64) -> impl Stream<Item = ExecutedBlock> {
+    pub fn stream_blocks(
+        &self,
+        peers: &PeerSet<'_, impl Transport>,
+        max_payload_bytes: u64,
+    ) -> impl Stream<Item = ExecutedBlock> {
         let fetches = self.headers().iter().map(move |header| {
             peers.fetch_from_any(
                 |status| holds_block(status, header.height),
@@ -87,24 +104,41 @@ impl CertifiedRange {
         let last_index = (last_height - self.proof.headers[0].height) as usize;
         FinalBatch {
             blocks: blocks.into_iter().map(|block| (block, risk)).collect(),
-            proof: FinalityProof { headers: self.proof.headers[last_index..].to_vec(), certificate: self.proof.certificate.clone() },
+            proof: FinalityProof {
+                headers: self.proof.headers[last_index..].to_vec(),
+                certificate: self.proof.certificate.clone(),
+            },
             next_table: self.next_table.clone().filter(|_| last_index + 1 == self.final_count),
         }
     }
 }
 
-async fn fetch_block(transport: &impl Transport, peer: PeerId, header: &BlockHeader, max_payload_bytes: u64) -> Result<ExecutedBlock, FetchError> {
+async fn fetch_block(
+    transport: &impl Transport,
+    peer: PeerId,
+    header: &BlockHeader,
+    max_payload_bytes: u64,
+) -> Result<ExecutedBlock, FetchError> {
     let mut bytes = Vec::new();
     loop {
         let offset = bytes.len() as u64;
-        let piece: BlockPiece = transport.fetch_value(peer, Request::BlockPiece { height: header.height, offset }).await?;
-        require_valid(piece.total_length <= max_payload_bytes.saturating_add(MAX_BLOCK_OVERHEAD_BYTES), "the block is too large")?;
+        let piece: BlockPiece =
+            transport.fetch_value(peer, Request::BlockPiece { height: header.height, offset }).await?;
+        require_valid(
+            piece.total_length <= max_payload_bytes.saturating_add(MAX_BLOCK_OVERHEAD_BYTES),
+            "the block is too large",
+        )?;
         let remaining_length = piece.total_length.saturating_sub(offset);
-        require_valid(piece.bytes.len() as u64 == remaining_length.min(PIECE_BYTES), "a block piece has the wrong length")?;
+        require_valid(
+            piece.bytes.len() as u64 == remaining_length.min(PIECE_BYTES),
+            "a block piece has the wrong length",
+        )?;
         bytes.extend_from_slice(&piece.bytes);
         if remaining_length <= PIECE_BYTES {
             let header = header.clone();
-            return tokio::task::spawn_blocking(move || decode_block(&bytes, &header)).await.unwrap_or(Err(FetchError::Unavailable));
+            return tokio::task::spawn_blocking(move || decode_block(&bytes, &header))
+                .await
+                .unwrap_or(Err(FetchError::Unavailable));
         }
     }
 }

@@ -33,8 +33,15 @@ const MAX_FAILED_REPLAYS: u32 = 5;
 fn read_checkpoint(genesis: &Genesis, store: &StoreReader, epoch: u64) -> anyhow::Result<Checkpoint> {
     let first_checkpoint = Checkpoint::from_genesis(genesis);
     let Some(closed_epoch) = epoch.checked_sub(1) else { return Ok(first_checkpoint) };
-    let proof = store.read_epoch_proof(closed_epoch)?.with_context(|| format!("the store lacks the proof of epoch {closed_epoch}"))?;
-    Ok(Checkpoint { epoch, boundary: proof.finality.headers[0].compute_hash(), table: proof.next_table, ..first_checkpoint })
+    let proof = store
+        .read_epoch_proof(closed_epoch)?
+        .with_context(|| format!("the store lacks the proof of epoch {closed_epoch}"))?;
+    Ok(Checkpoint {
+        epoch,
+        boundary: proof.finality.headers[0].compute_hash(),
+        table: proof.next_table,
+        ..first_checkpoint
+    })
 }
 
 /// Returns whether `boundary` is given and starts none of the stored epochs.
@@ -56,8 +63,10 @@ pub async fn follow_peers(context: &Context, network: &Network) -> anyhow::Resul
         let statuses = follower.query_peers(POLLED_PEER_COUNT).await.list_statuses();
         tokio::time::sleep(if has_caught_up { POLL_INTERVAL } else { STARTUP_POLL_INTERVAL }).await;
         let final_height = context.store.get_final_height();
-        if statuses.iter().any(|status| status.final_height > final_height) {
-            while !context.is_halted.load(Relaxed) && follower.run_round().await? {}
+        if context.is_halted.load(Relaxed) {
+            return std::future::pending().await;
+        } else if statuses.iter().any(|status| status.final_height > final_height) {
+            while follower.run_round().await? {}
             follower.set_syncing(false);
         } else if !statuses.is_empty() && !context.lacks_checkpoint.load(Relaxed) {
             context.has_caught_up.store(true, Relaxed);
@@ -103,12 +112,17 @@ impl<'a> Follower<'a> {
         let context = self.context;
         let peers = self.query_peers(usize::MAX).await;
         let first_height = context.store.get_final_height();
-        let is_long_history = peers.list_statuses().iter().any(|status| status.snapshot_height > context.genesis.parameters.snapshot_interval);
+        let is_long_history = peers
+            .list_statuses()
+            .iter()
+            .any(|status| status.snapshot_height > context.genesis.parameters.snapshot_interval);
         let is_joining = first_height == 0 && is_long_history && !context.config.storage.replay_history;
         if is_joining || context.lacks_checkpoint.load(Relaxed) || self.failed_replay_count >= MAX_FAILED_REPLAYS {
             self.install_snapshot(&self.query_peers(usize::MAX).await).await?;
         }
-        while !context.lacks_checkpoint.load(Relaxed) && self.replay_range(&peers).await? {}
+        if !context.lacks_checkpoint.load(Relaxed) {
+            while self.replay_range(&peers).await? {}
+        }
         let advanced_count = context.store.get_final_height() - first_height;
         if advanced_count == 0 {
             self.failed_replay_count += 1;
@@ -123,7 +137,8 @@ impl<'a> Follower<'a> {
         let context = self.context;
         let (final_height, _, checkpoint) = self.read_position()?;
         let required_boundary = context.config.consensus.checkpoint.filter(|_| context.lacks_checkpoint.load(Relaxed));
-        let query = SnapshotQuery { checkpoint: &checkpoint, final_height, required_boundary, vote_risk: self.get_vote_risk() };
+        let query =
+            SnapshotQuery { checkpoint: &checkpoint, final_height, required_boundary, vote_risk: self.get_vote_risk() };
         let Some(snapshot) = query.fetch_snapshot(peers).await else { return Ok(()) };
         self.set_syncing(true);
         let height = snapshot.metadata.block.height();
@@ -140,10 +155,13 @@ impl<'a> Follower<'a> {
     async fn replay_range(&self, peers: &PeerSet<'_, Network>) -> anyhow::Result<bool> {
         let context = self.context;
         let (final_height, final_hash, checkpoint) = self.read_position()?;
-        let Some(range) = CertifiedRange::fetch_from(peers, &checkpoint, final_height + 1).await else { return Ok(false) };
+        let Some(range) = CertifiedRange::fetch_from(peers, &checkpoint, final_height + 1).await else {
+            return Ok(false);
+        };
         if range.headers()[0].parent != final_hash {
             let own_proof = context.store.read_finality_proof(final_height)?.into_option();
-            let own_proof = own_proof.context("a commit certificate names a chain that does not start at the genesis block")?;
+            let own_proof =
+                own_proof.context("a commit certificate names a chain that does not start at the genesis block")?;
             halt_finality(context, Box::new([own_proof.certificate, range.proof.certificate]));
             return Ok(false);
         }
@@ -155,7 +173,10 @@ impl<'a> Follower<'a> {
         // Two batches in flight overlap the download with the write and the execution.
         let completions = blocks.ready_chunks(MAX_CONCURRENT_FETCHES).map(|blocks| {
             let (completion, completed) = oneshot::channel();
-            context.send_to_storage(StorageTask::StoreBatch { batch: range.build_batch(blocks, risk), completion: Some(completion) });
+            context.send_to_storage(StorageTask::StoreBatch {
+                batch: range.build_batch(blocks, risk),
+                completion: Some(completion),
+            });
             completed
         });
         pin!(completions.buffered(2)).count().await;

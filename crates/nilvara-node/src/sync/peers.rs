@@ -94,7 +94,8 @@ impl<'a, T: Transport> PeerSet<'a, T> {
             let (peer, status) = {
                 let mut sources = self.sources.lock();
                 let eligible = sources.iter_mut().filter(|source| is_eligible(&source.status));
-                let source = eligible.min_by_key(|source| source.last_fetch_duration * (source.open_fetch_count + 1))?;
+                let source =
+                    eligible.min_by_key(|source| source.last_fetch_duration * (source.open_fetch_count + 1))?;
                 source.open_fetch_count += 1;
                 (source.peer, source.status)
             };

@@ -31,7 +31,9 @@ pub async fn serve_requests(context: Arc<Context>, network: Network, mut request
         });
         async { task.await.unwrap_or_default() }
     };
-    futures::stream::poll_fn(|waker| requests.poll_recv(waker)).for_each_concurrent(MAX_CONCURRENT_READS, serve_request).await;
+    futures::stream::poll_fn(|waker| requests.poll_recv(waker))
+        .for_each_concurrent(MAX_CONCURRENT_READS, serve_request)
+        .await;
 }
 
 pub fn answer_request(store: &StoreReader, epoch_length: u64, request: Request) -> Result<Vec<u8>> {
@@ -48,10 +50,12 @@ pub fn answer_request(store: &StoreReader, epoch_length: u64, request: Request) 
             encode(&total_length.zip(bytes).map(|(total_length, bytes)| BlockPiece { total_length, bytes }))
         }
         Request::EpochProof { epoch } => encode(&store.read_epoch_proof(epoch)?),
-        Request::Snapshot { height } => encode(&store.get_snapshot(height).map(|snapshot| snapshot.read_metadata()).transpose()?),
-        Request::SnapshotChunk { height, index } => {
-            encode(&store.get_snapshot(height).map(|snapshot| snapshot.read_chunk(index as usize)).transpose()?.flatten())
+        Request::Snapshot { height } => {
+            encode(&store.get_snapshot(height).map(|snapshot| snapshot.read_metadata()).transpose()?)
         }
+        Request::SnapshotChunk { height, index } => encode(
+            &store.get_snapshot(height).map(|snapshot| snapshot.read_chunk(index as usize)).transpose()?.flatten(),
+        ),
     })
 }
 
@@ -61,9 +65,11 @@ fn read_range_proof(store: &StoreReader, epoch_length: u64, first_height: u64) -
     if first_height > final_height {
         return Ok(None);
     }
-    let last_height = final_height.min(first_height + PROOF_HEIGHT_COUNT - 1).min(first_height.next_multiple_of(epoch_length));
-    let headers: Option<Vec<_>> =
-        (first_height..last_height).map(|height| store.read_header(height).map(Lookup::into_option)).collect::<Result<_>>()?;
+    let last_height =
+        final_height.min(first_height + PROOF_HEIGHT_COUNT - 1).min(first_height.next_multiple_of(epoch_length));
+    let headers: Option<Vec<_>> = (first_height..last_height)
+        .map(|height| store.read_header(height).map(Lookup::into_option))
+        .collect::<Result<_>>()?;
     let proof = store.read_finality_proof(last_height)?.into_option();
     Ok(headers.zip(proof).map(|(headers, proof)| FinalityProof { headers: [headers, proof.headers].concat(), ..proof }))
 }

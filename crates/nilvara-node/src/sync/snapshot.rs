@@ -32,14 +32,19 @@ pub struct SnapshotQuery<'a> {
 
 impl SnapshotQuery<'_> {
     pub async fn fetch_snapshot(&self, peers: &PeerSet<'_, impl Transport>) -> Option<VerifiedSnapshot> {
-        let fetch_metadata = async |peer, status: PeerStatus| self.fetch_metadata(peers.transport, peer, status.snapshot_height).await;
-        let (mut snapshot, manifest) = peers.fetch_from_any(|status| status.snapshot_height > self.final_height, fetch_metadata).await?;
+        let fetch_metadata =
+            async |peer, status: PeerStatus| self.fetch_metadata(peers.transport, peer, status.snapshot_height).await;
+        let (mut snapshot, manifest) =
+            peers.fetch_from_any(|status| status.snapshot_height > self.final_height, fetch_metadata).await?;
         let (height, manifest) = (snapshot.metadata.block.height(), &manifest);
         let fetches = (0..manifest.chunk_hashes.len()).map(|index| {
             peers.fetch_from_any(
                 move |status| status.snapshot_height >= height,
                 async move |peer, _| {
-                    let chunk: Vec<u8> = peers.transport.fetch_value(peer, Request::SnapshotChunk { height, index: index as u32 }).await?;
+                    let chunk: Vec<u8> = peers
+                        .transport
+                        .fetch_value(peer, Request::SnapshotChunk { height, index: index as u32 })
+                        .await?;
                     require_valid(manifest.verify_chunk(index, &chunk), "the chunk does not match the manifest")?;
                     Ok((index, chunk))
                 },
@@ -54,7 +59,12 @@ impl SnapshotQuery<'_> {
     }
 
     /// Returns the snapshot at `height` without its chunks.
-    async fn fetch_metadata(&self, transport: &impl Transport, peer: PeerId, height: u64) -> Result<(VerifiedSnapshot, SnapshotManifest), FetchError> {
+    async fn fetch_metadata(
+        &self,
+        transport: &impl Transport,
+        peer: PeerId,
+        height: u64,
+    ) -> Result<(VerifiedSnapshot, SnapshotManifest), FetchError> {
         let (mut checkpoint, mut epoch_proofs) = (self.checkpoint.clone(), Vec::new());
         let mut required_boundary = self.required_boundary;
         for _ in checkpoint.epoch..height / checkpoint.epoch_length {
@@ -76,7 +86,8 @@ impl SnapshotQuery<'_> {
             && metadata.block.to_signature_claim().is_valid()
             && header.chain_state_hash == Some(Hash::compute_raw(Domain::ChainState, &metadata.chain_state));
         require_valid(matches_header, "the snapshot does not match its certified header")?;
-        let manifest: SnapshotManifest = borsh::from_slice(&metadata.ledger_manifest).map_err(FetchError::from_cause)?;
+        let manifest: SnapshotManifest =
+            borsh::from_slice(&metadata.ledger_manifest).map_err(FetchError::from_cause)?;
         let importer = SnapshotImporter::new(header, manifest.clone()).map_err(FetchError::from_cause)?;
         let risk = BlockRisk { vote_risk: self.vote_risk, signer_risk: checkpoint.table.signer_risk };
         Ok((VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs }, manifest))

@@ -138,7 +138,7 @@ pub(super) fn prepare_node(
             ..NodeConfig::default()
         };
         let cores_per_node = count_cores().div_ceil(options.list_local_nodes().len());
-        config.ledger.verifier_thread_count = Some(cores_per_node.min(8));
+        config.ledger.verifier_thread_count = std::num::NonZeroUsize::new(cores_per_node.min(8));
         config
     };
     let own_addresses = &addresses[node.index];

@@ -1,0 +1,27 @@
+//! `nilvara node`.
+
+use std::{io::IsTerminal, path::PathBuf};
+
+use nilvara_config::NodeConfig;
+use nilvara_node::EngineFactory;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's configuration file (TOML).
+    #[arg(long)]
+    config: PathBuf,
+    /// One of error, warn, info, debug and trace.
+    #[arg(long, env = "NILVARA_LOG_LEVEL", default_value = "info")]
+    log_level: tracing::Level,
+}
+
+pub fn run(arguments: Arguments, create_engine: EngineFactory) -> anyhow::Result<()> {
+    tracing_subscriber::fmt()
+        .with_max_level(arguments.log_level)
+        .with_writer(std::io::stderr)
+        .with_ansi(std::io::stderr().is_terminal())
+        .init();
+    // The default limit of 1,024 descriptors is below the API's connection limit.
+    rlimit::increase_nofile_limit(1 << 16)?;
+    nilvara_node::run_node(NodeConfig::read(&arguments.config)?, create_engine)
+}
