@@ -1,14 +1,39 @@
-//! Errors of single HTTP requests.
-
-use std::error::Error;
+//! Errors.
 
 use nilvara_api::{ApiError, ErrorCode};
+use nilvara_types::{NetworkId, ParseError, TransactionFormatError};
+
+use crate::{FIRST_EXCHANGE_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Request(#[from] RequestError),
+    #[error(transparent)]
+    Settlement(#[from] SettlementError),
+    #[error(transparent)]
+    Parse(#[from] ParseError),
+    #[error(transparent)]
+    Format(#[from] TransactionFormatError),
+    #[error(transparent)]
+    Receipt(#[from] ReceiptError),
+    #[error(transparent)]
+    Offer(#[from] OfferError),
+    #[error("lane is {0}, expected less than {FIRST_EXCHANGE_LANE}; higher lanes are reserved for exchanges")]
+    ReservedLane(u16),
+    #[error(
+        "lane {lane} lacks {length} sequence numbers, over the limit of {MAX_GAP_LENGTH} to fill; use another lane"
+    )]
+    GapTooLong { lane: u16, length: u64 },
+}
 
 /// A failed request. For a submission, no variant implies that the transaction will not settle.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
     #[error("invalid node URL {url:?}: {cause}")]
     InvalidUrl { url: String, cause: String },
+    #[error("{url} serves network {actual}, expected {expected}")]
+    WrongNetwork { url: String, actual: NetworkId, expected: NetworkId },
     /// No complete, well-formed response arrived. The node may have processed the request.
     #[error("no valid response from {url}: {cause}")]
     Transport { url: String, cause: String },
@@ -20,7 +45,7 @@ impl RequestError {
     /// Returns whether the same request to the same node can succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::InvalidUrl { .. } => false,
+            Self::InvalidUrl { .. } | Self::WrongNetwork { .. } => false,
             Self::Transport { .. } => true,
             Self::Refused { error, .. } => error.retryable,
         }
@@ -35,6 +60,6 @@ impl RequestError {
 }
 
 /// Returns the message of the innermost source of `error`, which names the cause, such as a refused connection.
-pub(crate) fn describe_root_cause(error: &(dyn Error + 'static)) -> String {
+pub(crate) fn describe_root_cause(error: &(dyn std::error::Error + 'static)) -> String {
     error.source().map_or_else(|| error.to_string(), describe_root_cause)
 }

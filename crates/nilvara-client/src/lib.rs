@@ -1,9 +1,36 @@
-//! Rust SDK.
+//! Rust SDK: signs locally, settles through any of several nodes, and verifies receipts offline.
+//!
+//! ```no_run
+//! use nilvara_client::{Client, WaitOptions, Wallet, api::Status, types::{PublicKey, SecretKey}};
+//!
+//! # async fn pay_invoice(key: SecretKey, recipient: PublicKey) -> Result<(), nilvara_client::Error> {
+//! let client = Client::connect(["http://127.0.0.1:7420"]).await?;
+//! let wallet = Wallet::open(client.clone(), key, 0).await?;
+//! let transfer = client.create_transfer(recipient, "USD", "1250.00", "invoice 7")?;
+//! let outcome = wallet.send_transfer(transfer, WaitOptions::default()).await?;
+//! assert_eq!(outcome.status, Status::Final);
+//! # Ok(())
+//! # }
+//! ```
 
+mod client;
 mod error;
+mod exchange;
+mod follower;
 mod node_client;
+mod receipt;
+mod settlement;
+mod versioned_file;
+mod wallet;
 
+pub use client::*;
 pub use error::*;
+pub use exchange::*;
+pub use follower::*;
 pub use nilvara_api as api;
 pub use nilvara_types as types;
 pub use node_client::*;
+pub use receipt::*;
+pub use settlement::*;
+pub use versioned_file::*;
+pub use wallet::*;

@@ -1,0 +1,183 @@
+//! A client of several nodes of one network, with failover.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::future::{join_all, select_ok};
+use nilvara_api::{Account, EventPage, HistoryQuery, NodeStatus, Status, TransactionStatus, WaitQuery};
+use nilvara_types::{Genesis, NetworkId, ParseError, PublicKey, TransactionId, Transfer};
+use tokio::time::timeout;
+
+use crate::{NodeClient, RequestError};
+
+const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
+const CONNECT_STAGGER: Duration = Duration::from_millis(250);
+/// How long a request to all nodes waits for the slowest one.
+const FAN_OUT_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Result<T> = std::result::Result<T, RequestError>;
+
+/// Uses one node at a time, and moves to the next when it fails or stalls. Trusts what these nodes report, so they
+/// should be the caller's own. Clones share their connections.
+#[derive(Clone, Debug)]
+pub struct Client {
+    shared: Arc<Shared>,
+    pub(crate) failover_timeout: Duration,
+}
+
+#[derive(Debug)]
+struct Shared {
+    genesis: Genesis,
+    network_id: NetworkId,
+    /// Each node, and whether it has confirmed `network_id`.
+    nodes: Vec<(NodeClient, AtomicBool)>,
+    current_index: AtomicUsize,
+}
+
+impl Client {
+    /// Creates a client of the network that `genesis` defines. Does not connect.
+    pub fn new(urls: impl IntoIterator<Item: AsRef<str>>, genesis: Genesis) -> Result<Self> {
+        Ok(Self::from_nodes(parse_urls(urls)?, genesis))
+    }
+
+    /// Takes the genesis from the first node that answers. A node of another network is never used.
+    pub async fn connect(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Self> {
+        let nodes = parse_urls(urls)?;
+        // The head start of earlier nodes keeps the choice of the network independent of small timing differences.
+        let requests = (0..).zip(nodes.clone()).map(|(index, node)| {
+            Box::pin(async move {
+                tokio::time::sleep(CONNECT_STAGGER * index).await;
+                node.get_network().await
+            })
+        });
+        let (network, _) = select_ok(requests).await?;
+        Ok(Self::from_nodes(nodes, network.genesis))
+    }
+
+    fn from_nodes(nodes: Vec<NodeClient>, genesis: Genesis) -> Self {
+        let nodes = nodes.into_iter().map(|node| (node, AtomicBool::new(false))).collect();
+        let shared = Shared { network_id: genesis.compute_network_id(), genesis, nodes, current_index: 0.into() };
+        Self { shared: Arc::new(shared), failover_timeout: DEFAULT_FAILOVER_TIMEOUT }
+    }
+
+    /// Sets how long a node may answer without making progress before the client tries the next. Default 20 s.
+    pub fn with_failover_timeout(self, failover_timeout: Duration) -> Self {
+        Self { failover_timeout, ..self }
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.shared.genesis
+    }
+
+    pub fn network_id(&self) -> &NetworkId {
+        &self.shared.network_id
+    }
+
+    /// `amount` is a decimal in major units of the currency `code`.
+    pub fn create_transfer(
+        &self,
+        recipient: PublicKey,
+        code: &str,
+        amount: &str,
+        reference: &str,
+    ) -> std::result::Result<Transfer, ParseError> {
+        let (asset, amount) = self.genesis().parse_amount(code, amount)?;
+        Ok(Transfer { recipient, asset, amount, reference: reference.to_owned() })
+    }
+
+    pub async fn get_status(&self) -> Result<NodeStatus> {
+        self.call_any_node(|node| async move { node.get_status().await }).await
+    }
+
+    /// Returns the answer with the highest final height.
+    pub async fn get_account(&self, address: &PublicKey) -> Result<Account> {
+        let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
+        Ok(accounts.into_iter().max_by_key(|account| account.height).expect("at least one node has answered"))
+    }
+
+    /// Returns the most advanced status that any node reports, without waiting for an outcome.
+    pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionStatus> {
+        let get_status = |node: NodeClient| async move { node.get_transaction(id, WaitQuery::default()).await };
+        let rank_status = |status: &TransactionStatus| (status.status.is_outcome(), status.status != Status::Unknown);
+        Ok(self.call_all_nodes(get_status).await?.into_iter().max_by_key(rank_status).expect("a node has answered"))
+    }
+
+    pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
+        self.call_any_node(|node| async move { node.get_history(address, query).await }).await
+    }
+
+    /// Returns the height that the chain reaches after `validity`, at the target block interval.
+    pub async fn compute_expiry_height(&self, validity: Duration) -> Result<u64> {
+        let statuses = self.call_all_nodes(|node| async move { node.get_status().await }).await?;
+        let tip_height = statuses.iter().map(|status| status.tip_height).max().unwrap_or_default();
+        let height_count = validity.as_millis().div_ceil(self.genesis().parameters.block_interval_ms.max(1).into());
+        Ok(tip_height.saturating_add(height_count.try_into().unwrap_or(u64::MAX)))
+    }
+
+    /// Tries each node once, starting with the current one. If all fail, prefers a node's refusal to other errors.
+    pub async fn call_any_node<T, F: Future<Output = Result<T>>>(&self, call: impl Fn(NodeClient) -> F) -> Result<T> {
+        let (first_index, mut errors) = (self.get_current_index(), Vec::new());
+        for index in (0..self.count_nodes()).map(|offset| (first_index + offset) % self.count_nodes()) {
+            match async { call(self.get_node(index).await?).await }.await {
+                Ok(value) => return Ok(value),
+                Err(error) => errors.push(error),
+            }
+            self.switch_node(index);
+        }
+        Err(errors.into_iter().min_by_key(|error| error.get_code().is_none()).expect("there is at least one node"))
+    }
+
+    /// Returns the answers of all nodes that respond promptly, and at least one.
+    pub(crate) async fn call_all_nodes<T, F: Future<Output = Result<T>>>(
+        &self,
+        call: impl Fn(NodeClient) -> F,
+    ) -> Result<Vec<T>> {
+        let call = &call;
+        let call_node = |index| timeout(FAN_OUT_TIMEOUT, async move { call(self.get_node(index).await?).await });
+        let results = join_all((0..self.count_nodes()).map(call_node)).await;
+        let values: Vec<T> = results.into_iter().flatten().flatten().collect();
+        if values.is_empty() { Ok(vec![self.call_any_node(call).await?]) } else { Ok(values) }
+    }
+
+    /// Returns the node at `index`, once it has confirmed the network id. A transaction id does not name its network,
+    /// so a node of another network could report a false conflict.
+    pub(crate) async fn get_node(&self, index: usize) -> Result<NodeClient> {
+        let (node, is_confirmed) = &self.shared.nodes[index];
+        if !is_confirmed.load(Ordering::Relaxed) {
+            let (actual, expected) = (node.get_status().await?.network_id, *self.network_id());
+            if actual != expected {
+                return Err(RequestError::WrongNetwork { url: node.url().to_owned(), actual, expected });
+            }
+            is_confirmed.store(true, Ordering::Relaxed);
+        }
+        Ok(node.clone())
+    }
+
+    pub(crate) fn count_nodes(&self) -> usize {
+        self.shared.nodes.len()
+    }
+
+    pub(crate) fn get_current_index(&self) -> usize {
+        self.shared.current_index.load(Ordering::Relaxed)
+    }
+
+    /// Moves on from `failed_index`, unless a concurrent request already has.
+    pub(crate) fn switch_node(&self, failed_index: usize) {
+        let next_index = (failed_index + 1) % self.count_nodes();
+        let _ =
+            self.shared.current_index.compare_exchange(failed_index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+    }
+}
+
+fn parse_urls(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<NodeClient>> {
+    let nodes = urls.into_iter().map(|url| NodeClient::new(url.as_ref())).collect::<Result<Vec<_>>>()?;
+    if nodes.is_empty() {
+        return Err(RequestError::InvalidUrl { url: String::new(), cause: "expected at least one URL".into() });
+    }
+    Ok(nodes)
+}

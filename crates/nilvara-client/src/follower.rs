@@ -1,0 +1,89 @@
+//! Follows the outcomes of accounts across disconnections and nodes.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::BoxStream};
+use nilvara_api::{Cursor, Event, EventsQuery, Status};
+use nilvara_types::PublicKey;
+use tokio::time::{sleep, timeout};
+
+use crate::{Client, RequestError, StreamMessage};
+
+const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+
+/// Yields each matching event once, in the order of the final history.
+pub struct EventFollower {
+    client: Client,
+    accounts: Vec<PublicKey>,
+    cursor: Cursor,
+    node_index: usize,
+    stream: Option<BoxStream<'static, Result<StreamMessage, RequestError>>>,
+}
+
+impl Client {
+    /// Returns the cursor after the current final block.
+    pub async fn get_latest_cursor(&self) -> Result<Cursor, RequestError> {
+        Ok(Cursor::from_height(self.get_status().await?.final_height.saturating_add(1)))
+    }
+
+    /// Follows up to 512 accounts from `cursor` on, or all accounts if there are none.
+    pub fn follow_events(&self, accounts: &[PublicKey], cursor: Cursor) -> EventFollower {
+        let node_index = self.get_current_index();
+        EventFollower { client: self.clone(), accounts: accounts.to_vec(), cursor, node_index, stream: None }
+    }
+}
+
+impl EventFollower {
+    /// The cursor that resumes after everything yielded so far.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// Returns the next settled transaction that pays a followed account, with only those transfers.
+    pub async fn receive_payment(&mut self) -> Result<Event, RequestError> {
+        loop {
+            let mut event = self.receive_event().await?;
+            event.transfers.retain(|transfer| self.accounts.is_empty() || self.accounts.contains(&transfer.recipient));
+            if event.status == Status::Final && !event.transfers.is_empty() {
+                return Ok(event);
+            }
+        }
+    }
+
+    /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if every
+    /// node refuses for good, as when none stores the history at the cursor. Cancelling the call loses no event.
+    pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
+        let mut refusal_count = 0;
+        loop {
+            match timeout(self.client.failover_timeout, self.receive_message()).await {
+                Ok(Ok(Some(message))) => {
+                    (self.cursor, refusal_count) = (message.get_cursor(), 0);
+                    match message {
+                        StreamMessage::Outcome(event) => return Ok(*event),
+                        StreamMessage::Progress(_) => continue,
+                    }
+                }
+                Ok(Err(error)) if !error.is_retryable() => {
+                    refusal_count += 1;
+                    if refusal_count == self.client.count_nodes() {
+                        return Err(error);
+                    }
+                }
+                _ => refusal_count = 0,
+            }
+            (self.node_index, self.stream) = ((self.node_index + 1) % self.client.count_nodes(), None);
+            sleep(RECONNECT_DELAY).await;
+        }
+    }
+
+    async fn receive_message(&mut self) -> Result<Option<StreamMessage>, RequestError> {
+        let stream = match &mut self.stream {
+            Some(stream) => stream,
+            empty => {
+                let query = EventsQuery { account: self.accounts.clone(), cursor: Some(self.cursor) };
+                empty.insert(self.client.get_node(self.node_index).await?.stream_events(&query).await?)
+            }
+        };
+        stream.next().await.transpose()
+    }
+}

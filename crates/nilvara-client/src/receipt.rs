@@ -1,0 +1,221 @@
+//! Receipts: files that prove offline that a transaction settled.
+
+use nilvara_api::{Encoded, Reason, TransactionProof, TransferView, list_legs};
+use nilvara_types::{
+    Checkpoint, EpochProof, Genesis, Hash, NetworkId, ProofError, TransactionId, merkle, verify_transactions,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Client, Error, VersionedFile};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub version: u32,
+    pub network_id: NetworkId,
+    pub summary: ReceiptSummary,
+    pub proof: TransactionProof,
+    /// The epoch whose checkpoint verifies the first of `epoch_proofs`. 0 for the genesis.
+    pub first_epoch: u64,
+    /// One proof per epoch from `first_epoch` up to, but not including, the epoch of the block.
+    pub epoch_proofs: Vec<Encoded<EpochProof>>,
+}
+
+/// What a receipt states. Verification derives every field again from the proofs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReceiptSummary {
+    pub network_name: String,
+    pub transaction_id: TransactionId,
+    pub transfers: Vec<TransferView>,
+    pub height: u64,
+    pub block_hash: Hash,
+    pub timestamp_ms: u64,
+    /// The network's bound per block. A node's own `vote_risk` is an observation that a receipt cannot prove.
+    pub risk_bound: f64,
+    /// Of the signer table that certified the block.
+    pub signer_risk: f64,
+}
+
+/// What a verifier trusts: a genesis, and the start of one epoch. Its JSON form is the checkpoint file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrustAnchor {
+    version: u32,
+    genesis: Genesis,
+    checkpoint: Encoded<Checkpoint>,
+}
+
+impl VersionedFile for Receipt {
+    const NAME: &str = "receipt";
+    const VERSION: u32 = 1;
+    const MAX_BYTES: usize = 256 << 20;
+}
+
+impl VersionedFile for TrustAnchor {
+    const NAME: &str = "checkpoint";
+    const VERSION: u32 = 1;
+    const MAX_BYTES: usize = 16 << 20;
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum ReceiptError {
+    #[error("the receipt's version is {0}, expected {expected}", expected = Receipt::VERSION)]
+    Version(u32),
+    #[error("the checkpoint does not belong to the genesis beside it")]
+    InconsistentAnchor,
+    #[error("the receipt is for network {actual}, expected {expected}")]
+    WrongNetwork { actual: NetworkId, expected: NetworkId },
+    #[error("the receipt starts at epoch {0}, and needs the checkpoint of that epoch")]
+    MissingCheckpoint(u64),
+    #[error(
+        "epoch {epoch} precedes the checkpoint of epoch {checkpoint_epoch}; use the genesis or an earlier checkpoint"
+    )]
+    BeforeCheckpoint { epoch: u64, checkpoint_epoch: u64 },
+    #[error("the receipt's history differs from the checkpoint of epoch {0}")]
+    CheckpointMismatch(u64),
+    #[error("the epoch proofs exceed the size limit of a receipt; start from a later checkpoint")]
+    TooLarge,
+    #[error(transparent)]
+    Proof(#[from] ProofError),
+    #[error("the Merkle path does not lead from the transaction to the block's transactions_root")]
+    NotInBlock,
+    #[error("the rejections do not match the block's rejections_hash")]
+    RejectionsMismatch,
+    #[error("the transaction has an invalid signature or an undefined asset")]
+    InvalidTransaction,
+    #[error("the transaction was rejected ({0}) and moved no funds")]
+    Rejected(Reason),
+    #[error("the receipt's summary differs from what its proof shows")]
+    SummaryMismatch,
+}
+
+impl TrustAnchor {
+    pub fn from_genesis(genesis: Genesis) -> Self {
+        Self { version: Self::VERSION, checkpoint: Encoded(Checkpoint::from_genesis(&genesis)), genesis }
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    pub fn checkpoint(&self) -> &Checkpoint {
+        &self.checkpoint.0
+    }
+
+    fn check_epoch(&self, epoch: u64) -> Result<(), ReceiptError> {
+        let checkpoint_epoch = self.checkpoint().epoch;
+        check_condition(epoch >= checkpoint_epoch, ReceiptError::BeforeCheckpoint { epoch, checkpoint_epoch })
+    }
+
+    /// Returns the checkpoint that `proofs` lead to. The chain must start at, or pass through, the trusted checkpoint.
+    fn verify_epochs(&self, first_epoch: u64, proofs: &[Encoded<EpochProof>]) -> Result<Checkpoint, ReceiptError> {
+        let trusted = self.checkpoint();
+        check_condition(trusted.network_id == self.genesis.compute_network_id(), ReceiptError::InconsistentAnchor)?;
+        let mut checkpoint = match first_epoch {
+            epoch if epoch == trusted.epoch => trusted.clone(),
+            0 => Checkpoint::from_genesis(&self.genesis),
+            epoch => return Err(ReceiptError::MissingCheckpoint(epoch)),
+        };
+        for Encoded(proof) in proofs {
+            checkpoint = checkpoint.verify_epoch(proof)?;
+            let is_consistent = checkpoint.epoch != trusted.epoch || checkpoint == *trusted;
+            check_condition(is_consistent, ReceiptError::CheckpointMismatch(trusted.epoch))?;
+        }
+        self.check_epoch(checkpoint.epoch)?;
+        Ok(checkpoint)
+    }
+}
+
+impl Receipt {
+    /// Returns the summary if the proofs show exactly that. Needs no network.
+    pub fn verify(&self, anchor: &TrustAnchor) -> Result<&ReceiptSummary, ReceiptError> {
+        check_condition(self.version == Self::VERSION, ReceiptError::Version(self.version))?;
+        let (actual, expected) = (self.network_id, anchor.checkpoint().network_id);
+        check_condition(actual == expected, ReceiptError::WrongNetwork { actual, expected })?;
+        let checkpoint = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs)?;
+        check_condition(
+            verify_proof(&anchor.genesis, &checkpoint, &self.proof)? == self.summary,
+            ReceiptError::SummaryMismatch,
+        )?;
+        Ok(&self.summary)
+    }
+}
+
+fn verify_proof(
+    genesis: &Genesis,
+    checkpoint: &Checkpoint,
+    proof: &TransactionProof,
+) -> Result<ReceiptSummary, ReceiptError> {
+    let header = checkpoint.verify_finality(&proof.finality.0)?;
+    let (Encoded(transaction), Encoded(rejections), payload) = (&proof.transaction, &proof.rejections, &header.payload);
+    let is_in_block = merkle::verify_path(
+        &payload.transactions_root,
+        transaction.witness_hash(),
+        proof.transaction_index as usize,
+        payload.transaction_count as usize,
+        &proof.merkle_path,
+    );
+    check_condition(is_in_block, ReceiptError::NotInBlock)?;
+    check_condition(rejections.compute_hash() == payload.rejections_hash, ReceiptError::RejectionsMismatch)?;
+    if let Some(reason) = rejections.find_reason(proof.transaction_index) {
+        return Err(ReceiptError::Rejected(reason.into()));
+    }
+    let is_signed = verify_transactions(&checkpoint.network_id, std::slice::from_ref(transaction));
+    let transfers: Option<_> = list_legs(transaction.body()).map(|leg| leg.to_view(genesis)).collect();
+    Ok(ReceiptSummary {
+        network_name: genesis.name.clone(),
+        transaction_id: *transaction.id(),
+        transfers: transfers.filter(|_| is_signed).ok_or(ReceiptError::InvalidTransaction)?,
+        height: header.height,
+        block_hash: header.compute_hash(),
+        timestamp_ms: header.timestamp_ms,
+        risk_bound: genesis.parameters.risk_bound,
+        signer_risk: checkpoint.table.signer_risk,
+    })
+}
+
+fn check_condition(condition: bool, error: ReceiptError) -> Result<(), ReceiptError> {
+    if condition { Ok(()) } else { Err(error) }
+}
+
+impl Client {
+    /// Builds a receipt that starts at `anchor`, and verifies it. Fails unless the transaction is final.
+    pub async fn get_receipt(&self, id: &TransactionId, anchor: &TrustAnchor) -> Result<Receipt, Error> {
+        let proof = self.call_any_node(|node| async move { node.get_transaction_proof(id).await }).await?;
+        check_condition(proof.transaction.0.id() == id, ReceiptError::NotInBlock)?;
+        let (first_epoch, epoch) = (anchor.checkpoint().epoch, proof.finality.0.certificate.statement.epoch);
+        anchor.check_epoch(epoch)?;
+        let (mut epoch_proofs, mut byte_count) = (Vec::new(), 0);
+        for epoch in first_epoch..epoch {
+            let proof = self.get_epoch_proof(epoch).await?;
+            // Hexadecimal doubles the size. The remaining third of the limit is for the other fields.
+            byte_count += nilvara_types::encode(&proof).len();
+            check_condition(byte_count <= Receipt::MAX_BYTES / 3, ReceiptError::TooLarge)?;
+            epoch_proofs.push(Encoded(proof));
+        }
+        let checkpoint = anchor.verify_epochs(first_epoch, &epoch_proofs)?;
+        let summary = verify_proof(&anchor.genesis, &checkpoint, &proof)?;
+        Ok(Receipt {
+            version: Receipt::VERSION,
+            network_id: checkpoint.network_id,
+            summary,
+            proof,
+            first_epoch,
+            epoch_proofs,
+        })
+    }
+
+    /// Verifies the epochs after `anchor`, and returns the anchor of `epoch`, or of the current epoch.
+    pub async fn advance_anchor(&self, anchor: &TrustAnchor, epoch: Option<u64>) -> Result<TrustAnchor, Error> {
+        let mut checkpoint = anchor.verify_epochs(anchor.checkpoint().epoch, &[])?;
+        let epoch = self.call_any_node(|node| async move { node.get_checkpoint(epoch).await }).await?.epoch;
+        anchor.check_epoch(epoch)?;
+        while checkpoint.epoch < epoch {
+            let proof = self.get_epoch_proof(checkpoint.epoch).await?;
+            checkpoint = checkpoint.verify_epoch(&proof).map_err(ReceiptError::from)?;
+        }
+        Ok(TrustAnchor { checkpoint: Encoded(checkpoint), ..anchor.clone() })
+    }
+
+    async fn get_epoch_proof(&self, epoch: u64) -> Result<EpochProof, Error> {
+        Ok(self.call_any_node(|node| async move { node.get_epoch_proof(epoch).await }).await?)
+    }
+}

@@ -1,0 +1,280 @@
+//! Drives signed transactions to their outcomes. Only ever resends the same signed bytes, so it cannot pay twice.
+
+use std::{fmt, time::Duration};
+
+use nilvara_api::{
+    ApiError, ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES, MIN_RISK, Reason, Status, TransactionStatus, WaitQuery,
+};
+use nilvara_types::{Transaction, TransactionId};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Client, NodeClient, RequestError};
+
+/// How long one request waits for outcomes. A lost transaction is noticed after at most this time.
+const POLL_WAIT: Duration = Duration::from_secs(2);
+const MIN_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+pub struct WaitOptions {
+    /// Default 5 minutes.
+    pub timeout: Duration,
+    /// Also waits until the outcome's risk is at most this, from 1e-9 to 1.
+    pub max_risk: Option<f64>,
+}
+
+impl Default for WaitOptions {
+    fn default() -> Self {
+        Self { timeout: Duration::from_secs(300), max_risk: None }
+    }
+}
+
+/// Some transaction has no outcome yet. It may still settle: resend it or wait for it, but never sign it anew.
+#[derive(Clone, Debug, thiserror::Error)]
+pub struct SettlementError {
+    pub cause: SettlementFailure,
+    /// The last known status of each transaction, in the order of the request.
+    pub statuses: Vec<TransactionStatus>,
+    /// The index of the first transaction that `cause` concerns.
+    pub index: usize,
+}
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum SettlementFailure {
+    #[error("the timeout has passed{}", .last_error.as_ref().map(|error| format!("; {error}")).unwrap_or_default())]
+    Timeout { last_error: Option<RequestError> },
+    /// No node accepted the transaction from this call, and a retry would not change that.
+    #[error("the node refused it: {0}")]
+    Refused(ApiError),
+    /// Waiting lowers only `vote_risk`, and only to 1e-9.
+    #[error("max_risk is {max_risk:e}, expected {smallest_risk:e} to 1")]
+    UnreachableRisk { max_risk: f64, smallest_risk: f64 },
+}
+
+impl fmt::Display for SettlementError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let status = &self.statuses[self.index];
+        write!(formatter, "transaction {} is {}: {}", status.id, status.describe_state(), self.cause)
+    }
+}
+
+type Statuses = Result<Vec<TransactionStatus>, SettlementError>;
+
+impl Client {
+    /// Returns once a node holds each transaction. That is not durable: only an outcome is.
+    pub async fn submit_transactions(&self, transactions: &[Transaction], timeout: Duration) -> Statuses {
+        Settlement::new(self, transactions.iter().map(Entry::from_transaction), Goal::Accepted)
+            .run(timeout, |_| {})
+            .await
+    }
+
+    /// Returns the outcome of each transaction, `final` or `rejected`. Resends whatever the current node lacks, and
+    /// changes node after a failure or a stall. `report_progress` receives the number of outcomes whenever it grows.
+    pub async fn settle_transactions(
+        &self,
+        transactions: &[Transaction],
+        options: WaitOptions,
+        report_progress: impl FnMut(usize),
+    ) -> Statuses {
+        let entries = transactions.iter().map(Entry::from_transaction);
+        Settlement::new(self, entries, Goal::Outcome(options.max_risk)).run(options.timeout, report_progress).await
+    }
+
+    /// Waits for the outcomes of transactions that were submitted elsewhere.
+    pub async fn wait_for_outcomes(&self, ids: &[TransactionId], options: WaitOptions) -> Statuses {
+        let entries = ids.iter().map(Entry::from_id);
+        Settlement::new(self, entries, Goal::Outcome(options.max_risk)).run(options.timeout, |_| {}).await
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Goal {
+    Accepted,
+    /// With the optional `max_risk`.
+    Outcome(Option<f64>),
+}
+
+struct Entry {
+    transaction: Option<Transaction>,
+    status: TransactionStatus,
+    /// Whether a node has accepted the transaction, or a submission got no answer.
+    may_be_delivered: bool,
+}
+
+impl Entry {
+    fn from_id(&id: &TransactionId) -> Self {
+        let (status, reason) = (Status::Unknown, Some(Reason::NotSeen));
+        let status =
+            TransactionStatus { id, status, reason, position: None, risk: None, meets_max_risk: None, error: None };
+        Self { transaction: None, status, may_be_delivered: false }
+    }
+
+    fn from_transaction(transaction: &Transaction) -> Self {
+        Self { transaction: Some(transaction.clone()), ..Self::from_id(transaction.id()) }
+    }
+
+    fn has_reached(&self, goal: Goal) -> bool {
+        match goal {
+            Goal::Accepted => self.status.status != Status::Unknown,
+            Goal::Outcome(None) => self.status.status.is_outcome(),
+            Goal::Outcome(Some(_)) => self.status.meets_max_risk == Some(true),
+        }
+    }
+
+    fn record_status(&mut self, status: TransactionStatus) {
+        self.may_be_delivered |= status.status != Status::Unknown;
+        // An outcome is permanent, even if the next node lags.
+        if status.status.is_outcome() || !self.status.status.is_outcome() {
+            self.status = status;
+        }
+    }
+}
+
+struct Settlement<'a> {
+    client: &'a Client,
+    entries: Vec<Entry>,
+    goal: Goal,
+    /// The indexes of the entries that have not reached `goal`.
+    open_indexes: Vec<usize>,
+    last_error: Option<RequestError>,
+    /// The first permanent refusal of a transaction that no node holds, and the rounds left before it is reported.
+    refusal: Option<(usize, ApiError, usize)>,
+}
+
+impl<'a> Settlement<'a> {
+    fn new(client: &'a Client, entries: impl Iterator<Item = Entry>, goal: Goal) -> Self {
+        let entries: Vec<_> = entries.collect();
+        Self { client, open_indexes: (0..entries.len()).collect(), entries, goal, last_error: None, refusal: None }
+    }
+
+    async fn run(mut self, duration: Duration, report_progress: impl FnMut(usize)) -> Statuses {
+        let failure = timeout(duration, self.run_rounds(report_progress)).await.unwrap_or_else(|_| {
+            Some((*self.open_indexes.first()?, SettlementFailure::Timeout { last_error: self.last_error }))
+        });
+        let statuses = self.entries.into_iter().map(|entry| entry.status).collect();
+        match failure {
+            None => Ok(statuses),
+            Some((index, cause)) => Err(SettlementError { cause, statuses, index }),
+        }
+    }
+
+    /// Returns `None` once every entry has reached the goal.
+    async fn run_rounds(&mut self, mut report_progress: impl FnMut(usize)) -> Option<(usize, SettlementFailure)> {
+        let (mut backoff, mut progress_time) = (MIN_BACKOFF, Instant::now());
+        while !self.open_indexes.is_empty() {
+            if let Some(failure) = self.find_unreachable_risk().or_else(|| self.advance_refusal()) {
+                return Some(failure);
+            }
+            let (node_index, open_count) = (self.client.get_current_index(), self.open_indexes.len());
+            let result = self.run_round(node_index).await;
+            self.close_entries();
+            if self.open_indexes.len() < open_count {
+                (backoff, progress_time) = (MIN_BACKOFF, Instant::now());
+                report_progress(self.entries.len() - self.open_indexes.len());
+            }
+            self.last_error = result.err();
+            if self.last_error.is_some()
+                || progress_time.elapsed() > self.client.failover_timeout
+                || self.is_node_unfit()
+            {
+                self.client.switch_node(node_index);
+                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+                (backoff, progress_time) = (MAX_BACKOFF.min(backoff * 2), Instant::now());
+            }
+        }
+        None
+    }
+
+    async fn run_round(&mut self, node_index: usize) -> Result<(), RequestError> {
+        let node = self.client.get_node(node_index).await?;
+        let refusal = self.submit_unknown(&node).await?;
+        self.close_entries();
+        let is_any_held = self.open_indexes.iter().any(|&index| self.entries[index].status.error.is_none());
+        if let Goal::Outcome(max_risk) = self.goal
+            && is_any_held
+        {
+            let mut wait = Some(POLL_WAIT);
+            for indexes in self.open_indexes.chunks(MAX_BATCH_LENGTH) {
+                let ids: Vec<_> = indexes.iter().map(|&index| self.entries[index].status.id).collect();
+                let statuses = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await?;
+                for (&index, status) in indexes.iter().zip(statuses) {
+                    self.entries[index].record_status(status);
+                }
+            }
+        }
+        refusal.map_or(Ok(()), |error| Err(RequestError::Refused { url: node.url().to_owned(), error }))
+    }
+
+    /// Submits the transactions whose last status is `unknown`, and returns the first refusal.
+    async fn submit_unknown(&mut self, node: &NodeClient) -> Result<Option<ApiError>, RequestError> {
+        let (mut indexes, mut transactions) = (Vec::new(), Vec::new());
+        for &index in &self.open_indexes {
+            if let Entry { transaction: Some(transaction), status, .. } = &self.entries[index]
+                && status.status == Status::Unknown
+            {
+                indexes.push(index);
+                transactions.push(transaction.clone());
+            }
+        }
+        let largest_length = transactions.iter().map(Transaction::encoded_length).max().unwrap_or(1);
+        let batch_length = MAX_BATCH_LENGTH.min(MAX_BODY_BYTES / largest_length);
+        let mut first_refusal = None;
+        for (indexes, transactions) in indexes.chunks(batch_length).zip(transactions.chunks(batch_length)) {
+            let statuses = node.submit_transactions(transactions).await.inspect_err(|_| {
+                indexes.iter().for_each(|&index| self.entries[index].may_be_delivered = true);
+            })?;
+            let is_overloaded = |status: &TransactionStatus| {
+                status
+                    .error
+                    .as_ref()
+                    .is_some_and(|error| matches!(error.code, ErrorCode::Overloaded | ErrorCode::Syncing))
+            };
+            let must_pause = statuses.iter().any(is_overloaded);
+            for (&index, status) in indexes.iter().zip(statuses) {
+                if let Some(error) = &status.error {
+                    first_refusal.get_or_insert_with(|| error.clone());
+                    if !error.retryable {
+                        self.refusal.get_or_insert_with(|| (index, error.clone(), self.client.count_nodes()));
+                    }
+                }
+                self.entries[index].record_status(status);
+            }
+            if must_pause {
+                break;
+            }
+        }
+        Ok(first_refusal)
+    }
+
+    fn close_entries(&mut self) {
+        self.open_indexes.retain(|&index| !self.entries[index].has_reached(self.goal));
+    }
+
+    /// Returns whether the node has said that it cannot report outcomes now.
+    fn is_node_unfit(&self) -> bool {
+        use Reason::{DelayExceeded, HistoryUnavailable, InsufficientSigners, Syncing};
+        let mut reasons = self.open_indexes.iter().filter_map(|&index| self.entries[index].status.reason);
+        reasons.any(|reason| matches!(reason, DelayExceeded | HistoryUnavailable | InsufficientSigners | Syncing))
+    }
+
+    /// Reports a permanent refusal once every node has had a round, since a lagging node may not see the fee's funds.
+    fn advance_refusal(&mut self) -> Option<(usize, SettlementFailure)> {
+        let (index, error, round_count) =
+            self.refusal.take().filter(|refusal| !self.entries[refusal.0].may_be_delivered)?;
+        if round_count > 1 {
+            self.refusal = Some((index, error, round_count - 1));
+            return None;
+        }
+        Some((index, SettlementFailure::Refused(error)))
+    }
+
+    fn find_unreachable_risk(&self) -> Option<(usize, SettlementFailure)> {
+        let Goal::Outcome(Some(max_risk)) = self.goal else { return None };
+        self.open_indexes.iter().find_map(|&index| {
+            let signer_risk = self.entries[index].status.risk.as_ref().map_or(0.0, |risk| risk.signer_risk);
+            let smallest_risk = MIN_RISK.max(signer_risk);
+            let failure = SettlementFailure::UnreachableRisk { max_risk, smallest_risk };
+            (!(smallest_risk..=1.0).contains(&max_risk)).then_some((index, failure))
+        })
+    }
+}
