@@ -2,6 +2,7 @@
 
 mod genesis_file;
 mod key_file;
+mod network_config;
 mod node_config;
 mod table_file;
 
@@ -9,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 pub use genesis_file::*;
 pub use key_file::*;
+pub use network_config::*;
 pub use node_config::*;
 pub use table_file::*;
 

@@ -10,7 +10,7 @@ use std::{
 use nilvara_types::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{FileError, access_file};
+use crate::{FileError, NetworkConfig, access_file};
 
 /// Relative paths are relative to the configuration file.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -46,30 +46,6 @@ pub struct ApiConfig {
 impl Default for ApiConfig {
     fn default() -> Self {
         Self { listen_address: ([127, 0, 0, 1], 7420).into(), max_connection_count: 4_096, allowed_hosts: Vec::new() }
-    }
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct NetworkConfig {
-    pub listen_address: SocketAddr,
-    /// The `host:port` at which peers reach this node. `None` accepts connections but is not advertised.
-    pub advertised_address: Option<String>,
-    /// `host:port` of at least one running node.
-    pub bootstrap_addresses: Vec<String>,
-    pub outbound_peer_count: usize,
-    pub max_inbound_peer_count: usize,
-}
-
-impl Default for NetworkConfig {
-    fn default() -> Self {
-        Self {
-            listen_address: ([0, 0, 0, 0], 7421).into(),
-            advertised_address: None,
-            bootstrap_addresses: Vec::new(),
-            outbound_peer_count: 6,
-            max_inbound_peer_count: 18,
-        }
     }
 }
 

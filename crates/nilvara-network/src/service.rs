@@ -1,11 +1,24 @@
 //! The node's handle to the network thread.
 
-use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, path::PathBuf, sync::Arc, thread, time::Duration};
 
+use crossbeam_channel::Sender;
 use nilvara_config::NetworkConfig;
 use nilvara_types::{Block, ConsensusMessage, Hash, NetworkId, Payload, PeerId, Transaction};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
 
-use crate::{Command, Event, PeerInfo, RequestError, RequestId, Statistics};
+use crate::{
+    Command, Event, PeerInfo, Preamble, Protocol, RequestError, RequestId, Statistics,
+    address_file::AddressFile,
+    context::MAX_PEERS,
+    event_loop::{EventLoop, Instruction, Status},
+    is_valid_address,
+    transport::{Identity, Transport},
+};
+
+const MAX_QUEUED_INSTRUCTIONS: usize = 8192;
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct NetworkSetup {
@@ -23,14 +36,51 @@ pub struct NetworkSetup {
 /// `handle_event` runs on that thread and must not block. It returns `false` if it dropped the event at a full queue.
 /// Dropped `Messages` and `Transactions` are delivered again if they arrive again, and a dropped `PayloadComplete` if the
 /// node repeats `fetch_payload`.
-pub fn start(setup: NetworkSetup, _handle_event: impl FnMut(Event) -> bool + Send + 'static) -> io::Result<Network> {
-    Ok(Network { listen_address: setup.config.listen_address })
+pub fn start(setup: NetworkSetup, handle_event: impl FnMut(Event) -> bool + Send + 'static) -> io::Result<Network> {
+    let NetworkSetup { config, network_id, max_payload_bytes, address_file } = setup;
+    check_config(&config).map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?;
+    let identity = Identity::generate(Preamble { network_id, advertised_address: config.advertised_address.clone() })?;
+    let mut protocol = Protocol::new(&config, max_payload_bytes, identity.node_key, rand::random());
+    let (address_file, addresses) = address_file.map(AddressFile::open).unzip();
+    protocol.add_addresses(addresses.unwrap_or_default());
+    let transport = Transport::bind(config.listen_address, identity).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot bind network.listen_address {}: {error}", config.listen_address))
+    })?;
+    let (sender, instructions) = crossbeam_channel::bounded(MAX_QUEUED_INSTRUCTIONS);
+    let network = Network { listen_address: transport.get_listen_address()?, sender, status: Arc::default() };
+    let (status, responders) = (Arc::downgrade(&network.status), Default::default());
+    let event_loop = EventLoop { protocol, transport, address_file, instructions, status, handle_event, responders };
+    thread::Builder::new().name("network".into()).spawn(move || event_loop.run())?;
+    Ok(network)
 }
 
-/// A cloneable handle. No method blocks or needs an async runtime.
+/// Returns a message that names the first invalid field.
+pub fn check_config(config: &NetworkConfig) -> Result<(), String> {
+    let peer_count = config.outbound_peer_count.saturating_add(config.max_inbound_peer_count);
+    if peer_count > MAX_PEERS {
+        return Err(format!(
+            "network.outbound_peer_count plus network.max_inbound_peer_count is {peer_count}, the limit is {MAX_PEERS}"
+        ));
+    }
+    let advertised = config.advertised_address.iter().map(|address| ("advertised_address", address));
+    let bootstrap = config.bootstrap_addresses.iter().map(|address| ("bootstrap_addresses", address));
+    if let Some((field, address)) = advertised.chain(bootstrap).find(|(_, address)| !is_valid_address(address)) {
+        return Err(format!("network.{field} has {address:?}, expected host:port with a host that peers can dial"));
+    }
+    for (kind, interval) in [("vote", config.vote_flush_interval), ("transaction", config.transaction_flush_interval)] {
+        if interval > MAX_FLUSH_INTERVAL {
+            return Err(format!("network.{kind}_flush_interval is {interval:?}, the limit is {MAX_FLUSH_INTERVAL:?}"));
+        }
+    }
+    Ok(())
+}
+
+/// A cloneable handle, which needs no async runtime. A method blocks only while 8,192 calls wait for the network thread.
 #[derive(Clone)]
 pub struct Network {
     listen_address: SocketAddr,
+    sender: Sender<Instruction>,
+    status: Arc<Mutex<Status>>,
 }
 
 impl Network {
@@ -76,11 +126,13 @@ impl Network {
     /// Sends `body` at once, at the lowest priority, and resolves to the response. Any executor can poll the future.
     pub fn request(
         &self,
-        _peer: PeerId,
-        _body: Vec<u8>,
-        _timeout: Duration,
+        peer: PeerId,
+        body: Vec<u8>,
+        timeout: Duration,
     ) -> impl Future<Output = Result<Vec<u8>, RequestError>> + Send + use<> {
-        std::future::ready(Err(RequestError::Disconnected))
+        let (responder, response) = oneshot::channel();
+        self.submit_instruction(Instruction::Request { peer, body, timeout, responder });
+        async { response.await.unwrap_or(Err(RequestError::Disconnected)) }
     }
 
     /// Answers an [`Event::Request`]. A `body` above [`MAX_RESPONSE_BYTES`](crate::MAX_RESPONSE_BYTES) is dropped.
@@ -94,11 +146,11 @@ impl Network {
     }
 
     pub fn list_peers(&self) -> Vec<PeerInfo> {
-        Vec::new()
+        self.status.lock().peers.clone()
     }
 
     pub fn get_statistics(&self) -> Statistics {
-        Statistics::default()
+        self.status.lock().statistics
     }
 
     /// Returns the bound address, whose port differs from a configured port 0.
@@ -107,7 +159,16 @@ impl Network {
     }
 
     /// Closes every connection and ends the network thread.
-    pub fn stop(&self) {}
+    pub fn stop(&self) {
+        self.submit_instruction(Instruction::Stop);
+    }
 
-    fn submit_command(&self, _command: Command) {}
+    fn submit_command(&self, command: Command) {
+        self.submit_instruction(Instruction::Command(command));
+    }
+
+    fn submit_instruction(&self, instruction: Instruction) {
+        // A call after `stop` has no effect.
+        self.sender.send(instruction).ok();
+    }
 }

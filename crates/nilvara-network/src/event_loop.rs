@@ -1,0 +1,128 @@
+//! The network thread, which connects the protocol to the transport and to the node.
+//!
+//! Neither a packet nor a command wakes the thread. It sleeps for [`POLL_INTERVAL`] and then handles all that has
+//! arrived, so the number of wake-ups does not grow with the traffic. Only during a large transfer does it wait on the
+//! sockets instead.
+
+use std::{
+    sync::Weak,
+    thread,
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::Receiver;
+use foldhash::HashMap;
+use nilvara_types::PeerId;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use crate::{
+    Action, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, RequestError, RequestId, Statistics,
+    address_file::AddressFile, transport::Transport,
+};
+
+/// An iteration that reads this much indicates a large transfer.
+const LARGE_READ_BYTES: u64 = 64 << 10;
+const PEER_LIST_INTERVAL: Duration = Duration::from_secs(1);
+
+pub type Responder = oneshot::Sender<Result<Vec<u8>, RequestError>>;
+
+pub enum Instruction {
+    Command(Command),
+    Request { peer: PeerId, body: Vec<u8>, timeout: Duration, responder: Responder },
+    Stop,
+}
+
+/// What the thread publishes to the handles.
+#[derive(Default)]
+pub struct Status {
+    pub peers: Vec<PeerInfo>,
+    pub statistics: Statistics,
+}
+
+pub struct EventLoop<F> {
+    pub protocol: Protocol,
+    pub transport: Transport,
+    pub address_file: Option<AddressFile>,
+    pub instructions: Receiver<Instruction>,
+    /// Dead once the last handle is dropped.
+    pub status: Weak<Mutex<Status>>,
+    pub handle_event: F,
+    pub responders: HashMap<RequestId, Responder>,
+}
+
+impl<F: FnMut(Event) -> bool> EventLoop<F> {
+    pub fn run(mut self) {
+        let start_time = Instant::now();
+        let mut peer_list_time = Duration::ZERO;
+        while let Some(status) = self.status.upgrade() {
+            let now = start_time.elapsed();
+            let previous_bytes = self.transport.get_statistics().received_bytes;
+            self.protocol.set_time(now);
+            self.transport.read_sockets(now, &mut self.protocol);
+            for instruction in self.instructions.try_iter().take(self.instructions.len()) {
+                match instruction {
+                    Instruction::Command(command) => self.protocol.handle_command(command),
+                    Instruction::Request { peer, body, timeout, responder } => {
+                        self.responders.insert(self.protocol.send_request(peer, body, timeout), responder);
+                    }
+                    Instruction::Stop => return,
+                }
+            }
+            let has_pending_work = self.protocol.poll();
+            self.execute_actions(now, &status);
+            self.transport.write_sockets(now, &mut self.protocol);
+
+            let statistics = self.merge_statistics();
+            status.lock().statistics = statistics;
+            if now >= peer_list_time {
+                peer_list_time = now + PEER_LIST_INTERVAL;
+                status.lock().peers = self.protocol.list_peers();
+            }
+            if let Some(address_file) = &mut self.address_file {
+                address_file.save_if_due(now, self.protocol.list_addresses());
+            }
+
+            let mut timeout = Duration::ZERO;
+            if !has_pending_work && !self.transport.has_pending_work() {
+                if statistics.received_bytes - previous_bytes >= LARGE_READ_BYTES || self.transport.is_write_blocked() {
+                    timeout = POLL_INTERVAL;
+                } else {
+                    thread::sleep((now + POLL_INTERVAL).saturating_sub(start_time.elapsed()));
+                }
+            }
+            self.transport.poll_readiness(timeout);
+        }
+    }
+
+    fn execute_actions(&mut self, now: Duration, status: &Mutex<Status>) {
+        for action in self.protocol.take_actions() {
+            match action {
+                Action::Send(peer, frame) => self.transport.queue_frame(peer, &frame),
+                Action::Dial(address) => self.transport.dial_address(now, &mut self.protocol, address),
+                Action::Close(peer) => self.transport.close_link(now, peer),
+                Action::Deliver(event, receipt) => {
+                    if matches!(event, Event::PeerConnected(_) | Event::PeerDisconnected(_)) {
+                        status.lock().peers = self.protocol.list_peers();
+                    }
+                    if !(self.handle_event)(event) {
+                        self.protocol.handle_dropped_event(receipt);
+                    }
+                }
+                Action::Resolve(request_id, result) => {
+                    let responder = self.responders.remove(&request_id).expect("a request is resolved once");
+                    // The caller may have dropped its future.
+                    responder.send(result).ok();
+                }
+            }
+        }
+    }
+
+    fn merge_statistics(&self) -> Statistics {
+        let Statistics { sent_bytes, received_bytes, socket_write_count, queue_drop_count, .. } =
+            self.transport.get_statistics();
+        let statistics = self.protocol.get_statistics();
+        let queue_drop_count = queue_drop_count + statistics.queue_drop_count;
+        Statistics { sent_bytes, received_bytes, socket_write_count, queue_drop_count, ..statistics }
+    }
+}

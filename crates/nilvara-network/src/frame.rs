@@ -1,0 +1,156 @@
+//! The frames that peers exchange, and the streams that carry them. The wire encoding is Borsh.
+
+use std::{io, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{ConsensusMessage, Hash, Statement, Transaction};
+
+use crate::{
+    MAX_RESPONSE_BYTES, RequestId,
+    compact::{CompactBlock, CompactCertificate},
+    gossip::Batch,
+    manifest::{Availability, Manifest},
+    small_message::SmallMessage,
+};
+
+/// One of the two TCP connections of a link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Channel {
+    Consensus,
+    Bulk,
+}
+
+/// An ordered sequence of frames. Within a channel, the stream with the lower index has priority.
+#[derive(Debug)]
+pub struct Stream {
+    /// Equals the first byte of each frame of the stream.
+    pub index: usize,
+    pub channel: Channel,
+    pub max_frame_bytes: usize,
+    /// A frame is dropped if this many bytes already wait for the peer.
+    pub max_queue_bytes: usize,
+}
+
+pub const STREAMS: [Stream; 5] = [
+    Stream { index: 0, channel: Channel::Consensus, max_frame_bytes: 512 << 10, max_queue_bytes: 2 << 20 },
+    Stream { index: 1, channel: Channel::Consensus, max_frame_bytes: 8 << 20, max_queue_bytes: 16 << 20 },
+    Stream { index: 2, channel: Channel::Bulk, max_frame_bytes: 16 << 20, max_queue_bytes: 16 << 20 },
+    Stream { index: 3, channel: Channel::Bulk, max_frame_bytes: 512 << 10, max_queue_bytes: 8 << 20 },
+    Stream { index: 4, channel: Channel::Bulk, max_frame_bytes: MAX_RESPONSE_BYTES + 64, max_queue_bytes: 32 << 20 },
+];
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Frame {
+    Control(ControlFrame),
+    Block(BlockFrame),
+    Payload(Hash, PayloadFrame),
+    Transactions(Batch<Transaction>),
+    Sync(SyncFrame),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum ControlFrame {
+    /// The acceptor's only frame on a link that it closes. Any other frame accepts the link.
+    Refusal(#[borsh(deserialize_with = "read_list::<256, _, _>")] Vec<String>),
+    Addresses(#[borsh(deserialize_with = "read_list::<256, _, _>")] Vec<String>),
+    /// The sender's monotonic time in microseconds, which the `Pong` returns.
+    Ping(u64),
+    Pong(u64),
+    Gossip(Batch<SmallMessage>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum BlockFrame {
+    /// A message in its canonical encoding, which bypasses the receiver's duplicate filter.
+    Message(Box<ConsensusMessage>),
+    CompactBlock(Arc<CompactBlock>),
+    CompactCertificate(Arc<CompactCertificate>),
+    /// Answered by a `Message`, like `GetCertificate`.
+    GetBlock(Hash),
+    GetCertificate(Statement),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum PayloadFrame {
+    /// Subscribes to the receiver's `Availability`.
+    Query {
+        needs_manifest: bool,
+    },
+    Manifest(Arc<Manifest>),
+    Availability(Availability),
+    GetChunk(ChunkRequest),
+    /// The transactions of the `GetChunk` with this `first_index`, in its order.
+    Chunk {
+        first_index: u32,
+        #[borsh(deserialize_with = "read_list::<256, _, _>")]
+        transactions: Vec<Transaction>,
+    },
+}
+
+/// Requests the transactions at `first_index + offset` in a payload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ChunkRequest {
+    pub first_index: u32,
+    #[borsh(deserialize_with = "read_list::<256, _, _>")]
+    pub offsets: Vec<u8>,
+}
+
+impl ChunkRequest {
+    pub fn list_indexes(&self) -> impl Iterator<Item = usize> {
+        self.offsets.iter().map(|&offset| self.first_index as usize + usize::from(offset))
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum SyncFrame {
+    Request(RequestId, Vec<u8>),
+    Response(RequestId, Vec<u8>),
+}
+
+impl Frame {
+    pub(crate) fn from_message(message: ConsensusMessage) -> Self {
+        Self::Block(BlockFrame::Message(Box::new(message)))
+    }
+
+    pub fn get_stream(&self) -> &'static Stream {
+        match self {
+            Self::Control(_) => &STREAMS[0],
+            Self::Block(_) => &STREAMS[1],
+            Self::Payload(..) => &STREAMS[2],
+            Self::Transactions(_) => &STREAMS[3],
+            Self::Sync(_) => &STREAMS[4],
+        }
+    }
+
+    /// Returns the rate limit tokens that the frame takes. A token stands for about a microsecond of work.
+    pub(crate) fn compute_cost(&self) -> usize {
+        10 + match self {
+            Self::Control(ControlFrame::Gossip(batch)) => batch.compute_cost(),
+            Self::Transactions(batch) => batch.compute_cost(),
+            Self::Block(BlockFrame::CompactBlock(block)) => block.compute_cost(),
+            Self::Block(BlockFrame::Message(message)) => match **message {
+                ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_) => 300,
+                _ => 0,
+            },
+            Self::Block(_) => 300,
+            Self::Payload(_, PayloadFrame::Query { .. } | PayloadFrame::Manifest(_)) => 1000,
+            Self::Payload(_, PayloadFrame::GetChunk(request)) => request.offsets.len(),
+            Self::Payload(_, PayloadFrame::Chunk { transactions, .. }) => transactions.len(),
+            Self::Sync(SyncFrame::Request(..)) => 1000,
+            Self::Control(_) | Self::Payload(_, PayloadFrame::Availability(_)) | Self::Sync(_) => 0,
+        }
+    }
+}
+
+/// Decodes a list of at most `MAX_LENGTH` elements.
+pub fn read_list<const MAX_LENGTH: usize, T: BorshDeserialize, R: io::Read>(reader: &mut R) -> io::Result<Vec<T>> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length > MAX_LENGTH {
+        return Err(create_data_error(format!("a list has {length} elements, the limit is {MAX_LENGTH}")));
+    }
+    (0..length).map(|_| T::deserialize_reader(reader)).collect()
+}
+
+pub fn create_data_error(cause: impl ToString) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
+}

@@ -1,0 +1,170 @@
+//! The recent gossip items, in order of arrival.
+
+use std::{collections::VecDeque, io, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use nilvara_types::{Operation, Transaction};
+
+use crate::context::SlotSet;
+
+/// The lower half of an item's fingerprint.
+pub type ItemId = u64;
+/// A random number that names the node at which an item entered the network.
+pub type TreeId = u32;
+
+/// How long an item stays in the cache, unless the size limit evicts it.
+pub const RETENTION: Duration = Duration::from_secs(20);
+
+pub trait Item: Clone {
+    /// How many further retention periods a published item stays while no payload contains it.
+    const RENEWAL_COUNT: u8;
+
+    /// Returns 128 bits of a cryptographic hash of the item.
+    fn compute_fingerprint(&self) -> u128;
+    /// Returns the item's size in memory, which is at least its size on the wire.
+    fn estimate_bytes(&self) -> usize;
+    fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()>;
+    fn read_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, Self)>>;
+}
+
+/// Returns the last 16 bytes of `hash`. The first bytes of a vote's hash are not uniform.
+pub fn truncate_hash(hash: nilvara_types::Hash) -> u128 {
+    u128::from_le_bytes(*hash.0.last_chunk().expect("a hash has 32 bytes"))
+}
+
+impl Item for Transaction {
+    const RENEWAL_COUNT: u8 = 30;
+
+    fn compute_fingerprint(&self) -> u128 {
+        truncate_hash(self.witness_hash())
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        256 + self.encoded_length() + self.body().operations.len() * size_of::<Operation>()
+    }
+
+    fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()> {
+        items.serialize(writer)
+    }
+
+    fn read_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, Self)>> {
+        Vec::deserialize_reader(reader)
+    }
+}
+
+/// How the first copy of an item arrived.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Arrival {
+    /// From the node, or in a payload.
+    Local,
+    Pushed {
+        slot: u8,
+    },
+    Pulled {
+        slot: u8,
+    },
+}
+
+pub struct Entry<T> {
+    pub item: T,
+    pub fingerprint: u128,
+    pub tree: TreeId,
+    pub arrival: Arrival,
+    /// The peers that have sent or announced the item, or have received it on request.
+    pub holders: SlotSet,
+    /// Whether the node has got the item from gossip, or has supplied it.
+    pub is_delivered: bool,
+    /// Whether the node has verified the item and asked to relay it.
+    pub is_published: bool,
+    /// Zero once a payload contains the item.
+    pub renewal_count: u8,
+    insertion_ms: u64,
+    byte_count: u32,
+}
+
+impl<T> Entry<T> {
+    pub fn get_age(&self, now: Duration) -> Duration {
+        now.saturating_sub(Duration::from_millis(self.insertion_ms))
+    }
+}
+
+pub struct ItemCache<T> {
+    entries: VecDeque<Entry<T>>,
+    /// The position of an entry counts all entries inserted before it.
+    positions: HashMap<ItemId, u64>,
+    first_position: u64,
+    byte_count: usize,
+    max_bytes: usize,
+}
+
+impl<T: Item> ItemCache<T> {
+    pub fn new(max_bytes: usize) -> Self {
+        Self { entries: VecDeque::new(), positions: HashMap::default(), first_position: 0, byte_count: 0, max_bytes }
+    }
+
+    pub fn get(&self, id: ItemId) -> Option<&Entry<T>> {
+        self.entries.get((self.positions.get(&id)? - self.first_position) as usize)
+    }
+
+    pub fn get_mut(&mut self, id: ItemId) -> Option<&mut Entry<T>> {
+        self.entries.get_mut((self.positions.get(&id)? - self.first_position) as usize)
+    }
+
+    /// Returns the entry with the item's id, and whether it is new.
+    pub fn get_or_insert(&mut self, now: Duration, item: &T) -> (&mut Entry<T>, bool) {
+        let fingerprint = item.compute_fingerprint();
+        let end_position = self.get_end_position();
+        let position = *self.positions.entry(fingerprint as ItemId).or_insert(end_position);
+        if position == end_position {
+            let byte_count = item.estimate_bytes();
+            self.byte_count += byte_count;
+            self.entries.push_back(Entry {
+                item: item.clone(),
+                fingerprint,
+                tree: 0,
+                arrival: Arrival::Local,
+                holders: SlotSet::default(),
+                is_delivered: false,
+                is_published: false,
+                renewal_count: T::RENEWAL_COUNT,
+                insertion_ms: now.as_millis() as u64,
+                byte_count: byte_count as u32,
+            });
+        }
+        (&mut self.entries[(position - self.first_position) as usize], position == end_position)
+    }
+
+    pub fn get_end_position(&self) -> u64 {
+        self.first_position + self.entries.len() as u64
+    }
+
+    /// Iterates from the newest entry to the oldest.
+    pub fn iter(&self) -> impl Iterator<Item = &Entry<T>> {
+        self.entries.iter().rev()
+    }
+
+    /// Iterates from the newest entry down to `position`.
+    pub fn iter_mut_since(&mut self, position: u64) -> impl Iterator<Item = &mut Entry<T>> {
+        self.entries.range_mut(position.saturating_sub(self.first_position) as usize..).rev()
+    }
+
+    pub fn evict_entries(&mut self, now: Duration) {
+        loop {
+            let is_full = self.byte_count > self.max_bytes;
+            let Some(mut entry) = self.entries.pop_front_if(|entry| is_full || entry.get_age(now) > RETENTION) else {
+                return;
+            };
+            self.first_position += 1;
+            if !is_full && entry.is_published && entry.renewal_count > 0 {
+                entry.renewal_count -= 1;
+                entry.insertion_ms = now.as_millis() as u64;
+                self.positions.insert(entry.fingerprint as ItemId, self.get_end_position());
+                self.entries.push_back(entry);
+            } else {
+                self.byte_count -= entry.byte_count as usize;
+                self.positions.remove(&(entry.fingerprint as ItemId));
+            }
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! Schedules the download of one payload's missing transactions over all peers.
+//!
+//! Each chunk is requested from a peer that has verified it, nearest peers first, within a window per peer. A peer with
+//! an overdue request gets no further ones, and its chunks go to other peers. If little is missing, it is also
+//! requested in advance from the peer that sent the manifest, which answers as soon as it can.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use nilvara_types::{Hash, Transaction};
+use rand::seq::SliceRandom;
+
+use crate::{
+    Event,
+    assembly::Assembly,
+    context::{Context, Slot, SlotSet},
+    frame::{ChunkRequest, Frame, PayloadFrame},
+    gossip::Gossip,
+    item_cache::{Item, ItemId},
+    manifest::{Availability, Manifest},
+};
+
+/// The initial limit on one peer's unanswered requests, over all payloads. Each response raises it by one.
+const INITIAL_WINDOW: usize = 16;
+const MAX_WINDOW: usize = 64;
+/// The limit on one peer's unanswered requests for a payload that is mostly cached.
+pub const MAX_SMALL_REQUESTS: usize = 512;
+/// Added to two round trips to give the time after which a request is overdue.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
+/// After this time a request is forgotten, and can be repeated to the same peer.
+const REQUEST_LIFETIME: Duration = Duration::from_secs(12);
+/// A small request is repeated to a nearer peer if that saves at least this time.
+const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
+/// The time without a request in flight after which the next peer is queried. Doubles with each pass over the peers.
+const QUERY_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_QUERY_INTERVAL: Duration = Duration::from_millis(1600);
+
+struct Request {
+    chunk_request: ChunkRequest,
+    /// `None` while the peer has not claimed to have the chunk.
+    overdue_time: Option<Duration>,
+    expiry_time: Duration,
+}
+
+#[derive(Default)]
+struct Provider {
+    availability: Option<Availability>,
+    requests: BTreeMap<usize, Request>,
+    response_count: usize,
+    is_faulty: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct ChunkTimes {
+    expected_time: Duration,
+    overdue_time: Duration,
+}
+
+pub struct PayloadFetch {
+    pub assembly: Option<Assembly>,
+    block: Hash,
+    /// The peer that sent the manifest or, before that, the block.
+    source: Option<Slot>,
+    providers: BTreeMap<Slot, Provider>,
+    /// The chunks in a random order, so that neighbors download different ones first and then exchange them.
+    chunks: Vec<(usize, ChunkTimes)>,
+    queried_slots: SlotSet,
+    query_interval: Duration,
+    query_time: Duration,
+}
+
+impl PayloadFetch {
+    pub fn new(now: Duration, block: Hash, source: Option<Slot>) -> Self {
+        Self {
+            assembly: None,
+            block,
+            source,
+            providers: BTreeMap::new(),
+            chunks: Vec::new(),
+            queried_slots: SlotSet::default(),
+            query_interval: QUERY_INTERVAL,
+            query_time: now + QUERY_INTERVAL,
+        }
+    }
+
+    pub fn set_manifest(&mut self, context: &mut Context, slot: Slot, manifest: Arc<Manifest>) {
+        let assembly = self.assembly.insert(Assembly::new(self.block, manifest));
+        self.chunks = (0..assembly.get_chunk_count()).map(|index| (index, ChunkTimes::default())).collect();
+        self.chunks.shuffle(&mut context.rng);
+        self.source = Some(slot);
+        self.providers.entry(slot).or_default();
+    }
+
+    pub fn set_availability(&mut self, slot: Slot, availability: Availability) {
+        self.providers.entry(slot).or_default().availability = Some(availability);
+    }
+
+    pub fn remove_peer(&mut self, slot: Slot) {
+        self.providers.remove(&slot);
+        self.queried_slots.remove(slot);
+        self.source.take_if(|source| *source == slot);
+    }
+
+    pub fn handle_chunk(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip<Transaction>,
+        slot: Slot,
+        first_index: u32,
+        mut transactions: Vec<Transaction>,
+    ) {
+        let (Some(assembly), Some(provider)) = (&mut self.assembly, self.providers.get_mut(&slot)) else { return };
+        let chunk_index = first_index as usize >> assembly.manifest.chunk_exponent;
+        let Some(request) = provider.requests.remove(&chunk_index) else { return };
+        for transaction in &mut transactions {
+            // The cached value may carry the verified flag.
+            let entry = gossip.cache.get(transaction.compute_fingerprint() as ItemId);
+            if let Some(entry) = entry.filter(|entry| entry.item == *transaction) {
+                *transaction = entry.item.clone();
+            }
+        }
+        let previous_count = assembly.verified_chunk_count;
+        if assembly.apply_response(&request.chunk_request, &transactions) {
+            provider.response_count += 1;
+        } else {
+            provider.is_faulty = true;
+            context.penalize_peer(slot, "a chunk does not match its Merkle root");
+        }
+        if assembly.verified_chunk_count == previous_count {
+            if let Some((_, times)) = self.chunks.iter_mut().find(|(index, _)| *index == chunk_index) {
+                *times = ChunkTimes::default();
+            }
+            return;
+        }
+        transactions.retain(|transaction| {
+            let (entry, is_new) = gossip.cache.get_or_insert(context.now, transaction);
+            entry.renewal_count = 0;
+            is_new
+        });
+        gossip.distinct_count += transactions.len() as u64;
+        if !transactions.is_empty() {
+            context.deliver_event(Event::PayloadChunk { block: self.block, transactions });
+        }
+    }
+
+    /// Sends the due requests. `request_counts` holds each peer's requests for the payloads of lower blocks.
+    pub fn poll(&mut self, context: &mut Context, request_counts: &mut [usize]) {
+        let mut slots: Vec<Slot> = self.providers.keys().copied().collect();
+        slots.sort_by_key(|slot| (self.providers[slot].response_count == 0, context.get_round_trip(*slot)));
+        for slot in slots {
+            self.request_chunks(context, slot, &mut request_counts[slot]);
+        }
+        if context.now >= self.query_time {
+            self.query_next_peer(context);
+        }
+    }
+
+    fn request_chunks(&mut self, context: &mut Context, slot: Slot, request_count: &mut usize) {
+        let (Some(assembly), Some(provider)) = (&self.assembly, self.providers.get_mut(&slot)) else { return };
+        let (now, round_trip) = (context.now, context.get_round_trip(slot));
+        provider.requests.retain(|_, request| now < request.expiry_time);
+        let mut overdue_times = provider.requests.values().filter_map(|request| request.overdue_time);
+        let is_small = assembly.is_mostly_cached();
+        *request_count += if is_small { 0 } else { overdue_times.clone().count() };
+        if provider.is_faulty || overdue_times.any(|overdue_time| now >= overdue_time) {
+            return;
+        }
+        let window = (INITIAL_WINDOW + provider.response_count).min(MAX_WINDOW);
+        for (chunk_index, times) in &mut self.chunks {
+            if if is_small { provider.requests.len() >= MAX_SMALL_REQUESTS } else { *request_count >= window } {
+                break;
+            }
+            let is_faster = is_small && now + round_trip + MIN_HEDGE_GAIN < times.expected_time;
+            if !(now >= times.overdue_time || is_faster)
+                || !assembly.needs_download(*chunk_index)
+                || provider.requests.contains_key(chunk_index)
+            {
+                continue;
+            }
+            let range = assembly.get_chunk_range(*chunk_index);
+            let has_chunk = provider.availability.as_ref().is_some_and(|chunks| chunks.covers_range(&range));
+            if has_chunk {
+                times.expected_time = now + round_trip;
+                times.overdue_time = now + 2 * round_trip + OVERDUE_MARGIN;
+                self.query_time = self.query_time.max(times.overdue_time);
+                *request_count += usize::from(!is_small);
+            } else if !(is_small && self.source == Some(slot)) {
+                continue;
+            }
+            let chunk_request = assembly.build_request(*chunk_index);
+            context.send_frame(slot, Frame::Payload(self.block, PayloadFrame::GetChunk(chunk_request.clone())));
+            let (overdue_time, expiry_time) = (has_chunk.then_some(times.overdue_time), now + REQUEST_LIFETIME);
+            provider.requests.insert(*chunk_index, Request { chunk_request, overdue_time, expiry_time });
+        }
+    }
+
+    fn query_next_peer(&mut self, context: &mut Context) {
+        let candidates = context.get_slots().difference(self.queried_slots).iter();
+        let rank_slot = |&slot: &Slot| {
+            (self.providers.contains_key(&slot), Some(slot) != self.source, context.get_round_trip(slot))
+        };
+        if let Some(slot) = candidates.min_by_key(rank_slot) {
+            self.queried_slots.insert(slot);
+            let query = PayloadFrame::Query { needs_manifest: self.assembly.is_none() };
+            context.send_frame(slot, Frame::Payload(self.block, query));
+        } else {
+            self.queried_slots = SlotSet::default();
+            self.query_interval = (2 * self.query_interval).min(MAX_QUERY_INTERVAL);
+        }
+        self.query_time = context.now + self.query_interval;
+    }
+}

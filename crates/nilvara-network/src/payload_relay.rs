@@ -1,0 +1,330 @@
+//! Relays manifests, and serves the verified chunks of payloads, also while the rest is still being fetched.
+
+use std::{
+    collections::{BTreeSet, VecDeque},
+    mem,
+    sync::Arc,
+    time::Duration,
+};
+
+use foldhash::HashMap;
+use nilvara_config::PayloadEncoding;
+use nilvara_types::{Block, Hash, Payload, PayloadCommitment, PeerId, Transaction};
+
+use crate::{
+    Event,
+    assembly::Assembly,
+    context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
+    frame::{ChunkRequest, Frame, PayloadFrame},
+    gossip::Gossip,
+    manifest::{Availability, Manifest},
+    payload_fetch::{MAX_SMALL_REQUESTS, PayloadFetch},
+};
+
+/// No transaction has a shorter encoding.
+const MIN_TRANSACTION_BYTES: u64 = 120;
+/// The limits on one peer's offers for blocks that the node has not asked to fetch. The newest offer always stays.
+const MAX_OFFERS: usize = 16;
+const MAX_OFFER_BYTES: usize = 2 << 20;
+/// The time between two announcements of further chunks.
+const AVAILABILITY_INTERVAL: Duration = Duration::from_millis(10);
+
+/// What a peer has sent about a block that the node is probably still validating.
+struct Offer {
+    block: Hash,
+    arrival_time: Duration,
+    manifest: Option<Arc<Manifest>>,
+    availability: Option<Availability>,
+}
+
+#[derive(Default)]
+enum Content {
+    /// The node has broadcast the block, and has neither supplied nor requested the payload.
+    #[default]
+    Absent,
+    Fetching(Box<PayloadFetch>),
+    Complete(Payload),
+}
+
+#[derive(Default)]
+struct PayloadState {
+    height: u64,
+    commitment: PayloadCommitment,
+    content: Content,
+    manifest: Option<Arc<Manifest>>,
+    /// The peers that get the manifest and each change of the availability.
+    subscribers: SlotSet,
+    manifest_holders: SlotSet,
+    /// The subscribers that know about `announced_chunk_count` chunks.
+    informed_slots: SlotSet,
+    announced_chunk_count: usize,
+    next_announcement_time: Duration,
+    /// Requests for chunks that are not verified yet.
+    requests: Vec<(Slot, ChunkRequest)>,
+}
+
+pub struct PayloadRelay {
+    states: HashMap<Hash, PayloadState>,
+    /// The height and hash of each block that is being fetched or has something to send.
+    active_blocks: BTreeSet<(u64, Hash)>,
+    offers: Vec<VecDeque<Offer>>,
+    encoding: PayloadEncoding,
+    max_payload_bytes: u64,
+}
+
+impl PayloadRelay {
+    pub fn new(encoding: PayloadEncoding, max_payload_bytes: u64) -> Self {
+        let (states, active_blocks) = Default::default();
+        Self { states, active_blocks, offers: create_slot_table(), encoding, max_payload_bytes }
+    }
+
+    /// Returns the block's state, or `None` if its `transaction_count` is 0 or impossibly large.
+    fn activate_block(&mut self, block: &Block) -> Option<&mut PayloadState> {
+        let (height, commitment) = (block.height(), block.header().payload);
+        if !(1..=self.max_payload_bytes / MIN_TRANSACTION_BYTES).contains(&commitment.transaction_count.into()) {
+            return None;
+        }
+        self.active_blocks.insert((height, block.hash()));
+        let create_state = || PayloadState { height, commitment, ..PayloadState::default() };
+        Some(self.states.entry(block.hash()).or_insert_with(create_state))
+    }
+
+    pub fn announce_block(&mut self, context: &Context, block: &Block) {
+        if let Some(state) = self.activate_block(block) {
+            state.subscribers = context.get_slots();
+        }
+    }
+
+    pub fn publish_payload(
+        &mut self,
+        now: Duration,
+        gossip: &mut Gossip<Transaction>,
+        block: &Block,
+        payload: Payload,
+    ) {
+        if let Some(state) = self.activate_block(block)
+            && !matches!(state.content, Content::Complete(_))
+        {
+            for transaction in payload.iter() {
+                gossip.cache.get_or_insert(now, transaction).0.renewal_count = 0;
+            }
+            (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
+        }
+    }
+
+    pub fn fetch_payload(&mut self, context: &mut Context, block: &Block, source: Option<PeerId>) {
+        let (hash, commitment) = (block.hash(), block.header().payload);
+        if (commitment.transaction_count, commitment.transactions_root) == (0, Hash::ZERO) {
+            return context.deliver_event(Event::PayloadComplete { block: hash, payload: Payload::default() });
+        }
+        let mut offers = Vec::new();
+        for slot in context.get_slots().iter() {
+            let index = self.offers[slot].iter().position(|offer| offer.block == hash);
+            offers.extend(index.and_then(|index| self.offers[slot].remove(index)).map(|offer| (slot, offer)));
+        }
+        offers.sort_by_key(|(_, offer)| offer.arrival_time);
+        let Some(state) = self.activate_block(block) else { return };
+        match &state.content {
+            Content::Absent => {
+                let source = source.and_then(|peer| context.find_slot(peer));
+                state.content = Content::Fetching(Box::new(PayloadFetch::new(context.now, hash, source)));
+            }
+            Content::Fetching(_) => {}
+            Content::Complete(payload) => {
+                context.deliver_event(Event::PayloadComplete { block: hash, payload: payload.clone() });
+            }
+        }
+        for (slot, offer) in offers {
+            state.apply_offer(context, slot, offer);
+        }
+    }
+
+    pub fn remove_block(&mut self, hash: &Hash) {
+        self.states.remove(hash);
+    }
+
+    /// Ends the fetches up to `final_height`, and evicts the payloads below `retained_height`.
+    pub fn prune(&mut self, final_height: u64, retained_height: u64) {
+        self.states.retain(|_, state| match state.content {
+            Content::Complete(_) => state.height >= retained_height,
+            _ => state.height > final_height,
+        });
+    }
+
+    pub fn remove_peer(&mut self, slot: Slot) {
+        self.offers[slot].clear();
+        for state in self.states.values_mut() {
+            for slots in [&mut state.subscribers, &mut state.manifest_holders, &mut state.informed_slots] {
+                slots.remove(slot);
+            }
+            state.requests.retain(|(requester, _)| *requester != slot);
+            if let Content::Fetching(fetch) = &mut state.content {
+                fetch.remove_peer(slot);
+            }
+        }
+    }
+
+    pub fn handle_frame(
+        &mut self,
+        context: &mut Context,
+        gossip: &mut Gossip<Transaction>,
+        slot: Slot,
+        block: Hash,
+        frame: PayloadFrame,
+    ) {
+        let state = self.states.get_mut(&block);
+        self.active_blocks.extend(state.as_ref().map(|state| (state.height, block)));
+        let offer = Offer { block, arrival_time: context.now, manifest: None, availability: None };
+        match (frame, state) {
+            (PayloadFrame::Manifest(manifest), _) => {
+                self.handle_offer(context, slot, Offer { manifest: Some(manifest), ..offer });
+            }
+            (PayloadFrame::Availability(availability), _) => {
+                self.handle_offer(context, slot, Offer { availability: Some(availability), ..offer });
+            }
+            (PayloadFrame::Chunk { first_index, transactions }, state) => {
+                gossip.received_count += transactions.len() as u64;
+                if let Some(PayloadState { content: Content::Fetching(fetch), .. }) = state {
+                    fetch.handle_chunk(context, gossip, slot, first_index, transactions);
+                }
+            }
+            (PayloadFrame::Query { needs_manifest }, Some(state)) => {
+                state.subscribers.insert(slot);
+                state.informed_slots.remove(slot);
+                if needs_manifest {
+                    state.manifest_holders.remove(slot);
+                } else {
+                    state.manifest_holders.insert(slot);
+                }
+            }
+            (PayloadFrame::GetChunk(request), Some(state)) => {
+                if state.requests.iter().filter(|(requester, _)| *requester == slot).count() < MAX_SMALL_REQUESTS {
+                    state.requests.push((slot, request));
+                }
+            }
+            (PayloadFrame::Query { .. } | PayloadFrame::GetChunk(_), None) => {}
+        }
+    }
+
+    fn handle_offer(&mut self, context: &mut Context, slot: Slot, offer: Offer) {
+        if let Some(state) = self.states.get_mut(&offer.block)
+            && !matches!(state.content, Content::Absent)
+        {
+            return state.apply_offer(context, slot, offer);
+        }
+        let offers = &mut self.offers[slot];
+        if let Some(known) = offers.iter_mut().find(|known| known.block == offer.block) {
+            known.manifest = offer.manifest.or(known.manifest.take());
+            known.availability = offer.availability.or(known.availability.take());
+        } else {
+            offers.push_back(offer);
+        }
+        let count_bytes = |offer: &Offer| offer.manifest.as_deref().map_or(0, Manifest::estimate_bytes);
+        while offers.len() > MAX_OFFERS
+            || offers.len() > 1 && offers.iter().map(count_bytes).sum::<usize>() > MAX_OFFER_BYTES
+        {
+            offers.pop_front();
+        }
+    }
+
+    /// Advances the fetches and serves peers. Returns whether work remains that needs no further input.
+    pub fn poll(&mut self, context: &mut Context, gossip: &mut Gossip<Transaction>) -> bool {
+        let mut request_counts = [0; MAX_PEERS];
+        let mut has_pending_work = false;
+        self.active_blocks.retain(|&(_, block)| {
+            let Some(state) = self.states.get_mut(&block) else { return false };
+            if let Content::Fetching(fetch) = &mut state.content
+                && let Some(assembly) = &mut fetch.assembly
+            {
+                assembly.fill_from_cache(&mut gossip.cache);
+                has_pending_work |= assembly.has_pending_work();
+                if assembly.verified_bytes > self.max_payload_bytes {
+                    self.states.remove(&block);
+                    return false;
+                }
+                if let Some(payload) = assembly.take_payload() {
+                    context.deliver_event(Event::PayloadComplete { block, payload: payload.clone() });
+                    (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
+                }
+            }
+            state.serve_requests(context, block);
+            if let Content::Fetching(fetch) = &mut state.content {
+                fetch.poll(context, &mut request_counts);
+            }
+            state.inform_subscribers(context, block, self.encoding);
+            matches!(state.content, Content::Fetching(_))
+        });
+        has_pending_work
+    }
+}
+
+impl PayloadState {
+    fn get_assembly(&self) -> Option<&Assembly> {
+        match &self.content {
+            Content::Fetching(fetch) => fetch.assembly.as_ref(),
+            _ => None,
+        }
+    }
+
+    fn apply_offer(&mut self, context: &mut Context, slot: Slot, offer: Offer) {
+        self.manifest_holders.insert(slot);
+        if matches!(offer.availability, Some(Availability::Complete)) {
+            self.subscribers.remove(slot);
+            self.requests.retain(|(requester, _)| *requester != slot);
+        }
+        let Content::Fetching(fetch) = &mut self.content else { return };
+        if let Some(manifest) = offer.manifest.filter(|_| self.manifest.is_none()) {
+            if !manifest.matches_commitment(&self.commitment) {
+                return context.penalize_peer(slot, "a manifest does not match the block's transactions_root");
+            }
+            fetch.set_manifest(context, slot, manifest.clone());
+            self.manifest = Some(manifest);
+        }
+        if let Some(availability) = offer.availability {
+            fetch.set_availability(slot, availability);
+        }
+    }
+
+    fn serve_requests(&mut self, context: &mut Context, block: Hash) {
+        let mut requests = mem::take(&mut self.requests);
+        requests.retain(|(slot, request)| {
+            let get_transaction = |index: usize| match &self.content {
+                Content::Complete(payload) => payload.get(index).cloned(),
+                _ => self.get_assembly()?.get_verified_transaction(index).cloned(),
+            };
+            let Some(transactions) = request.list_indexes().map(get_transaction).collect() else {
+                return !matches!(self.content, Content::Complete(_));
+            };
+            let chunk = PayloadFrame::Chunk { first_index: request.first_index, transactions };
+            context.send_frame(*slot, Frame::Payload(block, chunk));
+            false
+        });
+        self.requests = requests;
+    }
+
+    fn inform_subscribers(&mut self, context: &mut Context, block: Hash, encoding: PayloadEncoding) {
+        let verified_chunk_count = self.get_assembly().map_or(0, |assembly| assembly.verified_chunk_count);
+        if verified_chunk_count > self.announced_chunk_count && context.now >= self.next_announcement_time {
+            self.announced_chunk_count = verified_chunk_count;
+            self.next_announcement_time = context.now + AVAILABILITY_INTERVAL;
+            self.informed_slots = SlotSet::default();
+        }
+        let recipients = self.subscribers.difference(self.informed_slots);
+        if recipients.is_empty() {
+            return;
+        }
+        if let (None, Content::Complete(payload)) = (&self.manifest, &self.content) {
+            self.manifest = Some(Arc::new(Manifest::new(block, payload, encoding)));
+        }
+        let Some(manifest) = &self.manifest else { return };
+        let availability = self.get_assembly().map_or(Availability::Complete, Assembly::compute_availability);
+        for slot in recipients.iter() {
+            if !self.manifest_holders.contains(slot) {
+                context.send_frame(slot, Frame::Payload(block, PayloadFrame::Manifest(manifest.clone())));
+            }
+            context.send_frame(slot, Frame::Payload(block, PayloadFrame::Availability(availability.clone())));
+        }
+        self.manifest_holders = self.manifest_holders.union(recipients);
+        self.informed_slots = self.subscribers;
+    }
+}

@@ -1,0 +1,330 @@
+//! Decides whom to dial, accept and disconnect.
+//!
+//! Outbound peers are drawn at random from the address book. Two rules replace an outbound peer of a node whose slots
+//! are full. A peer drawn from a much smaller book is drawn again, which removes the bias towards the nodes that
+//! started first. And the addresses that failed most recently are probed, and displace another peer once they answer,
+//! which rejoins the sides of a partition.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use nilvara_config::NetworkConfig;
+use nilvara_types::PeerId;
+use rand::{RngExt, seq::IteratorRandom};
+
+use crate::{
+    address_book::{AddressBook, AddressRecord},
+    context::{Action, Context, Link, NodeKey, Slot},
+    frame::{ControlFrame, Frame},
+};
+
+const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);
+/// A dial that has taken this long no longer reserves an outbound slot.
+const DIAL_RESERVATION: Duration = Duration::from_millis(1500);
+/// An address is dialed again after this time even if the earlier dial is pending, which a partition may have lost.
+const REDIAL_INTERVAL: Duration = Duration::from_secs(4);
+const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const REFUSAL_BACKOFF: Duration = Duration::from_secs(5);
+const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// How many of the most recently failed addresses are probed.
+const PROBED_ADDRESS_COUNT: usize = 12;
+const REDRAW_INTERVAL: Duration = Duration::from_secs(2);
+/// The mean lifetime of an outbound link. Rotation gives inbound peers to nodes that joined late.
+const LINK_LIFETIME: Duration = Duration::from_secs(3600);
+const PING_INTERVAL: Duration = Duration::from_secs(5);
+const BAN_DURATION: Duration = Duration::from_secs(60);
+const MAX_BANS: usize = 1024;
+
+struct OutboundPeer {
+    connection_time: Duration,
+    rotation_time: Duration,
+    /// The size of the address book when the peer was drawn.
+    book_size: usize,
+    /// Whether the address had failed before.
+    is_recovered: bool,
+}
+
+#[derive(Default)]
+pub struct PeerManager {
+    pub book: AddressBook,
+    /// The slots that were freed since the caller last drained this list.
+    pub freed_slots: Vec<Slot>,
+    config: NetworkConfig,
+    node_key: NodeKey,
+    outbound_peers: BTreeMap<Slot, OutboundPeer>,
+    /// The start time of the latest dial of each address, until its result.
+    dials: BTreeMap<String, Duration>,
+    /// Outbound links that the acceptor has neither accepted nor refused, with their deadlines.
+    pending_links: BTreeMap<PeerId, (Link, Duration)>,
+    bans: VecDeque<(NodeKey, Duration)>,
+    maintenance_time: Duration,
+    probe_time: Duration,
+    redraw_time: Duration,
+    ping_time: Duration,
+    address_gossip_time: Duration,
+}
+
+/// Returns whether `timer` has expired, and if so restarts it.
+fn restart_if_due(timer: &mut Duration, now: Duration, interval: Duration) -> bool {
+    let is_due = now >= *timer;
+    if is_due {
+        *timer = now + interval;
+    }
+    is_due
+}
+
+fn send_ping(context: &mut Context, slot: Slot) {
+    context.send_frame(slot, Frame::Control(ControlFrame::Ping(context.now.as_micros() as u64)));
+}
+
+impl PeerManager {
+    pub fn new(config: NetworkConfig, node_key: NodeKey) -> Self {
+        let mut book = AddressBook::default();
+        for address in &config.bootstrap_addresses {
+            book.records.entry(address.clone()).or_default().is_confirmed = true;
+        }
+        Self { book, config, node_key, ..Self::default() }
+    }
+
+    pub fn add_addresses(&mut self, context: &mut Context, addresses: impl IntoIterator<Item = String>) {
+        for address in addresses {
+            self.book.add_address(&mut context.rng, address);
+        }
+    }
+
+    pub fn handle_link(&mut self, context: &mut Context, link: Link) {
+        if link.is_outbound {
+            if let Some(record) = self.get_record(&link) {
+                (record.node_key, record.is_confirmed) = (Some(link.node_key), true);
+            }
+            self.pending_links.insert(link.peer, (link, context.now + ACCEPTANCE_TIMEOUT));
+            return;
+        }
+        self.add_addresses(context, link.address.clone());
+        if self.resolve_identity(context, &link) && self.free_inbound_slot(context, &link) {
+            self.activate_link(context, link);
+        } else {
+            let refusal = ControlFrame::Refusal(self.book.sample_addresses(&mut context.rng));
+            context.actions.extend([Action::Send(link.peer, Frame::Control(refusal)), Action::Close(link.peer)]);
+        }
+    }
+
+    /// Handles the first frame of an outbound link. Returns the peer's slot if the link has become active.
+    pub fn handle_first_frame(&mut self, context: &mut Context, peer: PeerId, frame: &Frame) -> Option<Slot> {
+        let (link, _) = self.pending_links.remove(&peer)?;
+        let now = context.now;
+        self.dials.remove(link.address.as_ref()?);
+        let failure_time = self.get_record(&link).and_then(|record| {
+            record.next_dial_time = now + REFUSAL_BACKOFF;
+            record.failure_time.take()
+        });
+        if let Frame::Control(ControlFrame::Refusal(addresses)) = frame {
+            self.add_addresses(context, addresses.iter().cloned());
+        } else if self.resolve_identity(context, &link) {
+            self.free_outbound_slot(context, failure_time);
+            let slot = self.activate_link(context, link);
+            let outbound_peer = OutboundPeer {
+                connection_time: now,
+                rotation_time: now + LINK_LIFETIME.mul_f64(context.rng.random_range(0.5..1.5)),
+                book_size: self.book.records.len(),
+                is_recovered: failure_time.is_some(),
+            };
+            self.outbound_peers.insert(slot, outbound_peer);
+            return Some(slot);
+        }
+        context.actions.push(Action::Close(peer));
+        None
+    }
+
+    fn get_record(&mut self, link: &Link) -> Option<&mut AddressRecord> {
+        self.book.records.get_mut(link.address.as_ref()?)
+    }
+
+    /// Returns whether the node behind `link` is acceptable, and closes the link that `link` replaces. Of two links in
+    /// opposite directions, both ends keep the one that the smaller key dialed.
+    fn resolve_identity(&mut self, context: &mut Context, link: &Link) -> bool {
+        let is_banned = self.bans.iter().any(|&(key, end_time)| key == link.node_key && context.now < end_time);
+        if is_banned || link.node_key == self.node_key {
+            return false;
+        }
+        let Some((slot, other)) = context.list_links().find(|(_, other)| other.node_key == link.node_key) else {
+            return true;
+        };
+        let replaces = other.is_outbound == link.is_outbound || link.is_outbound == (self.node_key < link.node_key);
+        if replaces {
+            self.close_link(context, slot);
+        }
+        replaces
+    }
+
+    /// Returns whether `link` fits. If the slots are full, an IP address with more links than others loses one.
+    fn free_inbound_slot(&mut self, context: &mut Context, link: &Link) -> bool {
+        let inbound = || context.list_links().filter(|(_, other)| !other.is_outbound);
+        if inbound().count() < self.config.max_inbound_peer_count {
+            return true;
+        }
+        let count_links = |link: &Link| inbound().filter(|(_, other)| other.ip_address == link.ip_address).count();
+        let min_count = (count_links(link) + 2).max(self.config.max_inbound_peer_count / 3);
+        let largest = inbound().map(|(slot, other)| (count_links(other), slot)).max();
+        largest.filter(|&(count, _)| count >= min_count).map(|(_, slot)| self.close_link(context, slot)).is_some()
+    }
+
+    /// Makes room for an address that has been unreachable since `failure_time`, or for a newly drawn one.
+    fn free_outbound_slot(&mut self, context: &mut Context, failure_time: Option<Duration>) {
+        let evicted = self.outbound_peers.iter().max_by_key(|(_, peer)| {
+            let is_substitute = !peer.is_recovered && failure_time.is_some_and(|time| peer.connection_time >= time);
+            (self.needs_redraw(context.now, peer), is_substitute, peer.connection_time)
+        });
+        if let Some((&slot, _)) = evicted.filter(|_| self.outbound_peers.len() >= self.config.outbound_peer_count) {
+            self.close_link(context, slot);
+        }
+    }
+
+    fn needs_redraw(&self, now: Duration, peer: &OutboundPeer) -> bool {
+        let max_degree = self.config.outbound_peer_count + self.config.max_inbound_peer_count;
+        now >= peer.rotation_time || self.book.records.len() > 2 * peer.book_size.max(max_degree)
+    }
+
+    fn activate_link(&mut self, context: &mut Context, link: Link) -> Slot {
+        let slot = context.add_peer(link);
+        self.send_addresses(context, slot);
+        send_ping(context, slot);
+        slot
+    }
+
+    fn send_addresses(&self, context: &mut Context, slot: Slot) {
+        let addresses = self.book.sample_addresses(&mut context.rng);
+        context.send_frame(slot, Frame::Control(ControlFrame::Addresses(addresses)));
+    }
+
+    fn close_link(&mut self, context: &mut Context, slot: Slot) -> Link {
+        let link = context.remove_peer(slot);
+        context.actions.push(Action::Close(link.peer));
+        self.outbound_peers.remove(&slot);
+        self.freed_slots.push(slot);
+        link
+    }
+
+    pub fn handle_disconnect(&mut self, context: &mut Context, peer: PeerId) {
+        let active_link = context.find_slot(peer).map(|slot| self.close_link(context, slot));
+        let link = active_link.or_else(|| Some(self.pending_links.remove(&peer)?.0));
+        if let Some(Link { is_outbound: true, address: Some(address), .. }) = link {
+            self.handle_dial_failure(context, &address);
+        }
+    }
+
+    pub fn handle_dial_failure(&mut self, context: &Context, address: &str) {
+        let start_time = self.dials.remove(address).unwrap_or(context.now);
+        if let Some(record) = self.book.records.get_mut(address)
+            && !is_connected(context, address, record)
+        {
+            let outage = context.now - *record.failure_time.get_or_insert(start_time);
+            record.next_dial_time = start_time + (outage / 4).clamp(RETRY_INTERVAL, REDIAL_INTERVAL);
+        }
+    }
+
+    pub fn poll(&mut self, context: &mut Context) {
+        let now = context.now;
+        if !restart_if_due(&mut self.maintenance_time, now, MAINTENANCE_INTERVAL) {
+            return;
+        }
+        self.close_faulty_links(context);
+        if restart_if_due(&mut self.ping_time, now, PING_INTERVAL) {
+            context.get_slots().iter().for_each(|slot| send_ping(context, slot));
+        }
+        let gossip_interval = (now / 8).clamp(Duration::from_millis(500), Duration::from_secs(30));
+        if restart_if_due(&mut self.address_gossip_time, now, gossip_interval)
+            && let Some(slot) = context.get_slots().iter().choose(&mut context.rng)
+        {
+            self.send_addresses(context, slot);
+        }
+        let is_reserving = |(address, start_time): &(&String, &Duration)| {
+            now < **start_time + DIAL_RESERVATION
+                && self.book.records.get(*address).is_some_and(|record| record.failure_time.is_none())
+        };
+        let used_count = self.outbound_peers.len() + self.dials.iter().filter(is_reserving).count();
+        let is_redrawing = restart_if_due(&mut self.redraw_time, now, REDRAW_INTERVAL)
+            && self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer));
+        for _ in used_count..self.config.outbound_peer_count + usize::from(is_redrawing) {
+            if !self.dial_random_address(context) {
+                break;
+            }
+        }
+        if restart_if_due(&mut self.probe_time, now, PROBE_INTERVAL) {
+            self.probe_failed_address(context);
+        }
+    }
+
+    fn close_faulty_links(&mut self, context: &mut Context) {
+        let now = context.now;
+        for slot in context.get_slots().iter() {
+            if context.get_peer(slot).limits.has_too_many_violations {
+                let link = self.close_link(context, slot);
+                tracing::info!(address = link.address, "peer banned after repeated violations");
+                self.bans.push_front((link.node_key, now + BAN_DURATION));
+                self.bans.truncate(MAX_BANS);
+                // The address of an inbound peer is only its claim.
+                if let Some(record) = self.get_record(&link).filter(|_| link.is_outbound) {
+                    record.next_dial_time = now + BAN_DURATION;
+                }
+            }
+        }
+        while let Some((&peer, _)) = self.pending_links.iter().find(|(_, (_, deadline))| now >= *deadline) {
+            context.actions.push(Action::Close(peer));
+            self.handle_disconnect(context, peer);
+        }
+    }
+
+    fn is_dialable(&self, context: &Context, address: &str, record: &AddressRecord) -> bool {
+        context.now >= record.next_dial_time
+            && record.node_key != Some(self.node_key)
+            && self.config.advertised_address.as_deref() != Some(address)
+            && !is_connected(context, address, record)
+    }
+
+    /// Dials an address that has not failed, or else one that has. Returns whether the former existed.
+    fn dial_random_address(&mut self, context: &mut Context) -> bool {
+        // A node with few peers favors confirmed addresses, in case peers have filled its book with false ones.
+        let favors_confirmed = 2 * self.outbound_peers.len() < self.config.outbound_peer_count && context.rng.random();
+        let rank_record =
+            |record: &AddressRecord| (record.failure_time.is_none(), favors_confirmed && record.is_confirmed);
+        let records = self.book.records.iter();
+        let candidates: Vec<_> =
+            records.filter(|(address, record)| self.is_dialable(context, address, record)).collect();
+        let Some(best_rank) = candidates.iter().map(|(_, record)| rank_record(record)).max() else { return false };
+        let best = candidates.into_iter().filter(|(_, record)| rank_record(record) == best_rank);
+        let (address, _) = best.choose(&mut context.rng).expect("a candidate has the best rank");
+        self.dial_address(context, address.clone());
+        best_rank.0
+    }
+
+    fn probe_failed_address(&mut self, context: &mut Context) {
+        let mut failed: Vec<_> = self.book.records.iter().filter(|(_, record)| record.failure_time.is_some()).collect();
+        failed.retain(|(address, record)| !is_connected(context, address, record));
+        failed.sort_by_key(|(_, record)| Reverse((record.is_confirmed, record.failure_time)));
+        // One further random address keeps a list of dead nodes from hiding the other side of a partition.
+        let random_address = failed.iter().skip(PROBED_ADDRESS_COUNT).choose(&mut context.rng);
+        let random_address = random_address.filter(|_| context.rng.random_ratio(1, 4));
+        let candidates = failed.iter().take(PROBED_ADDRESS_COUNT).chain(random_address);
+        let candidates = candidates.filter(|(address, record)| self.is_dialable(context, address, record));
+        if let Some((address, _)) = candidates.min_by_key(|(_, record)| record.next_dial_time) {
+            self.dial_address(context, address.to_string());
+        }
+    }
+
+    fn dial_address(&mut self, context: &mut Context, address: String) {
+        let record = self.book.records.get_mut(&address).expect("the address is from the book");
+        record.next_dial_time = context.now + REDIAL_INTERVAL;
+        self.dials.insert(address.clone(), context.now);
+        context.actions.push(Action::Dial(address));
+    }
+}
+
+fn is_connected(context: &Context, address: &str, record: &AddressRecord) -> bool {
+    let mut links = context.list_links();
+    links.any(|(_, link)| Some(link.node_key) == record.node_key || link.address.as_deref() == Some(address))
+}

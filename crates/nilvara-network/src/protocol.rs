@@ -1,0 +1,314 @@
+//! The whole peer-to-peer protocol as one state machine without I/O or a clock.
+
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+
+use nilvara_config::NetworkConfig;
+use nilvara_types::{Block, ConsensusMessage, PeerId, Transaction};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    Command, Event, MAX_RESPONSE_BYTES, PeerInfo, RequestId, Statistics,
+    block_relay::BlockRelay,
+    context::{Action, Context, Link, NodeKey, Receipt, Slot, SlotSet},
+    frame::{ControlFrame, Frame, SyncFrame},
+    gossip::Gossip,
+    payload_relay::PayloadRelay,
+    peer_manager::PeerManager,
+    requests::Requests,
+    small_message::SmallMessage,
+};
+
+/// The driver calls [`Protocol::poll`] at least this often.
+pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Blocks this far below the final height are still served, to peers that lag too little to need sync.
+const RETAINED_FINAL_HEIGHTS: u64 = 4;
+const MESSAGE_CACHE_BYTES: usize = 32 << 20;
+
+/// The driver sets the time, passes the inputs, calls [`Protocol::poll`], and executes [`Protocol::take_actions`].
+pub struct Protocol {
+    context: Context,
+    peer_manager: PeerManager,
+    messages: Gossip<SmallMessage>,
+    transactions: Gossip<Transaction>,
+    blocks: BlockRelay,
+    payloads: PayloadRelay,
+    requests: Requests,
+    /// The peers that the node has penalized since the last poll.
+    penalized_slots: SlotSet,
+    vote_flush_interval: Duration,
+    transaction_flush_interval: Duration,
+    delivery_time: Duration,
+    vote_flush_time: Duration,
+    transaction_flush_time: Duration,
+}
+
+impl Protocol {
+    /// `config` has passed [`check_config`](crate::check_config). The time starts at zero.
+    pub fn new(config: &NetworkConfig, max_payload_bytes: u64, node_key: NodeKey, seed: u64) -> Self {
+        let mut context = Context::new(StdRng::seed_from_u64(seed));
+        let create_frame = |batch| Frame::Control(ControlFrame::Gossip(batch));
+        let NetworkConfig { vote_gossip, transaction_gossip, transaction_cache_bytes, .. } = *config;
+        Self {
+            peer_manager: PeerManager::new(config.clone(), node_key),
+            messages: Gossip::new(&mut context, vote_gossip, MESSAGE_CACHE_BYTES, create_frame),
+            transactions: Gossip::new(&mut context, transaction_gossip, transaction_cache_bytes, Frame::Transactions),
+            blocks: BlockRelay::default(),
+            payloads: PayloadRelay::new(config.payload_encoding, max_payload_bytes),
+            requests: Requests::default(),
+            penalized_slots: SlotSet::default(),
+            vote_flush_interval: config.vote_flush_interval,
+            transaction_flush_interval: config.transaction_flush_interval,
+            delivery_time: Duration::ZERO,
+            vote_flush_time: Duration::ZERO,
+            transaction_flush_time: Duration::ZERO,
+            context,
+        }
+    }
+
+    /// `now` is monotonic.
+    pub fn set_time(&mut self, now: Duration) {
+        self.context.now = now;
+    }
+
+    pub fn add_addresses(&mut self, addresses: Vec<String>) {
+        self.peer_manager.add_addresses(&mut self.context, addresses);
+    }
+
+    pub fn handle_command(&mut self, command: Command) {
+        if let Command::Broadcast { message: ConsensusMessage::Block(block), .. }
+        | Command::FetchPayload { block, .. }
+        | Command::PublishPayload { block, .. } = &command
+        {
+            self.store_block(block);
+        }
+        let context = &mut self.context;
+        match command {
+            Command::Broadcast { message, source } => {
+                if let Some(small_message) = SmallMessage::from_message(&message) {
+                    return self.messages.publish_item(context, &small_message, source.is_none());
+                }
+                if let ConsensusMessage::Block(block) = &message {
+                    self.payloads.announce_block(context, block);
+                }
+                self.blocks.broadcast_message(message, source);
+            }
+            Command::Send { peer, message } => self.send_frame(peer, Frame::from_message(message)),
+            Command::RequestBlock { hash, peer } => self.blocks.request_block(context, hash, peer),
+            Command::FetchPayload { block, source } => self.payloads.fetch_payload(context, &block, source),
+            Command::PublishPayload { block, payload } => {
+                self.payloads.publish_payload(context.now, &mut self.transactions, &block, payload);
+            }
+            Command::PublishTransactions { transactions, source } => {
+                for transaction in &transactions {
+                    self.transactions.publish_item(context, transaction, source.is_none());
+                }
+            }
+            Command::Prune { final_height } => {
+                let retained_height = final_height.saturating_sub(RETAINED_FINAL_HEIGHTS);
+                self.blocks.remove_blocks_below(retained_height);
+                self.payloads.prune(final_height, retained_height);
+            }
+            Command::DiscardBlocks(hashes) => {
+                for hash in &hashes {
+                    self.blocks.remove_block(hash);
+                    self.payloads.remove_block(hash);
+                }
+            }
+            Command::Respond { body, .. } if body.len() > MAX_RESPONSE_BYTES => {
+                tracing::warn!("dropped a response of {} bytes, the limit is {MAX_RESPONSE_BYTES}", body.len());
+            }
+            Command::Respond { peer, request_id, body } => {
+                self.send_frame(peer, Frame::Sync(SyncFrame::Response(request_id, body)));
+            }
+            Command::Penalize { peer, reason } => {
+                if let Some(slot) = context.find_slot(peer) {
+                    context.penalize_peer(slot, &reason);
+                    self.penalized_slots.insert(slot);
+                }
+            }
+        }
+    }
+
+    fn store_block(&mut self, block: &Arc<Block>) {
+        if let Some(evicted_hash) = self.blocks.store_block(block) {
+            self.payloads.remove_block(&evicted_hash);
+        }
+    }
+
+    fn send_frame(&mut self, peer: PeerId, frame: Frame) {
+        if let Some(slot) = self.context.find_slot(peer) {
+            self.context.send_frame(slot, frame);
+        }
+    }
+
+    /// Exactly one [`Action::Resolve`] with the returned id follows.
+    pub fn send_request(&mut self, peer: PeerId, body: Vec<u8>, timeout: Duration) -> RequestId {
+        self.requests.send_request(&mut self.context, peer, body, timeout)
+    }
+
+    pub fn handle_link(&mut self, link: Link) {
+        self.peer_manager.handle_link(&mut self.context, link);
+        self.clear_freed_slots();
+    }
+
+    pub fn handle_dial_failure(&mut self, address: &str) {
+        self.peer_manager.handle_dial_failure(&self.context, address);
+    }
+
+    pub fn handle_disconnect(&mut self, peer: PeerId) {
+        self.peer_manager.handle_disconnect(&mut self.context, peer);
+        self.clear_freed_slots();
+    }
+
+    fn clear_freed_slots(&mut self) {
+        for slot in self.peer_manager.freed_slots.drain(..) {
+            self.messages.remove_peer(&self.context, slot);
+            self.transactions.remove_peer(&self.context, slot);
+            self.payloads.remove_peer(slot);
+        }
+    }
+
+    pub fn handle_frame(&mut self, peer: PeerId, frame: Frame) {
+        let slot = self.context.find_slot(peer);
+        let slot = slot.or_else(|| self.peer_manager.handle_first_frame(&mut self.context, peer, &frame));
+        self.clear_freed_slots();
+        let Some(slot) = slot else { return };
+        let context = &mut self.context;
+        let now = context.now;
+        let limits = &mut context.get_peer_mut(slot).limits;
+        if limits.has_too_many_violations || !limits.admit_frame(now, &frame) {
+            context.statistics.queue_drop_count += 1;
+            return;
+        }
+        match frame {
+            Frame::Control(frame) => self.handle_control_frame(slot, frame),
+            Frame::Block(frame) => self.blocks.handle_frame(context, &self.messages, slot, frame),
+            Frame::Payload(block, frame) => {
+                self.payloads.handle_frame(context, &mut self.transactions, slot, block, frame);
+            }
+            Frame::Transactions(batch) => self.transactions.handle_batch(context, slot, batch),
+            Frame::Sync(frame) => self.requests.handle_frame(context, slot, frame),
+        }
+    }
+
+    fn handle_control_frame(&mut self, slot: Slot, frame: ControlFrame) {
+        let context = &mut self.context;
+        let now = context.now;
+        match frame {
+            ControlFrame::Refusal(_) => context.penalize_peer(slot, "a refusal arrived on an active link"),
+            ControlFrame::Addresses(addresses) => {
+                if context.get_peer_mut(slot).limits.admit_addresses(now, addresses.len()) {
+                    self.add_addresses(addresses);
+                }
+            }
+            ControlFrame::Ping(time) => context.send_frame(slot, Frame::Control(ControlFrame::Pong(time))),
+            ControlFrame::Pong(time) => {
+                context.get_peer_mut(slot).round_trip_time = now.saturating_sub(Duration::from_micros(time));
+            }
+            ControlFrame::Gossip(batch) => self.messages.handle_batch(context, slot, batch),
+        }
+    }
+
+    /// Runs the timers and flushes what is due. Returns whether the driver should poll again without waiting.
+    ///
+    /// New votes go to the node once per `vote_flush_interval`, and the first relays after that leave at once. So a
+    /// vote waits for one timer per hop, and the node verifies signatures in batches.
+    pub fn poll(&mut self) -> bool {
+        self.peer_manager.poll(&mut self.context);
+        self.clear_freed_slots();
+        let context = &mut self.context;
+        let now = context.now;
+        for slot in mem::take(&mut self.penalized_slots).iter() {
+            self.messages.redeliver_items(context, slot);
+            self.transactions.redeliver_items(context, slot);
+        }
+
+        // A compact block or certificate must follow the votes and attestations to which it refers.
+        let flushes_votes =
+            self.blocks.has_unsent_messages() || self.messages.has_unsent_items() && now >= self.vote_flush_time;
+        if flushes_votes {
+            self.vote_flush_time = now + self.vote_flush_interval;
+        }
+        self.messages.poll(context, flushes_votes);
+        self.blocks.poll(context, &self.messages);
+
+        let has_pending_work = self.payloads.poll(context, &mut self.transactions);
+        let flushes_transactions = self.transactions.has_unsent_items() && now >= self.transaction_flush_time;
+        if flushes_transactions {
+            self.transaction_flush_time = now + self.transaction_flush_interval;
+        }
+        self.transactions.poll(context, flushes_transactions);
+        self.requests.poll(context);
+
+        let has_block = self.blocks.deliveries.iter().any(|(_, message)| matches!(message, ConsensusMessage::Block(_)));
+        if has_block || now >= self.delivery_time {
+            self.deliver_messages();
+        }
+        self.deliver_transactions();
+        has_pending_work
+    }
+
+    fn deliver_messages(&mut self) {
+        let deliveries = self.messages.deliveries.drain(..);
+        let (ids, mut messages): (Vec<_>, Vec<_>) =
+            deliveries.map(|delivery| (delivery.id, (delivery.source, delivery.item.to_message()))).unzip();
+        messages.append(&mut self.blocks.deliveries);
+        if !messages.is_empty() {
+            self.context.actions.push(Action::Deliver(Event::Messages(messages), Receipt::Messages(ids)));
+            self.delivery_time = self.context.now + self.vote_flush_interval;
+            self.vote_flush_time = self.vote_flush_time.min(self.context.now + POLL_INTERVAL / 2);
+        }
+    }
+
+    fn deliver_transactions(&mut self) {
+        let mut batches: BTreeMap<PeerId, (Vec<_>, Vec<_>)> = BTreeMap::new();
+        for delivery in self.transactions.deliveries.drain(..) {
+            batches.entry(delivery.source).or_default().extend([(delivery.id, delivery.item)]);
+        }
+        for (source, (ids, transactions)) in batches {
+            let event = Event::Transactions { source, transactions };
+            self.context.actions.push(Action::Deliver(event, Receipt::Transactions(ids)));
+        }
+    }
+
+    pub fn handle_dropped_event(&mut self, receipt: Receipt) {
+        self.context.statistics.queue_drop_count += 1;
+        match receipt {
+            Receipt::None => {}
+            Receipt::Messages(ids) => {
+                self.messages.handle_dropped_items(&ids);
+                self.blocks.handle_dropped_messages();
+            }
+            Receipt::Transactions(ids) => self.transactions.handle_dropped_items(&ids),
+        }
+    }
+
+    pub fn take_actions(&mut self) -> Vec<Action> {
+        mem::take(&mut self.context.actions)
+    }
+
+    pub fn list_peers(&self) -> Vec<PeerInfo> {
+        let describe_peer = |(slot, link): (Slot, &Link)| PeerInfo {
+            id: link.peer,
+            address: link.address.clone(),
+            is_outbound: link.is_outbound,
+            round_trip_time: self.context.get_peer(slot).round_trip_time,
+        };
+        self.context.list_links().map(describe_peer).collect()
+    }
+
+    pub fn list_addresses(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.peer_manager.book.records.keys().map(String::as_str)
+    }
+
+    /// Returns the counters that do not concern sockets.
+    pub fn get_statistics(&self) -> Statistics {
+        Statistics {
+            received_transaction_count: self.transactions.received_count,
+            distinct_transaction_count: self.transactions.distinct_count,
+            received_message_count: self.messages.received_count,
+            distinct_message_count: self.messages.distinct_count,
+            ..self.context.statistics
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Votes, attestations and heartbeats as gossip items, and their list encoding.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{Attestation, ConsensusMessage, Domain, Hash, Heartbeat, PublicKey, Statement, Vote};
+
+use crate::{
+    frame::create_data_error,
+    item_cache::{Entry, Item, TreeId, truncate_hash},
+};
+
+/// The fields of a vote besides its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Solution {
+    miner: PublicKey,
+    timestamp_ms: u64,
+    nonce: u64,
+}
+
+impl Solution {
+    pub fn from_vote(vote: &Vote) -> Self {
+        Self { miner: vote.miner(), timestamp_ms: vote.timestamp_ms(), nonce: vote.nonce() }
+    }
+
+    pub fn to_vote(self, parent: Hash) -> Vote {
+        Vote::new(parent, self.miner, self.timestamp_ms, self.nonce)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SmallMessage {
+    Vote { parent: Hash, solution: Solution },
+    Attestation(Attestation),
+    Heartbeat(Heartbeat),
+}
+
+impl SmallMessage {
+    pub fn from_message(message: &ConsensusMessage) -> Option<Self> {
+        match message {
+            ConsensusMessage::Vote(vote) => {
+                Some(Self::Vote { parent: vote.parent(), solution: Solution::from_vote(vote) })
+            }
+            ConsensusMessage::Attestation(attestation) => Some(Self::Attestation(*attestation)),
+            ConsensusMessage::Heartbeat(heartbeat) => Some(Self::Heartbeat(*heartbeat)),
+            _ => None,
+        }
+    }
+
+    pub fn to_message(self) -> ConsensusMessage {
+        match self {
+            Self::Vote { parent, solution } => ConsensusMessage::Vote(solution.to_vote(parent)),
+            Self::Attestation(attestation) => ConsensusMessage::Attestation(attestation),
+            Self::Heartbeat(heartbeat) => ConsensusMessage::Heartbeat(heartbeat),
+        }
+    }
+}
+
+/// The part that many messages share. A list contains each subject once.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+enum Subject {
+    Parent(Hash),
+    Statement(Statement),
+    Heartbeat,
+}
+
+/// The bit of a message's tag that says that a tree id follows. Without it, the previous tree id applies.
+const TREE_FLAG: u8 = 0x80;
+/// The value of the tag's other bits that says that a subject follows. Lower values index the earlier subjects.
+const NEW_SUBJECT: u8 = 0x7f;
+
+impl Item for SmallMessage {
+    const RENEWAL_COUNT: u8 = 0;
+
+    fn compute_fingerprint(&self) -> u128 {
+        truncate_hash(match self {
+            Self::Vote { parent, solution } => solution.to_vote(*parent).hash(),
+            Self::Attestation(attestation) => Hash::compute(Domain::Gossip, attestation),
+            Self::Heartbeat(heartbeat) => Hash::compute(Domain::Gossip, heartbeat),
+        })
+    }
+
+    fn estimate_bytes(&self) -> usize {
+        size_of::<Entry<Self>>()
+    }
+
+    fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()> {
+        (items.len() as u32).serialize(writer)?;
+        let (mut subjects, mut previous_tree) = (Vec::new(), 0);
+        for (tree, message) in items {
+            let subject = match message {
+                Self::Vote { parent, .. } => Subject::Parent(*parent),
+                Self::Attestation(attestation) => Subject::Statement(attestation.statement),
+                Self::Heartbeat(_) => Subject::Heartbeat,
+            };
+            let subject_index = subjects.iter().take(NEW_SUBJECT.into()).position(|known| *known == subject);
+            let tag = subject_index.map_or(NEW_SUBJECT, |index| index as u8);
+            if std::mem::replace(&mut previous_tree, *tree) == *tree {
+                tag.serialize(writer)?;
+            } else {
+                (tag | TREE_FLAG, tree).serialize(writer)?;
+            }
+            if subject_index.is_none() {
+                subject.serialize(writer)?;
+                subjects.push(subject);
+            }
+            match message {
+                Self::Vote { solution, .. } => solution.serialize(writer)?,
+                Self::Heartbeat(heartbeat) => heartbeat.serialize(writer)?,
+                Self::Attestation(attestation) => {
+                    (attestation.signer_index, &attestation.signature).serialize(writer)?
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, Self)>> {
+        let item_count = u32::deserialize_reader(reader)? as usize;
+        let (mut items, mut subjects, mut tree) = (Vec::with_capacity(item_count.min(256)), Vec::new(), 0);
+        for _ in 0..item_count {
+            let tag = u8::deserialize_reader(reader)?;
+            if tag & TREE_FLAG != 0 {
+                tree = TreeId::deserialize_reader(reader)?;
+            }
+            let mut subject_index = usize::from(tag & !TREE_FLAG);
+            if subject_index == usize::from(NEW_SUBJECT) {
+                subject_index = subjects.len();
+                subjects.push(Subject::deserialize_reader(reader)?);
+            }
+            let message = match subjects.get(subject_index) {
+                Some(&Subject::Parent(parent)) => {
+                    Self::Vote { parent, solution: Solution::deserialize_reader(reader)? }
+                }
+                Some(&Subject::Statement(statement)) => {
+                    let (signer_index, signature) = BorshDeserialize::deserialize_reader(reader)?;
+                    Self::Attestation(Attestation { statement, signer_index, signature })
+                }
+                Some(Subject::Heartbeat) => Self::Heartbeat(Heartbeat::deserialize_reader(reader)?),
+                None => return Err(create_data_error(format!("subject index {subject_index} is undefined"))),
+            };
+            items.push((tree, message));
+        }
+        Ok(items)
+    }
+}

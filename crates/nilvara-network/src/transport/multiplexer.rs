@@ -1,0 +1,108 @@
+//! Splits the frames of several streams into records, by priority, and joins them again.
+//!
+//! A record is a stream index followed by the next bytes of that stream. A stream is a sequence of frames, each preceded
+//! by its length as a little-endian `u32`.
+
+use std::io;
+
+use borsh::BorshSerialize;
+use bytes::{Buf, BufMut, BytesMut};
+
+use crate::frame::{Channel, Frame, STREAMS, create_data_error};
+
+/// A Noise message has at most 65,535 bytes, of which 16 are the authentication tag.
+const MAX_RECORD_BYTES: usize = 65_535 - 16;
+const LENGTH_BYTES: usize = 4;
+/// A buffer that has held more than this is freed once it is empty.
+const MAX_IDLE_BUFFER_BYTES: usize = 128 << 10;
+
+#[derive(Default)]
+struct StreamBuffer {
+    bytes: BytesMut,
+    is_oversized: bool,
+}
+
+impl StreamBuffer {
+    fn consume_bytes(&mut self, byte_count: usize) {
+        self.is_oversized |= self.bytes.len() > MAX_IDLE_BUFFER_BYTES;
+        self.bytes.advance(byte_count);
+        if self.is_oversized && self.bytes.is_empty() {
+            *self = Self::default();
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Multiplexer {
+    queues: [StreamBuffer; STREAMS.len()],
+}
+
+impl Multiplexer {
+    /// Returns `false` if the frame is too large or its queue is full.
+    pub fn push_frame(&mut self, frame: &Frame) -> bool {
+        let stream = frame.get_stream();
+        let queue = &mut self.queues[stream.index].bytes;
+        let start = queue.len();
+        if start >= stream.max_queue_bytes {
+            return false;
+        }
+        queue.put_u32_le(0);
+        frame.serialize(&mut queue.writer()).expect("encoding into memory cannot fail");
+        let length = queue.len() - start - LENGTH_BYTES;
+        queue[start..start + LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        if length > stream.max_frame_bytes {
+            queue.truncate(start);
+        }
+        length <= stream.max_frame_bytes
+    }
+
+    pub fn count_queued_bytes(&self) -> usize {
+        self.queues.iter().map(|queue| queue.bytes.len()).sum()
+    }
+
+    /// Writes the next record to the start of `buffer`, and returns its length: 0 if no frame is queued.
+    pub fn pop_record(&mut self, buffer: &mut [u8]) -> usize {
+        let Some(index) = self.queues.iter().position(|queue| !queue.bytes.is_empty()) else { return 0 };
+        let queue = &mut self.queues[index];
+        let byte_count = queue.bytes.len().min(MAX_RECORD_BYTES - 1);
+        buffer[0] = index as u8;
+        buffer[1..=byte_count].copy_from_slice(&queue.bytes[..byte_count]);
+        queue.consume_bytes(byte_count);
+        1 + byte_count
+    }
+}
+
+#[derive(Default)]
+pub struct Demultiplexer {
+    buffers: [StreamBuffer; STREAMS.len()],
+}
+
+impl Demultiplexer {
+    /// Appends the result of decoding each frame that `record` completes. An error of the call itself ends the link.
+    pub fn push_record(
+        &mut self,
+        channel: Channel,
+        record: &[u8],
+        frames: &mut Vec<io::Result<Frame>>,
+    ) -> io::Result<()> {
+        // An empty record is a keep-alive.
+        let Some((&index, bytes)) = record.split_first() else { return Ok(()) };
+        let stream = STREAMS.get(usize::from(index)).filter(|stream| stream.channel == channel);
+        let stream = stream.ok_or_else(|| create_data_error(format!("channel {channel:?} has no stream {index}")))?;
+        let buffer = &mut self.buffers[stream.index];
+        buffer.bytes.extend_from_slice(bytes);
+        while let Some((length, rest)) = buffer.bytes.split_first_chunk() {
+            let (length, max_length) = (u32::from_le_bytes(*length) as usize, stream.max_frame_bytes);
+            if length > max_length {
+                return Err(create_data_error(format!("a frame has {length} bytes, the limit is {max_length}")));
+            }
+            let Some(encoding) = rest.get(..length) else { break };
+            if encoding.first() != Some(&index) {
+                return Err(create_data_error(format!("a frame does not belong to stream {index}")));
+            }
+            frames.push(borsh::from_slice(encoding));
+            buffer.consume_bytes(LENGTH_BYTES + length);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,223 @@
+//! The real transport on loopback.
+
+#[path = "support/fixtures.rs"]
+mod fixtures;
+
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::{TcpListener, TcpStream},
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use crossbeam_channel::Receiver;
+use fixtures::{create_attestation, create_block, create_transaction, create_vote};
+use nilvara_config::NetworkConfig;
+use nilvara_network::{
+    Event, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Network, NetworkSetup, Preamble, PreambleError, RequestError,
+    parse_preamble, start,
+};
+use nilvara_types::{BlockBody, ConsensusMessage, Hash, PeerId};
+
+const TIMEOUT: Duration = Duration::from_secs(60);
+const NETWORK_ID: Hash = Hash([1; 32]);
+
+struct Node {
+    network: Network,
+    events: Receiver<Event>,
+}
+
+fn create_setup(bootstrap_nodes: &[&Node]) -> NetworkSetup {
+    let config = NetworkConfig {
+        listen_address: ([127, 0, 0, 1], 0).into(),
+        bootstrap_addresses: bootstrap_nodes.iter().map(|node| node.network.get_listen_address().to_string()).collect(),
+        ..NetworkConfig::default()
+    };
+    NetworkSetup { config, network_id: NETWORK_ID, max_payload_bytes: 64 << 20, address_file: None }
+}
+
+impl Node {
+    fn start(setup: NetworkSetup) -> Self {
+        let (sender, events) = crossbeam_channel::unbounded();
+        Self { network: start(setup, move |event| sender.send(event).is_ok()).unwrap(), events }
+    }
+
+    fn wait_for_event<T>(&self, mut select_event: impl FnMut(Event) -> Option<T>) -> T {
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            if let Some(value) = select_event(self.events.recv_deadline(deadline).expect("no matching event")) {
+                return value;
+            }
+        }
+    }
+
+    fn wait_for_peer(&self) -> PeerId {
+        self.wait_for_event(|event| if let Event::PeerConnected(peer) = event { Some(peer) } else { None })
+    }
+
+    fn wait_for_disconnect(&self) -> PeerId {
+        self.wait_for_event(|event| if let Event::PeerDisconnected(peer) = event { Some(peer) } else { None })
+    }
+}
+
+/// Returns the acceptor, the dialer, and the dialer's id for the acceptor.
+fn start_pair() -> (Node, Node, PeerId) {
+    let mut setup = create_setup(&[]);
+    setup.config.outbound_peer_count = 0;
+    let acceptor = Node::start(setup);
+    let dialer = Node::start(create_setup(&[&acceptor]));
+    acceptor.wait_for_peer();
+    let peer = dialer.wait_for_peer();
+    (acceptor, dialer, peer)
+}
+
+fn wait_until(condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !condition() {
+        assert!(Instant::now() < deadline, "the condition did not hold within {TIMEOUT:?}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn messages_and_a_cold_payload_arrive_unchanged() {
+    let (receiver, sender, _) = start_pair();
+    let create_mixed_transaction = |index| create_transaction(0, index, if index % 200 == 0 { 256 } else { 1 });
+    let payload = Arc::new((0..20_000).map(create_mixed_transaction).collect::<Vec<_>>());
+    let block = create_block(1, BlockBody { votes: vec![create_vote(1)], ..BlockBody::default() }, &payload);
+    let expected = [
+        ConsensusMessage::Vote(create_vote(1)),
+        ConsensusMessage::Attestation(create_attestation(1, 5)),
+        ConsensusMessage::Block(block.clone()),
+    ];
+    sender.network.publish_payload(block.clone(), payload.clone());
+    expected.iter().for_each(|message| sender.network.broadcast(message.clone(), None));
+
+    let mut received = Vec::new();
+    receiver.wait_for_event(|event| {
+        let Event::Messages(messages) = event else { return None };
+        received.extend(messages.into_iter().map(|(_, message)| message));
+        (received.len() >= expected.len()).then_some(())
+    });
+    assert_eq!(received, expected);
+
+    receiver.network.fetch_payload(block, None);
+    let mut streamed_count = 0;
+    let fetched = receiver.wait_for_event(|event| match event {
+        Event::PayloadChunk { transactions, .. } => {
+            streamed_count += transactions.len();
+            None
+        }
+        Event::PayloadComplete { payload, .. } => Some(payload),
+        _ => None,
+    });
+    assert!(fetched == payload);
+    assert_eq!(streamed_count, payload.len());
+}
+
+#[test]
+fn large_transactions_are_gossiped() {
+    let (receiver, sender, _) = start_pair();
+    let expected: Vec<_> = (0..100).map(|sequence| create_transaction(0, sequence, 256)).collect();
+    sender.network.publish_transactions(expected.clone(), None);
+    let mut received = Vec::new();
+    receiver.wait_for_event(|event| {
+        let Event::Transactions { transactions, .. } = event else { return None };
+        received.extend(transactions);
+        (received.len() >= expected.len()).then_some(())
+    });
+    received.sort_by_key(|transaction| transaction.id().sequence);
+    assert!(received == expected);
+}
+
+#[tokio::test]
+async fn requests_resolve_to_a_response_or_an_error() {
+    let (server, client, peer) = start_pair();
+    let response = client.network.request(peer, b"blocks".to_vec(), TIMEOUT);
+    let expected: Vec<u8> = (0..MAX_RESPONSE_BYTES).map(|index| (index % 251) as u8).collect();
+    server.wait_for_event(|event| {
+        let Event::Request { peer, request_id, body } = event else { return None };
+        assert_eq!(body, b"blocks");
+        server.network.respond(peer, request_id, expected.clone());
+        Some(())
+    });
+    assert!(response.await == Ok(expected));
+
+    let send_request = |byte_count, timeout| client.network.request(peer, vec![0; byte_count], timeout);
+    assert_eq!(send_request(1, Duration::from_millis(50)).await, Err(RequestError::Timeout));
+    assert_eq!(send_request(MAX_REQUEST_BYTES + 1, TIMEOUT).await, Err(RequestError::TooLarge(MAX_REQUEST_BYTES + 1)));
+    let response = send_request(1, TIMEOUT);
+    server.network.stop();
+    assert_eq!(response.await, Err(RequestError::Disconnected));
+}
+
+#[test]
+fn repeated_penalties_disconnect_a_peer() {
+    let (offender, node, peer) = start_pair();
+    (0..5).for_each(|_| node.network.penalize(peer, "invalid vote"));
+    assert_eq!(node.wait_for_disconnect(), peer);
+    offender.wait_for_disconnect();
+}
+
+#[test]
+fn a_restarted_node_reconnects_from_its_address_file() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("addresses");
+    let other = Node::start(create_setup(&[]));
+    let node = Node::start(NetworkSetup { address_file: Some(path.clone()), ..create_setup(&[&other]) });
+    wait_until(|| path.exists());
+    drop(node);
+    let restarted = Node::start(NetworkSetup { address_file: Some(path), ..create_setup(&[]) });
+    restarted.wait_for_peer();
+    assert_eq!(restarted.network.list_peers()[0].address, Some(other.network.get_listen_address().to_string()));
+}
+
+#[test]
+fn a_dial_by_host_name_starts_with_the_preamble() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut setup = create_setup(&[]);
+    setup.config.bootstrap_addresses = vec![format!("localhost:{}", listener.local_addr().unwrap().port())];
+    setup.config.advertised_address = Some(listener.local_addr().unwrap().to_string());
+    let expected = Preamble { network_id: NETWORK_ID, advertised_address: setup.config.advertised_address.clone() };
+    let _node = Node::start(setup);
+    let mut bytes = vec![0; expected.to_bytes().len()];
+    listener.accept().unwrap().0.read_exact(&mut bytes).unwrap();
+    assert_eq!(parse_preamble(&bytes), Ok(Some((expected, bytes.len()))));
+    assert!((0..bytes.len()).all(|length| parse_preamble(&bytes[..length]) == Ok(None)));
+    bytes[4] = 9;
+    assert_eq!(parse_preamble(&bytes), Err(PreambleError::Version(9)));
+}
+
+#[test]
+fn invalid_connections_are_closed_without_affecting_links() {
+    let (node, _other, _) = start_pair();
+    let create_preamble = |network_id| Preamble { network_id, advertised_address: None }.to_bytes();
+    let short_handshake = [create_preamble(NETWORK_ID), vec![3, 0, 1, 2, 3]].concat();
+    for bytes in
+        [b"GET / HTTP/1.1\r\n".to_vec(), b"NVRA\x01\xff\xff".to_vec(), create_preamble(Hash::ZERO), short_handshake]
+    {
+        let mut socket = TcpStream::connect(node.network.get_listen_address()).unwrap();
+        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+        socket.write_all(&bytes).unwrap();
+        let result = socket.read(&mut [0]).map_err(|error| error.kind());
+        assert!(matches!(result, Ok(0) | Err(ErrorKind::ConnectionReset)), "{result:?}");
+    }
+    assert_eq!(node.network.list_peers().len(), 1);
+}
+
+#[test]
+fn an_invalid_configuration_names_its_field() {
+    let node = Node::start(create_setup(&[]));
+    let valid = create_setup(&[]).config;
+    for (field, config) in [
+        ("listen_address", NetworkConfig { listen_address: node.network.get_listen_address(), ..valid.clone() }),
+        ("bootstrap_addresses", NetworkConfig { bootstrap_addresses: vec!["localhost".into()], ..valid.clone() }),
+        ("advertised_address", NetworkConfig { advertised_address: Some("0.0.0.0:7421".into()), ..valid.clone() }),
+        ("outbound_peer_count", NetworkConfig { outbound_peer_count: 100, ..valid.clone() }),
+        ("vote_flush_interval", NetworkConfig { vote_flush_interval: TIMEOUT, ..valid.clone() }),
+    ] {
+        let error = start(NetworkSetup { config, ..create_setup(&[]) }, |_| true).err().expect(field);
+        assert!(error.to_string().contains(field), "{error}");
+    }
+}
