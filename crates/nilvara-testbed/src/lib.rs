@@ -1,13 +1,17 @@
 //! Devnet, load generator and fault injection.
 
 mod accounts;
+mod demo;
 mod devnet;
 mod fault;
+mod load;
 mod manifest;
 mod proxy;
 mod system;
 
 pub use accounts::{AccountSet, DevnetAccount};
+pub use demo::run_demo;
 pub use devnet::{Assignment, Devnet, DevnetOptions};
 pub use fault::{Fault, NetworkState, NodeSet, send_fault};
+pub use load::{IntervalReport, Latency, LoadOptions, LoadReport, NodeReport, run_load};
 pub use manifest::{Manifest, NodeEntry};

@@ -1,8 +1,10 @@
 //! The `nilvara` binary. Each subcommand is one module under `commands`.
 
 mod commands {
+    pub mod demo;
     pub mod devnet;
     pub mod fault;
+    pub mod load;
     pub mod node;
     pub mod risk;
 }
@@ -24,10 +26,14 @@ struct Arguments {
 enum Command {
     /// Runs one node until SIGTERM or Ctrl-C.
     Node(commands::node::Arguments),
+    /// Starts a small devnet, shows transfers turn final with their risk, and stops.
+    Demo(commands::demo::Arguments),
     /// Runs a network of node processes until SIGTERM or Ctrl-C.
     Devnet(nilvara_testbed::DevnetOptions),
     /// Partitions, delays or heals the network of a running devnet.
     Fault(commands::fault::Arguments),
+    /// Sends an open-loop load to a devnet, and reports outcomes and latency.
+    Load(commands::load::Arguments),
     /// Computes a failure bound and the expected latency.
     Risk(commands::risk::Arguments),
 }
@@ -35,8 +41,10 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(arguments) => commands::node::run(arguments, Box::new(nilvara_node::create_honest_engine)),
+        Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Devnet(options) => commands::devnet::run(options),
         Command::Fault(arguments) => commands::fault::run(arguments),
+        Command::Load(arguments) => commands::load::run(arguments),
         Command::Risk(arguments) => commands::risk::run(arguments),
     }
 }

@@ -25,7 +25,7 @@ fn derive_node_key(options: &DevnetOptions, index: usize) -> SecretKey {
 
 /// Creates the genesis and the accounts, or checks that the existing genesis matches `options`.
 pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Result<Genesis> {
-    let parameters = apply_assignments(options.profile.to_parameters(), &options.parameter_overrides)?;
+    let parameters = options.build_parameters()?;
     let accounts = match &options.accounts_file {
         Some(path) => AccountSet::import(options.seed, path)?,
         None => AccountSet::generate(options.seed, options.account_count)?,
@@ -41,6 +41,7 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
     };
     let balances = accounts.list_opening_balances();
     let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &balances);
+    nilvara_risk::check_genesis(&genesis)?;
 
     let path = directory.join(GENESIS_FILE);
     if path.exists() {

@@ -3,7 +3,7 @@
 use std::{ops::Range, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_types::Profile;
+use nilvara_types::{Parameters, Profile};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::proxy::MAX_REGION_COUNT;
@@ -11,6 +11,9 @@ use crate::proxy::MAX_REGION_COUNT;
 const MAX_NODE_COUNT: usize = 5_000;
 const DEFAULT_ACCOUNT_COUNT: usize = 3_000;
 const DEFAULT_BASE_PORT: u16 = 10_000;
+/// The parameters on which the best thetas depend.
+const THETA_INPUT_NAMES: [&str; 5] =
+    ["votes_per_block", "block_interval_ms", "delay_bound_ms", "attacker_share", "risk_bound"];
 const ATTACK_NAMES: [&str; 8] =
     ["silent", "private-fork", "withhold", "balance", "equivocate", "bounce", "censor", "cold-block"];
 
@@ -116,6 +119,16 @@ impl DevnetOptions {
             ensure!(index < host_count, "--host-index is {index}, but --hosts has {host_count} entries");
         }
         Ok(())
+    }
+
+    /// Retunes the thetas if an override affects them, unless they are overridden themselves.
+    pub(super) fn build_parameters(&self) -> Result<Parameters> {
+        let overrides = &self.parameter_overrides;
+        let mut parameters = apply_assignments(self.profile.to_parameters(), overrides)?;
+        if overrides.iter().any(|assignment| THETA_INPUT_NAMES.contains(&assignment.name.as_str())) {
+            nilvara_risk::tune_thetas(&mut parameters);
+        }
+        apply_assignments(parameters, overrides)
     }
 
     pub(super) fn has_proxy(&self) -> bool {

@@ -1,0 +1,241 @@
+//! A seeded workload with skewed senders and long-tailed amounts.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use nilvara_types::{Amount, Operation, SecretKey, Transfer};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use rand_chacha::ChaCha8Rng;
+use rand_distr::{LogNormal, Zipf};
+use rayon::prelude::*;
+
+use super::plan::{Delivery, Environment, Kind, MAX_BROKER_NODE_COUNT, NodeGroup, Plan};
+
+/// The busiest 5 of 300 brokers send half of the transfers.
+const BROKER_SKEW: f64 = 1.2;
+const MEDIAN_AMOUNT: f64 = 25_000.0;
+const AMOUNT_LOG_DEVIATION: f64 = 2.0;
+/// An amount is at most the opening balance divided by this, so that many runs fit in one devnet.
+const BALANCE_TO_AMOUNT_RATIO: Amount = 1_000_000;
+const OVERDRAFT_AMOUNT: Amount = 1 << 63;
+/// Long enough that some retries arrive after the outcome.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
+
+struct Sender {
+    account_offset: usize,
+    key: Arc<SecretKey>,
+    next_sequences: [u64; MAX_BROKER_NODE_COUNT],
+}
+
+/// Yields plans by ascending send time.
+pub(super) struct GeneratedWorkload {
+    environment: Arc<Environment>,
+    rate: f64,
+    duration: Duration,
+    random: ChaCha8Rng,
+    /// The senders of each broker, from the busiest broker down.
+    brokers: Vec<Vec<Sender>>,
+    broker_ranks: Zipf<f64>,
+    amounts: LogNormal<f64>,
+    next_seconds: f64,
+    transfer_count: u64,
+    /// Retries and the second halves of conflict pairs, by send time and a unique number.
+    deferred_plans: BTreeMap<(Duration, u64), Plan>,
+}
+
+impl GeneratedWorkload {
+    pub fn new(environment: Arc<Environment>, rate: f64, duration: Duration) -> Result<Self> {
+        let accounts = &environment.account_set.accounts;
+        let mut funded_offsets = BTreeMap::<u32, Vec<usize>>::new();
+        for (offset, account) in accounts.iter().enumerate().filter(|(_, account)| account.balances.len() > 1) {
+            funded_offsets.entry(account.broker_index).or_default().push(offset);
+        }
+        ensure!(!funded_offsets.is_empty(), "no account of the devnet holds a currency other than the native asset");
+        let create_sender = |account_offset: usize| Sender {
+            account_offset,
+            key: Arc::new(environment.account_set.derive_key(accounts[account_offset].index)),
+            next_sequences: [0; MAX_BROKER_NODE_COUNT],
+        };
+        let choose_senders = |(_, mut offsets): (u32, Vec<usize>)| {
+            offsets.sort_by_key(|&offset| Reverse(accounts[offset].balances[1..].iter().map(|entry| entry.1).max()));
+            offsets.into_iter().take(environment.options.senders_per_broker).map(create_sender).collect()
+        };
+        let mut brokers: Vec<Vec<Sender>> = funded_offsets.into_par_iter().map(choose_senders).collect();
+        let mut random = ChaCha8Rng::seed_from_u64(environment.options.seed);
+        brokers.shuffle(&mut random);
+        Ok(Self {
+            broker_ranks: Zipf::new(brokers.len() as f64, BROKER_SKEW)?,
+            amounts: LogNormal::new(MEDIAN_AMOUNT.ln(), AMOUNT_LOG_DEVIATION)?,
+            environment,
+            rate,
+            duration,
+            random,
+            brokers,
+            next_seconds: 0.0,
+            transfer_count: 0,
+            deferred_plans: BTreeMap::new(),
+        })
+    }
+
+    /// Returns the next send time of the fixed schedule, and the seconds until the one after it.
+    fn peek_schedule(&self) -> Option<(Duration, f64)> {
+        let options = &self.environment.options;
+        let interval_seconds = options.burst_interval.as_secs_f64();
+        let center_distance = (self.next_seconds % interval_seconds - interval_seconds / 2.0).abs();
+        let burst_rate = options.burst_rate.filter(|_| center_distance < options.burst_duration.as_secs_f64() / 2.0);
+        let step_seconds = options.transfers_per_transaction as f64 / burst_rate.unwrap_or(self.rate);
+        // The tolerance absorbs rounding, so that the count is rate times duration.
+        let is_within_duration = self.next_seconds + (step_seconds / 2.0).min(1e-4) < self.duration.as_secs_f64();
+        is_within_duration.then(|| (Duration::from_secs_f64(self.next_seconds), step_seconds))
+    }
+
+    /// Drops the next transaction of the schedule without using a sequence number. Returns its send time.
+    pub fn skip_transaction(&mut self) -> Option<Duration> {
+        let (send_time, step_seconds) = self.peek_schedule()?;
+        self.next_seconds += step_seconds;
+        Some(send_time)
+    }
+
+    fn draw_kind(&mut self) -> Kind {
+        let (options, mut remainder) = (&self.environment.options, self.random.random::<f64>());
+        let shares = [
+            (options.conflict_share, Kind::ConflictPair),
+            (options.retry_share, Kind::RetrySame),
+            (options.overdraft_share, Kind::Overdraft),
+        ];
+        for (share, kind) in shares {
+            remainder -= share;
+            if remainder < 0.0 {
+                return kind;
+            }
+        }
+        Kind::Normal
+    }
+
+    /// Returns the transfers of one transaction, and the nodes of the first recipient.
+    fn draw_transfers(&mut self, sender_offset: usize, kind: Kind) -> (Vec<Operation>, NodeGroup) {
+        let accounts = &self.environment.account_set.accounts;
+        let mut first_recipient = None;
+        let draw_transfer = |_| {
+            let distance = self.random.random_range(1..accounts.len().max(2));
+            let recipient = &accounts[(sender_offset + distance) % accounts.len()];
+            first_recipient.get_or_insert(recipient);
+            let balances = &accounts[sender_offset].balances[1..];
+            let &(asset, balance) = balances.choose(&mut self.random).expect("a sender holds a currency");
+            let amount = match kind {
+                Kind::Overdraft => OVERDRAFT_AMOUNT,
+                _ => (self.random.sample(self.amounts) as Amount).min(balance / BALANCE_TO_AMOUNT_RATIO).max(1),
+            };
+            let reference = format!("load-{}", self.transfer_count);
+            self.transfer_count += 1;
+            Operation::Transfer(Transfer { recipient: recipient.address, asset, amount, reference })
+        };
+        let operations = (0..self.environment.options.transfers_per_transaction).map(draw_transfer).collect();
+        let nodes = self.environment.get_node_group(first_recipient.expect("a transaction has a transfer"));
+        (operations, nodes.rotate_preference(self.random.random()))
+    }
+
+    fn draw_plan(&mut self, send_time: Duration) -> Plan {
+        let kind = self.draw_kind();
+        let rank = (self.random.sample(self.broker_ranks) as usize).min(self.brokers.len());
+        let senders = &mut self.brokers[rank - 1];
+        let sender_offset = self.random.random_range(0..senders.len());
+        let sender = &mut senders[sender_offset];
+        let (account_offset, key) = (sender.account_offset, sender.key.clone());
+        let sender_nodes = self.environment.get_node_group(&self.environment.account_set.accounts[account_offset]);
+        let sender_nodes = sender_nodes.rotate_preference(self.random.random());
+        let next_sequence = &mut sender.next_sequences[usize::from(sender_nodes.preferred_offset)];
+        let sequence = std::mem::replace(next_sequence, *next_sequence + 1);
+
+        let mut build_plan = |kind| {
+            let (operations, recipient_nodes) = self.draw_transfers(account_offset, kind);
+            let body = self.environment.build_body(&key, sender_nodes.preferred_offset, sequence, operations);
+            Plan { body, key: key.clone(), delivery: Delivery { kind, send_time, sender_nodes, recipient_nodes } }
+        };
+        let plan = build_plan(if kind == Kind::RetrySame { Kind::Normal } else { kind });
+        let deferred_plan = match kind {
+            Kind::ConflictPair => {
+                let mut rival = build_plan(kind);
+                rival.delivery.sender_nodes = sender_nodes.get_opposite_group(self.environment.node_count);
+                rival
+            }
+            Kind::RetrySame => {
+                let send_time =
+                    (send_time + self.random.random_range(Duration::ZERO..MAX_RETRY_DELAY)).min(self.duration);
+                let sender_nodes = sender_nodes.rotate_preference(1);
+                Plan { delivery: Delivery { kind, send_time, sender_nodes, ..plan.delivery }, ..plan.clone() }
+            }
+            _ => return plan,
+        };
+        self.deferred_plans.insert((deferred_plan.delivery.send_time, self.transfer_count), deferred_plan);
+        plan
+    }
+}
+
+impl Iterator for GeneratedWorkload {
+    type Item = Plan;
+
+    fn next(&mut self) -> Option<Plan> {
+        let scheduled_time = self.peek_schedule().map_or(Duration::MAX, |(send_time, _)| send_time);
+        match self.deferred_plans.first_entry() {
+            Some(entry) if entry.key().0 <= scheduled_time => Some(entry.remove()),
+            _ => self.skip_transaction().map(|send_time| self.draw_plan(send_time)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::{LoadOptions, plan::tests::create_environment};
+
+    fn generate_plans(configure: impl FnOnce(&mut LoadOptions)) -> Vec<Plan> {
+        let (rate, duration) = (1_000.0, Duration::from_secs(10));
+        let mut options = LoadOptions::new("", rate, duration);
+        configure(&mut options);
+        GeneratedWorkload::new(create_environment(options, 8), rate, duration).unwrap().collect()
+    }
+
+    #[test]
+    fn workload_is_seeded_exact_and_skewed() {
+        let plans = generate_plans(|_| ());
+        assert_eq!(plans.len(), 10_000);
+        assert_eq!(plans[9_999].body, generate_plans(|_| ())[9_999].body);
+        assert_ne!(plans[9_999].body, generate_plans(|options| options.seed = 1)[9_999].body);
+        let mut counts = BTreeMap::<_, usize>::new();
+        plans.iter().for_each(|plan| *counts.entry(plan.body.sender).or_default() += 1);
+        let mut counts: Vec<_> = counts.into_values().collect();
+        counts.sort_unstable();
+        assert!((4_800..5_400).contains(&counts.iter().rev().take(5).sum::<usize>()));
+    }
+
+    #[test]
+    fn burst_replaces_the_rate_for_its_duration() {
+        let plans = generate_plans(|options| {
+            options.burst_rate = Some(3_000.0);
+            (options.burst_duration, options.burst_interval) = (Duration::from_secs(2), Duration::from_secs(10));
+        });
+        assert!(plans.len().abs_diff(14_000) < 5, "{}", plans.len());
+    }
+
+    #[test]
+    fn conflicts_cross_the_network_and_retries_repeat_a_body() {
+        let plans = generate_plans(|options| (options.conflict_share, options.retry_share) = (0.1, 0.1));
+        assert!(plans.is_sorted_by_key(|plan| plan.delivery.send_time));
+        let get_node = |plan: &Plan| plan.delivery.sender_nodes.list_candidates(8).next().unwrap();
+        let (mut slots, mut repeated_count) = (BTreeMap::new(), 0);
+        for plan in &plans {
+            let Some(first) = slots.insert((plan.body.sender, plan.body.lane, plan.body.sequence), plan) else {
+                continue;
+            };
+            repeated_count += 1;
+            assert_eq!(plan.body == first.body, plan.delivery.kind == Kind::RetrySame);
+            assert_ne!(get_node(plan), get_node(first));
+            assert!(plan.delivery.kind == Kind::RetrySame || get_node(plan) / 4 != get_node(first) / 4);
+        }
+        assert!((1_800..2_200).contains(&repeated_count));
+    }
+}

@@ -1,0 +1,217 @@
+//! Writes the client history that `docs/history-format.md` defines.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use nilvara_api::{ErrorCode, Position, Reason, Status, TransactionStatus, list_legs};
+use nilvara_types::{AssetId, ExecutedBlock, NATIVE_ASSET, Operation, Transaction, TransactionId};
+use parking_lot::Mutex;
+use serde::Serialize;
+use serde_json::json;
+
+use super::plan::{Environment, Kind};
+use crate::{Manifest, fault::FaultEvent, manifest::FAULT_LOG_FILE, system::get_unix_time};
+
+const HISTORY_VERSION: u32 = 1;
+const BUFFER_BYTES: usize = 1 << 20;
+
+#[derive(Serialize)]
+struct Record<'a, T> {
+    time_us: u64,
+    r#type: &'a str,
+    #[serde(flatten)]
+    request: Option<Request>,
+    #[serde(flatten)]
+    fields: T,
+}
+
+/// Where and when a request was sent.
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Request {
+    node: usize,
+    request_time_us: u64,
+}
+
+#[derive(Serialize)]
+pub(super) struct StatusAnswer {
+    id: TransactionId,
+    status: Status,
+    reason: Option<Reason>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    position: Option<Position>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    risk: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal: Option<ErrorCode>,
+}
+
+impl From<&TransactionStatus> for StatusAnswer {
+    fn from(answer: &TransactionStatus) -> Self {
+        let TransactionStatus { id, status, reason, position, .. } = *answer;
+        let (risk, refusal) =
+            (answer.risk.as_ref().map(|risk| risk.risk), answer.error.as_ref().map(|error| error.code));
+        Self { id, status, reason, position, risk, refusal }
+    }
+}
+
+/// Without `--history`, every method returns before it builds its record.
+pub(super) struct History {
+    /// Holds the first write error instead of the file, for [`Self::close_file`] to report.
+    writer: Option<Mutex<io::Result<BufWriter<File>>>>,
+    environment: Arc<Environment>,
+    clock_origin: (Instant, Duration),
+}
+
+impl History {
+    /// Writes the header and the opening balances.
+    pub fn create(environment: Arc<Environment>, manifest: &Manifest) -> Result<Self> {
+        let mut writer = None;
+        if let Some(path) = &environment.options.history_file {
+            let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
+            writer = Some(Mutex::new(Ok(BufWriter::with_capacity(BUFFER_BYTES, file))));
+        }
+        let history = Self { writer, environment, clock_origin: (Instant::now(), get_unix_time()) };
+        let genesis = &history.environment.genesis;
+        history.record_event("header", || {
+            let nodes = manifest.nodes.iter();
+            let nodes = nodes
+                .map(|node| json!({"index": node.index, "honest": node.honest, "weight_share": node.weight_share}));
+            json!({
+                "version": HISTORY_VERSION,
+                "network_id": genesis.compute_network_id(),
+                "genesis_hash": genesis.build_block().hash(),
+                "native_asset": history.get_asset_code(NATIVE_ASSET),
+                "risk_bound": genesis.parameters.risk_bound,
+                "delay_bound_ms": genesis.parameters.delay_bound_ms,
+                "block_interval_ms": genesis.parameters.block_interval_ms,
+                "votes_per_block": genesis.parameters.votes_per_block,
+                "nodes": nodes.collect::<Vec<_>>(),
+            })
+        });
+        for account in &history.environment.account_set.accounts {
+            history.record_event("opening_balance", || {
+                let balances = account.balances.iter();
+                let balances = balances.map(|&(asset, amount)| (history.get_asset_code(asset), amount.to_string()));
+                json!({"address": account.address, "balances": balances.collect::<BTreeMap<_, _>>()})
+            });
+        }
+        Ok(history)
+    }
+
+    pub fn is_enabled(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    fn get_time_us(&self) -> u64 {
+        (self.clock_origin.1 + self.clock_origin.0.elapsed()).as_micros() as u64
+    }
+
+    /// A faulty node could put an unknown asset in a block. Its code is empty.
+    fn get_asset_code(&self, asset: AssetId) -> &str {
+        self.environment.genesis.currencies.get(usize::from(asset)).map_or("", |currency| &currency.code)
+    }
+
+    pub fn start_request(&self, node_index: usize) -> Request {
+        Request { node: node_index, request_time_us: self.get_time_us() }
+    }
+
+    pub fn record_event<T: Serialize>(&self, record_type: &str, build_fields: impl FnOnce() -> T) {
+        self.write_record(|| Record {
+            time_us: self.get_time_us(),
+            r#type: record_type,
+            request: None,
+            fields: build_fields(),
+        });
+    }
+
+    pub fn record_answer<T: Serialize>(&self, record_type: &str, request: Request, build_fields: impl FnOnce() -> T) {
+        let request = Some(request);
+        self.write_record(|| Record {
+            time_us: self.get_time_us(),
+            r#type: record_type,
+            request,
+            fields: build_fields(),
+        });
+    }
+
+    fn write_record<'a, T: Serialize>(&self, build_record: impl FnOnce() -> Record<'a, T>) {
+        let Some(writer) = &self.writer else { return };
+        let mut line = serde_json::to_vec(&build_record()).expect("a record has only string keys");
+        line.push(b'\n');
+        let mut writer = writer.lock();
+        if let Ok(Err(error)) = writer.as_mut().map(|file| file.write_all(&line)) {
+            *writer = Err(error);
+        }
+    }
+
+    pub fn record_transaction(&self, transaction: &Transaction, kind: Kind) {
+        self.record_event("transaction", || {
+            let body = transaction.body();
+            let transfers = list_legs(body).map(|leg| {
+                json!({
+                    "sender": leg.sender,
+                    "recipient": leg.recipient,
+                    "asset": self.get_asset_code(leg.asset),
+                    "amount": leg.amount.to_string(),
+                    "reference": leg.reference,
+                })
+            });
+            let expiry_height = match body.operations.as_slice() {
+                [Operation::Exchange(exchange)] => body.expiry_height.min(exchange.terms.expiry_height),
+                _ => body.expiry_height,
+            };
+            json!({
+                "id": transaction.id(),
+                "kind": kind,
+                "sender": body.sender,
+                "lane": body.lane,
+                "sequence": body.sequence,
+                "expiry_height": expiry_height,
+                "fee": body.fee.to_string(),
+                "transfers": transfers.collect::<Vec<_>>(),
+            })
+        });
+    }
+
+    pub fn record_block(&self, node_index: usize, executed: &ExecutedBlock) {
+        self.record_event("block", || {
+            let transactions = executed.payload.iter().zip(0..).map(|(transaction, index)| {
+                let reason = executed.rejections.find_reason(index);
+                let status = if reason.is_some() { Status::Rejected } else { Status::Final };
+                json!({"id": transaction.id(), "status": status, "reason": reason})
+            });
+            json!({
+                "node": node_index,
+                "height": executed.block.header().height,
+                "hash": executed.block.hash(),
+                "parent_hash": executed.block.header().parent,
+                "transactions": transactions.collect::<Vec<_>>(),
+            })
+        });
+    }
+
+    /// Copies the complete lines of the devnet's fault log.
+    pub fn record_faults(&self, directory: &Path) -> Result<()> {
+        let path = directory.join(FAULT_LOG_FILE);
+        let log = fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        for line in log.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
+            let FaultEvent { time_us, state } = serde_json::from_str(line)?;
+            self.write_record(|| Record { time_us, r#type: "fault", request: None, fields: state });
+        }
+        Ok(())
+    }
+
+    /// Fails if any record could not be written. Later records are dropped.
+    pub fn close_file(&self) -> Result<()> {
+        let Some(writer) = &self.writer else { return Ok(()) };
+        let file = std::mem::replace(&mut *writer.lock(), Err(io::ErrorKind::BrokenPipe.into()));
+        file.and_then(|mut file| file.flush()).context("cannot write the history file")
+    }
+}

@@ -1,0 +1,183 @@
+//! The client of one node: its submissions, its status and its stream of final blocks.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use anyhow::{Result, bail};
+use futures::TryStreamExt;
+use nilvara_api::{ErrorCode, NodeStatus, Reason, Status};
+use nilvara_client::RequestError;
+use nilvara_types::Transaction;
+use serde_json::json;
+use tokio::{sync::Notify, time::sleep};
+
+use super::{
+    Run, blocks::record_conflicting_block, history::StatusAnswer, statistics::increase_count, tracker::SubmitResult,
+};
+
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+/// A node that does not answer a status request within this time counts as unreachable.
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+const SUBMIT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// Serves the node for the whole run. `reported_height` is the highest height that it has reported final.
+pub(super) async fn run_node_client(run: Arc<Run>, node_index: usize, reported_height: u64) {
+    let outage_signal = Notify::new();
+    tokio::join!(
+        submit_transactions(&run, node_index, &outage_signal),
+        watch_node(&run, node_index, reported_height, &outage_signal)
+    );
+}
+
+/// Keeps one request in flight, so that each lane arrives in order. The batches grow while the node is slow.
+async fn submit_transactions(run: &Run, node_index: usize, outage_signal: &Notify) {
+    let queue_signal = run.tracker.lock().get_queue_signal(node_index);
+    loop {
+        let (serial_numbers, transactions) = run.tracker.lock().take_batch(node_index);
+        if transactions.is_empty() {
+            queue_signal.notified().await;
+            continue;
+        }
+        let results = submit_batch(run, node_index, &transactions, outage_signal).await;
+        {
+            let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
+            for ((serial_number, transaction), result) in serial_numbers.into_iter().zip(&transactions).zip(&results) {
+                tracker.handle_submit_result(serial_number, transaction.id(), *result, now);
+            }
+        }
+        if !results.iter().all(|result| matches!(result, SubmitResult::Accepted)) {
+            sleep(SUBMIT_BACKOFF).await;
+        }
+    }
+}
+
+async fn submit_batch(
+    run: &Run,
+    node_index: usize,
+    batch: &[Transaction],
+    outage_signal: &Notify,
+) -> Vec<SubmitResult> {
+    let (client, request) = (&run.clients[node_index], run.history.start_request(node_index));
+    let response = tokio::select! {
+        response = client.submit_transactions(batch) => response,
+        () = outage_signal.notified() => {
+            Err(RequestError::Transport { url: client.url().into(), cause: "the node stopped answering".into() })
+        }
+    };
+    let answers =
+        match response {
+            Ok(answers) => answers,
+            Err(error) => {
+                run.history.record_answer("submit_failure", request, || {
+                json!({"ids": batch.iter().map(Transaction::id).collect::<Vec<_>>(), "error": error.to_string()})
+            });
+                return vec![error.get_code().map_or(SubmitResult::Failed, SubmitResult::Refused); batch.len()];
+            }
+        };
+    let list_results = || answers.iter().map(StatusAnswer::from).collect::<Vec<_>>();
+    run.history.record_answer("submit", request, || json!({"results": list_results()}));
+    for answer in &answers {
+        if let (Some(Reason::Conflict), Some(position)) = (answer.reason, answer.position) {
+            run.tracker.lock().settle_late_conflict(&answer.id, position.height, run.get_elapsed_time());
+        }
+    }
+    let refusals = answers.into_iter().map(|answer| answer.error);
+    refusals.map(|refusal| refusal.map_or(SubmitResult::Accepted, |error| SubmitResult::Refused(error.code))).collect()
+}
+
+async fn watch_node(run: &Run, node_index: usize, mut reported_height: u64, outage_signal: &Notify) {
+    let (mut last_answer_time, mut is_reachable) = (Duration::ZERO, true);
+    loop {
+        let Err(error): Result<(Infallible, Infallible)> = async {
+            let status = sample_status(run, node_index, &mut last_answer_time).await?;
+            if !std::mem::replace(&mut is_reachable, true) {
+                reread_block(run, node_index).await;
+            }
+            // A node that joined from a snapshot cannot stream the heights below it.
+            reported_height = reported_height.max(status.first_stored_height.saturating_sub(1));
+            tokio::try_join!(
+                poll_status(run, node_index, &mut last_answer_time),
+                follow_final_blocks(run, node_index, &mut reported_height)
+            )
+        }
+        .await;
+        run.tracker.lock().mark_unavailable(node_index, last_answer_time, run.get_elapsed_time());
+        outage_signal.notify_waiters();
+        if std::mem::replace(&mut is_reachable, false) {
+            run.tracker.lock().statistics.counts.outage_count += 1;
+            run.history.record_event("unreachable", || json!({"node": node_index, "error": error.to_string()}));
+        }
+        sleep(RECONNECT_INTERVAL).await;
+    }
+}
+
+async fn poll_status(run: &Run, node_index: usize, last_answer_time: &mut Duration) -> Result<Infallible> {
+    loop {
+        sleep(STATUS_INTERVAL).await;
+        sample_status(run, node_index, last_answer_time).await?;
+    }
+}
+
+async fn sample_status(run: &Run, node_index: usize, last_answer_time: &mut Duration) -> Result<NodeStatus> {
+    let request = run.history.start_request(node_index);
+    let status = run.clients[node_index].clone().with_request_timeout(STATUS_TIMEOUT).get_status().await?;
+    run.history.record_answer("node_status", request, || &status);
+    let is_conflicting = {
+        let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
+        if let Some(reason) = status.withheld_reason {
+            increase_count(&mut tracker.statistics.counts.withheld_reasons, reason, 1);
+        }
+        match status.withheld_reason {
+            Some(Reason::Syncing) => tracker.mark_unavailable(node_index, now, now),
+            _ => tracker.mark_available(node_index, now),
+        }
+        *last_answer_time = now;
+        tracker.record_final_hash(status.final_height, status.final_hash)
+    };
+    if is_conflicting {
+        record_conflicting_block(run, node_index, status.final_height).await;
+    }
+    Ok(status)
+}
+
+async fn follow_final_blocks(run: &Run, node_index: usize, reported_height: &mut u64) -> Result<Infallible> {
+    let mut blocks = run.clients[node_index].stream_final_blocks(Some(*reported_height + 1)).await?;
+    while let Some(block) = blocks.try_next().await? {
+        let (now, height, risk) = (run.get_elapsed_time(), block.height, block.risk.risk);
+        run.history
+            .record_event("final", || json!({"node": node_index, "height": height, "hash": block.hash, "risk": risk}));
+        *reported_height = height;
+        let is_conflicting = {
+            let mut tracker = run.tracker.lock();
+            tracker.statistics.counts.max_risk = tracker.statistics.counts.max_risk.max(risk);
+            tracker.record_final_height(node_index, height, now);
+            tracker.record_final_hash(height, block.hash)
+        };
+        run.highest_final_height.send_if_modified(|highest| std::mem::replace(highest, height.max(*highest)) < height);
+        if is_conflicting {
+            record_conflicting_block(run, node_index, height).await;
+        }
+    }
+    bail!("the stream of final blocks ended")
+}
+
+/// Records whether the node still has the highest block that it reported final.
+pub(super) async fn reread_block(run: &Run, node_index: usize) {
+    let height = run.tracker.lock().get_final_height(node_index);
+    if !run.history.is_enabled() || height == 0 {
+        return;
+    }
+    let request = run.history.start_request(node_index);
+    let (status, hash, risk) = match run.clients[node_index].get_block(height).await {
+        Ok(block) if block.status == Status::Final => ("final", Some(block.hash), block.risk.map(|risk| risk.risk)),
+        Ok(block) => ("pending", Some(block.hash), None),
+        Err(error) if error.get_code() == Some(ErrorCode::NotFound) => ("missing", None, None),
+        Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => ("pruned", None, None),
+        Err(_) => return,
+    };
+    run.history.record_answer(
+        "reread",
+        request,
+        || json!({"height": height, "status": status, "hash": hash, "risk": risk}),
+    );
+}

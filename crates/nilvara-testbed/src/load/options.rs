@@ -1,0 +1,126 @@
+//! The options of a load run.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Result, ensure};
+use clap::Parser;
+use humantime::parse_duration;
+use nilvara_types::MAX_OPERATIONS;
+
+const MAX_RATE: f64 = 1e7;
+const MAX_DURATION: Duration = Duration::from_secs(7 * 86_400);
+const MAX_INTERVAL_COUNT: u32 = 10_000;
+
+#[derive(Clone, Debug, Parser)]
+#[command(group = clap::ArgGroup::new("workload").required(true).args(["rate", "transfers_file"]))]
+pub struct LoadOptions {
+    /// The data directory of the devnet.
+    #[arg(long = "devnet", value_name = "DIR")]
+    pub directory: PathBuf,
+    /// Transfers per second.
+    #[arg(long, requires = "duration")]
+    pub rate: Option<f64>,
+    /// How long to send, such as `60s`.
+    #[arg(long, value_parser = parse_duration, conflicts_with = "transfers_file")]
+    pub duration: Option<Duration>,
+    /// A CSV file with the columns time_ms, sender_index, recipient_index, asset, amount, reference and kind.
+    #[arg(long = "transfers", value_name = "FILE")]
+    pub transfers_file: Option<PathBuf>,
+    /// Transfers under one signature. In a file, only a sender's normal rows with equal time_ms are combined.
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    pub transfers_per_transaction: usize,
+    /// Determines senders, recipients and amounts.
+    #[arg(long, default_value_t = 0)]
+    pub seed: u64,
+    /// How many of its accounts each broker sends from.
+    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "transfers_file")]
+    pub senders_per_broker: usize,
+    /// Transfers per second during a burst.
+    #[arg(long, conflicts_with = "transfers_file")]
+    pub burst_rate: Option<f64>,
+    /// The length of a burst.
+    #[arg(long, value_parser = parse_duration, default_value = "5s", requires = "burst_rate")]
+    pub burst_duration: Duration,
+    /// A burst lies in the middle of each interval of this length.
+    #[arg(long, value_parser = parse_duration, default_value = "60s", requires = "burst_rate")]
+    pub burst_interval: Duration,
+    /// The share of transactions that also get a double spend, which goes to a distant node.
+    #[arg(long, default_value_t = 0.0, conflicts_with = "transfers_file")]
+    pub conflict_share: f64,
+    /// The share of transactions that are sent again to another node.
+    #[arg(long, default_value_t = 0.0, conflicts_with = "transfers_file")]
+    pub retry_share: f64,
+    /// The share of transactions that exceed the sender's balance.
+    #[arg(long, default_value_t = 0.0, conflicts_with = "transfers_file")]
+    pub overdraft_share: f64,
+    /// Additional status queries per second.
+    #[arg(long)]
+    pub query_rate: Option<f64>,
+    /// Records requests and answers for `check-history`.
+    #[arg(long = "history", value_name = "FILE")]
+    pub history_file: Option<PathBuf>,
+    /// Starts only once the network has a final block, which excludes a new devnet's start-up from the latency.
+    #[arg(long)]
+    pub wait_for_finality: bool,
+    /// How long to wait for outcomes after the last submission.
+    #[arg(long, value_parser = parse_duration, default_value = "120s")]
+    pub timeout: Duration,
+    /// A transaction without an outcome is sent again after this time, which doubles with each resend.
+    #[arg(long, value_parser = parse_duration, default_value = "20s")]
+    pub resend_timeout: Duration,
+    /// While this many transfers await an outcome, new ones are not sent and count as pending.
+    #[arg(long, value_name = "N", default_value_t = 5_000_000)]
+    pub max_backlog: u64,
+    /// The length of one entry of the timeline.
+    #[arg(long, value_parser = parse_duration, default_value = "10s")]
+    pub report_interval: Duration,
+}
+
+impl LoadOptions {
+    /// Returns a constant rate with the defaults of the command line.
+    pub fn new(directory: impl Into<PathBuf>, rate: f64, duration: Duration) -> Self {
+        let defaults = Self::parse_from(["load", "--devnet=.", "--rate=1", "--duration=1s"]);
+        Self { directory: directory.into(), rate: Some(rate), duration: Some(duration), ..defaults }
+    }
+
+    pub(super) fn check_ranges(&self) -> Result<()> {
+        for (name, rate) in [("rate", self.rate), ("burst-rate", self.burst_rate), ("query-rate", self.query_rate)] {
+            let Some(rate) = rate else { continue };
+            ensure!((0.001..=MAX_RATE).contains(&rate), "--{name} is {rate}, expected 0.001 to {MAX_RATE}");
+        }
+        for (name, duration) in [
+            ("duration", self.duration),
+            ("burst-interval", Some(self.burst_interval)),
+            ("resend-timeout", Some(self.resend_timeout)),
+            ("report-interval", Some(self.report_interval)),
+        ] {
+            let Some(duration) = duration else { continue };
+            ensure!(
+                duration.as_millis() >= 100 && duration <= MAX_DURATION,
+                "--{name} is {duration:?}, expected 100ms to 7d"
+            );
+        }
+        ensure!(self.burst_duration <= self.burst_interval, "--burst-duration exceeds --burst-interval");
+        let shares = [self.conflict_share, self.retry_share, self.overdraft_share];
+        ensure!(
+            shares.iter().all(|&share| share >= 0.0) && shares.iter().sum::<f64>() <= 1.0,
+            "--conflict-share, --retry-share and --overdraft-share must be at least 0 and sum to at most 1"
+        );
+        let count = self.transfers_per_transaction;
+        ensure!(
+            (1..=MAX_OPERATIONS).contains(&count),
+            "--transfers-per-transaction is {count}, expected 1 to {MAX_OPERATIONS}"
+        );
+        ensure!(self.senders_per_broker > 0, "--senders-per-broker is 0, expected at least 1");
+        self.check_send_time(self.duration.unwrap_or_default())
+    }
+
+    /// Bounds the length of the timeline.
+    pub(super) fn check_send_time(&self, send_time: Duration) -> Result<()> {
+        ensure!(
+            send_time <= self.report_interval * MAX_INTERVAL_COUNT,
+            "sending for {send_time:?} needs more than {MAX_INTERVAL_COUNT} timeline entries; raise --report-interval"
+        );
+        Ok(())
+    }
+}

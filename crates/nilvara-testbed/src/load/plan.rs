@@ -1,0 +1,146 @@
+//! What a workload yields: unsigned transactions with their send times and nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use nilvara_types::{Genesis, Operation, SecretKey, TransactionBody};
+use serde::Serialize;
+
+use super::LoadOptions;
+use crate::{AccountSet, DevnetAccount};
+
+/// A sender uses one lane for each node of its broker.
+pub(super) const MAX_BROKER_NODE_COUNT: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Kind {
+    Normal,
+    /// Repeats an earlier plan's body. Signing is deterministic, so the bytes are the same.
+    RetrySame,
+    ConflictPair,
+    Overdraft,
+    /// Found in a block, but not sent by this run.
+    Foreign,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Plan {
+    pub body: TransactionBody,
+    pub key: Arc<SecretKey>,
+    pub delivery: Delivery,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Delivery {
+    pub kind: Kind,
+    /// The scheduled submission, since the start of the run.
+    pub send_time: Duration,
+    pub sender_nodes: NodeGroup,
+    /// The nodes of the first transfer's recipient.
+    pub recipient_nodes: NodeGroup,
+}
+
+/// The consecutive nodes of one broker, and the one that it currently prefers. Indexes wrap at the node count.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct NodeGroup {
+    pub first_index: u32,
+    pub size: u8,
+    pub preferred_offset: u8,
+}
+
+impl NodeGroup {
+    /// Returns the group with its preference moved by `step_count` nodes.
+    pub fn rotate_preference(self, step_count: u64) -> Self {
+        let preferred_offset = (self.preferred_offset + (step_count % u64::from(self.size)) as u8) % self.size;
+        Self { preferred_offset, ..self }
+    }
+
+    /// Returns a group half of the network away, which an even partition separates from this one.
+    pub fn get_opposite_group(self, node_count: usize) -> Self {
+        Self { first_index: self.first_index + node_count as u32 / 2, ..self }
+    }
+
+    /// Returns all nodes in the order of failover: the preferred one, the broker's others, then other brokers'.
+    pub fn list_candidates(self, node_count: usize) -> impl Iterator<Item = usize> {
+        let size = usize::from(self.size);
+        let own_offsets = (0..size).map(move |step| (usize::from(self.preferred_offset) + step) % size);
+        own_offsets.chain(size..node_count).map(move |offset| (self.first_index as usize + offset) % node_count)
+    }
+}
+
+/// The inputs that both kinds of workload share.
+pub(super) struct Environment {
+    pub options: LoadOptions,
+    pub genesis: Genesis,
+    pub account_set: AccountSet,
+    /// The number of honest nodes.
+    pub node_count: usize,
+    /// The first of [`MAX_BROKER_NODE_COUNT`] unused lanes.
+    pub first_lane: u16,
+    /// The distinct broker indexes, ascending.
+    broker_indexes: Vec<u32>,
+}
+
+impl Environment {
+    pub fn new(
+        options: LoadOptions,
+        genesis: Genesis,
+        account_set: AccountSet,
+        node_count: usize,
+        first_lane: u16,
+    ) -> Self {
+        let mut broker_indexes: Vec<_> = account_set.accounts.iter().map(|account| account.broker_index).collect();
+        broker_indexes.sort_unstable();
+        broker_indexes.dedup();
+        Self { options, genesis, account_set, node_count, first_lane, broker_indexes }
+    }
+
+    /// Every three brokers have eight nodes. In a smaller network, brokers share nodes.
+    pub fn get_node_group(&self, account: &DevnetAccount) -> NodeGroup {
+        let broker_count = self.broker_indexes.len();
+        let rank = self.broker_indexes.partition_point(|&index| index < account.broker_index);
+        let get_first_index = |rank| rank * self.node_count.max(broker_count * 8 / 3) / broker_count;
+        let size = (get_first_index(rank + 1) - get_first_index(rank)).min(MAX_BROKER_NODE_COUNT).min(self.node_count);
+        NodeGroup { first_index: get_first_index(rank) as u32, size: size as u8, preferred_offset: 0 }
+            .rotate_preference(account.index)
+    }
+
+    pub fn build_body(
+        &self,
+        key: &SecretKey,
+        lane_offset: u8,
+        sequence: u64,
+        operations: Vec<Operation>,
+    ) -> TransactionBody {
+        TransactionBody {
+            sender: key.public_key(),
+            lane: self.first_lane + u16::from(lane_offset),
+            sequence,
+            expiry_height: u64::MAX,
+            fee: self.genesis.operation_fee * operations.len() as u64,
+            operations,
+        }
+    }
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use nilvara_types::Profile;
+
+    use super::*;
+
+    pub(in crate::load) fn create_environment(options: LoadOptions, node_count: usize) -> Arc<Environment> {
+        let accounts = AccountSet::generate(0, 600).unwrap();
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &accounts.currencies, Vec::new(), &[]);
+        Arc::new(Environment::new(options, genesis, accounts, node_count, 300))
+    }
+
+    #[test]
+    fn brokers_own_all_800_nodes_without_sharing() {
+        let environment = create_environment(LoadOptions::new("", 1.0, Duration::ZERO), 800);
+        let groups = environment.account_set.accounts[..300].iter().map(|account| environment.get_node_group(account));
+        let mut indexes: Vec<_> = groups.flat_map(|group| group.list_candidates(800).take(group.size.into())).collect();
+        indexes.sort_unstable();
+        assert!(indexes.into_iter().eq(0..800));
+    }
+}

@@ -1,0 +1,102 @@
+//! Signs a workload ahead of time, and releases each transaction at its scheduled time.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use anyhow::{Result, bail};
+use nilvara_types::Transaction;
+use rayon::prelude::*;
+use tokio::sync::mpsc;
+
+use super::{
+    Run,
+    file_workload::read_workload,
+    generated_workload::GeneratedWorkload,
+    plan::{Delivery, Environment, Kind, Plan},
+};
+
+/// A transaction leaves up to this long after its scheduled time, and that wait counts as latency.
+const BATCH_DURATION: Duration = Duration::from_millis(10);
+const SIGNED_BATCH_COUNT: usize = 50;
+const MIN_SIGNATURES_PER_THREAD: usize = 64;
+
+pub(super) enum Workload {
+    Generated(Box<GeneratedWorkload>),
+    File(std::vec::IntoIter<Plan>),
+}
+
+impl Workload {
+    pub fn new(environment: &Arc<Environment>) -> Result<Self> {
+        let options = &environment.options;
+        match (&options.transfers_file, options.rate.zip(options.duration)) {
+            (Some(path), _) => Ok(Self::File(read_workload(path, environment)?.into_iter())),
+            (None, Some((rate, duration))) => {
+                Ok(Self::Generated(Box::new(GeneratedWorkload::new(environment.clone(), rate, duration)?)))
+            }
+            (None, None) => bail!("a load needs --rate and --duration, or --transfers"),
+        }
+    }
+
+    /// Returns the next send time, with no plan if the transaction is skipped. A file is in memory anyway, so none of
+    /// its rows is skipped.
+    fn take_next(&mut self, is_backlog_full: bool) -> Option<(Duration, Option<Plan>)> {
+        let plan = match self {
+            Self::Generated(workload) if is_backlog_full => return Some((workload.skip_transaction()?, None)),
+            Self::Generated(workload) => workload.next()?,
+            Self::File(plans) => plans.next()?,
+        };
+        Some((plan.delivery.send_time, Some(plan)))
+    }
+}
+
+#[derive(Default)]
+struct Batch {
+    send_time: Duration,
+    transactions: Vec<(Transaction, Delivery)>,
+    skipped_transfer_count: u64,
+}
+
+/// Returns once the whole workload is queued. Never waits for a node, so the load is open-loop.
+pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
+    let (sender, mut batches) = mpsc::channel(SIGNED_BATCH_COUNT);
+    let signing_run = run.clone();
+    std::thread::spawn(move || sign_workload(&signing_run, workload, &sender));
+    while let Some(batch) = batches.recv().await {
+        tokio::time::sleep_until((run.get_start_time() + batch.send_time).into()).await;
+        for (transaction, delivery) in batch.transactions.iter().filter(|entry| entry.1.kind != Kind::RetrySame) {
+            run.history.record_transaction(transaction, delivery.kind);
+        }
+        let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
+        tracker.statistics.record_release(batch.send_time, now, batch.skipped_transfer_count);
+        for (transaction, delivery) in batch.transactions {
+            let nodes = [delivery.sender_nodes, delivery.recipient_nodes].map(|group| tracker.choose_node(group));
+            run.samples.offer_transaction(transaction.id(), &delivery, nodes);
+            tracker.add_transaction(transaction, delivery);
+        }
+        run.is_backlog_full.store(tracker.count_backlog() >= run.environment.options.max_backlog, Ordering::Relaxed);
+    }
+}
+
+fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<Batch>) {
+    let network_id = run.environment.genesis.compute_network_id();
+    let sign_plan = |Plan { body, key, delivery }| {
+        (body.sign(&network_id, &key).expect("a workload yields well-formed bodies"), delivery)
+    };
+    let mut items = std::iter::from_fn(|| workload.take_next(run.is_backlog_full.load(Ordering::Relaxed))).peekable();
+    while let Some(end_time) = items.peek().map(|item| item.0 + BATCH_DURATION) {
+        let (mut batch, mut plans) = (Batch::default(), Vec::new());
+        while let Some((send_time, plan)) = items.next_if(|item| item.0 < end_time) {
+            batch.send_time = batch.send_time.max(send_time);
+            match plan {
+                Some(plan) => plans.push(plan),
+                None => batch.skipped_transfer_count += run.environment.options.transfers_per_transaction as u64,
+            }
+        }
+        batch.transactions = plans.into_par_iter().with_min_len(MIN_SIGNATURES_PER_THREAD).map(sign_plan).collect();
+        if batches.blocking_send(batch).is_err() {
+            return;
+        }
+    }
+}

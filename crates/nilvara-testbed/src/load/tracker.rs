@@ -1,0 +1,458 @@
+//! Follows each transaction from its first submission until its sender's and recipient's nodes report its outcome.
+//!
+//! Does no I/O. Times are since the start of the run.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use nilvara_api::{ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES};
+use nilvara_types::{Hash, RejectionReason, Transaction, TransactionId};
+use tokio::sync::Notify;
+
+use super::{
+    plan::{Delivery, Kind, NodeGroup},
+    statistics::{Observation, Statistics, increase_count},
+};
+
+/// An overloaded node gets this many attempts before the broker's next node is tried. Moving at once would reorder the
+/// lane, and nodes accept few transactions beyond a gap.
+const REFUSALS_PER_FAILOVER: u8 = 16;
+/// A node that fails may not have relayed what it accepted this long before its last answer.
+const RELAY_DURATION: Duration = Duration::from_secs(2);
+const MAX_TIMEOUT_EXPONENT: u8 = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum SubmitResult {
+    Accepted,
+    Refused(ErrorCode),
+    /// No answer arrived.
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum SendState {
+    /// In a node's queue, or in a request.
+    Sending,
+    Answered(Duration),
+}
+
+struct Entry {
+    transaction: Transaction,
+    delivery: Delivery,
+    serial_number: u64,
+    node_index: usize,
+    state: SendState,
+    refusal_count: u8,
+    timeout_exponent: u8,
+}
+
+/// An outcome that a client learns once its node reports the block.
+struct Waiter {
+    observation: Observation,
+    send_time: Duration,
+    transfer_count: u16,
+    nodes: NodeGroup,
+}
+
+#[derive(Default)]
+struct NodeState {
+    is_available: bool,
+    /// By serial number, so that the oldest goes first and each lane stays in order.
+    queue: BTreeMap<u64, Transaction>,
+    queue_signal: Arc<Notify>,
+    final_height: u64,
+    /// When the node reported each height that is not settled yet.
+    report_times: BTreeMap<u64, Duration>,
+    /// By height.
+    waiters: BTreeMap<u64, Vec<Waiter>>,
+}
+
+pub(super) struct Tracker {
+    pub statistics: Statistics,
+    resend_timeout: Duration,
+    /// The transactions whose sequence number no downloaded block has consumed.
+    entries: BTreeMap<TransactionId, Entry>,
+    next_serial_number: u64,
+    /// The transfers in `entries`, plus the number of waiters.
+    backlog_count: u64,
+    nodes: Vec<NodeState>,
+    /// The distinct hashes reported final, by height, in the order of their first report.
+    final_hashes: BTreeMap<u64, Vec<Hash>>,
+    settled_height: u64,
+}
+
+impl Tracker {
+    pub fn new(node_count: usize, resend_timeout: Duration, statistics: Statistics) -> Self {
+        Self {
+            statistics,
+            resend_timeout,
+            entries: BTreeMap::new(),
+            next_serial_number: 0,
+            backlog_count: 0,
+            nodes: (0..node_count).map(|_| NodeState { is_available: true, ..NodeState::default() }).collect(),
+            final_hashes: BTreeMap::new(),
+            settled_height: 0,
+        }
+    }
+
+    /// Returns 0 once every outcome has been observed.
+    pub fn count_backlog(&self) -> u64 {
+        self.backlog_count
+    }
+
+    pub fn is_available(&self, node_index: usize) -> bool {
+        self.nodes[node_index].is_available
+    }
+
+    pub fn get_final_height(&self, node_index: usize) -> u64 {
+        self.nodes[node_index].final_height
+    }
+
+    pub fn get_queue_signal(&self, node_index: usize) -> Arc<Notify> {
+        self.nodes[node_index].queue_signal.clone()
+    }
+
+    /// Returns the first available node in the group's order of failover, or else its preferred node.
+    pub fn choose_node(&self, group: NodeGroup) -> usize {
+        let list_candidates = || group.list_candidates(self.nodes.len());
+        let available = list_candidates().find(|&index| self.is_available(index));
+        available.or_else(|| list_candidates().next()).expect("a group has a node")
+    }
+
+    pub fn add_transaction(&mut self, transaction: Transaction, delivery: Delivery) {
+        let serial_number = self.next_serial_number;
+        self.next_serial_number += 1;
+        let node_index = self.enqueue_transaction(serial_number, transaction.clone(), delivery.sender_nodes);
+        if delivery.kind == Kind::RetrySame {
+            self.statistics.counts.retry_count += 1;
+            return;
+        }
+        let transfer_count = transaction.body().operations.len() as u64;
+        self.statistics.record_submission(delivery.send_time, transfer_count);
+        self.backlog_count += transfer_count;
+        let (id, state) = (*transaction.id(), SendState::Sending);
+        let entry =
+            Entry { transaction, delivery, serial_number, node_index, state, refusal_count: 0, timeout_exponent: 0 };
+        self.entries.insert(id, entry);
+    }
+
+    fn enqueue_transaction(&mut self, serial_number: u64, transaction: Transaction, group: NodeGroup) -> usize {
+        let node_index = self.choose_node(group);
+        let node = &mut self.nodes[node_index];
+        if node.queue.is_empty() {
+            node.queue_signal.notify_one();
+        }
+        node.queue.insert(serial_number, transaction);
+        node_index
+    }
+
+    /// Removes as many of the node's oldest transactions as fit in one request, with their serial numbers.
+    pub fn take_batch(&mut self, node_index: usize) -> (Vec<u64>, Vec<Transaction>) {
+        let (queue, mut byte_count) = (&mut self.nodes[node_index].queue, 0);
+        let take_oldest = || {
+            let oldest = queue.first_entry()?;
+            byte_count += oldest.get().encoded_length();
+            (byte_count <= MAX_BODY_BYTES).then(|| oldest.remove_entry())
+        };
+        std::iter::from_fn(take_oldest).take(MAX_BATCH_LENGTH).unzip()
+    }
+
+    pub fn handle_submit_result(
+        &mut self,
+        serial_number: u64,
+        id: &TransactionId,
+        result: SubmitResult,
+        now: Duration,
+    ) {
+        if let SubmitResult::Refused(code) = result {
+            increase_count(&mut self.statistics.counts.refusals, code, 1);
+        }
+        // A deliberate retry has a serial number of its own, and is sent only once.
+        let Some(entry) = self.entries.get_mut(id).filter(|entry| entry.serial_number == serial_number) else { return };
+        match result {
+            SubmitResult::Failed | SubmitResult::Refused(ErrorCode::Syncing) => self.resend_transaction(id, true),
+            SubmitResult::Refused(code) if code.is_retryable() => {
+                entry.refusal_count = (entry.refusal_count + 1) % REFUSALS_PER_FAILOVER;
+                let is_failover = entry.refusal_count == 0;
+                self.resend_transaction(id, is_failover);
+            }
+            SubmitResult::Accepted | SubmitResult::Refused(_) => entry.state = SendState::Answered(now),
+        }
+    }
+
+    fn resend_transaction(&mut self, id: &TransactionId, is_failover: bool) {
+        let Some(mut entry) = self.entries.remove(id) else { return };
+        let group = entry.delivery.sender_nodes.rotate_preference(is_failover.into());
+        entry.node_index = self.enqueue_transaction(entry.serial_number, entry.transaction.clone(), group);
+        (entry.delivery.sender_nodes, entry.state) = (group, SendState::Sending);
+        self.entries.insert(*id, entry);
+        self.statistics.counts.resend_count += 1;
+    }
+
+    /// `is_selected` receives an answered entry and the time of the answer.
+    fn resend_selected(&mut self, mut is_selected: impl FnMut(&mut Entry, Duration) -> bool) {
+        let select_id = |(id, entry): (&TransactionId, &mut Entry)| match entry.state {
+            SendState::Answered(time) => is_selected(entry, time).then_some(*id),
+            SendState::Sending => None,
+        };
+        let ids: Vec<_> = self.entries.iter_mut().filter_map(select_id).collect();
+        ids.iter().for_each(|id| self.resend_transaction(id, true));
+    }
+
+    pub fn resend_overdue(&mut self, now: Duration) {
+        let resend_timeout = self.resend_timeout;
+        self.resend_selected(|entry, answer_time| {
+            let is_overdue = now >= answer_time + resend_timeout * (1 << entry.timeout_exponent);
+            entry.timeout_exponent = (entry.timeout_exponent + u8::from(is_overdue)).min(MAX_TIMEOUT_EXPONENT);
+            is_overdue
+        });
+    }
+
+    pub fn mark_available(&mut self, node_index: usize, now: Duration) {
+        let was_total_outage = !self.is_available(node_index) && self.nodes.iter().all(|node| !node.is_available);
+        self.nodes[node_index].is_available = true;
+        if was_total_outage {
+            (0..self.nodes.len()).for_each(|index| self.move_waiters(index, now));
+            self.resend_selected(|_, _| true);
+        }
+    }
+
+    /// Moves the clients of a node that has stopped answering, or is syncing, to other nodes.
+    pub fn mark_unavailable(&mut self, node_index: usize, last_answer_time: Duration, now: Duration) {
+        if std::mem::replace(&mut self.nodes[node_index].is_available, false) {
+            for (serial_number, transaction) in std::mem::take(&mut self.nodes[node_index].queue) {
+                self.handle_submit_result(serial_number, transaction.id(), SubmitResult::Failed, now);
+            }
+            self.resend_selected(|entry, time| {
+                entry.node_index == node_index && time + RELAY_DURATION >= last_answer_time
+            });
+            self.move_waiters(node_index, now);
+        }
+    }
+
+    fn move_waiters(&mut self, node_index: usize, now: Duration) {
+        for (height, waiters) in std::mem::take(&mut self.nodes[node_index].waiters) {
+            for waiter in waiters {
+                self.backlog_count -= 1;
+                self.add_waiter(self.choose_node(waiter.nodes), height, waiter, now);
+            }
+        }
+    }
+
+    /// Returns whether `hash` is new and conflicts with an earlier report.
+    pub fn record_final_hash(&mut self, height: u64, hash: Hash) -> bool {
+        let hashes = self.final_hashes.entry(height).or_insert_with(|| vec![hash]);
+        let is_conflicting = !hashes.contains(&hash);
+        if is_conflicting {
+            hashes.push(hash);
+            self.statistics.counts.conflicting_block_count += 1;
+        }
+        is_conflicting
+    }
+
+    /// Returns the first hash reported at `height`, and the nodes that have reached it: the available ones if any.
+    pub fn list_block_sources(&self, height: u64) -> (Option<Hash>, Vec<usize>) {
+        let sources = (0..self.nodes.len()).filter(|&index| self.nodes[index].final_height >= height);
+        let (available, unavailable): (Vec<_>, _) = sources.partition(|&index| self.is_available(index));
+        let first_hash = self.final_hashes.get(&height).map(|hashes| hashes[0]);
+        (first_hash, if available.is_empty() { unavailable } else { available })
+    }
+
+    pub fn record_final_height(&mut self, node_index: usize, height: u64, now: Duration) {
+        let node = &mut self.nodes[node_index];
+        node.final_height = node.final_height.max(height);
+        if height > self.settled_height {
+            node.report_times.entry(height).or_insert(now);
+        }
+        for waiter in node.waiters.extract_if(..=height, |_, _| true).flat_map(|entry| entry.1) {
+            self.backlog_count -= 1;
+            self.statistics.record_observation(waiter.observation, waiter.send_time, now, waiter.transfer_count.into());
+        }
+    }
+
+    fn add_waiter(&mut self, node_index: usize, height: u64, waiter: Waiter, earliest_time: Duration) {
+        let node = &mut self.nodes[node_index];
+        if node.final_height < height {
+            self.backlog_count += 1;
+            return node.waiters.entry(height).or_default().push(waiter);
+        }
+        let report_time = node.report_times.range(height..).next().map_or(Duration::ZERO, |entry| *entry.1);
+        let time = report_time.max(earliest_time);
+        self.statistics.record_observation(waiter.observation, waiter.send_time, time, waiter.transfer_count.into());
+    }
+
+    /// Settles all entries in the slot that the transaction `id` consumed at `height`. Returns whether `id` was one.
+    pub fn settle_slot(
+        &mut self,
+        id: &TransactionId,
+        rejection: Option<RejectionReason>,
+        height: u64,
+        now: Duration,
+    ) -> bool {
+        let slot = TransactionId { digest: Hash::ZERO, ..*id }..=TransactionId { digest: Hash([u8::MAX; 32]), ..*id };
+        let mut is_own = false;
+        while let Some((entry_id, entry)) = { self.entries.extract_if(slot.clone(), |_, _| true).next() } {
+            is_own |= entry_id == *id;
+            self.settle_entry(
+                &entry,
+                if entry_id == *id { rejection } else { Some(RejectionReason::Conflict) },
+                height,
+                now,
+            );
+        }
+        is_own
+    }
+
+    fn settle_entry(&mut self, entry: &Entry, rejection: Option<RejectionReason>, height: u64, now: Duration) {
+        let Delivery { kind, send_time, sender_nodes, recipient_nodes } = entry.delivery;
+        let transfer_count = entry.transaction.body().operations.len() as u16;
+        self.backlog_count -= u64::from(transfer_count);
+        self.nodes[entry.node_index].queue.remove(&entry.serial_number);
+        let observation = match (rejection, kind) {
+            (None, _) => Observation::FinalAtSender,
+            (Some(RejectionReason::Conflict), Kind::ConflictPair)
+            | (Some(RejectionReason::InsufficientFunds), Kind::Overdraft) => Observation::ExpectedRejection,
+            _ => Observation::UnexpectedRejection,
+        };
+        let waiter = Waiter { observation, send_time, transfer_count, nodes: sender_nodes };
+        match rejection {
+            Some(reason) => {
+                increase_count(&mut self.statistics.counts.rejection_reasons, reason, transfer_count.into())
+            }
+            None => {
+                let waiter = Waiter { observation: Observation::FinalAtRecipient, nodes: recipient_nodes, ..waiter };
+                self.add_waiter(self.choose_node(recipient_nodes), height, waiter, send_time);
+            }
+        }
+        if self.is_available(entry.node_index) {
+            self.add_waiter(entry.node_index, height, waiter, send_time);
+        } else {
+            self.add_waiter(self.choose_node(sender_nodes), height, waiter, now);
+        }
+    }
+
+    /// Settles a transaction that a node rejects because a block consumed its slot before it was first sent.
+    pub fn settle_late_conflict(&mut self, id: &TransactionId, height: u64, now: Duration) {
+        if let Some(entry) = self.entries.remove(id) {
+            self.settle_entry(&entry, Some(RejectionReason::Conflict), height, now);
+        }
+    }
+
+    /// Declares that every transaction up to `height` has been passed to [`Self::settle_slot`].
+    pub fn complete_height(&mut self, height: u64) {
+        self.settled_height = height;
+        for node in &mut self.nodes {
+            node.report_times.retain(|&reported_height, _| reported_height > height);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Operation, PublicKey, Signature, TransactionBody};
+
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn create_tracker() -> Tracker {
+        Tracker::new(4, 20 * SECOND, Statistics::new(10 * SECOND))
+    }
+
+    /// The sender has nodes 0 and 1, and the recipient has 2 and 3. Node 0 accepts the transaction at time 0.
+    fn submit_transaction(tracker: &mut Tracker, sequence: u64, fee: u64, kind: Kind) -> TransactionId {
+        let (sender, operations) = (PublicKey::default(), vec![Operation::Noop]);
+        let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee, operations };
+        let id = body.compute_id();
+        let [sender_nodes, recipient_nodes] =
+            [0, 2].map(|first_index| NodeGroup { first_index, size: 2, preferred_offset: 0 });
+        let delivery = Delivery { kind, send_time: Duration::ZERO, sender_nodes, recipient_nodes };
+        tracker.add_transaction(Transaction::new(body, Signature([0; 64])).unwrap(), delivery);
+        assert_eq!(answer_batch(tracker, 0, SubmitResult::Accepted, Duration::ZERO), [id]);
+        id
+    }
+
+    fn answer_batch(
+        tracker: &mut Tracker,
+        node_index: usize,
+        result: SubmitResult,
+        now: Duration,
+    ) -> Vec<TransactionId> {
+        let (serial_numbers, transactions) = tracker.take_batch(node_index);
+        for (serial_number, transaction) in serial_numbers.into_iter().zip(&transactions) {
+            tracker.handle_submit_result(serial_number, transaction.id(), result, now);
+        }
+        transactions.iter().map(|transaction| *transaction.id()).collect()
+    }
+
+    fn get_max_latencies(tracker: &Tracker) -> [Option<f64>; 2] {
+        let report = tracker.statistics.build_report();
+        [report.sender, report.recipient].map(|latency| latency.max_seconds.map(f64::round))
+    }
+
+    #[test]
+    fn latency_ends_at_each_nodes_own_report() {
+        let mut tracker = create_tracker();
+        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        tracker.record_final_height(3, 1, 5 * SECOND);
+        tracker.record_final_height(0, 1, 7 * SECOND);
+        assert!(tracker.settle_slot(&id, None, 1, 9 * SECOND));
+        tracker.complete_height(1);
+        assert_eq!(get_max_latencies(&tracker), [Some(7.0), None]);
+        tracker.record_final_height(2, 1, 30 * SECOND);
+        assert_eq!(get_max_latencies(&tracker), [Some(7.0), Some(30.0)]);
+        assert_eq!(tracker.count_backlog(), 0);
+    }
+
+    #[test]
+    fn only_intended_rejections_are_left_out_of_the_latency() {
+        let mut tracker = create_tracker();
+        tracker.record_final_height(0, 1, 5 * SECOND);
+        let winner = submit_transaction(&mut tracker, 0, 1, Kind::ConflictPair);
+        submit_transaction(&mut tracker, 0, 2, Kind::ConflictPair);
+        tracker.settle_slot(&winner, None, 1, 5 * SECOND);
+        assert_eq!(get_max_latencies(&tracker)[0], Some(5.0));
+        let unfunded = submit_transaction(&mut tracker, 1, 1, Kind::Normal);
+        tracker.settle_slot(&unfunded, Some(RejectionReason::InsufficientFunds), 1, 5 * SECOND);
+        assert_eq!(get_max_latencies(&tracker)[0], None);
+        let counts = &tracker.statistics.counts;
+        assert_eq!(
+            (counts.submitted_count, counts.final_count, counts.rejected_count, counts.pending_count),
+            (3, 1, 2, 0)
+        );
+    }
+
+    #[test]
+    fn outage_moves_recent_transactions_and_waiters() {
+        let mut tracker = create_tracker();
+        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        tracker.mark_unavailable(0, SECOND, 3 * SECOND);
+        assert_eq!(answer_batch(&mut tracker, 1, SubmitResult::Accepted, 3 * SECOND), [id]);
+        tracker.record_final_height(1, 1, 10 * SECOND);
+        tracker.record_final_height(3, 1, 10 * SECOND);
+        tracker.settle_slot(&id, None, 1, 10 * SECOND);
+        tracker.mark_unavailable(2, 9 * SECOND, 12 * SECOND);
+        assert_eq!(get_max_latencies(&tracker), [Some(10.0), Some(12.0)]);
+    }
+
+    #[test]
+    fn timeout_and_repeated_refusals_cause_a_failover() {
+        let mut tracker = create_tracker();
+        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        tracker.resend_overdue(19 * SECOND);
+        assert_eq!(tracker.statistics.counts.resend_count, 0);
+        tracker.resend_overdue(20 * SECOND);
+        for _ in 0..REFUSALS_PER_FAILOVER {
+            assert_eq!(answer_batch(&mut tracker, 1, SubmitResult::Refused(ErrorCode::Overloaded), 20 * SECOND), [id]);
+        }
+        assert_eq!(answer_batch(&mut tracker, 0, SubmitResult::Accepted, 20 * SECOND), [id]);
+        assert_eq!(tracker.statistics.counts.refusals["overloaded"], u64::from(REFUSALS_PER_FAILOVER));
+    }
+
+    #[test]
+    fn second_final_hash_at_a_height_is_a_conflict() {
+        let mut tracker = create_tracker();
+        let conflicts = [1, 1, 2, 2].map(|byte| tracker.record_final_hash(5, Hash([byte; 32])));
+        assert_eq!(conflicts, [false, false, true, false]);
+        assert_eq!(tracker.statistics.counts.conflicting_block_count, 1);
+    }
+}

@@ -1,0 +1,28 @@
+//! `nilvara load`.
+
+use anyhow::{Result, ensure};
+use nilvara_testbed::{LoadOptions, run_load};
+
+use crate::shutdown::listen_for_shutdown;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(flatten)]
+    options: LoadOptions,
+    /// Prints the full report as one JSON object.
+    #[arg(long)]
+    json: bool,
+}
+
+#[tokio::main]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let report = run_load(&arguments.options, listen_for_shutdown()?).await?;
+    if arguments.json {
+        println!("{}", serde_json::to_string(&report)?);
+    } else {
+        print!("{report}");
+    }
+    let conflict_count = report.conflicting_block_count;
+    ensure!(conflict_count == 0, "honest nodes reported {conflict_count} conflicting final blocks");
+    Ok(())
+}
