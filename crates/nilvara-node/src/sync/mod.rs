@@ -9,6 +9,8 @@ mod peers;
 mod protocol;
 mod server;
 mod snapshot;
+#[cfg(test)]
+mod tests;
 
 pub use blocks::FinalBatch;
 pub use follower::{follow_peers, lacks_checkpoint};
