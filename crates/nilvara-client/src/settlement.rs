@@ -29,6 +29,13 @@ impl Default for WaitOptions {
     }
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct SettlementProgress {
+    /// The transactions that are pending or have an outcome.
+    pub accepted_count: usize,
+    pub outcome_count: usize,
+}
+
 /// Some transaction has no outcome yet. It may still settle: resend it or wait for it, but never sign it anew.
 #[derive(Clone, Debug, thiserror::Error)]
 pub struct SettlementError {
@@ -69,12 +76,12 @@ impl Client {
     }
 
     /// Returns the outcome of each transaction, `final` or `rejected`. Resends whatever the current node lacks, and
-    /// changes node after a failure or a stall. `report_progress` receives the number of outcomes whenever it grows.
+    /// changes node after a failure or a stall. `report_progress` is called whenever a count changes.
     pub async fn settle_transactions(
         &self,
         transactions: &[Transaction],
         options: WaitOptions,
-        report_progress: impl FnMut(usize),
+        report_progress: impl FnMut(SettlementProgress),
     ) -> Statuses {
         let entries = transactions.iter().map(Entry::from_transaction);
         Settlement::new(self, entries, Goal::Outcome(options.max_risk)).run(options.timeout, report_progress).await
@@ -136,6 +143,7 @@ struct Settlement<'a> {
     goal: Goal,
     /// The indexes of the entries that have not reached `goal`.
     open_indexes: Vec<usize>,
+    progress: SettlementProgress,
     last_error: Option<RequestError>,
     /// The first permanent refusal of a transaction that no node holds, and the rounds left before it is reported.
     refusal: Option<(usize, ApiError, usize)>,
@@ -144,10 +152,18 @@ struct Settlement<'a> {
 impl<'a> Settlement<'a> {
     fn new(client: &'a Client, entries: impl Iterator<Item = Entry>, goal: Goal) -> Self {
         let entries: Vec<_> = entries.collect();
-        Self { client, open_indexes: (0..entries.len()).collect(), entries, goal, last_error: None, refusal: None }
+        Self {
+            client,
+            open_indexes: (0..entries.len()).collect(),
+            entries,
+            goal,
+            progress: SettlementProgress::default(),
+            last_error: None,
+            refusal: None,
+        }
     }
 
-    async fn run(mut self, duration: Duration, report_progress: impl FnMut(usize)) -> Statuses {
+    async fn run(mut self, duration: Duration, report_progress: impl FnMut(SettlementProgress)) -> Statuses {
         let failure = timeout(duration, self.run_rounds(report_progress)).await.unwrap_or_else(|_| {
             Some((*self.open_indexes.first()?, SettlementFailure::Timeout { last_error: self.last_error }))
         });
@@ -159,18 +175,20 @@ impl<'a> Settlement<'a> {
     }
 
     /// Returns `None` once every entry has reached the goal.
-    async fn run_rounds(&mut self, mut report_progress: impl FnMut(usize)) -> Option<(usize, SettlementFailure)> {
+    async fn run_rounds(
+        &mut self,
+        mut report_progress: impl FnMut(SettlementProgress),
+    ) -> Option<(usize, SettlementFailure)> {
         let (mut backoff, mut progress_time) = (MIN_BACKOFF, Instant::now());
         while !self.open_indexes.is_empty() {
             if let Some(failure) = self.find_unreachable_risk().or_else(|| self.advance_refusal()) {
                 return Some(failure);
             }
             let (node_index, open_count) = (self.client.get_current_index(), self.open_indexes.len());
-            let result = self.run_round(node_index).await;
-            self.close_entries();
+            let result = self.run_round(node_index, &mut report_progress).await;
+            self.close_entries(&mut report_progress);
             if self.open_indexes.len() < open_count {
                 (backoff, progress_time) = (MIN_BACKOFF, Instant::now());
-                report_progress(self.entries.len() - self.open_indexes.len());
             }
             self.last_error = result.err();
             if self.last_error.is_some()
@@ -185,10 +203,14 @@ impl<'a> Settlement<'a> {
         None
     }
 
-    async fn run_round(&mut self, node_index: usize) -> Result<(), RequestError> {
+    async fn run_round(
+        &mut self,
+        node_index: usize,
+        report_progress: impl FnMut(SettlementProgress),
+    ) -> Result<(), RequestError> {
         let node = self.client.get_node(node_index).await?;
         let refusal = self.submit_unknown(&node).await?;
-        self.close_entries();
+        self.close_entries(report_progress);
         let is_any_held = self.open_indexes.iter().any(|&index| self.entries[index].status.error.is_none());
         if let Goal::Outcome(max_risk) = self.goal
             && is_any_held
@@ -246,8 +268,16 @@ impl<'a> Settlement<'a> {
         Ok(first_refusal)
     }
 
-    fn close_entries(&mut self) {
+    fn close_entries(&mut self, mut report_progress: impl FnMut(SettlementProgress)) {
         self.open_indexes.retain(|&index| !self.entries[index].has_reached(self.goal));
+        let statuses = self.entries.iter().map(|entry| entry.status.status);
+        let progress = SettlementProgress {
+            accepted_count: statuses.clone().filter(|&status| status != Status::Unknown).count(),
+            outcome_count: statuses.filter(|status| status.is_outcome()).count(),
+        };
+        if std::mem::replace(&mut self.progress, progress) != progress {
+            report_progress(progress);
+        }
     }
 
     /// Returns whether the node has said that it cannot report outcomes now.

@@ -16,7 +16,7 @@ use nilvara_types::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, FIRST_EXCHANGE_LANE, RequestError, SettlementError, WaitOptions};
+use crate::{Client, Error, FIRST_EXCHANGE_LANE, RequestError, SettlementError, SettlementProgress, WaitOptions};
 
 /// The largest number of missing sequence numbers that a wallet fills. Each costs one fee.
 pub const MAX_GAP_LENGTH: u64 = 1 << 16;
@@ -105,7 +105,7 @@ impl Wallet {
         &self,
         transactions: &[Transaction],
         options: WaitOptions,
-        report_progress: impl FnMut(usize),
+        report_progress: impl FnMut(SettlementProgress),
     ) -> Result<Vec<TransactionStatus>, SettlementError> {
         let _registration = self.register_sequences(transactions);
         tokio::select! {

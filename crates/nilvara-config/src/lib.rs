@@ -1,6 +1,8 @@
 //! Key, genesis and node configuration files.
 
+mod amount_text;
 mod genesis_file;
+mod genesis_tables;
 mod key_file;
 mod network_config;
 mod node_config;
@@ -8,7 +10,9 @@ mod table_file;
 
 use std::path::{Path, PathBuf};
 
+pub use amount_text::*;
 pub use genesis_file::*;
+pub use genesis_tables::*;
 pub use key_file::*;
 pub use network_config::*;
 pub use node_config::*;

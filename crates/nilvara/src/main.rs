@@ -1,18 +1,31 @@
 //! The `nilvara` binary. Each subcommand is one module under `commands`.
 
+mod client_arguments;
 mod commands {
+    pub mod balance;
     pub mod demo;
     pub mod devnet;
+    pub mod exchange;
     pub mod fault;
+    pub mod genesis;
+    pub mod key;
     pub mod load;
     pub mod node;
+    pub mod receipt;
     pub mod risk;
+    pub mod status;
+    pub mod transfer;
 }
+mod files;
+mod outcome;
+mod output;
 mod shutdown;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+
+use crate::outcome::UnresolvedOutcome;
 
 /// A permissionless settlement ledger on parallel proof-of-work.
 #[derive(Parser)]
@@ -28,6 +41,20 @@ enum Command {
     Node(commands::node::Arguments),
     /// Starts a small devnet, shows transfers turn final with their risk, and stops.
     Demo(commands::demo::Arguments),
+    /// Generates a key, or prints its address.
+    Key(commands::key::Arguments),
+    /// Creates the genesis file of a new network.
+    Genesis(commands::genesis::Arguments),
+    /// Sends one transfer, and waits until it is final.
+    Transfer(commands::transfer::Arguments),
+    /// Prints the status of a node or of a transaction.
+    Status(commands::status::Arguments),
+    /// Prints the final balances of an account.
+    Balance(commands::balance::Arguments),
+    /// Fetches or verifies the proof that a transaction settled.
+    Receipt(commands::receipt::Arguments),
+    /// Swaps two currencies between two accounts, so that both legs settle or neither does.
+    Exchange(commands::exchange::Arguments),
     /// Runs a network of node processes until SIGTERM or Ctrl-C.
     Devnet(nilvara_testbed::DevnetOptions),
     /// Partitions, delays or heals the network of a running devnet.
@@ -42,6 +69,13 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(arguments) => commands::node::run(arguments, Box::new(nilvara_node::create_honest_engine)),
         Command::Demo(arguments) => commands::demo::run(arguments),
+        Command::Key(arguments) => commands::key::run(arguments),
+        Command::Genesis(arguments) => commands::genesis::run(arguments),
+        Command::Transfer(arguments) => commands::transfer::run(arguments),
+        Command::Status(arguments) => commands::status::run(arguments),
+        Command::Balance(arguments) => commands::balance::run(arguments),
+        Command::Receipt(arguments) => commands::receipt::run(arguments),
+        Command::Exchange(arguments) => commands::exchange::run(arguments),
         Command::Devnet(options) => commands::devnet::run(options),
         Command::Fault(arguments) => commands::fault::run(arguments),
         Command::Load(arguments) => commands::load::run(arguments),
@@ -54,7 +88,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            if error.is::<UnresolvedOutcome>() { UnresolvedOutcome::EXIT_CODE.into() } else { ExitCode::FAILURE }
         }
     }
 }

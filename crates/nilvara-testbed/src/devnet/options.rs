@@ -175,7 +175,7 @@ impl FromStr for Assignment {
     }
 }
 
-pub(super) fn apply_assignments<T: Serialize + DeserializeOwned>(
+pub fn apply_assignments<T: Serialize + DeserializeOwned>(
     mut target: T,
     assignments: &[Assignment],
 ) -> Result<T> {

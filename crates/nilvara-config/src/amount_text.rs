@@ -1,0 +1,70 @@
+//! Amounts as people and spreadsheets write them.
+
+use nilvara_types::{Amount, AssetId, Currency, Genesis, ParseError};
+
+const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\'', '’', '\u{a0}', '\u{202f}'];
+
+/// Converts a currency code and an amount in major units into an asset and minor units.
+///
+/// Accepts a decimal point or comma, and thousands separators: `1234.5`, `1,234.50`, `1.234,50` and `1 234,5` are equal.
+/// Refuses text with two readings, such as `1,000`. Never rounds.
+pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result<(AssetId, Amount), ParseError> {
+    let asset = genesis.parse_asset(code)?;
+    Ok((asset, parse_major_units(&genesis.currencies[usize::from(asset)], text)?))
+}
+
+fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
+    let plain = match (normalize_decimal(text, '.'), normalize_decimal(text, ',')) {
+        // `1.250` is how a currency with three decimals is normally written.
+        (Some(point), Some(comma)) if point != comma && !(point == text && currency.decimals == 3) => {
+            let cause = format!("{text:?} is ambiguous; write {comma} or {}", point + "0");
+            return Err(ParseError::new("amount", cause));
+        }
+        (point, comma) => point.or(comma),
+    };
+    currency.parse_amount(plain.as_deref().unwrap_or(text))
+}
+
+/// Returns `text` as digits with an optional decimal point, if it is well formed with `decimal_mark`.
+fn normalize_decimal(text: &str, decimal_mark: char) -> Option<String> {
+    let is_digits = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+    let (whole, fraction) = text.split_once(decimal_mark).map_or((text, None), |(whole, rest)| (whole, Some(rest)));
+    let separator = whole.chars().find(|character| GROUP_SEPARATORS.contains(character)).unwrap_or(decimal_mark);
+    let groups: Vec<_> = whole.split(separator).collect();
+    let is_grouped_by_thousands =
+        groups[0].len() <= 3 && !whole.starts_with('0') && groups[1..].iter().all(|group| group.len() == 3);
+    let is_valid =
+        groups.iter().copied().chain(fraction).all(is_digits) && (groups.len() == 1 || is_grouped_by_thousands);
+    is_valid.then(|| groups.concat() + &fraction.map(|digits| format!(".{digits}")).unwrap_or_default())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse_with_decimals(decimals: u8, text: &str) -> Result<Amount, String> {
+        parse_major_units(&Currency { code: "XTS".into(), decimals }, text).map_err(|error| error.cause)
+    }
+
+    #[test]
+    fn regional_spellings_give_the_same_amount() {
+        for text in ["1234.5", "1234,50", "1,234.50", "1.234,50", "1 234,5", "1'234.50", "1\u{202f}234,500", "1234.500"]
+        {
+            assert_eq!(parse_with_decimals(2, text), Ok(123_450), "{text}");
+        }
+        assert_eq!(parse_with_decimals(0, "1,000,000"), Ok(1_000_000));
+        assert_eq!(parse_with_decimals(3, "1.250"), Ok(1_250));
+        assert_eq!(parse_with_decimals(6, "0,125"), Ok(125_000));
+        assert_eq!(parse_with_decimals(2, "90071992547409.93"), Ok((1 << 53) + 1));
+    }
+
+    #[test]
+    fn ambiguous_and_malformed_amounts_are_refused() {
+        for (decimals, text) in [(2, "1,000"), (2, "1.000"), (0, "12.000"), (3, "1,250"), (6, "1.250")] {
+            assert!(parse_with_decimals(decimals, text).unwrap_err().contains("ambiguous"), "{text}");
+        }
+        for text in ["", "-5", "1e3", "1,23.4", "1.2.3", "1,234 567.0", "$5", "5.", "0.001", "184467440737095516.16"] {
+            assert!(parse_with_decimals(2, text).is_err(), "{text}");
+        }
+    }
+}

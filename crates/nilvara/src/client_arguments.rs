@@ -1,0 +1,59 @@
+//! Options that every command which talks to nodes shares.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use nilvara_api::MIN_RISK;
+use nilvara_client::{Client, WaitOptions};
+use nilvara_testbed::Manifest;
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The API of a node. With several, comma-separated or repeated, the command fails over between them.
+    #[arg(
+        long = "node",
+        value_name = "URL",
+        env = "NILVARA_NODE",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7420"
+    )]
+    urls: Vec<String>,
+    /// Uses the honest nodes of this devnet instead of --node.
+    #[arg(long, value_name = "DIR")]
+    devnet: Option<PathBuf>,
+}
+
+impl NodeArguments {
+    const MAX_DEVNET_NODE_COUNT: usize = 4;
+
+    pub async fn connect_client(&self) -> Result<Client> {
+        let urls = match &self.devnet {
+            None => self.urls.clone(),
+            Some(directory) => {
+                let nodes = Manifest::read(directory)?.nodes.into_iter().filter(|node| node.honest);
+                nodes.map(|node| node.api_url).take(Self::MAX_DEVNET_NODE_COUNT).collect()
+            }
+        };
+        Client::connect(urls).await.context("cannot reach a node; check --node or --devnet")
+    }
+}
+
+#[derive(clap::Args)]
+pub struct WaitArguments {
+    /// How long to wait for the outcome.
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "5m")]
+    timeout: Duration,
+    /// Also waits until the risk is at most this, from 1e-9 to 1.
+    #[arg(long, value_name = "RISK", value_parser = parse_max_risk)]
+    max_risk: Option<f64>,
+}
+
+impl WaitArguments {
+    pub fn to_options(&self) -> WaitOptions {
+        WaitOptions { timeout: self.timeout, max_risk: self.max_risk }
+    }
+}
+
+fn parse_max_risk(text: &str) -> Result<f64, String> {
+    text.parse().ok().filter(|risk| (MIN_RISK..=1.0).contains(risk)).ok_or(format!("expected {MIN_RISK:e} to 1"))
+}

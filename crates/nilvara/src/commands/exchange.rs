@@ -1,0 +1,130 @@
+//! `nilvara exchange`.
+
+use std::{path::PathBuf, time::Duration};
+
+use anyhow::Result;
+use clap::ArgAction;
+use nilvara_client::{Client, Offer, OfferRequest};
+use nilvara_config::{parse_written_amount, read_key_file};
+use nilvara_types::PublicKey;
+use serde_json::json;
+
+use crate::{
+    client_arguments::{NodeArguments, WaitArguments},
+    files::{create_versioned_file, read_versioned_file},
+    outcome::report_outcome,
+    output::{Output, format_amount, format_fields, list_status_fields},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Signs an offer to one taker, and writes it to a file. It cannot be withdrawn before it expires.
+    Offer(OfferArguments),
+    /// Verifies an offer, and prints its terms and its status.
+    Show {
+        file: PathBuf,
+        #[command(flatten)]
+        nodes: NodeArguments,
+    },
+    /// Settles both legs of an offer, as its taker. Repeating the command never settles it twice.
+    Accept {
+        file: PathBuf,
+        /// The taker's key file.
+        #[arg(long = "key", value_name = "FILE")]
+        key_file: PathBuf,
+        #[command(flatten)]
+        wait: WaitArguments,
+        #[command(flatten)]
+        nodes: NodeArguments,
+    },
+}
+
+#[derive(clap::Args)]
+struct OfferArguments {
+    /// The maker's key file.
+    #[arg(long = "key", value_name = "FILE")]
+    key_file: PathBuf,
+    /// The only account that can accept the offer.
+    #[arg(long, value_name = "ADDRESS")]
+    taker: PublicKey,
+    /// What the maker pays, in major units, such as `--pay 1000.00 USD`.
+    #[arg(long, required = true, action = ArgAction::Set, num_args = 2, value_names = ["AMOUNT", "CODE"])]
+    pay: Vec<String>,
+    /// What the maker receives, such as `--receive 920.50 EUR`.
+    #[arg(long, required = true, action = ArgAction::Set, num_args = 2, value_names = ["AMOUNT", "CODE"])]
+    receive: Vec<String>,
+    /// A payment reference of up to 140 bytes.
+    #[arg(long, default_value = "")]
+    reference: String,
+    /// How long the taker can accept the offer.
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "10m")]
+    expires_in: Duration,
+    /// The offer file to create.
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: PathBuf,
+    #[command(flatten)]
+    nodes: NodeArguments,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
+    match command {
+        Command::Offer(arguments) => create_offer(arguments, output).await,
+        Command::Show { file, nodes } => {
+            let offer = read_versioned_file(&file)?;
+            print_offer(output, &nodes.connect_client().await?, &offer).await
+        }
+        Command::Accept { file, key_file, wait, nodes } => {
+            let (offer, key) = (read_versioned_file(&file)?, read_key_file(&key_file)?);
+            let client = nodes.connect_client().await?;
+            let transaction = client.sign_acceptance(&key, &offer).await?;
+            eprintln!("Sending transaction {}", transaction.id());
+            report_outcome(output, client.settle_transactions(&[transaction], wait.to_options(), |_| {}).await)
+        }
+    }
+}
+
+async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
+    let key = read_key_file(&arguments.key_file)?;
+    let client = arguments.nodes.connect_client().await?;
+    let parse_payment = |values: &[String]| parse_written_amount(client.genesis(), &values[1], &values[0]);
+    let request = OfferRequest {
+        taker: arguments.taker,
+        maker_pays: parse_payment(&arguments.pay)?,
+        taker_pays: parse_payment(&arguments.receive)?,
+        reference: arguments.reference,
+        validity: arguments.expires_in,
+    };
+    let offer = client.sign_offer(&key, request).await?;
+    create_versioned_file(&arguments.output_file, &offer)?;
+    print_offer(output, &client, &offer).await
+}
+
+async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<()> {
+    let genesis = client.genesis();
+    let status = client.get_transaction(&offer.verify(genesis)?.compute_id()).await?;
+    let remaining_heights = offer.expiry_height.saturating_sub(client.get_status().await?.tip_height);
+    let remaining_seconds = remaining_heights.saturating_mul(genesis.parameters.block_interval_ms).div_ceil(1000);
+    let expiry = match remaining_seconds {
+        0 => "expired".into(),
+        seconds => format!("in about {}", humantime::format_duration(Duration::from_secs(seconds))),
+    };
+    let mut fields = Vec::new();
+    for (party, leg) in [("Maker", &offer.maker), ("Taker", &offer.taker)] {
+        let payment = format_amount(genesis, &leg.pays_asset, leg.pays_amount)?;
+        fields.extend([(party, leg.address.to_string()), ("  Pays", payment)]);
+    }
+    fields.push(("Reference", format!("{:?}", offer.reference)));
+    fields.push(("Expiry", format!("height {} ({expiry})", offer.expiry_height)));
+    fields.extend(list_status_fields(&status));
+    let result = json!({ "offer": offer, "is_expired": remaining_heights == 0, "transaction": status });
+    output.print_result(&result, &format_fields(&fields))
+}

@@ -1,0 +1,136 @@
+//! `nilvara genesis`.
+
+use std::{
+    collections::HashSet,
+    path::PathBuf,
+    time::{SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use nilvara_config::{get_balances_path, read_balances_table, read_founders_table, write_genesis};
+use nilvara_risk::{check_genesis, check_parameter_ranges, tune_thetas};
+use nilvara_testbed::{Assignment, apply_assignments};
+use nilvara_types::{
+    Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Parameters, Profile, Signer, compute_opening_balances_hash,
+};
+use serde_json::json;
+
+use crate::output::{Output, format_fields};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The network's name.
+    #[arg(long)]
+    name: String,
+    /// The genesis file to create. The opening balances are written beside it, with the extension `balances`.
+    #[arg(long = "output", value_name = "FILE", default_value = "genesis.json")]
+    output_file: PathBuf,
+    /// fast, one-block or k51.
+    #[arg(long, default_value_t)]
+    profile: Profile,
+    /// Overrides a parameter of the profile, such as `votes_per_block=256`. Repeatable.
+    #[arg(long = "parameter", value_name = "NAME=VALUE")]
+    parameter_overrides: Vec<Assignment>,
+    /// A currency besides the native NIL, such as `USD:2`. Comma-separated or repeated.
+    #[arg(long = "currency", value_name = "CODE:DECIMALS", value_delimiter = ',', value_parser = parse_currency)]
+    currencies: Vec<Currency>,
+    /// A founding mining key, with its signer weight (default 1). Comma-separated or repeated.
+    #[arg(long = "founder", value_name = "ADDRESS[:WEIGHT]", value_delimiter = ',', value_parser = parse_founder)]
+    #[arg(required_unless_present = "founders_file")]
+    founders: Vec<Signer>,
+    /// A CSV file of founding mining keys, with the columns address and (optional) weight.
+    #[arg(long = "founders", value_name = "FILE")]
+    founders_file: Option<PathBuf>,
+    /// A CSV file with the columns address, asset and amount (in major units).
+    #[arg(long = "balances", value_name = "FILE")]
+    balances_file: Option<PathBuf>,
+    /// The minimum fee per transfer, in minor units of NIL. Default 10.
+    #[arg(long)]
+    operation_fee: Option<Amount>,
+    /// The reward per included vote, in minor units of NIL. Default 1000.
+    #[arg(long)]
+    vote_reward: Option<Amount>,
+    /// The UTC time of the genesis block, such as 2030-01-31T12:00:00Z. Default: now. Equal inputs with an equal
+    /// timestamp give an equal network id.
+    #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
+    timestamp: Option<SystemTime>,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let (genesis_path, balances_path) = (&arguments.output_file, &get_balances_path(&arguments.output_file));
+    ensure!(genesis_path != balances_path, "--output must not have the extension `balances`");
+    for path in [genesis_path, balances_path] {
+        ensure!(!path.exists(), "{} already exists; a genesis is never overwritten", path.display());
+    }
+    let (genesis, balances) = build_genesis(&arguments)?;
+    write_genesis(genesis_path, &genesis, &balances)?;
+
+    let unfunded_count = count_accounts_without_fee(&balances);
+    if unfunded_count > 0 && genesis.operation_fee > 0 {
+        eprintln!("warning: {unfunded_count} accounts have no NIL for fees, and cannot send until they receive some");
+    }
+    let network_id = genesis.compute_network_id();
+    let total_hash_rate = genesis.parameters.get_vote_rate() * genesis.parameters.initial_vote_work as f64;
+    let result = json!({
+        "network_id": network_id,
+        "genesis_file": genesis_path.to_string_lossy(),
+        "balances_file": balances_path.to_string_lossy(),
+        "founder_count": genesis.founders.len(),
+        "balance_count": balances.len(),
+        "total_hash_rate": total_hash_rate,
+    });
+    let text = format_fields(&[
+        ("Network id", network_id.to_string()),
+        ("Files for every node", format!("{} and {}", genesis_path.display(), balances_path.display())),
+        ("Founders", genesis.founders.len().to_string()),
+        ("Opening balances", balances.len().to_string()),
+        ("Total hash rate", format!("{total_hash_rate:.0} per second; the nodes' hash_rate values should sum to this")),
+    ]);
+    arguments.output.print_result(&result, &text)
+}
+
+fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)> {
+    let mut founders = arguments.founders.clone();
+    if let Some(path) = &arguments.founders_file {
+        founders.extend(read_founders_table(path)?);
+    }
+    founders.sort_unstable_by_key(|founder| founder.key);
+    let timestamp_ms = arguments.timestamp.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH)?.as_millis();
+    let parameters = build_parameters(arguments.profile, &arguments.parameter_overrides)?;
+    let mut genesis =
+        Genesis::new(&arguments.name, timestamp_ms.try_into()?, parameters, &arguments.currencies, founders, &[]);
+    genesis.operation_fee = arguments.operation_fee.unwrap_or(genesis.operation_fee);
+    genesis.vote_reward = arguments.vote_reward.unwrap_or(genesis.vote_reward);
+    check_genesis(&genesis)?;
+    let balances = arguments.balances_file.as_ref().map(|path| read_balances_table(path, &genesis));
+    let balances = balances.transpose()?.unwrap_or_default();
+    genesis.opening_balances_hash = compute_opening_balances_hash(&balances);
+    Ok((genesis, balances))
+}
+
+/// Tunes the thetas to the overridden parameters, except for a theta that is itself overridden.
+fn build_parameters(profile: Profile, overrides: &[Assignment]) -> Result<Parameters> {
+    let mut parameters = apply_assignments(profile.to_parameters(), overrides)?;
+    if !overrides.is_empty() {
+        check_parameter_ranges(&parameters)?;
+        tune_thetas(&mut parameters);
+    }
+    apply_assignments(parameters, overrides)
+}
+
+fn count_accounts_without_fee(balances: &[OpeningBalance]) -> usize {
+    let accounts: HashSet<_> = balances.iter().map(|balance| balance.account).collect();
+    accounts.len() - balances.iter().filter(|balance| balance.asset == NATIVE_ASSET).count()
+}
+
+fn parse_currency(text: &str) -> Result<Currency> {
+    let (code, decimals) = text.split_once(':').context("expected CODE:DECIMALS, such as USD:2")?;
+    Ok(Currency { code: code.to_ascii_uppercase(), decimals: decimals.parse()? })
+}
+
+fn parse_founder(text: &str) -> Result<Signer> {
+    let (address, weight) = text.split_once(':').unwrap_or((text, "1"));
+    Ok(Signer { key: address.parse()?, weight: weight.parse()? })
+}

@@ -1,0 +1,118 @@
+//! `nilvara receipt`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use nilvara_client::{Client, Receipt, TrustAnchor};
+use nilvara_config::read_genesis;
+use nilvara_types::TransactionId;
+use serde_json::json;
+
+use crate::{
+    client_arguments::NodeArguments,
+    files::{create_versioned_file, read_versioned_file},
+    output::{Output, format_amount, format_fields},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Trusts this genesis file. `get` and `checkpoint` default to the node's genesis.
+    #[arg(long = "genesis", value_name = "FILE", global = true)]
+    genesis_file: Option<PathBuf>,
+    /// Trusts this checkpoint file instead of a genesis file.
+    #[arg(long = "checkpoint", value_name = "FILE", global = true, conflicts_with = "genesis_file")]
+    checkpoint_file: Option<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Writes a file that proves that a transaction settled.
+    Get {
+        id: TransactionId,
+        #[command(flatten)]
+        download: Download,
+    },
+    /// Verifies a receipt offline, against --genesis or --checkpoint.
+    Verify { file: PathBuf },
+    /// Writes a verified checkpoint. Receipts that start from a recent one are small.
+    Checkpoint {
+        /// Default: the current epoch.
+        #[arg(long)]
+        epoch: Option<u64>,
+        #[command(flatten)]
+        download: Download,
+    },
+}
+
+#[derive(clap::Args)]
+struct Download {
+    /// The file to create.
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: PathBuf,
+    #[command(flatten)]
+    nodes: NodeArguments,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let anchor = match (&arguments.checkpoint_file, &arguments.genesis_file) {
+        (Some(path), _) => Some(read_versioned_file(path)?),
+        (_, Some(path)) => Some(TrustAnchor::from_genesis(read_genesis(path)?)),
+        (None, None) => None,
+    };
+    match arguments.command {
+        Command::Get { id, download } => {
+            let (client, anchor) = connect_with_anchor(&download.nodes, anchor).await?;
+            let receipt = client.get_receipt(&id, &anchor).await?;
+            create_versioned_file(&download.output_file, &receipt)?;
+            verify_and_print(arguments.output, &receipt, &anchor)
+        }
+        Command::Verify { file } => {
+            let anchor = anchor.context("verification needs --genesis or --checkpoint")?;
+            verify_and_print(arguments.output, &read_versioned_file(&file)?, &anchor)
+        }
+        Command::Checkpoint { epoch, download } => {
+            let (client, anchor) = connect_with_anchor(&download.nodes, anchor).await?;
+            let anchor = client.advance_anchor(&anchor, epoch).await?;
+            create_versioned_file(&download.output_file, &anchor)?;
+            let (checkpoint, hash) = (anchor.checkpoint(), anchor.checkpoint().compute_hash());
+            let text = format_fields(&[
+                ("Epoch", checkpoint.epoch.to_string()),
+                ("Boundary hash", checkpoint.boundary.to_string()),
+                ("Checkpoint hash", hash.to_string()),
+            ]);
+            let result =
+                json!({ "epoch": checkpoint.epoch, "boundary_hash": checkpoint.boundary, "checkpoint_hash": hash });
+            arguments.output.print_result(&result, &text)
+        }
+    }
+}
+
+async fn connect_with_anchor(nodes: &NodeArguments, anchor: Option<TrustAnchor>) -> Result<(Client, TrustAnchor)> {
+    let client = nodes.connect_client().await?;
+    let anchor = anchor.unwrap_or_else(|| TrustAnchor::from_genesis(client.genesis().clone()));
+    Ok((client, anchor))
+}
+
+fn verify_and_print(output: Output, receipt: &Receipt, anchor: &TrustAnchor) -> Result<()> {
+    let summary = receipt.verify(anchor).context("the receipt is not valid")?;
+    let mut fields = vec![
+        ("Receipt", "valid".into()),
+        ("Network", format!("{} ({})", summary.network_name.escape_debug(), receipt.network_id)),
+        ("Transaction", summary.transaction_id.to_string()),
+        ("Final block", format!("height {} ({})", summary.height, summary.block_hash)),
+    ];
+    for transfer in &summary.transfers {
+        fields.extend([
+            ("Amount", format_amount(anchor.genesis(), &transfer.asset, transfer.amount)?),
+            ("  From", transfer.sender.to_string()),
+            ("  To", transfer.recipient.to_string()),
+            ("  Reference", format!("{:?}", transfer.reference)),
+        ]);
+    }
+    output.print_result(summary, &format_fields(&fields))
+}

@@ -1,0 +1,54 @@
+//! `nilvara status`.
+
+use anyhow::Result;
+use nilvara_types::TransactionId;
+
+use crate::{
+    client_arguments::{NodeArguments, WaitArguments},
+    outcome::report_outcome,
+    output::{Output, format_fields, list_status_fields},
+};
+
+#[derive(clap::Args)]
+#[command(mut_arg("max_risk", |argument| argument.requires("wait")))]
+pub struct Arguments {
+    /// A transaction id. Without one, prints the status of the node.
+    id: Option<TransactionId>,
+    /// Waits for the outcome, and exits with 0 only if it is final.
+    #[arg(long, requires = "id")]
+    wait: bool,
+    #[command(flatten)]
+    wait_arguments: WaitArguments,
+    #[command(flatten)]
+    nodes: NodeArguments,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let (client, output) = (arguments.nodes.connect_client().await?, arguments.output);
+    match arguments.id {
+        Some(id) if arguments.wait => {
+            report_outcome(output, client.wait_for_outcomes(&[id], arguments.wait_arguments.to_options()).await)
+        }
+        Some(id) => {
+            let status = client.get_transaction(&id).await?;
+            output.print_result(&status, &format_fields(&list_status_fields(&status)))
+        }
+        None => {
+            let status = client.get_status().await?;
+            let text = format_fields(&[
+                ("Network", format!("{} ({})", client.genesis().name.escape_debug(), status.network_id)),
+                ("Final block", format!("height {} ({})", status.final_height, status.final_hash)),
+                ("Tip height", status.tip_height.to_string()),
+                (
+                    "Finality",
+                    status.withheld_reason.map_or("advancing".into(), |reason| format!("withheld ({reason})")),
+                ),
+                ("Signing", if status.is_signing { "yes" } else { "no" }.into()),
+            ]);
+            output.print_result(&status, &text)
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Reads and writes the files that commands take as arguments.
+
+use std::{
+    fs::{File, Permissions},
+    io::{Read, Write},
+    os::unix::fs::PermissionsExt,
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use nilvara_client::VersionedFile;
+
+pub fn read_versioned_file<T: VersionedFile>(path: &Path) -> Result<T> {
+    let read_file = || -> Result<T> {
+        let mut bytes = Vec::new();
+        File::open(path)?.take(T::MAX_BYTES as u64 + 1).read_to_end(&mut bytes)?;
+        Ok(T::from_json(&bytes)?)
+    };
+    read_file().with_context(|| path.display().to_string())
+}
+
+/// Creates `path` atomically and durably. Never replaces a file, which could be a key or a signed offer.
+pub fn create_versioned_file(path: &Path, content: &impl VersionedFile) -> Result<()> {
+    let create_file = || -> Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().context("the path has no parent directory")?;
+        let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?;
+        file.write_all(content.to_json().as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path).map_err(|failure| failure.error)?;
+        Ok(File::open(directory)?.sync_all()?)
+    };
+    create_file().with_context(|| format!("cannot create {}", path.display()))
+}

@@ -1,0 +1,37 @@
+//! Reports the end of a wait for one transaction, and keeps "not settled" apart from "not known yet".
+
+use anyhow::{Result, bail};
+use nilvara_api::{Status, TransactionStatus};
+use nilvara_client::{SettlementError, SettlementFailure};
+
+use crate::output::{Output, format_fields, list_status_fields};
+
+/// A failure after which the transaction has settled or may still settle.
+#[derive(Debug, thiserror::Error)]
+#[error("{0:#}\nThe payment may have settled, or may still settle. Do not create a new one.")]
+pub struct UnresolvedOutcome(pub anyhow::Error);
+
+impl UnresolvedOutcome {
+    pub const EXIT_CODE: u8 = 3;
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the transaction is {0}, so the payment was not made")]
+pub struct Rejection(String);
+
+/// Prints the last known status. Fails if the transaction was rejected or refused, or if the wait failed.
+pub fn report_outcome(output: Output, result: Result<Vec<TransactionStatus>, SettlementError>) -> Result<()> {
+    let status = result.as_ref().unwrap_or_else(|error| &error.statuses)[0].clone();
+    // The exit code must reflect the payment even if standard output is closed.
+    let _ = output.print_result(&status, &format_fields(&list_status_fields(&status)));
+    if status.status == Status::Rejected {
+        bail!(Rejection(status.describe_state()));
+    }
+    match result {
+        Ok(_) => Ok(()),
+        Err(SettlementError { cause: SettlementFailure::Refused(error), .. }) => {
+            bail!("no node accepted the transaction: {error}")
+        }
+        Err(error) => Err(UnresolvedOutcome(error.into()).into()),
+    }
+}

@@ -1,0 +1,49 @@
+//! The results of commands, as text or as one line of JSON.
+
+use std::io::Write;
+
+use anyhow::Result;
+use nilvara_api::TransactionStatus;
+use nilvara_types::{Amount, Genesis};
+use serde::Serialize;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Prints the result as one JSON object. Amounts are then strings of minor units.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl Output {
+    pub fn print_result(self, value: &impl Serialize, text: &str) -> Result<()> {
+        let line = if self.json { &serde_json::to_string(value)? } else { text };
+        Ok(writeln!(std::io::stdout(), "{line}")?)
+    }
+}
+
+/// Formats minor units of the currency `code` in major units, such as `12.50 USD`.
+pub fn format_amount(genesis: &Genesis, code: &str, amount: Amount) -> Result<String> {
+    let currency = &genesis.currencies[usize::from(genesis.parse_asset(code)?)];
+    Ok(format!("{} {}", currency.format_amount(amount), currency.code))
+}
+
+/// Formats one `name: value` line per field, with the values aligned.
+pub fn format_fields(fields: &[(&str, String)]) -> String {
+    let width = fields.iter().map(|(name, _)| name.len() + 1).max().unwrap_or_default();
+    let lines: Vec<_> = fields.iter().map(|(name, value)| format!("{:width$} {value}", format!("{name}:"))).collect();
+    lines.join("\n")
+}
+
+pub fn list_status_fields(status: &TransactionStatus) -> Vec<(&'static str, String)> {
+    let mut fields = vec![("Transaction", status.id.to_string()), ("Status", status.describe_state())];
+    if let (Some(position), Some(risk)) = (&status.position, &status.risk) {
+        let (share, delay) = (risk.assumptions.attacker_share, risk.assumptions.delay_bound_seconds);
+        fields.extend([
+            ("Position", format!("height {}, index {}", position.height, position.index)),
+            ("Risk", format!("{:.1e} for this block, {:.1e} for a day of such blocks", risk.risk, risk.risk_per_day)),
+            ("Vote risk", format!("{:.1e} if attacker share <= {share} and delay <= {delay} s", risk.vote_risk)),
+            ("Signer risk", format!("{:.1e} if attacker share <= {share} and no key is stolen", risk.signer_risk)),
+        ]);
+    }
+    fields
+}
