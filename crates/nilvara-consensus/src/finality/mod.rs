@@ -12,6 +12,8 @@ mod repair;
 mod restart;
 pub mod safety;
 mod signing;
+#[cfg(test)]
+mod tests;
 mod tie_break;
 mod verification;
 
@@ -70,6 +72,8 @@ pub struct Finality {
     keyring: Arc<dyn crate::Keyring>,
     timeouts: Timeouts,
     sign_without_margin: bool,
+    /// How far below the tip a tie-break may lie: the heights of 2Δ. An older turn could select an attacker's branch.
+    max_tie_break_lag: u64,
 
     checkpoint: Checkpoint,
     previous_checkpoint: Option<Checkpoint>,
@@ -112,11 +116,12 @@ impl Finality {
         let record = setup.signing_state.as_deref().and_then(|bytes| SigningRecord::decode(bytes).ok());
         let timeouts = Timeouts::new(setup);
         let monitor = DelayMonitor::new(now, timeouts.delay_bound, &checkpoint.table);
-        let key = setup.keyring.public_key();
+        let (key, parameters) = (setup.keyring.public_key(), &setup.genesis.parameters);
         let mut finality = Self {
             keyring: setup.keyring.clone(),
             timeouts,
             sign_without_margin: setup.options.sign_without_margin,
+            max_tie_break_lag: (2 * parameters.delay_bound_ms).div_ceil(parameters.block_interval_ms),
             own_index: checkpoint.table.find_index(&key),
             pool: AttestationPool::new(&checkpoint.table, final_block.height),
             checkpoint,

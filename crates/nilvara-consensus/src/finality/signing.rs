@@ -100,6 +100,7 @@ impl Finality {
         let confirmed_blocks = list_ancestors(chain, prepare_tip.hash).map(BlockId::from).take_while(is_unprepared);
         let tie_break_block = self.tie_breaks.list_blocks().take_while(is_unprepared).find(|&block| {
             is_stalled
+                && block.height + self.max_tie_break_lag >= tip.height
                 && is_descendant(chain, block, root)
                 && (is_descendant(chain, block, confirmed) || is_descendant(chain, confirmed, block))
         });
@@ -118,7 +119,7 @@ impl Finality {
         self.sign_statements(rules, &statements, chain, effects);
     }
 
-    fn build_statement(&self, block: BlockId, phase: Phase) -> Statement {
+    pub(super) fn build_statement(&self, block: BlockId, phase: Phase) -> Statement {
         let (epoch, boundary) = (self.checkpoint.epoch, self.checkpoint.boundary);
         Statement { epoch, boundary, height: block.height, block: block.hash, phase }
     }

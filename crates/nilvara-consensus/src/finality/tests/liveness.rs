@@ -1,0 +1,169 @@
+//! When signers sign: latency, epochs and the tie-break.
+
+use nilvara_types::*;
+
+use super::{cluster::Cluster, node::*};
+use crate::{
+    EngineOptions,
+    finality::{BlockId, draw_tie_break_signer},
+};
+
+fn get_max_latency(cluster: &Cluster) -> u64 {
+    *cluster.latencies_ms.iter().max().unwrap()
+}
+
+#[test]
+fn every_height_is_final_two_message_delays_after_confirmation() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for(30_500);
+    assert_eq!(cluster.latencies_ms, [7_200; 23]);
+    assert_eq!(cluster.certificate_broadcast_count, 0);
+}
+
+#[test]
+fn staggered_signers_finalize_one_message_delay_after_a_quorum_confirms() {
+    let mut cluster = Cluster::new(7);
+    for (index, conditions) in cluster.conditions.iter_mut().enumerate() {
+        conditions.confirmation_ms = Some(6_000 + 700 * index as u64);
+    }
+    cluster.run_for(30_000);
+    assert_eq!(cluster.latencies_ms, [6_000 + 700 * 4 + 100; 21]);
+}
+
+#[test]
+fn prepare_certificate_alone_finalizes_no_unconfirmed_block() {
+    let mut cluster = Cluster::new(4);
+    cluster.conditions[2..].iter_mut().for_each(|conditions| conditions.confirmation_ms = None);
+    cluster.run_for(60_000);
+    assert!(cluster.signed.iter().any(|&(index, statement)| index == 3 && statement.phase == Phase::Prepare));
+    assert!(cluster.signed.iter().all(|&(index, statement)| index < 2 || statement.phase == Phase::Prepare));
+    assert_eq!(cluster.latencies_ms, []);
+}
+
+#[test]
+fn signing_without_margin_skips_the_confirmation_time() {
+    let options = EngineOptions { sign_without_margin: true, ..EngineOptions::default() };
+    let mut cluster = Cluster::with_options(build_genesis(4, 10_000), 4, options);
+    cluster.run_for(20_500);
+    assert_eq!(cluster.latencies_ms[5..], [200; 15]);
+}
+
+#[test]
+fn epoch_change_to_other_signers_adds_no_latency() {
+    let mut cluster = Cluster::with_options(build_genesis(4, 5), 7, EngineOptions::default());
+    let signers: Vec<_> = (3..7).map(|index| Signer { key: derive_key(index), weight: 1 }).collect();
+    cluster.nodes.iter_mut().for_each(|node| node.next_table.signers = signers.clone());
+    cluster.run_for(40_500);
+    assert_eq!(cluster.latencies_ms, [7_200; 33]);
+    assert!(cluster.signed.iter().all(|&(index, statement)| index == 3 || (index < 3) == (statement.epoch == 0)));
+}
+
+#[test]
+fn blocks_signed_beyond_a_boundary_are_signed_again_in_the_next_epoch() {
+    let mut cluster = Cluster::with_options(build_genesis(4, 5), 4, EngineOptions::default());
+    cluster.delay_ms = 1_500;
+    cluster.run_for(45_000);
+    assert!(cluster.signed.iter().any(|(_, statement)| (statement.epoch, statement.height) == (0, 6)));
+    assert!(cluster.latencies_ms.len() > 30);
+    assert!(get_max_latency(&cluster) <= 7_000 + 4 * 1_500);
+}
+
+fn build_balanced_cluster(node_count: usize, options: EngineOptions) -> Cluster {
+    let mut cluster = Cluster::with_options(build_genesis(node_count, 10_000), node_count, options);
+    cluster.branch_tips.push(cluster.branch_tips[0].clone());
+    cluster
+}
+
+#[test]
+fn tie_break_resolves_level_branches_only_after_the_stall_timeout() {
+    let mut cluster = build_balanced_cluster(4, EngineOptions::default());
+    cluster.run_for(11_000);
+    assert_eq!(cluster.signed, []);
+    cluster.run_until_finality_advances(10_000);
+}
+
+#[test]
+fn tie_break_resolves_level_branches_without_margin() {
+    let options = EngineOptions { sign_without_margin: true, ..EngineOptions::default() };
+    assert!(build_balanced_cluster(4, options).run_until_finality_advances(15_000) > 10_000);
+}
+
+/// Returns the tie-break of the signer that is drawn for `height`.
+fn build_tie_break(checkpoint: &Checkpoint, BlockId { height, hash }: BlockId) -> ConsensusMessage {
+    let mut tie_break = TieBreak { boundary: checkpoint.boundary, height, block: hash, signature: Signature([0; 64]) };
+    tie_break.signature =
+        sign_as(draw_tie_break_signer(checkpoint, height).unwrap(), &tie_break.compute_signing_hash());
+    ConsensusMessage::TieBreak(tie_break)
+}
+
+#[test]
+fn tie_break_far_below_the_tip_is_ignored() {
+    for (height, is_expected) in [(7, false), (8, true)] {
+        let mut cluster = build_balanced_cluster(4, EngineOptions::default());
+        cluster.run_for(height * 1_000);
+        let tie_break = build_tie_break(&Checkpoint::from_genesis(&cluster.genesis), (&cluster.branch_tips[0]).into());
+        (0..4).for_each(|index| cluster.inject_message(index, tie_break.clone()));
+        cluster.run_for(12_050 - height * 1_000);
+        assert_eq!(cluster.signed.iter().any(|signed| signed.1.height == height), is_expected);
+    }
+}
+
+#[test]
+fn attacker_that_equivocates_in_its_tie_break_turns_costs_only_those_turns() {
+    let mut cluster = build_balanced_cluster(4, EngineOptions::default());
+    let checkpoint = Checkpoint::from_genesis(&cluster.genesis);
+    let attacker_key = draw_tie_break_signer(&checkpoint, 12).unwrap();
+    cluster.conditions[usize::from(checkpoint.table.find_index(&attacker_key).unwrap())].is_online = false;
+    cluster.run_for(12_000);
+    while draw_tie_break_signer(&checkpoint, cluster.branch_tips[0].height()) == Some(attacker_key) {
+        for index in 0..4 {
+            cluster.inject_message(index, build_tie_break(&checkpoint, (&cluster.branch_tips[index % 2]).into()));
+        }
+        cluster.run_for(1_000);
+    }
+    let first_round = || cluster.signed.iter().map(|signed| signed.1).filter(|statement| statement.height == 12);
+    assert_ne!(first_round().min(), first_round().max(), "the attacker must have split the honest signers");
+    cluster.run_until_finality_advances(7_500);
+}
+
+#[test]
+fn tie_break_never_overrides_a_confirmed_block() {
+    let mut cluster = build_balanced_cluster(7, EngineOptions::default());
+    let checkpoint = Checkpoint::from_genesis(&cluster.genesis);
+    let drawn_index =
+        usize::from(checkpoint.table.find_index(&draw_tie_break_signer(&checkpoint, 14).unwrap()).unwrap());
+    cluster.run_for(2_000);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.chain.confirmed_tip = cluster.branch_tips[index % 2].hash();
+    }
+    // Until the prepares arrive, the tie-break is the only reason to sign at its height.
+    cluster.run_for(12_150);
+    let signer_indexes: Vec<_> =
+        cluster.signed.iter().filter(|signed| signed.1.height == 14).map(|signed| signed.0).collect();
+    assert!(signer_indexes.len() >= 3 && signer_indexes.iter().all(|index| index % 2 == drawn_index % 2));
+}
+
+#[test]
+fn signer_follows_a_third_of_the_weight_off_its_root() {
+    let mut cluster = build_balanced_cluster(4, EngineOptions::default());
+    cluster.run_for(5_000);
+    let root = cluster.nodes[0].finality.build_statement((&cluster.branch_tips[0]).into(), Phase::Prepare);
+    cluster.inject_message(0, ConsensusMessage::Certificate(build_certificate(root, 1..4)));
+    cluster.run_for(1_000);
+    let rival = cluster.nodes[0].finality.build_statement((&cluster.branch_tips[1]).into(), Phase::Prepare);
+    for signer_index in [2, 3] {
+        assert!(!cluster.signed.contains(&(0, rival)));
+        cluster.inject_message(0, ConsensusMessage::Attestation(build_attestation(rival, signer_index)));
+        cluster.run_for(50);
+    }
+    assert!(cluster.signed.contains(&(0, rival)));
+}
+
+#[test]
+fn tie_break_signers_are_drawn_by_weight() {
+    let mut checkpoint = Checkpoint::from_genesis(&build_genesis(2, 10));
+    checkpoint.table.signers[1].weight = 3;
+    let draw_count =
+        (0..4_000).filter(|&height| draw_tie_break_signer(&checkpoint, height) == Some(derive_key(0))).count();
+    assert!((850..1_150).contains(&draw_count), "a quarter of the weight won {draw_count} of 4000 draws");
+}
