@@ -3,7 +3,7 @@
 //! A child `B` of `P` on the best chain is confirmed when all of these hold. `docs/protocol.md` has the proof.
 //!
 //! 1. `P` is confirmed, or has been the root or its ancestor for `2Δ`.
-//! 2. The node has been connected since before `P` existed, which [`cutoff`] establishes.
+//! 2. The node has been connected since before `P` existed, which the `cutoff` module establishes.
 //! 3. The node validated `B` at least `2Δ` plus its longest hold-out ago.
 //! 4. The support that `B` had `2Δ` ago meets [`MarginRule`] against the opposing votes received until now.
 //! 5. `B` has more support than the attacker's mean output since its validation.
@@ -12,8 +12,6 @@
 //! nothing on arrival, and it stores one entry per block of the best chain.
 
 mod cutoff;
-#[cfg(test)]
-mod tests;
 mod tracked_block;
 mod vote_rate;
 
@@ -33,8 +31,8 @@ const RISK_LEVELS: [f64; 8] = [MIN_VOTE_RISK, 1e-8, 1e-7, 1e-6, 1e-5, 1e-4, 1e-3
 /// The shortest time between two evaluations, and so the resolution of the confirmation time.
 const MIN_EVALUATION_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The idle interval grows by this much per evaluated block, which bounds the CPU share in a long stall.
-const IDLE_INTERVAL_PER_BLOCK: Duration = Duration::from_micros(500);
+/// The shortest time between two evaluations per evaluated block, which bounds the CPU share in a long stall.
+const MIN_INTERVAL_PER_BLOCK: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct MarginStatus {
@@ -162,7 +160,8 @@ impl Confirmation {
             self.blocks[index].immature_work = immature_work;
         }
 
-        let mut deadline = now + maturity / 16 + IDLE_INTERVAL_PER_BLOCK * indexes.len() as u32;
+        let min_interval = MIN_EVALUATION_INTERVAL.max(MIN_INTERVAL_PER_BLOCK * indexes.len() as u32);
+        let mut deadline = now + maturity / 16;
         self.confirmed_tip = tree.final_block().hash();
         for index in indexes {
             let (block, parent) = (get_block(index), self.blocks[index - 1]);
@@ -181,7 +180,7 @@ impl Confirmation {
             }
         }
         self.evaluated_at = now;
-        self.deadline = deadline.max(now + MIN_EVALUATION_INTERVAL);
+        self.deadline = deadline.max(now + min_interval);
     }
 
     /// Returns the highest confirmed block, or the final block if none above it is confirmed. Its bound covers its

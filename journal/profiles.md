@@ -1,0 +1,36 @@
+# Choosing k, T and the thetas
+
+The target is a p99 submit-to-final of 15 s at actual delays of 0.3 to 1 s, with at most 512 votes/s. All figures are
+computed, with votes at their mean rate and no rival blocks: `cargo run -p nilvara-risk --example compare_profiles`.
+
+Seconds from submission to finality for a transfer that just misses a block, which approximates p99:
+
+| `k` | `T` | Votes/s | Delay 0.35 s | 0.6 s | 1 s | 0.35 s, silent attacker |
+|---|---|---|---|---|---|---|
+| 512 | 2 s | 256 | 11.6 | 13.9 | 17.7 | 13.0 |
+| 1024 | 2 s | 512 | 11.2 | 13.6 | 17.3 | 12.5 |
+| 256 | 1 s | 256 | 10.4 | 12.8 | 16.5 | 11.4 |
+| **512** | **1 s** | 512 | 10.1 | 12.4 | 16.1 | 11.0 |
+| 1024 | 1 s | 1024 | 9.9 | 12.2 | 15.9 | 10.7 |
+| 256 | 0.5 s | 512 | 9.5 | 11.8 | 15.6 | 10.2 |
+| 128 | 0.25 s | 512 | 9.2 | 11.6 | 15.3 | 9.9 |
+
+The actual delay dominates: each 100 ms costs 0.93 s, and no candidate meets 15 s if every message takes 1 s. The chosen
+profile needs a typical delay under 0.88 s. Doubling the vote rate, which looked like the main lever, gains only 0.3 s.
+Halving `T` from 2 s gains 1.15 s.
+
+`fast` is `k` = 512 and `T` = 1 s. The next halving gains 0.6 s, but each block costs every node 1,600 signatures from 800
+signers, and it makes 42% more blocks at a 0.35 s delay. It pays only if that load adds under 60 ms of delay, which a
+formula cannot tell. Likewise, `k` = 256 at 1 s wins if half the vote traffic saves over 35 ms.
+
+`one-block` keeps `k` = 1024. It confirms in 11.6 s at a 0.35 s delay and 14.5 s at 1 s, inside its 15 s interval.
+`k` = 2048 would gain 1.0 s.
+
+`tune_thetas` searches two significant digits for the least required support at a delay of `Δ/4`. The optimum is flat:
+`fast`'s values lose 0.09 s at a 2 s delay.
+
+| Profile | `start_theta` | `margin_theta` |
+|---|---|---|
+| `fast` | 0.25 | 0.11 |
+| `one-block` | 0.19 | 0.18 |
+| `k51` | 0.57 | 0.41 |
