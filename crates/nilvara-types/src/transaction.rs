@@ -21,6 +21,7 @@ pub struct Transfer {
     pub recipient: PublicKey,
     pub asset: AssetId,
     pub amount: Amount,
+    #[borsh(deserialize_with = "decode_reference")]
     pub reference: String,
 }
 
@@ -40,6 +41,7 @@ pub struct ExchangeTerms {
     pub taker_sequence: u64,
     /// The last height at which the exchange can settle.
     pub expiry_height: u64,
+    #[borsh(deserialize_with = "decode_reference")]
     pub reference: String,
 }
 
@@ -76,6 +78,7 @@ pub struct TransactionBody {
     pub expiry_height: u64,
     /// The fee for the whole transaction, in the native asset.
     pub fee: Amount,
+    #[borsh(deserialize_with = "decode_operations")]
     pub operations: Vec<Operation>,
 }
 
@@ -242,9 +245,37 @@ impl BorshSerialize for Transaction {
     }
 }
 
+fn convert_error(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, error)
+}
+
+/// Decodes a length prefix, and refuses one above `limit` before anything is allocated for it.
+fn decode_length(
+    reader: &mut impl io::Read,
+    limit: usize,
+    create_error: fn(usize) -> TransactionFormatError,
+) -> io::Result<usize> {
+    let length = u32::deserialize_reader(reader)? as usize;
+    if length <= limit { Ok(length) } else { Err(convert_error(create_error(length))) }
+}
+
+fn decode_reference(reader: &mut impl io::Read) -> io::Result<String> {
+    let mut bytes = vec![0; decode_length(reader, MAX_REFERENCE_BYTES, TransactionFormatError::ReferenceLength)?];
+    reader.read_exact(&mut bytes)?;
+    String::from_utf8(bytes).map_err(convert_error)
+}
+
+fn decode_operations(reader: &mut impl io::Read) -> io::Result<Vec<Operation>> {
+    let operation_count = decode_length(reader, MAX_OPERATIONS, TransactionFormatError::OperationCount)?;
+    let mut operations = Vec::with_capacity(operation_count);
+    for _ in 0..operation_count {
+        operations.push(Operation::deserialize_reader(reader)?);
+    }
+    Ok(operations)
+}
+
 impl BorshDeserialize for Transaction {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let convert_error = |error| io::Error::new(io::ErrorKind::InvalidData, error);
         let version = u8::deserialize_reader(reader)?;
         if version != TRANSACTION_VERSION {
             return Err(convert_error(TransactionFormatError::Version(version)));

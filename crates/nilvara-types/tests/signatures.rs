@@ -1,0 +1,103 @@
+//! Single and batch verification must agree on every input, or nodes that batch differently would disagree on a block.
+
+use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
+use nilvara_types::*;
+use sha2::{Digest, Sha512};
+
+const MESSAGE: Hash = Hash([7; 32]);
+
+fn create_claim(key: [u8; 32], r: [u8; 32], s: [u8; 32]) -> SignatureClaim {
+    SignatureClaim { key: PublicKey(key), message: MESSAGE, signature: Signature([r, s].concat().try_into().unwrap()) }
+}
+
+fn create_valid_claim(index: u64) -> SignatureClaim {
+    let key = SecretKey::derive_insecure("signatures", index);
+    SignatureClaim { key: key.public_key(), message: MESSAGE, signature: key.sign(&MESSAGE) }
+}
+
+/// Checks each claim alone, repeated, and among enough valid claims for each of the two multiscalar algorithms.
+fn assert_verdicts(claims: impl IntoIterator<Item = SignatureClaim>, expected: bool) {
+    let valid_claims: Vec<_> = (0..100).map(create_valid_claim).collect();
+    for claim in claims {
+        assert_eq!(claim.is_valid(), expected, "{claim:?}");
+        for others in [&[], &[claim][..], &valid_claims[..3], &valid_claims] {
+            assert_eq!(verify_batch(&[others, &[claim]].concat()), expected, "{claim:?} with {} others", others.len());
+        }
+    }
+}
+
+/// Returns every encoding of the points of small order: either sign bit, with y or y + p where that fits.
+fn list_small_order_encodings() -> Vec<[u8; 32]> {
+    let unreduced = [0xed, 0xee].map(|low_byte| std::array::from_fn(|index| if index == 0 { low_byte } else { 0xff }));
+    let mut encodings = Vec::new();
+    for mut bytes in EIGHT_TORSION.iter().map(|point| point.compress().0).chain(unreduced) {
+        for _ in 0..2 {
+            bytes[31] ^= 0x80;
+            assert!(CompressedEdwardsY(bytes).decompress().unwrap().is_small_order());
+            encodings.push(bytes);
+        }
+    }
+    encodings.sort_unstable();
+    encodings.dedup();
+    encodings
+}
+
+#[test]
+fn small_order_and_noncanonical_points_are_valid() {
+    let encodings = list_small_order_encodings();
+    assert_eq!(encodings.len(), 14);
+    assert_verdicts(
+        encodings.iter().flat_map(|&key| encodings.iter().map(move |&r| create_claim(key, r, [0; 32]))),
+        true,
+    );
+}
+
+#[test]
+fn torsion_components_in_the_key_and_the_nonce_are_valid() {
+    let (secret, nonce) = (Scalar::from(1234_u64), Scalar::from(5678_u64));
+    let claims = (0..64).map(|index| {
+        let key = (EdwardsPoint::mul_base(&secret) + EIGHT_TORSION[index / 8]).compress().0;
+        let r = (EdwardsPoint::mul_base(&nonce) + EIGHT_TORSION[index % 8]).compress().0;
+        let challenge = Scalar::from_hash(Sha512::new_with_prefix([r, key, MESSAGE.0].concat()));
+        create_claim(key, r, (nonce + challenge * secret).to_bytes())
+    });
+    assert_verdicts(claims, true);
+}
+
+#[test]
+fn unreduced_scalars_invalid_points_and_altered_fields_are_invalid() {
+    let valid = create_valid_claim(0);
+    let (key, &[r, s]) = (valid.key.0, valid.signature.0.as_chunks::<32>().0) else { unreachable!() };
+    let identity = EdwardsPoint::default().compress().0;
+    let mut group_order = (-Scalar::ONE).to_bytes();
+    group_order[0] += 1;
+    assert_eq!(Scalar::from_bytes_mod_order(group_order), Scalar::ZERO);
+    let off_curve = (0..=255).map(|byte| [byte; 32]).find(|&y| CompressedEdwardsY(y).decompress().is_none()).unwrap();
+    let claims = [
+        create_claim(identity, identity, group_order),
+        create_claim(off_curve, r, s),
+        create_claim(key, off_curve, s),
+        SignatureClaim { message: Hash::ZERO, ..valid },
+        SignatureClaim { key: create_valid_claim(1).key, ..valid },
+    ];
+    assert_verdicts(claims, false);
+
+    let shift_scalar = |shift: Scalar| create_claim(key, r, (Scalar::from_bytes_mod_order(s) + shift).to_bytes());
+    assert!(!verify_batch(&[Scalar::ONE, -Scalar::ONE].map(shift_scalar)), "two errors must not cancel");
+}
+
+#[test]
+fn address_round_trips_and_detects_any_single_substitution() {
+    let key = create_valid_claim(0).key;
+    let address = key.to_string();
+    assert_eq!((address.parse(), address.to_uppercase().parse()), (Ok(key), Ok(key)));
+    for index in 0..address.len() {
+        let mut altered = address.clone();
+        altered.replace_range(index..=index, if &address[index..=index] == "q" { "p" } else { "q" });
+        assert!(altered.parse::<PublicKey>().is_err(), "{altered}");
+    }
+    for (prefix, length, cause) in [("bc", 32, "prefix is bc"), ("nv", 31, "31 bytes")] {
+        let text = bech32::encode::<bech32::Bech32m>(bech32::Hrp::parse(prefix).unwrap(), &key.0[..length]).unwrap();
+        assert!(text.parse::<PublicKey>().unwrap_err().cause.contains(cause));
+    }
+}
