@@ -1,11 +1,14 @@
 //! The rules that execute the rewards and transactions of one block.
 
+use std::borrow::Borrow;
+
 use nilvara_types::{
     Amount, AssetId, Genesis, Operation, PublicKey, RejectionReason, Rejections, Transaction, TransactionBody,
 };
 
 use crate::{
-    InclusionError,
+    InclusionError, PayloadError,
+    prefetch::split_batches,
     state::{Delta, DeltaWriter, State},
     tables::{AccountIndex, CellKey, Field},
 };
@@ -56,6 +59,23 @@ impl<'a> Executor<'a> {
             writer.mint_reward(miner, genesis.vote_reward);
         }
         Self { genesis, writer, height, transaction_count: 0, rejections: Rejections::default() }
+    }
+
+    pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
+        self.writer.prefetch_batch(batch);
+    }
+
+    /// Appends `transactions` up to the first that the block cannot contain.
+    pub fn execute_transactions(&mut self, transactions: &[Transaction]) -> Result<(), PayloadError> {
+        for batch in split_batches(transactions) {
+            self.prefetch_batch(batch);
+            for transaction in batch {
+                let index = self.transaction_count as usize;
+                self.execute_transaction(transaction.body())
+                    .map_err(|cause| PayloadError::Transaction { index, cause })?;
+            }
+        }
+        Ok(())
     }
 
     /// Appends a transaction, which settles or is rejected. After an error the state is unchanged.

@@ -14,9 +14,10 @@ use crate::{
     block_tree::{BlockTree, TentativeBlock},
     execution::{Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
+    prefetch::{prefetch_senders, split_batches},
     selection::{omits_candidate, select_transactions},
     snapshot::ManifestBuilder,
-    state::{InitialState, LOCK_BATCH_SIZE, State},
+    state::{InitialState, State},
 };
 
 /// An executed payload whose block has no hash yet. Dropping it has no effect on the ledger.
@@ -120,12 +121,15 @@ impl Ledger {
     ) -> Vec<Result<Admission, AdmissionError>> {
         let tables = self.state.tables.read();
         let mut results = Vec::with_capacity(transactions.len());
-        self.update_mempool(transactions, |mempool, transaction| {
-            results.push(check_includable(&self.genesis, &tables, transaction.body()).and_then(|()| {
-                let fee_budget = self.state.overlay.get_fee_budget(&tables, &transaction.body().sender);
-                mempool.admit_transaction(transaction, origin, fee_budget, now)
-            }));
-        });
+        for batch in split_batches(transactions) {
+            prefetch_senders(&tables, &self.state.overlay, batch);
+            self.update_mempool(batch, |mempool, transaction| {
+                results.push(check_includable(&self.genesis, &tables, transaction.body()).and_then(|()| {
+                    let fee_budget = self.state.overlay.get_fee_budget(&tables, &transaction.body().sender);
+                    mempool.admit_transaction(transaction, origin, fee_budget, now)
+                }));
+            });
+        }
         results
     }
 
@@ -143,9 +147,11 @@ impl Ledger {
         let timeout = self.mempool.read().limits.stale_timeout;
         let Some(arrived_by) = now.checked_sub(timeout).filter(|_| now >= self.next_eviction_time) else { return 0 };
         self.next_eviction_time = now + timeout / 4;
-        let ids = self.mempool.read().list_stale(&self.state.tables.read(), &self.state.overlay, arrived_by);
-        self.update_mempool(&ids, |mempool, id| mempool.remove_entries(get_slot(id), |other| other == id));
-        ids.len()
+        let stale = self.mempool.read().list_stale(&self.state.tables.read(), &self.state.overlay, arrived_by);
+        self.update_mempool(&stale, |mempool, transaction| {
+            mempool.remove_entries(get_slot(transaction.id()), |id| id == transaction.id());
+        });
+        stale.len()
     }
 
     /// Selects and executes the transactions of a child of `parent`.
@@ -166,7 +172,7 @@ impl Ledger {
             Selection::Given(transactions) => transactions.iter().collect(),
         };
         let mut executor = Executor::new(&self.genesis, &mut self.state, height, rewarded_miners);
-        let transactions = select_transactions(&mut executor, candidates, self.genesis.parameters.max_payload_bytes);
+        let transactions = select_transactions(&mut executor, &candidates, self.genesis.parameters.max_payload_bytes);
         let (delta, rejections) = executor.into_results();
         drop(mempool);
         let manifest = self.build_manifest_if_due(height);
@@ -298,9 +304,7 @@ impl Ledger {
 
         self.tree.activate_branch(&mut self.state, &parent)?;
         let mut executor = Executor::new(&self.genesis, &mut self.state, height, &block.body().list_rewarded_miners());
-        let result = transactions.iter().enumerate().try_for_each(|(index, transaction)| {
-            executor.execute_transaction(transaction.body()).map_err(|cause| PayloadError::Transaction { index, cause })
-        });
+        let result = executor.execute_transactions(&transactions);
         let (delta, rejections) = executor.into_results();
         let manifest = result
             .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
@@ -353,11 +357,12 @@ impl Ledger {
         });
     }
 
-    /// Calls `update` for each item, and lets readers in between batches.
-    fn update_mempool<T>(&self, items: &[T], mut update: impl FnMut(&mut Mempool, &T)) {
-        for batch in items.chunks(LOCK_BATCH_SIZE) {
+    /// Calls `update` for each transaction, and releases the lock between batches.
+    fn update_mempool(&self, transactions: &[Transaction], mut update: impl FnMut(&mut Mempool, &Transaction)) {
+        for batch in split_batches(transactions) {
+            self.mempool.read().prefetch_batch(batch);
             let mut mempool = self.mempool.write();
-            batch.iter().for_each(|item| update(&mut mempool, item));
+            batch.iter().for_each(|transaction| update(&mut mempool, transaction));
         }
     }
 }

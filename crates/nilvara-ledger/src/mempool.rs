@@ -4,7 +4,8 @@
 //! the limit. An admitted transaction leaves when a final block consumes its slot, or when it is evicted as stale.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, hash_map},
+    collections::{BTreeMap, hash_map},
+    hint::black_box,
     ops::RangeInclusive,
     sync::Arc,
     time::Duration,
@@ -17,6 +18,7 @@ use smallvec::SmallVec;
 use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
     admission::{MAX_SLOT_CANDIDATES, estimate_memory},
+    sequence_runs::SequenceRuns,
     state::Overlay,
     tables::{Field, Tables},
 };
@@ -74,7 +76,7 @@ struct Entry {
     arrival: Arrival,
     /// `None` for a transaction that is known from blocks only.
     origin: Option<Origin>,
-    blocks: SmallVec<[BlockReference; 2]>,
+    blocks: SmallVec<[BlockReference; 1]>,
 }
 
 #[derive(Default)]
@@ -82,7 +84,7 @@ struct Sender {
     waiting_bytes: usize,
     pending_fees: u128,
     /// The (lane, sequence) of each pending slot.
-    sequences: BTreeSet<(u16, u64)>,
+    sequences: SequenceRuns,
 }
 
 /// What is derived from the entries.
@@ -99,7 +101,7 @@ impl Indexes {
         let body = entry.transaction.body();
         let sender = self.senders.entry(body.sender).or_default();
         sender.pending_fees += u128::from(body.fee);
-        sender.sequences.insert((body.lane, body.sequence));
+        sender.sequences.insert(body.lane, body.sequence);
         self.entry_count += 1;
         if entry.blocks.is_empty() {
             self.add_waiting(entry);
@@ -115,7 +117,7 @@ impl Indexes {
         let sender = self.get_sender(entry);
         sender.pending_fees -= u128::from(body.fee);
         if is_last_of_slot {
-            sender.sequences.remove(&(body.lane, body.sequence));
+            sender.sequences.remove(body.lane, body.sequence);
             if sender.sequences.is_empty() {
                 self.senders.remove(&body.sender);
             }
@@ -154,6 +156,16 @@ impl Mempool {
         Self { limits, ..Self::default() }
     }
 
+    /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].
+    pub fn prefetch_batch(&self, batch: &[Transaction]) {
+        for transaction in batch {
+            black_box(self.slots.get(&get_slot(transaction.id())).map(|entries| entries[0].blocks.len()));
+        }
+        for transaction in batch {
+            black_box(self.indexes.senders.get(&transaction.body().sender).map(|sender| sender.waiting_bytes));
+        }
+    }
+
     /// Checks that there is room for a transaction that is not pending.
     pub fn check_capacity(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
         let (body, new_sender) = (transaction.body(), Sender::default());
@@ -167,7 +179,7 @@ impl Mempool {
             return Err(AdmissionError::Full);
         }
         let fits_share = |factor| sender.waiting_bytes + byte_count <= free_bytes.saturating_mul(factor);
-        let fills_gap = || sender.sequences.range((body.lane, body.sequence)..=(body.lane, u64::MAX)).next().is_some();
+        let fills_gap = || sender.sequences.contains_at_or_after(body.lane, body.sequence);
         if fits_share(SENDER_SHARE_FACTOR) || (fits_share(GAP_SHARE_FACTOR) && fills_gap()) {
             Ok(())
         } else {
@@ -258,9 +270,9 @@ impl Mempool {
     }
 
     /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or an unpayable fee.
-    pub fn list_stale(&self, tables: &Tables, overlay: &Overlay, arrived_by: Duration) -> Vec<TransactionId> {
+    pub fn list_stale(&self, tables: &Tables, overlay: &Overlay, arrived_by: Duration) -> Vec<Transaction> {
         let senders: HashSet<_> = self.list_waiting(arrived_by).map(|transaction| &transaction.body().sender).collect();
-        let mut stale_ids = Vec::new();
+        let mut stale_transactions = Vec::new();
         for sender in senders {
             let fee_budget = overlay.get_fee_budget(tables, sender);
             for (lane, sequences) in self.list_pending_sequences(sender) {
@@ -273,25 +285,16 @@ impl Mempool {
                             && entry.blocks.is_empty()
                             && entry.arrival <= Arrival::last_at(arrived_by)
                     });
-                    stale_ids.extend(stale_entries.map(|entry| *entry.transaction.id()));
+                    stale_transactions.extend(stale_entries.map(|entry| entry.transaction.clone()));
                     is_reachable = entries.iter().any(is_executable);
                 }
             }
         }
-        stale_ids
+        stale_transactions
     }
 
     pub fn list_pending_sequences(&self, sender: &PublicKey) -> Vec<(u16, RangeInclusive<u64>)> {
-        let mut runs: Vec<(u16, RangeInclusive<u64>)> = Vec::new();
-        for &(lane, sequence) in self.indexes.senders.get(sender).iter().flat_map(|sender| &sender.sequences) {
-            match runs.last_mut() {
-                Some((run_lane, run)) if *run_lane == lane && run.end() + 1 == sequence => {
-                    *run = *run.start()..=sequence
-                }
-                _ => runs.push((lane, sequence..=sequence)),
-            }
-        }
-        runs
+        self.indexes.senders.get(sender).iter().flat_map(|sender| sender.sequences.list_runs()).collect()
     }
 
     pub fn is_pending(&self, id: &TransactionId) -> bool {

@@ -10,6 +10,7 @@ use crate::{
     ExecutedPayload, InclusionError,
     execution::{Executor, count_payload_bytes, list_credits},
     mempool::{Slot, get_slot},
+    prefetch::split_batches,
     state::State,
     tables::Field,
 };
@@ -27,15 +28,16 @@ pub enum Selection<'a> {
 
 /// Executes `candidates` in order, deferring each one that follows a gap until its predecessor has executed. Returns
 /// the executed transactions.
-pub fn select_transactions<'a>(
+pub fn select_transactions(
     executor: &mut Executor,
-    candidates: impl IntoIterator<Item = &'a Transaction>,
+    candidates: &[&Transaction],
     mut free_bytes: u64,
 ) -> Vec<Transaction> {
     let mut deferred: HashMap<Slot, SmallVec<[&Transaction; 2]>> = HashMap::default();
     let (mut selected, mut ready) = (Vec::new(), Vec::new());
-    for candidate in candidates {
-        ready.push(candidate);
+    for batch in split_batches(candidates) {
+        executor.prefetch_batch(batch);
+        ready.extend(batch.iter().rev().copied());
         while let Some(transaction) = ready.pop() {
             let Some(remaining_bytes) = free_bytes.checked_sub(transaction.encoded_length() as u64) else { continue };
             let slot = get_slot(transaction.id());

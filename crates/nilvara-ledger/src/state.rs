@@ -3,19 +3,22 @@
 //! A block's [`Delta`] lists differences modulo 2^64. Differences commute, so the overlay is the sum of the active
 //! branch's deltas: a delta joins or leaves it at either end, and a read costs one look-up at any branch length.
 
-use std::{collections::hash_map::Entry, sync::Arc};
+use std::{borrow::Borrow, collections::hash_map::Entry, sync::Arc};
 
 use foldhash::HashMap;
-use nilvara_types::{Amount, AssetId, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey, compute_opening_balances_hash};
+use nilvara_types::{
+    Amount, AssetId, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, compute_opening_balances_hash,
+};
 use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 
 use crate::{
     GenesisError,
+    prefetch::{prefetch_recipients, prefetch_senders},
     tables::{AccountIndex, CellIndex, CellKey, Field, RowCounts, Tables},
 };
 
-/// The number of rows or mempool entries that the writer changes under one acquisition of a write lock.
-pub const LOCK_BATCH_SIZE: usize = 1024;
+/// The number of rows that the writer appends under one acquisition of a write lock.
+const LOCK_BATCH_SIZE: usize = 1024;
 
 /// The effect of one block on the state of its parent.
 pub struct Delta {
@@ -183,6 +186,11 @@ pub struct DeltaWriter<'a> {
 }
 
 impl DeltaWriter<'_> {
+    pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
+        prefetch_senders(&self.tables, self.overlay, batch);
+        prefetch_recipients(&self.tables, self.overlay, batch);
+    }
+
     pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
         self.tables.find_account(key)
     }

@@ -37,7 +37,7 @@ pub struct Cell {
 pub struct Account {
     pub key: PublicKey,
     /// The account's first cells in creation order, padded with [`NO_CELL`].
-    inline_cells: [CellIndex; INLINE_CELL_COUNT],
+    pub inline_cells: [CellIndex; INLINE_CELL_COUNT],
 }
 
 impl Account {
@@ -92,6 +92,11 @@ impl Tables {
         self.account_indexes
             .find(self.hasher.hash_one(key), |&index| self.accounts[index as usize].key == *key)
             .copied()
+    }
+
+    /// Returns the likely index of `key` without reading any row. For prefetching only.
+    pub fn guess_account(&self, key: &PublicKey) -> Option<AccountIndex> {
+        self.account_indexes.find(self.hasher.hash_one(key), |_| true).copied()
     }
 
     pub fn find_cell(&self, key: CellKey) -> Option<CellIndex> {
