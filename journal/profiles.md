@@ -34,3 +34,22 @@ formula cannot tell. Likewise, `k` = 256 at 1 s wins if half the vote traffic sa
 | `fast` | 0.25 | 0.11 |
 | `one-block` | 0.19 | 0.18 |
 | `k51` | 0.57 | 0.41 |
+
+## Check against the engine
+
+Simulated with `nilvara_sim::Cluster`: 40 honest nodes, seed 1, uniform delays, no bandwidth or CPU cost, one run of 85
+to 226 blocks per cell. Seconds from a block's proposal to its finality, p50 / p99:
+
+| `k` | `T` | Delay 0.1 to 0.6 s | Delay 0.3 to 1 s |
+|---|---|---|---|
+| 512 | 2 s | 8.7 / 11.2 | 10.7 / 12.7 |
+| 256 | 1 s | 8.6 / 10.8 | 10.7 / 12.7 |
+| **512** | **1 s** | 8.2 / 10.1 | 10.3 / 13.0 |
+| 256 | 0.5 s | 8.2 / 10.8 | 10.3 / 13.1 |
+| 1024 | 15 s | 12.4 / 13.2 | 14.4 / 16.2 |
+| 51 | 15 s | 33.4 / 42.6 | 36.2 / 44.7 |
+
+The medians are within 0.7 s of the formula. The tail is not: p99 is about 2 s above the median, so the first table is
+optimistic. The likely cause is rival honest blocks, whose support reaches 330 to 400 votes at p99 in `fast`. Each such
+vote adds 2.2 to the required support. A shorter `T` has more of them, which takes back much of the gain of 0.5 s blocks.
+The next lever for p99 is therefore the proposing policy, not the margin.

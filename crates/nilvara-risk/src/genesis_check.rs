@@ -92,6 +92,9 @@ pub fn check_vote_margin(parameters: &Parameters) -> Result<(), GenesisError> {
 pub fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
     check_parameter_ranges(parameters)?;
     check_vote_margin(parameters)?;
+    let min_heights = estimate_confirmation_time(parameters).as_millis() as u64 / parameters.block_interval_ms + 2;
+    let expected = format!("at least {min_heights}, or blocks are stalled while their ancestors await confirmation");
+    check_field(parameters.stall_heights >= min_heights, "stall_heights", parameters.stall_heights, &expected)?;
     let Parameters { attacker_share, risk_bound, .. } = *parameters;
     let sample = SignerSample::from_full_window(parameters);
     let signer_risk = compute_signer_risk(parameters, &sample);

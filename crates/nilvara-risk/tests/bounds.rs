@@ -135,6 +135,7 @@ fn a_bad_genesis_is_refused_with_its_cause() {
     assert_refused("votes_per_block is 0", |genesis| genesis.parameters.votes_per_block = 0);
     assert_refused("block_interval_ms is 0", |genesis| genesis.parameters.block_interval_ms = 0);
     assert_refused("epoch_length", |genesis| genesis.parameters.epoch_length = u64::MAX);
+    assert_refused("stall_heights is 4, expected at least 9", |genesis| genesis.parameters.stall_heights = 4);
     assert_refused("below 1/3", |genesis| genesis.parameters.attacker_share = 0.34);
     assert_refused("attacker_share is NaN", |genesis| genesis.parameters.attacker_share = f64::NAN);
     assert_refused("risk_bound is 0.0", |genesis| genesis.parameters.risk_bound = 0.0);

@@ -144,7 +144,8 @@ impl Confirmation {
         // Blocks up to a mature root with the smallest bound affect no result.
         let skippable_count = self.achieved_heights[0].saturating_sub(self.base_height) as usize;
         let skippable_blocks = self.blocks.iter().skip(1).take(skippable_count);
-        let first_index = 1 + skippable_blocks.take_while(|tracked| tracked.is_mature_root(now, maturity)).count();
+        let first_index =
+            1 + skippable_blocks.take_while(|tracked| tracked.is_mature_root(self.evaluated_at, maturity)).count();
         let indexes = first_index..self.blocks.len();
         let get_block =
             |index: usize| tree.get_best_block(self.base_height + index as u64).expect("the best chain was followed");
