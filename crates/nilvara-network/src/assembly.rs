@@ -30,11 +30,13 @@ pub struct Assembly {
     pub manifest: Arc<Manifest>,
     pub verified_chunk_count: usize,
     pub verified_bytes: u64,
+    /// Whether the cache initially had at least three quarters of the transactions, or all but one chunk's worth.
+    pub is_mostly_cached: bool,
     salt: Salt,
     transactions: Vec<Option<Transaction>>,
     /// The index of each key that no cached transaction has matched.
     unmatched_keys: HashMap<u64, u32>,
-    scanned_position: u64,
+    scanned_position: Option<u64>,
     chunks: Vec<ChunkState>,
     filled_chunks: Vec<usize>,
 }
@@ -47,11 +49,12 @@ impl Assembly {
         Self {
             verified_chunk_count: 0,
             verified_bytes: 0,
+            is_mostly_cached: false,
             salt: Salt::new(block),
             transactions: vec![None; keys.len()],
             chunks: chunks.map(|keys| ChunkState::Open { missing_count: keys.len() }).collect(),
             unmatched_keys: keys.into_iter().zip(0..).collect(),
-            scanned_position: 0,
+            scanned_position: None,
             filled_chunks: Vec::new(),
             manifest,
         }
@@ -66,18 +69,13 @@ impl Assembly {
         chunk_index << exponent..((chunk_index + 1) << exponent).min(self.transactions.len())
     }
 
-    /// Returns whether the cache has supplied at least three quarters of the transactions, or all but a few.
-    pub fn is_mostly_cached(&self) -> bool {
-        self.unmatched_keys.len() <= (self.transactions.len() / 4).max(1 << self.manifest.chunk_exponent)
-    }
-
     pub fn has_pending_work(&self) -> bool {
         !self.filled_chunks.is_empty()
     }
 
     /// Takes the transactions that have entered `cache` since the last call, and verifies some filled chunks.
     pub fn fill_from_cache(&mut self, cache: &mut ItemCache<Transaction>) {
-        for entry in cache.iter_mut_since(self.scanned_position) {
+        for entry in cache.iter_mut_since(self.scanned_position.unwrap_or(0)) {
             if self.unmatched_keys.is_empty() {
                 break;
             }
@@ -86,7 +84,10 @@ impl Assembly {
                 self.fill_index(index as usize, &entry.item);
             }
         }
-        self.scanned_position = cache.get_end_position();
+        if self.scanned_position.replace(cache.get_end_position()).is_none() {
+            let max_missing_count = (self.transactions.len() / 4).max(1 << self.manifest.chunk_exponent);
+            self.is_mostly_cached = self.unmatched_keys.len() <= max_missing_count;
+        }
         for _ in 0..MAX_CHUNKS_PER_POLL {
             let Some(chunk_index) = self.filled_chunks.pop() else { break };
             self.verify_chunk(chunk_index);

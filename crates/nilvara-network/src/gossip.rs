@@ -198,7 +198,7 @@ impl<T: Item> Gossip<T> {
         self.received_count += 1;
         self.distinct_count += u64::from(is_new);
         entry.holders.insert(slot);
-        if !entry.is_delivered {
+        if needs_delivery(context, entry) {
             entry.arrival = Arrival::Pushed { slot: slot as u8 };
             if let Some(pull) = self.pulls.get(&(entry.fingerprint as ItemId)) {
                 entry.holders = entry.holders.union(pull.announcers);
@@ -224,7 +224,8 @@ impl<T: Item> Gossip<T> {
     fn handle_announcement(&mut self, context: &Context, slot: Slot, tree: TreeId, id: ItemId) {
         if let Some(entry) = self.cache.get_mut(id) {
             entry.holders.insert(slot);
-            if !entry.is_delivered {
+            if needs_delivery(context, entry) {
+                entry.arrival = Arrival::Pushed { slot: slot as u8 };
                 self.deliveries.push(create_delivery(context, slot, tree, entry));
             }
         } else if let Some(pull) = self.pulls.get_mut(&id) {
@@ -332,6 +333,11 @@ impl<T: Item> Gossip<T> {
             self.pulls.remove(&id);
         }
     }
+}
+
+/// An item that the node refused some time ago, for example at a full mempool, is offered to it again.
+fn needs_delivery<T>(context: &Context, entry: &Entry<T>) -> bool {
+    !entry.is_delivered || !entry.is_published && entry.get_age(context.now) >= REDELIVERY_AGE
 }
 
 fn create_delivery<T: Item>(context: &Context, slot: Slot, tree: TreeId, entry: &mut Entry<T>) -> Delivery<T> {

@@ -159,7 +159,7 @@ impl PayloadFetch {
         let (now, round_trip) = (context.now, context.get_round_trip(slot));
         provider.requests.retain(|_, request| now < request.expiry_time);
         let mut overdue_times = provider.requests.values().filter_map(|request| request.overdue_time);
-        let is_small = assembly.is_mostly_cached();
+        let is_small = assembly.is_mostly_cached;
         *request_count += if is_small { 0 } else { overdue_times.clone().count() };
         if provider.is_faulty || overdue_times.any(|overdue_time| now >= overdue_time) {
             return;

@@ -106,3 +106,56 @@ impl Demultiplexer {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Hash, encode};
+
+    use super::*;
+    use crate::frame::{ControlFrame, PayloadFrame, SyncFrame};
+
+    fn create_response(byte_count: usize) -> Frame {
+        Frame::Sync(SyncFrame::Response(1, vec![5; byte_count]))
+    }
+
+    #[test]
+    fn a_frame_of_higher_priority_interrupts_a_long_frame() {
+        let (mut multiplexer, mut demultiplexer) = (Multiplexer::default(), Demultiplexer::default());
+        let (mut buffer, mut frames) = (vec![0; MAX_RECORD_BYTES], Vec::new());
+        let query = Frame::Payload(Hash::ZERO, PayloadFrame::Query { needs_manifest: true });
+        assert!(multiplexer.push_frame(&create_response(1 << 20)));
+        for record_index in 0..20 {
+            let length = multiplexer.pop_record(&mut buffer);
+            demultiplexer.push_record(Channel::Bulk, &buffer[..length], &mut frames).unwrap();
+            assert!(record_index != 3 || multiplexer.push_frame(&query));
+        }
+        let received: Vec<_> = frames.into_iter().map(|frame| encode(&frame.unwrap())).collect();
+        assert!(received == [encode(&query), encode(&create_response(1 << 20))]);
+    }
+
+    #[test]
+    fn an_oversized_frame_and_a_frame_at_a_full_queue_are_dropped() {
+        let mut multiplexer = Multiplexer::default();
+        assert!(!multiplexer.push_frame(&create_response(9 << 20)));
+        assert_eq!(multiplexer.count_queued_bytes(), 0);
+        assert_eq!((0..10).filter(|_| multiplexer.push_frame(&create_response(4 << 20))).count(), 8);
+        assert!(multiplexer.push_frame(&Frame::Control(ControlFrame::Ping(0))));
+    }
+
+    #[test]
+    fn invalid_framing_is_fatal_and_an_invalid_frame_is_not() {
+        let push_record = |record: &[u8]| {
+            let mut frames = Vec::new();
+            Demultiplexer::default().push_record(Channel::Consensus, record, &mut frames).map(|()| frames)
+        };
+        for (record, expected) in [
+            (&[9][..], "has no stream 9"),
+            (&[2], "has no stream 2"),
+            (&[0, 255, 255, 255, 255], "the limit is 524288"),
+            (&[0, 1, 0, 0, 0, 3], "does not belong to stream 0"),
+        ] {
+            assert!(push_record(record).unwrap_err().to_string().contains(expected), "{expected}");
+        }
+        assert!(matches!(push_record(&[0, 2, 0, 0, 0, 0, 99]).unwrap()[..], [Err(_)]));
+    }
+}

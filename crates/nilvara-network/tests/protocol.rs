@@ -1,0 +1,369 @@
+//! The state machines in a seeded simulation. All times are simulated.
+
+#[path = "support/fixtures.rs"]
+mod fixtures;
+#[path = "support/simulation.rs"]
+mod simulation;
+
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+
+use fixtures::{create_attestation, create_block, create_transaction, create_vote};
+use nilvara_config::{GossipStrategy, NetworkConfig, PayloadEncoding};
+use nilvara_network::{Action, Availability, BlockFrame, Command, Event, Frame, PayloadFrame, TransactionKeys};
+use nilvara_types::{Block, BlockBody, Certificate, ConsensusMessage, Hash, Signature, Transaction, encode};
+use rand::{RngExt, seq::IndexedRandom};
+use simulation::{Simulation, parse_node_index};
+
+const NODE_COUNT: usize = 32;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// What the nodes did during a run.
+struct Trace {
+    /// By node index.
+    events: Vec<Vec<Event>>,
+    frames: Vec<Frame>,
+}
+
+impl Trace {
+    fn list_messages(&self, node_index: usize) -> Vec<ConsensusMessage> {
+        let batches = self.events[node_index].iter().filter_map(|event| match event {
+            Event::Messages(messages) => Some(messages),
+            _ => None,
+        });
+        batches.flatten().map(|(_, message)| message.clone()).collect()
+    }
+
+    fn count_transactions(&self, node_index: usize) -> usize {
+        let counts = self.events[node_index].iter().map(|event| match event {
+            Event::Transactions { transactions, .. } => transactions.len(),
+            _ => 0,
+        });
+        counts.sum()
+    }
+
+    /// Panics if the node has completed a payload other than `expected`.
+    fn has_payload(&self, node_index: usize, expected: &[Transaction]) -> bool {
+        let payloads = self.events[node_index].iter().filter_map(|event| match event {
+            Event::PayloadComplete { payload, .. } => Some(payload),
+            _ => None,
+        });
+        payloads.inspect(|payload| assert!(payload.as_slice() == expected)).count() == 1
+    }
+}
+
+fn trace_run(simulation: &mut Simulation, duration: Duration) -> Trace {
+    let mut trace = Trace { events: vec![Vec::new(); simulation.nodes.len()], frames: Vec::new() };
+    simulation.run_for(duration, |_, node_index, action| match action {
+        Action::Deliver(event, _) => trace.events[node_index].push(event.clone()),
+        Action::Send(_, frame) => trace.frames.push(frame.clone()),
+        _ => {}
+    });
+    trace
+}
+
+fn connect_nodes(config: NetworkConfig, node_count: usize) -> Simulation {
+    let mut simulation = Simulation::new(config, node_count, 1);
+    simulation.run_for(20 * SECOND, |_, _, _| {});
+    simulation
+}
+
+fn create_transactions(sequences: Range<u64>) -> Vec<Transaction> {
+    sequences.map(|sequence| create_transaction(0, sequence, 1)).collect()
+}
+
+fn submit_transactions(simulation: &mut Simulation, node_index: usize, transactions: &[Transaction]) {
+    let command = Command::PublishTransactions { transactions: transactions.to_vec(), source: None };
+    simulation.nodes[node_index].protocol.handle_command(command);
+}
+
+fn broadcast_message(simulation: &mut Simulation, node_index: usize, message: ConsensusMessage) {
+    simulation.nodes[node_index].protocol.handle_command(Command::Broadcast { message, source: None });
+}
+
+fn publish_payload(simulation: &mut Simulation, node_index: usize, transactions: &[Transaction]) -> Arc<Block> {
+    let block = create_block(1, BlockBody::default(), transactions);
+    let command = Command::PublishPayload { block: block.clone(), payload: Arc::new(transactions.to_vec()) };
+    simulation.nodes[node_index].protocol.handle_command(command);
+    block
+}
+
+/// Node 0 proposes a block.
+fn spread_block(simulation: &mut Simulation, transactions: &[Transaction], duration: Duration) -> Trace {
+    let block = publish_payload(simulation, 0, transactions);
+    broadcast_message(simulation, 0, ConsensusMessage::Block(block));
+    trace_run(simulation, duration)
+}
+
+fn list_neighbors(simulation: &Simulation, node_index: usize) -> Vec<usize> {
+    let peers = simulation.nodes[node_index].protocol.list_peers();
+    peers.iter().map(|peer| parse_node_index(peer.address.as_ref().unwrap())).collect()
+}
+
+/// Returns how many nodes have a vote of node 1 after one second.
+fn count_reached_nodes(simulation: &mut Simulation) -> usize {
+    broadcast_message(simulation, 1, ConsensusMessage::Vote(create_vote(simulation.now.as_secs())));
+    let trace = trace_run(simulation, SECOND);
+    1 + (0..simulation.nodes.len()).filter(|&index| !trace.list_messages(index).is_empty()).count()
+}
+
+fn count_received_transactions(simulation: &Simulation) -> usize {
+    simulation.nodes.iter().map(|node| node.protocol.get_statistics().received_transaction_count as usize).sum()
+}
+
+#[test]
+fn discovery_from_one_address_builds_a_connected_graph_of_bounded_degree() {
+    for node_count in [2, 3, 8, 150] {
+        let mut simulation = connect_nodes(NetworkConfig::default(), node_count);
+        let NetworkConfig { outbound_peer_count, max_inbound_peer_count, .. } = NetworkConfig::default();
+        let degrees = outbound_peer_count.min(node_count - 1)..=outbound_peer_count + max_inbound_peer_count;
+        for index in 0..node_count {
+            let neighbors = list_neighbors(&simulation, index);
+            assert!(degrees.contains(&neighbors.len()), "node {index} has the neighbors {neighbors:?}");
+            assert_eq!(BTreeSet::from_iter(&neighbors).len(), neighbors.len());
+        }
+        assert_eq!(count_reached_nodes(&mut simulation), node_count);
+        assert!(trace_run(&mut simulation, 10 * SECOND).events.iter().all(Vec::is_empty), "the links keep changing");
+    }
+}
+
+#[test]
+fn a_long_partition_heals_within_ten_seconds() {
+    for minority_count in [1, 10, NODE_COUNT / 2] {
+        let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+        simulation.nodes[1..=minority_count].iter_mut().for_each(|node| node.side = 1);
+        trace_run(&mut simulation, 120 * SECOND);
+        assert_eq!(count_reached_nodes(&mut simulation), minority_count);
+        assert!(list_neighbors(&simulation, 0).len() >= NetworkConfig::default().outbound_peer_count);
+        simulation.nodes.iter_mut().for_each(|node| node.side = 0);
+        trace_run(&mut simulation, 9 * SECOND);
+        assert_eq!(count_reached_nodes(&mut simulation), NODE_COUNT);
+    }
+}
+
+#[test]
+fn restarted_nodes_reconnect_without_the_bootstrap_node() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+    simulation.nodes[0].side = 1;
+    (1..NODE_COUNT).for_each(|index| simulation.start_node(index));
+    trace_run(&mut simulation, 3 * SECOND);
+    assert_eq!(count_reached_nodes(&mut simulation), NODE_COUNT - 1);
+}
+
+#[test]
+fn every_strategy_delivers_each_item_once() {
+    for strategy in [GossipStrategy::Flood, GossipStrategy::Tree, GossipStrategy::Pull] {
+        let config = NetworkConfig { vote_gossip: strategy, transaction_gossip: strategy, ..NetworkConfig::default() };
+        let mut simulation = connect_nodes(config, NODE_COUNT);
+        for round in 0..3 {
+            let expected = ConsensusMessage::Attestation(create_attestation(round, 3));
+            broadcast_message(&mut simulation, 0, expected.clone());
+            submit_transactions(&mut simulation, 0, &create_transactions(round * 10..round * 10 + 10));
+            let trace = trace_run(&mut simulation, 2 * SECOND);
+            for index in 1..NODE_COUNT {
+                assert_eq!((trace.list_messages(index), trace.count_transactions(index)), (vec![expected.clone()], 10));
+            }
+        }
+        let copy_count = count_received_transactions(&simulation) as f64 / (30 * (NODE_COUNT - 1)) as f64;
+        assert_eq!(copy_count <= 1.3, strategy != GossipStrategy::Flood, "{strategy:?} has {copy_count} copies");
+    }
+}
+
+#[test]
+fn a_tree_recovers_when_a_quarter_of_the_nodes_turn_silent() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+    let honest_count = NODE_COUNT * 3 / 4;
+    for round in 0..4 {
+        simulation.nodes[honest_count..].iter_mut().for_each(|node| node.is_silent = round >= 2);
+        submit_transactions(&mut simulation, 0, &create_transactions(round * 10..round * 10 + 10));
+        let trace = trace_run(&mut simulation, 2 * SECOND);
+        assert!((1..honest_count).all(|index| trace.count_transactions(index) == 10), "round {round}");
+    }
+}
+
+#[test]
+fn a_republished_transaction_reaches_a_node_that_refused_it() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+    simulation.nodes[1].is_silent = true;
+    for _ in 0..2 {
+        submit_transactions(&mut simulation, 0, &create_transactions(0..1));
+        assert_eq!(trace_run(&mut simulation, 5 * SECOND).count_transactions(1), 1);
+    }
+}
+
+#[test]
+fn a_penalized_peer_cannot_suppress_a_vote_by_sending_it_first() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 3);
+    simulation.nodes.iter_mut().for_each(|node| node.is_silent = true);
+    let vote = ConsensusMessage::Vote(create_vote(1));
+    (1..3).for_each(|index| broadcast_message(&mut simulation, index, vote.clone()));
+    let trace = trace_run(&mut simulation, SECOND);
+    let [Event::Messages(messages)] = &trace.events[0][..] else { panic!("expected one delivery") };
+    simulation.nodes[0].protocol.handle_command(Command::Penalize { peer: messages[0].0, reason: String::new() });
+    assert_eq!(trace_run(&mut simulation, SECOND).list_messages(0), [vote]);
+}
+
+#[test]
+fn blocks_and_certificates_refer_to_gossiped_messages_and_fall_back_without_them() {
+    for restarts_receiver in [false, true] {
+        let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+        let votes: Vec<_> = (0..700).map(create_vote).collect();
+        let attestations: Vec<_> = (0..540).map(|index| create_attestation(1, index)).collect();
+        let messages = votes[5..].iter().copied().map(ConsensusMessage::Vote);
+        for message in messages.chain(attestations[5..].iter().copied().map(ConsensusMessage::Attestation)) {
+            broadcast_message(&mut simulation, 0, message);
+        }
+        if restarts_receiver {
+            simulation.start_node(1);
+            trace_run(&mut simulation, 2 * SECOND);
+        }
+        let signatures = Arc::new(attestations.iter().map(|signed| (signed.signer_index, signed.signature)).collect());
+        let certificate = Certificate { statement: attestations[0].statement, signatures };
+        let body = BlockBody { votes, certificates: vec![certificate.clone()], ..BlockBody::default() };
+        let expected =
+            [ConsensusMessage::Certificate(certificate), ConsensusMessage::Block(create_block(1, body, &[]))];
+        expected.iter().for_each(|message| broadcast_message(&mut simulation, 0, message.clone()));
+        let trace = trace_run(&mut simulation, 2 * SECOND);
+        assert!(trace.list_messages(1).ends_with(&expected) && trace.has_payload(1, &[]));
+        let block_frames = trace.frames.iter().filter(|frame| matches!(frame, Frame::Block(_)));
+        assert_eq!(block_frames.map(|frame| encode(frame).len()).sum::<usize>() > 9000, restarts_receiver);
+    }
+}
+
+#[test]
+fn a_forged_signature_does_not_hide_a_block() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 3);
+    simulation.nodes.iter_mut().for_each(|node| node.is_silent = true);
+    let block = create_block(1, BlockBody::default(), &[]);
+    let forged = Arc::new(Block::new(block.header().clone(), BlockBody::default(), Signature([0; 64])).unwrap());
+    let expected = [forged, block].map(ConsensusMessage::Block);
+    (1..3).for_each(|index| broadcast_message(&mut simulation, index, expected[index - 1].clone()));
+    assert_eq!(trace_run(&mut simulation, SECOND).list_messages(0), expected);
+}
+
+#[test]
+fn a_payload_is_rebuilt_from_gossiped_transactions() {
+    // One transaction of the payload conflicts with a gossiped one. A sequence range cannot tell them apart.
+    for (payload_encoding, download_count) in [(PayloadEncoding::ShortIds, 1), (PayloadEncoding::SequenceRanges, 256)] {
+        let mut simulation = connect_nodes(NetworkConfig { payload_encoding, ..NetworkConfig::default() }, 2);
+        let mut transactions = create_transactions(0..1000);
+        submit_transactions(&mut simulation, 0, &transactions);
+        // Transactions that no payload contains outlast the retention period.
+        trace_run(&mut simulation, 60 * SECOND);
+        transactions[300] = create_transaction(0, 300, 2);
+        assert!(spread_block(&mut simulation, &transactions, SECOND).has_payload(1, &transactions));
+        assert_eq!(count_received_transactions(&simulation), 1000 + download_count);
+    }
+}
+
+fn withhold_chunks(frame: &mut Frame) -> bool {
+    if let Frame::Payload(_, PayloadFrame::Availability(availability)) = frame {
+        *availability = Availability::Complete;
+    }
+    !matches!(frame, Frame::Payload(_, PayloadFrame::Chunk { .. }))
+}
+
+fn corrupt_chunks(frame: &mut Frame) -> bool {
+    if let Frame::Payload(_, PayloadFrame::Chunk { transactions, .. }) = frame {
+        transactions[0] = create_transaction(9, 9, 1);
+    }
+    true
+}
+
+fn corrupt_short_ids(frame: &mut Frame) -> bool {
+    if let Frame::Payload(_, PayloadFrame::Manifest(manifest)) = frame
+        && let TransactionKeys::ShortIds(ids) = &mut Arc::make_mut(manifest).keys
+    {
+        ids.rotate_left(1);
+    }
+    true
+}
+
+fn corrupt_roots(frame: &mut Frame) -> bool {
+    if let Frame::Payload(_, PayloadFrame::Manifest(manifest)) = frame {
+        Arc::make_mut(manifest).chunk_roots[0] = Hash::ZERO;
+    }
+    true
+}
+
+#[test]
+fn payloads_spread_although_a_quarter_of_the_nodes_lie_or_withhold() {
+    let transactions = create_transactions(0..2000);
+    let honest_count = NODE_COUNT * 3 / 4;
+    for (case, filter_frame) in [withhold_chunks, corrupt_chunks, corrupt_short_ids, corrupt_roots].iter().enumerate() {
+        for gossiped_count in [0, 1900] {
+            let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+            submit_transactions(&mut simulation, 0, &transactions[..gossiped_count]);
+            trace_run(&mut simulation, 3 * SECOND);
+            simulation.nodes[honest_count..].iter_mut().for_each(|node| node.filter_frame = *filter_frame);
+            let trace = spread_block(&mut simulation, &transactions, 2 * SECOND);
+            let is_complete = (1..honest_count).all(|index| trace.has_payload(index, &transactions));
+            assert!(is_complete, "case {case} with {gossiped_count} gossiped transactions");
+        }
+    }
+}
+
+#[test]
+fn a_stored_block_is_found_at_any_peer_until_it_is_pruned() {
+    for final_height in [5, 6] {
+        let mut simulation = connect_nodes(NetworkConfig::default(), 4);
+        let transactions: Vec<_> = (0..9).map(|sequence| create_transaction(0, sequence, 256)).collect();
+        let block = publish_payload(&mut simulation, 3, &transactions);
+        simulation.nodes[3].protocol.handle_command(Command::Prune { final_height });
+        simulation.nodes[0].protocol.handle_command(Command::RequestBlock { hash: block.hash(), peer: None });
+        let trace = trace_run(&mut simulation, 4 * SECOND);
+        assert_eq!(trace.has_payload(0, &transactions), final_height == 5);
+        assert_eq!(
+            trace.frames.iter().filter(|frame| matches!(frame, Frame::Block(BlockFrame::GetBlock(_)))).count(),
+            3
+        );
+    }
+}
+
+#[test]
+fn mutated_frames_cause_no_panic_and_no_wrong_payload() {
+    let transactions = create_transactions(0..6);
+    let attestation = create_attestation(1, 3);
+    let signatures = Arc::new(vec![(attestation.signer_index, attestation.signature)]);
+    let certificates = vec![Certificate { statement: attestation.statement, signatures }];
+    let body = BlockBody { votes: vec![create_vote(1), create_vote(2)], certificates, ..BlockBody::default() };
+    for payload_encoding in [PayloadEncoding::ShortIds, PayloadEncoding::SequenceRanges] {
+        let mut simulation = Simulation::new(NetworkConfig { payload_encoding, ..NetworkConfig::default() }, 2, 1);
+        let mut samples = trace_run(&mut simulation, SECOND).frames;
+        submit_transactions(&mut simulation, 0, &transactions[..3]);
+        broadcast_message(&mut simulation, 0, ConsensusMessage::Vote(create_vote(1)));
+        broadcast_message(&mut simulation, 0, ConsensusMessage::Attestation(attestation));
+        broadcast_message(&mut simulation, 0, ConsensusMessage::Block(create_block(2, body.clone(), &[])));
+        samples.extend(spread_block(&mut simulation, &transactions, SECOND).frames);
+
+        let Simulation { nodes, rng, now, .. } = &mut simulation;
+        let protocol = &mut nodes[1].protocol;
+        let block = create_block(1, BlockBody::default(), &transactions);
+        let mut completion_count = 0;
+        for round in 0..4000 {
+            // Each round starts with empty caches, full rate limits and a new fetch.
+            *now += 60 * SECOND;
+            protocol.set_time(*now);
+            protocol.handle_command(Command::DiscardBlocks(vec![block.hash()]));
+            protocol.handle_command(Command::FetchPayload { block: block.clone(), source: None });
+            let peer = protocol.list_peers()[0].id;
+            for sample in &samples {
+                let mut bytes = encode(sample);
+                while rng.random_bool(0.4) {
+                    let index = rng.random_range(..bytes.len());
+                    bytes[index] = *[0, 1, 0x7f, 0xff, rng.random()].choose(rng).unwrap();
+                }
+                if let Ok(frame) = borsh::from_slice(&bytes) {
+                    protocol.handle_frame(peer, frame);
+                }
+                protocol.poll();
+            }
+            for action in protocol.take_actions() {
+                if let Action::Deliver(Event::PayloadComplete { payload, .. }, _) = action {
+                    assert!(*payload == transactions, "round {round}");
+                    completion_count += 1;
+                }
+            }
+        }
+        assert!((1..4000).contains(&completion_count));
+    }
+}

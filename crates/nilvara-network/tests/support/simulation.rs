@@ -1,0 +1,271 @@
+//! A seeded simulation of many [`Protocol`] instances, each with a minimal node that relays whatever it receives.
+//!
+//! It models four regions, a 1 Gbit/s uplink per node and TCP slow start. It does not model loss, downlinks or CPU time.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
+
+use nilvara_config::NetworkConfig;
+use nilvara_network::{
+    Action, Channel, Command, Event, Frame, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Link, NodeKey, POLL_INTERVAL, Protocol,
+};
+use nilvara_types::{ConsensusMessage, PeerId};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+const ROUND_TRIP_MS: [[u64; 4]; 4] = [[30, 80, 160, 200], [80, 30, 110, 250], [160, 110, 30, 140], [200, 250, 140, 30]];
+const UPLINK_TIME_PER_BYTE: Duration = Duration::from_nanos(8);
+const INITIAL_WINDOW_BYTES: usize = 32 << 10;
+const MAX_WINDOW_BYTES: usize = 3 << 20;
+const SEGMENT_BYTES: usize = 16 << 10;
+/// A window that has not been full for this long returns to its initial size.
+const WINDOW_DECAY_TIME: Duration = Duration::from_secs(1);
+/// The time for which a node collects transactions before it verifies and relays them.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(30);
+
+/// One direction of one TCP connection.
+#[derive(Default)]
+struct Flow {
+    /// The acknowledgement time and size of each segment in flight.
+    segments: VecDeque<(Duration, usize)>,
+    in_flight_bytes: usize,
+    window_bytes: usize,
+    send_time: Duration,
+    decay_time: Duration,
+}
+
+impl Flow {
+    /// Returns the time at which the last byte leaves.
+    fn send_bytes(&mut self, now: Duration, round_trip: Duration, byte_count: usize) -> Duration {
+        self.send_time = self.send_time.max(now);
+        if self.send_time >= self.decay_time {
+            self.window_bytes = INITIAL_WINDOW_BYTES;
+        }
+        for offset in (0..byte_count).step_by(SEGMENT_BYTES) {
+            while let Some((time, acknowledged_bytes)) = self
+                .segments
+                .pop_front_if(|(time, _)| *time <= self.send_time || self.in_flight_bytes >= self.window_bytes)
+            {
+                self.in_flight_bytes -= acknowledged_bytes;
+                if time >= self.send_time {
+                    self.window_bytes = (self.window_bytes + acknowledged_bytes).min(MAX_WINDOW_BYTES);
+                    (self.send_time, self.decay_time) = (time, time + WINDOW_DECAY_TIME);
+                }
+            }
+            let segment_bytes = (byte_count - offset).min(SEGMENT_BYTES);
+            self.segments.push_back((self.send_time + round_trip, segment_bytes));
+            self.in_flight_bytes += segment_bytes;
+        }
+        self.send_time
+    }
+}
+
+/// One node's end of a link. Its index is the peer id, and the other end has the index `id ^ 1`.
+struct LinkEnd {
+    node_index: usize,
+    node_key: NodeKey,
+    is_open: bool,
+    flows: [Flow; 2],
+}
+
+enum Input {
+    Link(Link),
+    DialFailure(String),
+    Frame(PeerId, Frame),
+    Disconnect(PeerId),
+}
+
+pub struct Node {
+    pub protocol: Protocol,
+    /// Nodes on different sides lose each other's packets.
+    pub side: usize,
+    /// A silent node stays connected and relays nothing.
+    pub is_silent: bool,
+    /// Alters each frame that the node sends, or drops it by returning `false`.
+    pub filter_frame: fn(&mut Frame) -> bool,
+    key: NodeKey,
+    start_time: Duration,
+    uplink_time: Duration,
+    inbox: BTreeMap<(Duration, u64), Input>,
+    unverified_batches: Vec<Command>,
+    verification_time: Duration,
+}
+
+impl Node {
+    fn new(config: &NetworkConfig, index: usize, now: Duration, rng: &mut StdRng) -> Self {
+        let (advertised_address, bootstrap_addresses) = (Some(format_address(index)), vec![format_address(0)]);
+        let config = NetworkConfig { advertised_address, bootstrap_addresses, ..config.clone() };
+        let key = rng.random();
+        Self {
+            protocol: Protocol::new(&config, 64 << 20, key, rng.random()),
+            side: 0,
+            is_silent: false,
+            filter_frame: |_| true,
+            key,
+            start_time: now,
+            uplink_time: now,
+            inbox: BTreeMap::new(),
+            unverified_batches: Vec::new(),
+            verification_time: now,
+        }
+    }
+
+    fn poll_protocol(&mut self, now: Duration) {
+        self.protocol.set_time(now - self.start_time);
+        while let Some(entry) = self.inbox.first_entry().filter(|entry| entry.key().0 <= now) {
+            match entry.remove() {
+                Input::Link(link) => self.protocol.handle_link(link),
+                Input::DialFailure(address) => self.protocol.handle_dial_failure(&address),
+                Input::Frame(peer, frame) => self.protocol.handle_frame(peer, frame),
+                Input::Disconnect(peer) => self.protocol.handle_disconnect(peer),
+            }
+        }
+        if now >= self.verification_time {
+            mem::take(&mut self.unverified_batches).into_iter().for_each(|batch| self.protocol.handle_command(batch));
+        }
+        while self.protocol.poll() {}
+    }
+
+    fn relay_event(&mut self, now: Duration, event: Event) {
+        match event {
+            _ if self.is_silent => {}
+            Event::Messages(messages) => {
+                for (peer, message) in messages {
+                    if let ConsensusMessage::Block(block) = &message {
+                        self.protocol
+                            .handle_command(Command::FetchPayload { block: block.clone(), source: Some(peer) });
+                    }
+                    self.protocol.handle_command(Command::Broadcast { message, source: Some(peer) });
+                }
+            }
+            Event::Transactions { source, transactions } => {
+                if self.unverified_batches.is_empty() {
+                    self.verification_time = now + VERIFICATION_INTERVAL;
+                }
+                self.unverified_batches.push(Command::PublishTransactions { transactions, source: Some(source) });
+            }
+            _ => {}
+        }
+    }
+}
+
+fn format_address(node_index: usize) -> String {
+    format!("simulated.invalid:{}", node_index + 1)
+}
+
+pub fn parse_node_index(address: &str) -> usize {
+    address.rsplit_once(':').unwrap().1.parse::<usize>().unwrap() - 1
+}
+
+fn get_round_trip(first_index: usize, second_index: usize) -> Duration {
+    Duration::from_millis(ROUND_TRIP_MS[first_index % 4][second_index % 4])
+}
+
+pub struct Simulation {
+    pub now: Duration,
+    pub nodes: Vec<Node>,
+    pub rng: StdRng,
+    config: NetworkConfig,
+    link_ends: Vec<LinkEnd>,
+    input_count: u64,
+}
+
+impl Simulation {
+    /// All nodes start at once, and know only the address of node 0.
+    pub fn new(config: NetworkConfig, node_count: usize, seed: u64) -> Self {
+        let (now, nodes, link_ends, input_count) = Default::default();
+        let mut simulation = Self { now, nodes, rng: StdRng::seed_from_u64(seed), config, link_ends, input_count };
+        (0..node_count).for_each(|index| simulation.start_node(index));
+        simulation
+    }
+
+    /// Starts the next node, or restarts an earlier one with its stored addresses.
+    pub fn start_node(&mut self, index: usize) {
+        let mut node = Node::new(&self.config, index, self.now, &mut self.rng);
+        let Some(previous) = self.nodes.get_mut(index) else { return self.nodes.push(node) };
+        node.protocol.add_addresses(previous.protocol.list_addresses().map(String::from).collect());
+        node.side = previous.side;
+        *previous = node;
+    }
+
+    /// Passes the time, the node's index and the action to `observe_action` before it executes each action.
+    pub fn run_for(&mut self, duration: Duration, mut observe_action: impl FnMut(Duration, usize, &Action)) {
+        let end_time = self.now + duration;
+        while self.now < end_time {
+            self.now += POLL_INTERVAL;
+            for index in 0..self.nodes.len() {
+                self.nodes[index].poll_protocol(self.now);
+                for action in self.nodes[index].protocol.take_actions() {
+                    observe_action(self.now, index, &action);
+                    match action {
+                        Action::Send(peer, frame) => self.send_frame(index, peer, frame),
+                        Action::Dial(address) => self.dial_address(index, address),
+                        Action::Close(peer) => self.close_link(peer),
+                        Action::Deliver(event, _) => self.nodes[index].relay_event(self.now, event),
+                        Action::Resolve(..) => {}
+                    }
+                }
+            }
+        }
+    }
+
+    fn schedule_input(&mut self, index: usize, time: Duration, input: Input) {
+        self.input_count += 1;
+        self.nodes[index].inbox.insert((time, self.input_count), input);
+    }
+
+    fn dial_address(&mut self, index: usize, address: String) {
+        let target = parse_node_index(&address);
+        if self.nodes[index].side != self.nodes[target].side {
+            return self.schedule_input(index, self.now + HANDSHAKE_TIMEOUT, Input::DialFailure(address));
+        }
+        for (local, remote, is_outbound, trip_count) in [(index, target, true, 4), (target, index, false, 5)] {
+            let (peer, node_key) = (PeerId(self.link_ends.len() as u64), self.nodes[local].key);
+            self.link_ends.push(LinkEnd { node_index: local, node_key, is_open: true, flows: Default::default() });
+            let (node_key, address) = (self.nodes[remote].key, Some(format_address(remote)));
+            let link = Link { peer, node_key, ip_address: [127, 0, 0, 1].into(), address, is_outbound };
+            self.schedule_input(local, self.now + get_round_trip(index, target) * trip_count / 2, Input::Link(link));
+        }
+    }
+
+    /// Returns the node at the other end of an open link. If it is unreachable, schedules the link's failure instead.
+    fn find_recipient(&mut self, peer: PeerId) -> Option<usize> {
+        let (local, remote) = (&self.link_ends[peer.0 as usize], &self.link_ends[peer.0 as usize ^ 1]);
+        let (index, recipient) = (local.node_index, &self.nodes[remote.node_index]);
+        let failure_delay = match local.is_open {
+            false => return None,
+            true if recipient.side != self.nodes[index].side => IDLE_TIMEOUT,
+            true if recipient.key != remote.node_key || !remote.is_open => get_round_trip(index, remote.node_index),
+            true => return Some(remote.node_index),
+        };
+        self.link_ends[peer.0 as usize].is_open = false;
+        self.schedule_input(index, self.now + failure_delay, Input::Disconnect(peer));
+        None
+    }
+
+    fn close_link(&mut self, peer: PeerId) {
+        let Some(recipient) = self.find_recipient(peer) else { return };
+        let local = &mut self.link_ends[peer.0 as usize];
+        local.is_open = false;
+        let time = self.now + get_round_trip(local.node_index, recipient) / 2 + POLL_INTERVAL;
+        self.schedule_input(recipient, time, Input::Disconnect(PeerId(peer.0 ^ 1)));
+    }
+
+    fn send_frame(&mut self, index: usize, peer: PeerId, mut frame: Frame) {
+        let Some(recipient) = self.find_recipient(peer) else { return };
+        let node = &mut self.nodes[index];
+        if !(node.filter_frame)(&mut frame) {
+            return;
+        }
+        let (channel, byte_count) = (frame.get_stream().channel, borsh::object_length(&frame).unwrap());
+        let transmission_time = UPLINK_TIME_PER_BYTE * byte_count as u32;
+        node.uplink_time = node.uplink_time.max(self.now) + transmission_time;
+        let ready_time = if channel == Channel::Bulk { node.uplink_time } else { self.now + transmission_time };
+        let round_trip = get_round_trip(index, recipient);
+        let flow = &mut self.link_ends[peer.0 as usize].flows[channel as usize];
+        let arrival_time = flow.send_bytes(ready_time, round_trip, byte_count) + round_trip / 2;
+        self.schedule_input(recipient, arrival_time, Input::Frame(PeerId(peer.0 ^ 1), frame));
+    }
+}
