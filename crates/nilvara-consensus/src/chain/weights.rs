@@ -187,10 +187,10 @@ mod tests {
     #[test]
     fn contested_work_raises_the_signer_risk() {
         let mut window = WeightWindow::default();
-        (0..4).for_each(|_| add_epoch(&mut window, [(1, 5_000)]));
+        (0..4).for_each(|_| add_epoch(&mut window, [(1, 10_000)]));
         let find_risk = |work| window.build_table(&create_genesis(), work).map(|table| table.signer_risk);
-        assert!(find_risk(600).unwrap() > find_risk(0).unwrap());
-        assert_eq!(find_risk(2_400), None);
+        assert!(find_risk(2_400).unwrap() > find_risk(0).unwrap());
+        assert_eq!(find_risk(4_800), None);
     }
 
     #[test]
