@@ -3,13 +3,14 @@
 use std::{ops::Range, sync::Arc};
 
 use foldhash::HashMap;
+use nilvara_config::PayloadEncoding;
 use nilvara_types::{Hash, Payload, Transaction, merkle};
 
 use crate::{
     bitmap::Bitmap,
     frame::ChunkRequest,
     item_cache::ItemCache,
-    manifest::{Availability, Manifest, Salt},
+    manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
 };
 
 /// Bounds the time for which hashing delays votes, to about two milliseconds.
@@ -30,34 +31,65 @@ pub struct Assembly {
     pub manifest: Arc<Manifest>,
     pub verified_chunk_count: usize,
     pub verified_bytes: u64,
-    /// Whether the cache initially had at least three quarters of the transactions, or all but one chunk's worth.
-    pub is_mostly_cached: bool,
     salt: Salt,
     transactions: Vec<Option<Transaction>>,
     /// The index of each key that no cached transaction has matched.
     unmatched_keys: HashMap<u64, u32>,
-    scanned_position: Option<u64>,
+    encodings: Vec<PayloadEncoding>,
+    keyed_segments: Bitmap,
+    /// The keys that have arrived since the last scan of the cache.
+    new_key_count: usize,
+    /// The keys that have been looked up, and how many of them were missing at that time.
+    scanned_key_count: usize,
+    missed_key_count: usize,
+    scanned_position: u64,
     chunks: Vec<ChunkState>,
     filled_chunks: Vec<usize>,
 }
 
 impl Assembly {
     /// `manifest` matches the commitment of `block`.
-    pub fn new(block: Hash, manifest: Arc<Manifest>) -> Self {
-        let keys = manifest.list_keys();
-        let chunks = keys.chunks(1 << manifest.chunk_exponent);
+    pub fn new(block: Hash, transaction_count: usize, manifest: Arc<Manifest>) -> Self {
+        let transactions = vec![None; transaction_count];
+        let chunks = transactions.chunks(1 << manifest.chunk_exponent);
         Self {
             verified_chunk_count: 0,
             verified_bytes: 0,
-            is_mostly_cached: false,
             salt: Salt::new(block),
-            transactions: vec![None; keys.len()],
-            chunks: chunks.map(|keys| ChunkState::Open { missing_count: keys.len() }).collect(),
-            unmatched_keys: keys.into_iter().zip(0..).collect(),
-            scanned_position: None,
+            chunks: chunks.map(|chunk| ChunkState::Open { missing_count: chunk.len() }).collect(),
+            transactions,
+            unmatched_keys: HashMap::default(),
+            encodings: Vec::new(),
+            keyed_segments: Bitmap::default(),
+            new_key_count: 0,
+            scanned_key_count: 0,
+            missed_key_count: 0,
+            scanned_position: 0,
             filled_chunks: Vec::new(),
             manifest,
         }
+    }
+
+    pub fn add_keys(&mut self, segment_index: usize, keys: &TransactionKeys) {
+        let (encoding, keys) = keys.list_keys();
+        if !self.encodings.contains(&encoding) {
+            self.encodings.push(encoding);
+        }
+        let indexes = (segment_index * SEGMENT_LENGTH) as u32..self.transactions.len() as u32;
+        self.new_key_count += indexes.len().min(SEGMENT_LENGTH);
+        self.unmatched_keys.extend(keys.into_iter().zip(indexes));
+        self.keyed_segments.insert(segment_index);
+        self.scanned_position = 0;
+    }
+
+    pub fn has_keys(&self, chunk_index: usize) -> bool {
+        self.keyed_segments.contains(self.get_chunk_range(chunk_index).start / SEGMENT_LENGTH)
+    }
+
+    /// Returns whether the cache has had at least three quarters of the keys so far, or all but one chunk's worth.
+    pub fn is_mostly_cached(&self) -> bool {
+        let max_missed_count = (self.scanned_key_count / 4).max(1 << self.manifest.chunk_exponent);
+        self.scanned_key_count > 0 && self.missed_key_count <= max_missed_count
     }
 
     pub fn get_chunk_count(&self) -> usize {
@@ -73,21 +105,23 @@ impl Assembly {
         !self.filled_chunks.is_empty()
     }
 
-    /// Takes the transactions that have entered `cache` since the last call, and verifies some filled chunks.
+    /// Takes the matching transactions from `cache`, and verifies some filled chunks.
     pub fn fill_from_cache(&mut self, cache: &mut ItemCache<Transaction>) {
-        for entry in cache.iter_mut_since(self.scanned_position.unwrap_or(0)) {
-            if self.unmatched_keys.is_empty() {
-                break;
-            }
-            if let Some(index) = self.unmatched_keys.remove(&self.manifest.compute_entry_key(self.salt, entry)) {
-                entry.renewal_count = 0;
-                self.fill_index(index as usize, &entry.item);
+        let unmatched_count = self.unmatched_keys.len();
+        for encoding in self.encodings.clone() {
+            for entry in cache.iter_mut_since(self.scanned_position) {
+                if self.unmatched_keys.is_empty() {
+                    break;
+                }
+                if let Some(index) = self.unmatched_keys.remove(&self.salt.compute_entry_key(encoding, entry)) {
+                    entry.renewal_count = 0;
+                    self.fill_index(index as usize, &entry.item);
+                }
             }
         }
-        if self.scanned_position.replace(cache.get_end_position()).is_none() {
-            let max_missing_count = (self.transactions.len() / 4).max(1 << self.manifest.chunk_exponent);
-            self.is_mostly_cached = self.unmatched_keys.len() <= max_missing_count;
-        }
+        self.missed_key_count += self.new_key_count.saturating_sub(unmatched_count - self.unmatched_keys.len());
+        self.scanned_key_count += std::mem::take(&mut self.new_key_count);
+        self.scanned_position = cache.get_end_position();
         for _ in 0..MAX_CHUNKS_PER_POLL {
             let Some(chunk_index) = self.filled_chunks.pop() else { break };
             self.verify_chunk(chunk_index);

@@ -9,7 +9,7 @@ use crate::{
     MAX_RESPONSE_BYTES, RequestId,
     compact::{CompactBlock, CompactCertificate},
     gossip::Batch,
-    manifest::{Availability, Manifest},
+    manifest::{Availability, Manifest, TransactionKeys},
     small_message::SmallMessage,
 };
 
@@ -77,6 +77,10 @@ pub enum PayloadFrame {
         needs_manifest: bool,
     },
     Manifest(Arc<Manifest>),
+    Keys {
+        segment_index: u32,
+        keys: Arc<TransactionKeys>,
+    },
     Availability(Availability),
     GetChunk(ChunkRequest),
     /// The transactions of the `GetChunk` with this `first_index`, in its order.
@@ -134,6 +138,7 @@ impl Frame {
             },
             Self::Block(_) => 300,
             Self::Payload(_, PayloadFrame::Query { .. } | PayloadFrame::Manifest(_)) => 1000,
+            Self::Payload(_, PayloadFrame::Keys { .. }) => 200,
             Self::Payload(_, PayloadFrame::GetChunk(request)) => request.offsets.len(),
             Self::Payload(_, PayloadFrame::Chunk { transactions, .. }) => transactions.len(),
             Self::Sync(SyncFrame::Request(..)) => 1000,

@@ -8,6 +8,7 @@ use nilvara_types::{Hash, PayloadCommitment, Transaction, compute_transactions_r
 
 use crate::{
     bitmap::Bitmap,
+    frame::read_list,
     item_cache::{Entry, Item, truncate_hash},
 };
 
@@ -15,6 +16,8 @@ use crate::{
 const MAX_CHUNK_EXPONENT: u8 = 8;
 /// The limit on the mean size of the chunks of an own payload.
 const TARGET_CHUNK_BYTES: usize = 128 << 10;
+/// Keys travel in segments of this many, so that a node relays the first while the rest still arrive.
+pub const SEGMENT_LENGTH: usize = 1024;
 const SHORT_ID_BYTES: usize = 5;
 
 type ShortId = [u8; SHORT_ID_BYTES];
@@ -36,9 +39,18 @@ impl Salt {
     fn compute_lane_id(self, transaction: &Transaction) -> ShortId {
         self.compute_short_id(u128::from_le_bytes(transaction.id().lane_key.0))
     }
+
+    pub fn compute_entry_key(self, encoding: PayloadEncoding, entry: &Entry<Transaction>) -> u64 {
+        match encoding {
+            PayloadEncoding::ShortIds => compute_key(self.compute_short_id(entry.fingerprint), 0),
+            PayloadEncoding::SequenceRanges => {
+                compute_key(self.compute_lane_id(&entry.item), entry.item.id().sequence as u32)
+            }
+        }
+    }
 }
 
-/// Returns the key under which a manifest's transaction is matched with a cached one.
+/// Returns the key under which a payload's transaction is matched with a cached one.
 fn compute_key(short_id: ShortId, sequence: u32) -> u64 {
     let mut bytes = [0; 8];
     bytes[..SHORT_ID_BYTES].copy_from_slice(&short_id);
@@ -61,77 +73,60 @@ impl SequenceRange {
     }
 }
 
+/// The keys of one segment. Nothing authenticates them: a wrong key costs the download of its chunk.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum TransactionKeys {
-    ShortIds(Vec<ShortId>),
-    SequenceRanges(Vec<SequenceRange>),
+    ShortIds(#[borsh(deserialize_with = "read_list::<SEGMENT_LENGTH, _, _>")] Vec<ShortId>),
+    SequenceRanges(#[borsh(deserialize_with = "read_list::<SEGMENT_LENGTH, _, _>")] Vec<SequenceRange>),
 }
 
-/// The header authenticates `chunk_roots`. `keys` is only a hint: a wrong key costs the download of its chunk.
+impl TransactionKeys {
+    pub(crate) fn new(salt: Salt, transactions: &[Transaction], encoding: PayloadEncoding) -> Self {
+        match encoding {
+            PayloadEncoding::ShortIds => Self::ShortIds(
+                transactions.iter().map(|item| salt.compute_short_id(item.compute_fingerprint())).collect(),
+            ),
+            PayloadEncoding::SequenceRanges => Self::SequenceRanges(build_ranges(salt, transactions)),
+        }
+    }
+
+    pub(crate) fn list_keys(&self) -> (PayloadEncoding, Vec<u64>) {
+        match self {
+            Self::ShortIds(ids) => (PayloadEncoding::ShortIds, ids.iter().map(|&id| compute_key(id, 0)).collect()),
+            Self::SequenceRanges(ranges) => {
+                let keys = ranges.iter().flat_map(|range| (0..range.length).map(|offset| range.compute_key(offset)));
+                (PayloadEncoding::SequenceRanges, keys.take(SEGMENT_LENGTH).collect())
+            }
+        }
+    }
+}
+
+/// The roots against which each chunk of a payload is verified by itself.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Manifest {
     /// Each chunk but the last has `2^chunk_exponent` transactions.
     pub chunk_exponent: u8,
+    #[borsh(deserialize_with = "read_list::<65_536, _, _>")]
     pub chunk_roots: Vec<Hash>,
-    pub keys: TransactionKeys,
 }
 
 impl Manifest {
-    pub(crate) fn new(block: Hash, transactions: &[Transaction], encoding: PayloadEncoding) -> Self {
+    pub(crate) fn new(transactions: &[Transaction]) -> Self {
         let byte_count: usize = transactions.iter().map(Transaction::encoded_length).sum();
         let target_length = TARGET_CHUNK_BYTES * transactions.len() / byte_count.max(1);
         let chunk_exponent = (target_length.max(1).ilog2() as u8).min(MAX_CHUNK_EXPONENT);
         let chunk_roots = transactions.chunks(1 << chunk_exponent).map(compute_transactions_root).collect();
-        let salt = Salt::new(block);
-        let keys = match encoding {
-            PayloadEncoding::ShortIds => TransactionKeys::ShortIds(
-                transactions.iter().map(|item| salt.compute_short_id(item.compute_fingerprint())).collect(),
-            ),
-            PayloadEncoding::SequenceRanges => TransactionKeys::SequenceRanges(build_ranges(salt, transactions)),
-        };
-        Self { chunk_exponent, chunk_roots, keys }
+        Self { chunk_exponent, chunk_roots }
     }
 
     pub(crate) fn matches_commitment(&self, commitment: &PayloadCommitment) -> bool {
-        let key_count = match &self.keys {
-            TransactionKeys::ShortIds(ids) => ids.len(),
-            TransactionKeys::SequenceRanges(ranges) if ranges.iter().any(|range| range.length == 0) => return false,
-            TransactionKeys::SequenceRanges(ranges) => ranges.iter().map(|range| usize::from(range.length)).sum(),
-        };
+        let transaction_count = commitment.transaction_count as usize;
         // Smaller chunks are for large transactions, of which a payload has few.
-        let max_chunk_count = key_count.div_ceil(1 << MAX_CHUNK_EXPONENT).max(4096);
+        let max_chunk_count = transaction_count.div_ceil(1 << MAX_CHUNK_EXPONENT).max(4096);
         self.chunk_exponent <= MAX_CHUNK_EXPONENT
-            && key_count == commitment.transaction_count as usize
-            && self.chunk_roots.len() == key_count.div_ceil(1 << self.chunk_exponent)
+            && self.chunk_roots.len() == transaction_count.div_ceil(1 << self.chunk_exponent)
             && self.chunk_roots.len() <= max_chunk_count
             && merkle::compute_root(self.chunk_roots.iter().copied()) == commitment.transactions_root
-    }
-
-    pub(crate) fn list_keys(&self) -> Vec<u64> {
-        match &self.keys {
-            TransactionKeys::ShortIds(ids) => ids.iter().map(|&id| compute_key(id, 0)).collect(),
-            TransactionKeys::SequenceRanges(ranges) => {
-                ranges.iter().flat_map(|range| (0..range.length).map(|offset| range.compute_key(offset))).collect()
-            }
-        }
-    }
-
-    /// Returns the key that the cached transaction would have in this manifest.
-    pub(crate) fn compute_entry_key(&self, salt: Salt, entry: &Entry<Transaction>) -> u64 {
-        match self.keys {
-            TransactionKeys::ShortIds(_) => compute_key(salt.compute_short_id(entry.fingerprint), 0),
-            TransactionKeys::SequenceRanges(_) => {
-                compute_key(salt.compute_lane_id(&entry.item), entry.item.id().sequence as u32)
-            }
-        }
-    }
-
-    pub(crate) fn estimate_bytes(&self) -> usize {
-        size_of_val(self.chunk_roots.as_slice())
-            + match &self.keys {
-                TransactionKeys::ShortIds(ids) => size_of_val(ids.as_slice()),
-                TransactionKeys::SequenceRanges(ranges) => size_of_val(ranges.as_slice()),
-            }
     }
 }
 

@@ -4,7 +4,7 @@
 //! an overdue request gets no further ones, and its chunks go to other peers. If little is missing, it is also
 //! requested in advance from the peer that sent the manifest, which answers as soon as it can.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, time::Duration};
 
 use nilvara_types::{Hash, Transaction};
 use rand::seq::SliceRandom;
@@ -16,7 +16,7 @@ use crate::{
     frame::{ChunkRequest, Frame, PayloadFrame},
     gossip::Gossip,
     item_cache::{Item, ItemId},
-    manifest::{Availability, Manifest},
+    manifest::Availability,
 };
 
 /// The initial limit on one peer's unanswered requests, over all payloads. Each response raises it by one.
@@ -82,8 +82,8 @@ impl PayloadFetch {
         }
     }
 
-    pub fn set_manifest(&mut self, context: &mut Context, slot: Slot, manifest: Arc<Manifest>) {
-        let assembly = self.assembly.insert(Assembly::new(self.block, manifest));
+    pub fn set_assembly(&mut self, context: &mut Context, slot: Slot, assembly: Assembly) {
+        let assembly = self.assembly.insert(assembly);
         self.chunks = (0..assembly.get_chunk_count()).map(|index| (index, ChunkTimes::default())).collect();
         self.chunks.shuffle(&mut context.rng);
         self.source = Some(slot);
@@ -159,7 +159,7 @@ impl PayloadFetch {
         let (now, round_trip) = (context.now, context.get_round_trip(slot));
         provider.requests.retain(|_, request| now < request.expiry_time);
         let mut overdue_times = provider.requests.values().filter_map(|request| request.overdue_time);
-        let is_small = assembly.is_mostly_cached;
+        let is_small = assembly.is_mostly_cached();
         *request_count += if is_small { 0 } else { overdue_times.clone().count() };
         if provider.is_faulty || overdue_times.any(|overdue_time| now >= overdue_time) {
             return;
@@ -183,7 +183,7 @@ impl PayloadFetch {
                 times.overdue_time = now + 2 * round_trip + OVERDUE_MARGIN;
                 self.query_time = self.query_time.max(times.overdue_time);
                 *request_count += usize::from(!is_small);
-            } else if !(is_small && self.source == Some(slot)) {
+            } else if !(is_small && self.source == Some(slot) && assembly.has_keys(*chunk_index)) {
                 continue;
             }
             let chunk_request = assembly.build_request(*chunk_index);

@@ -1,11 +1,6 @@
 //! Relays manifests, and serves the verified chunks of payloads, also while the rest is still being fetched.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    mem,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, mem, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use nilvara_config::PayloadEncoding;
@@ -17,24 +12,31 @@ use crate::{
     context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
     frame::{ChunkRequest, Frame, PayloadFrame},
     gossip::Gossip,
-    manifest::{Availability, Manifest},
+    manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
     payload_fetch::{MAX_SMALL_REQUESTS, PayloadFetch},
 };
 
 /// No transaction has a shorter encoding.
 const MIN_TRANSACTION_BYTES: u64 = 120;
-/// The limits on one peer's offers for blocks that the node has not asked to fetch. The newest offer always stays.
-const MAX_OFFERS: usize = 16;
-const MAX_OFFER_BYTES: usize = 2 << 20;
+/// The limits on one peer's offers.
+const MAX_OFFERS: usize = 512;
+const MAX_OFFER_BYTES: usize = 3 << 20;
+const OFFER_LIFETIME: Duration = Duration::from_secs(10);
 /// The time between two announcements of further chunks.
 const AVAILABILITY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// What a peer has sent about a block that the node is probably still validating.
+/// A `Manifest`, `Keys` or `Availability` frame for a block that the node is probably still validating.
 struct Offer {
     block: Hash,
     arrival_time: Duration,
-    manifest: Option<Arc<Manifest>>,
-    availability: Option<Availability>,
+    frame: PayloadFrame,
+    byte_count: usize,
+}
+
+#[derive(Clone, Default)]
+struct Segment {
+    keys: Option<Arc<TransactionKeys>>,
+    holders: SlotSet,
 }
 
 #[derive(Default)]
@@ -52,7 +54,8 @@ struct PayloadState {
     commitment: PayloadCommitment,
     content: Content,
     manifest: Option<Arc<Manifest>>,
-    /// The peers that get the manifest and each change of the availability.
+    segments: Vec<Segment>,
+    /// The peers that get the manifest, the keys and each change of the availability.
     subscribers: SlotSet,
     manifest_holders: SlotSet,
     /// The subscribers that know about `announced_chunk_count` chunks.
@@ -67,7 +70,7 @@ pub struct PayloadRelay {
     states: HashMap<Hash, PayloadState>,
     /// The height and hash of each block that is being fetched or has something to send.
     active_blocks: BTreeSet<(u64, Hash)>,
-    offers: Vec<VecDeque<Offer>>,
+    offers: Vec<Vec<Offer>>,
     encoding: PayloadEncoding,
     max_payload_bytes: u64,
 }
@@ -85,7 +88,8 @@ impl PayloadRelay {
             return None;
         }
         self.active_blocks.insert((height, block.hash()));
-        let create_state = || PayloadState { height, commitment, ..PayloadState::default() };
+        let segments = vec![Segment::default(); (commitment.transaction_count as usize).div_ceil(SEGMENT_LENGTH)];
+        let create_state = || PayloadState { height, commitment, segments, ..PayloadState::default() };
         Some(self.states.entry(block.hash()).or_insert_with(create_state))
     }
 
@@ -119,8 +123,7 @@ impl PayloadRelay {
         }
         let mut offers = Vec::new();
         for slot in context.get_slots().iter() {
-            let index = self.offers[slot].iter().position(|offer| offer.block == hash);
-            offers.extend(index.and_then(|index| self.offers[slot].remove(index)).map(|offer| (slot, offer)));
+            offers.extend(self.offers[slot].extract_if(.., |offer| offer.block == hash).map(|offer| (slot, offer)));
         }
         offers.sort_by_key(|(_, offer)| offer.arrival_time);
         let Some(state) = self.activate_block(block) else { return };
@@ -135,7 +138,7 @@ impl PayloadRelay {
             }
         }
         for (slot, offer) in offers {
-            state.apply_offer(context, slot, offer);
+            state.apply_offer(context, slot, hash, offer.frame);
         }
     }
 
@@ -154,9 +157,9 @@ impl PayloadRelay {
     pub fn remove_peer(&mut self, slot: Slot) {
         self.offers[slot].clear();
         for state in self.states.values_mut() {
-            for slots in [&mut state.subscribers, &mut state.manifest_holders, &mut state.informed_slots] {
-                slots.remove(slot);
-            }
+            state.subscribers.remove(slot);
+            state.informed_slots.remove(slot);
+            state.remove_holder(slot);
             state.requests.retain(|(requester, _)| *requester != slot);
             if let Content::Fetching(fetch) = &mut state.content {
                 fetch.remove_peer(slot);
@@ -174,14 +177,7 @@ impl PayloadRelay {
     ) {
         let state = self.states.get_mut(&block);
         self.active_blocks.extend(state.as_ref().map(|state| (state.height, block)));
-        let offer = Offer { block, arrival_time: context.now, manifest: None, availability: None };
         match (frame, state) {
-            (PayloadFrame::Manifest(manifest), _) => {
-                self.handle_offer(context, slot, Offer { manifest: Some(manifest), ..offer });
-            }
-            (PayloadFrame::Availability(availability), _) => {
-                self.handle_offer(context, slot, Offer { availability: Some(availability), ..offer });
-            }
             (PayloadFrame::Chunk { first_index, transactions }, state) => {
                 gossip.received_count += transactions.len() as u64;
                 if let Some(PayloadState { content: Content::Fetching(fetch), .. }) = state {
@@ -192,7 +188,7 @@ impl PayloadRelay {
                 state.subscribers.insert(slot);
                 state.informed_slots.remove(slot);
                 if needs_manifest {
-                    state.manifest_holders.remove(slot);
+                    state.remove_holder(slot);
                 } else {
                     state.manifest_holders.insert(slot);
                 }
@@ -203,27 +199,21 @@ impl PayloadRelay {
                 }
             }
             (PayloadFrame::Query { .. } | PayloadFrame::GetChunk(_), None) => {}
+            (frame, Some(state)) if !matches!(state.content, Content::Absent) => {
+                state.apply_offer(context, slot, block, frame)
+            }
+            (frame, _) => self.store_offer(context.now, slot, block, frame),
         }
     }
 
-    fn handle_offer(&mut self, context: &mut Context, slot: Slot, offer: Offer) {
-        if let Some(state) = self.states.get_mut(&offer.block)
-            && !matches!(state.content, Content::Absent)
-        {
-            return state.apply_offer(context, slot, offer);
-        }
+    fn store_offer(&mut self, now: Duration, slot: Slot, block: Hash, frame: PayloadFrame) {
+        let byte_count = borsh::object_length(&frame).expect("a frame has an encoding");
         let offers = &mut self.offers[slot];
-        if let Some(known) = offers.iter_mut().find(|known| known.block == offer.block) {
-            known.manifest = offer.manifest.or(known.manifest.take());
-            known.availability = offer.availability.or(known.availability.take());
-        } else {
-            offers.push_back(offer);
-        }
-        let count_bytes = |offer: &Offer| offer.manifest.as_deref().map_or(0, Manifest::estimate_bytes);
-        while offers.len() > MAX_OFFERS
-            || offers.len() > 1 && offers.iter().map(count_bytes).sum::<usize>() > MAX_OFFER_BYTES
+        offers.retain(|offer| now < offer.arrival_time + OFFER_LIFETIME);
+        offers.push(Offer { block, arrival_time: now, frame, byte_count });
+        while offers.len() > MAX_OFFERS || offers.iter().map(|offer| offer.byte_count).sum::<usize>() > MAX_OFFER_BYTES
         {
-            offers.pop_front();
+            offers.remove(0);
         }
     }
 
@@ -266,22 +256,38 @@ impl PayloadState {
         }
     }
 
-    fn apply_offer(&mut self, context: &mut Context, slot: Slot, offer: Offer) {
+    fn remove_holder(&mut self, slot: Slot) {
+        self.manifest_holders.remove(slot);
+        self.segments.iter_mut().for_each(|segment| segment.holders.remove(slot));
+    }
+
+    fn apply_offer(&mut self, context: &mut Context, slot: Slot, block: Hash, frame: PayloadFrame) {
         self.manifest_holders.insert(slot);
-        if matches!(offer.availability, Some(Availability::Complete)) {
+        if matches!(frame, PayloadFrame::Availability(Availability::Complete)) {
             self.subscribers.remove(slot);
             self.requests.retain(|(requester, _)| *requester != slot);
         }
         let Content::Fetching(fetch) = &mut self.content else { return };
-        if let Some(manifest) = offer.manifest.filter(|_| self.manifest.is_none()) {
-            if !manifest.matches_commitment(&self.commitment) {
-                return context.penalize_peer(slot, "a manifest does not match the block's transactions_root");
+        match (frame, &mut fetch.assembly) {
+            (PayloadFrame::Manifest(manifest), None) if manifest.matches_commitment(&self.commitment) => {
+                let assembly = Assembly::new(block, self.commitment.transaction_count as usize, manifest.clone());
+                fetch.set_assembly(context, slot, assembly);
+                self.manifest = Some(manifest);
             }
-            fetch.set_manifest(context, slot, manifest.clone());
-            self.manifest = Some(manifest);
-        }
-        if let Some(availability) = offer.availability {
-            fetch.set_availability(slot, availability);
+            (PayloadFrame::Manifest(_), None) => {
+                context.penalize_peer(slot, "a manifest does not match the block's transactions_root");
+            }
+            (PayloadFrame::Keys { segment_index, keys }, Some(assembly)) => {
+                let Some(segment) = self.segments.get_mut(segment_index as usize) else {
+                    return context.penalize_peer(slot, "a segment_index lies beyond the block's transaction_count");
+                };
+                segment.holders.insert(slot);
+                if segment.keys.is_none() {
+                    assembly.add_keys(segment_index as usize, segment.keys.insert(keys));
+                }
+            }
+            (PayloadFrame::Availability(availability), _) => fetch.set_availability(slot, availability),
+            _ => {}
         }
     }
 
@@ -309,22 +315,33 @@ impl PayloadState {
             self.next_announcement_time = context.now + AVAILABILITY_INTERVAL;
             self.informed_slots = SlotSet::default();
         }
-        let recipients = self.subscribers.difference(self.informed_slots);
-        if recipients.is_empty() {
+        if self.subscribers.is_empty() {
             return;
         }
-        if let (None, Content::Complete(payload)) = (&self.manifest, &self.content) {
-            self.manifest = Some(Arc::new(Manifest::new(block, payload, encoding)));
+        if let Content::Complete(payload) = &self.content {
+            self.manifest.get_or_insert_with(|| Arc::new(Manifest::new(payload)));
+            for (segment, transactions) in self.segments.iter_mut().zip(payload.chunks(SEGMENT_LENGTH)) {
+                segment
+                    .keys
+                    .get_or_insert_with(|| Arc::new(TransactionKeys::new(Salt::new(block), transactions, encoding)));
+            }
         }
         let Some(manifest) = &self.manifest else { return };
-        let availability = self.get_assembly().map_or(Availability::Complete, Assembly::compute_availability);
-        for slot in recipients.iter() {
-            if !self.manifest_holders.contains(slot) {
-                context.send_frame(slot, Frame::Payload(block, PayloadFrame::Manifest(manifest.clone())));
+        let mut send_to_others = |holders: &mut SlotSet, frame: PayloadFrame| {
+            for slot in self.subscribers.difference(*holders).iter() {
+                context.send_frame(slot, Frame::Payload(block, frame.clone()));
+                holders.insert(slot);
             }
-            context.send_frame(slot, Frame::Payload(block, PayloadFrame::Availability(availability.clone())));
+        };
+        send_to_others(&mut self.manifest_holders, PayloadFrame::Manifest(manifest.clone()));
+        for (segment, segment_index) in self.segments.iter_mut().zip(0..) {
+            if let Some(keys) = &segment.keys {
+                send_to_others(&mut segment.holders, PayloadFrame::Keys { segment_index, keys: keys.clone() });
+            }
         }
-        self.manifest_holders = self.manifest_holders.union(recipients);
-        self.informed_slots = self.subscribers;
+        if !self.subscribers.difference(self.informed_slots).is_empty() {
+            let availability = self.get_assembly().map_or(Availability::Complete, Assembly::compute_availability);
+            send_to_others(&mut self.informed_slots, PayloadFrame::Availability(availability));
+        }
     }
 }

@@ -270,8 +270,8 @@ fn corrupt_chunks(frame: &mut Frame) -> bool {
 }
 
 fn corrupt_short_ids(frame: &mut Frame) -> bool {
-    if let Frame::Payload(_, PayloadFrame::Manifest(manifest)) = frame
-        && let TransactionKeys::ShortIds(ids) = &mut Arc::make_mut(manifest).keys
+    if let Frame::Payload(_, PayloadFrame::Keys { keys, .. }) = frame
+        && let TransactionKeys::ShortIds(ids) = Arc::make_mut(keys)
     {
         ids.rotate_left(1);
     }

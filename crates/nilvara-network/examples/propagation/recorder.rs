@@ -38,7 +38,7 @@ pub struct Recorder {
     honest_count: usize,
     /// By stream index.
     sent_bytes: [usize; 5],
-    manifest_bytes: usize,
+    key_bytes: usize,
     write_times: HashMap<(PeerId, usize), Duration>,
     write_count: usize,
 }
@@ -82,8 +82,8 @@ impl Recorder {
                 self.sent_bytes[stream.index] += byte_count;
                 let previous_time = self.write_times.insert((*peer, stream.channel as usize), now);
                 self.write_count += usize::from(previous_time != Some(now));
-                if matches!(frame, Frame::Payload(_, PayloadFrame::Manifest(_))) {
-                    self.manifest_bytes = byte_count;
+                if matches!(frame, Frame::Payload(_, PayloadFrame::Keys { .. })) {
+                    self.key_bytes += byte_count;
                 }
             }
             _ => {}
@@ -105,10 +105,10 @@ impl Recorder {
         let get_rate = |total: usize| total as f64 / self.honest_count as f64 / duration.as_secs_f64();
         let [votes, blocks, payloads, transactions, _] = self.sent_bytes.map(|bytes| get_rate(bytes) / 1000.0);
         println!(
-            "Per node: {:.0} writes/s; kB/s of votes {votes:.0}, blocks {blocks:.0}, payloads {payloads:.0}, \
-             transactions {transactions:.0}; last manifest {} bytes",
+            "Per node: {:.0} writes/s; kB/s of votes {votes:.0}, blocks {blocks:.0}, \
+             transactions {transactions:.0}, payloads {payloads:.0} (keys {:.0})",
             get_rate(self.write_count),
-            self.manifest_bytes
+            get_rate(self.key_bytes) / 1000.0
         );
     }
 }
