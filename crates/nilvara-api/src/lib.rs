@@ -33,6 +33,6 @@ pub const MAX_FILTER_ACCOUNTS: usize = 512;
 /// The limit on the `wait` parameter.
 pub const MAX_WAIT: Duration = Duration::from_secs(120);
 /// The smallest `max_risk` that a request can wait for.
-pub const MIN_RISK: f64 = 1e-9;
+pub const MIN_RISK: f64 = nilvara_risk::MIN_VOTE_RISK;
 /// The content type of bodies in the canonical encoding.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";

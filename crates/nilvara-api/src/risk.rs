@@ -1,10 +1,9 @@
 //! The risk figures of a final block.
 
+use nilvara_risk::compute_daily_risk;
 use nilvara_types::{BlockRisk, Parameters};
 use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
-
-const MILLISECONDS_PER_DAY: f64 = 86_400_000.0;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
@@ -35,7 +34,7 @@ impl Risk {
             risk,
             vote_risk: bounds.vote_risk,
             signer_risk: bounds.signer_risk,
-            risk_per_day: (risk * MILLISECONDS_PER_DAY / parameters.block_interval_ms as f64).min(1.0),
+            risk_per_day: compute_daily_risk(risk, parameters.block_interval_ms as f64 / 1000.0),
             assumptions: Assumptions {
                 attacker_share: parameters.attacker_share,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,

@@ -144,6 +144,7 @@ struct Settlement<'a> {
     /// The indexes of the entries that have not reached `goal`.
     open_indexes: Vec<usize>,
     progress: SettlementProgress,
+    previous_node_index: Option<usize>,
     last_error: Option<RequestError>,
     /// The first permanent refusal of a transaction that no node holds, and the rounds left before it is reported.
     refusal: Option<(usize, ApiError, usize)>,
@@ -158,6 +159,7 @@ impl<'a> Settlement<'a> {
             entries,
             goal,
             progress: SettlementProgress::default(),
+            previous_node_index: None,
             last_error: None,
             refusal: None,
         }
@@ -209,22 +211,30 @@ impl<'a> Settlement<'a> {
         report_progress: impl FnMut(SettlementProgress),
     ) -> Result<(), RequestError> {
         let node = self.client.get_node(node_index).await?;
+        if self.previous_node_index.replace(node_index).is_some_and(|index| index != node_index) {
+            // This node may lack what the previous one reported as pending.
+            self.poll_statuses(&node, None).await?;
+        }
         let refusal = self.submit_unknown(&node).await?;
         self.close_entries(report_progress);
         let is_any_held = self.open_indexes.iter().any(|&index| self.entries[index].status.error.is_none());
-        if let Goal::Outcome(max_risk) = self.goal
-            && is_any_held
-        {
-            let mut wait = Some(POLL_WAIT);
-            for indexes in self.open_indexes.chunks(MAX_BATCH_LENGTH) {
-                let ids: Vec<_> = indexes.iter().map(|&index| self.entries[index].status.id).collect();
-                let statuses = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await?;
-                for (&index, status) in indexes.iter().zip(statuses) {
-                    self.entries[index].record_status(status);
-                }
-            }
+        if is_any_held && matches!(self.goal, Goal::Outcome(_)) {
+            self.poll_statuses(&node, Some(POLL_WAIT)).await?;
         }
         refusal.map_or(Ok(()), |error| Err(RequestError::Refused { url: node.url().to_owned(), error }))
+    }
+
+    /// Updates every open entry. Only the first request waits.
+    async fn poll_statuses(&mut self, node: &NodeClient, mut wait: Option<Duration>) -> Result<(), RequestError> {
+        let max_risk = if let Goal::Outcome(max_risk) = self.goal { max_risk } else { None };
+        for indexes in self.open_indexes.chunks(MAX_BATCH_LENGTH) {
+            let ids: Vec<_> = indexes.iter().map(|&index| self.entries[index].status.id).collect();
+            let statuses = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await?;
+            for (&index, status) in indexes.iter().zip(statuses) {
+                self.entries[index].record_status(status);
+            }
+        }
+        Ok(())
     }
 
     /// Submits the transactions whose last status is `unknown`, and returns the first refusal.

@@ -9,6 +9,8 @@ mod history;
 mod lookup;
 mod routes;
 mod server;
+#[cfg(feature = "test-node")]
+pub mod test_node;
 
 pub use backend::*;
 pub use server::serve_api;

@@ -1,0 +1,134 @@
+use nilvara_client::{
+    Client, Error, NodeClient, Receipt, ReceiptError, TrustAnchor, VersionedFile,
+    api::Reason,
+    types::{Genesis, TransactionId},
+};
+use nilvara_http::test_node::*;
+use serde_json::{Value, json};
+
+use crate::create_client;
+
+const LARGE_AMOUNT: u64 = (1 << 53) + 1;
+
+/// A node whose block at height 9, in epoch 2, has a settled and a rejected transfer.
+struct Fixture {
+    node: TestNode,
+    client: Client,
+    anchor: TrustAnchor,
+    settled_id: TransactionId,
+    rejected_id: TransactionId,
+}
+
+fn create_fixture(first_block_length: u64) -> Fixture {
+    let node = TestNode::start();
+    for _ in 0..2 * EPOCH_LENGTH {
+        node.finalize_transactions(&create_unsigned_transfers(first_block_length));
+    }
+    let transactions = [(0, 1), (1, LARGE_AMOUNT), (2, u64::MAX)]
+        .map(|(sequence, amount)| node.sign_transfer(2, sequence, create_transfer(1, amount)));
+    node.finalize_transactions(&transactions);
+    let (client, anchor) = (create_client(&[&node]), TrustAnchor::from_genesis(node.genesis().clone()));
+    Fixture { node, client, anchor, settled_id: *transactions[1].id(), rejected_id: *transactions[2].id() }
+}
+
+/// Returns copies of `value` with one change each: any character, number, list entry or field.
+pub fn list_alterations(value: &Value) -> Vec<Value> {
+    let mut alterations = Vec::new();
+    match value {
+        Value::Number(number) => {
+            alterations.push(number.as_u64().map_or(json!(1e-12), |integer| json!(integer ^ 1)));
+        }
+        Value::String(text) => {
+            alterations.push(json!(format!("{text}00")));
+            for (index, character) in text.char_indices() {
+                let replacement = if character == '1' { '2' } else { '1' };
+                alterations.push(json!(format!("{}{replacement}{}", &text[..index], &text[index + 1..])));
+            }
+        }
+        Value::Array(entries) => {
+            for (index, entry) in entries.iter().enumerate() {
+                let replacements = list_alterations(entry).into_iter().map(|altered| vec![altered]);
+                for replacement in replacements.chain([vec![], vec![entry.clone(); 2]]) {
+                    alterations.push(json!([&entries[..index], &replacement, &entries[index + 1..]].concat()));
+                }
+            }
+        }
+        Value::Object(fields) => {
+            let changes = fields.iter().flat_map(|(name, field)| {
+                list_alterations(field).into_iter().map(Some).chain([None]).map(|altered| (name.as_str(), altered))
+            });
+            for (name, altered) in changes.chain([("note", Some(json!("paid in full")))]) {
+                let mut fields = fields.clone();
+                fields.remove(name);
+                fields.extend(altered.map(|altered| (name.to_owned(), altered)));
+                alterations.push(fields.into());
+            }
+        }
+        other => panic!("no alteration is defined for {other}"),
+    }
+    alterations
+}
+
+fn verify_text(text: &str, anchor: &TrustAnchor) -> Result<(), Error> {
+    Ok(Receipt::from_json(text.as_bytes())?.verify(anchor).map(drop)?)
+}
+
+#[tokio::test]
+async fn receipt_verifies_offline_and_every_alteration_fails() {
+    let Fixture { node, client, anchor, settled_id, .. } = create_fixture(0);
+    let text = client.get_receipt(&settled_id, &anchor).await.unwrap().to_json();
+    drop(node);
+    let value: Value = text.parse().unwrap();
+    assert_eq!(value["summary"]["transfers"][0]["amount"], "9007199254740993");
+    verify_text(&value.to_string(), &anchor).unwrap();
+    verify_text(&format!("\u{feff}{}", text.replace('\n', "\r\n")), &anchor).unwrap();
+
+    let mut alterations: Vec<_> = list_alterations(&value).iter().map(Value::to_string).collect();
+    assert!(alterations.len() > 3_000);
+    alterations.push(text.replace("\"amount\": \"", "\"amount\": \"+"));
+    alterations.push(text.replace("\"amount\":", "\"amount\": \"1\", \"amount\":"));
+    for altered in alterations {
+        assert!(verify_text(&altered, &anchor).is_err(), "{altered}");
+    }
+    let other_network = TrustAnchor::from_genesis(Genesis { name: "other".into(), ..anchor.genesis().clone() });
+    assert!(verify_text(&text, &other_network).unwrap_err().to_string().contains("is for network"));
+}
+
+#[tokio::test]
+async fn only_a_settled_transaction_has_a_receipt() {
+    let Fixture { node, client, anchor, settled_id, rejected_id } = create_fixture(0);
+    let result = client.get_receipt(&rejected_id, &anchor).await;
+    assert!(matches!(result, Err(Error::Receipt(ReceiptError::Rejected(Reason::InsufficientFunds)))));
+
+    let mut forged = client.get_receipt(&settled_id, &anchor).await.unwrap();
+    forged.proof = NodeClient::new(&node.url()).unwrap().get_transaction_proof(&rejected_id).await.unwrap();
+    forged.proof.rejections.0.0.clear();
+    assert_eq!(forged.verify(&anchor), Err(ReceiptError::RejectionsMismatch));
+
+    let pending = [node.sign_transfer(3, 0, create_transfer(1, 1))];
+    client.submit_transactions(&pending, crate::WAIT.timeout).await.unwrap();
+    assert!(client.get_receipt(pending[0].id(), &anchor).await.unwrap_err().to_string().contains("is pending"));
+}
+
+#[tokio::test]
+async fn checkpoint_shortens_receipts_and_excludes_other_histories() {
+    let Fixture { node, client, anchor, settled_id, .. } = create_fixture(0);
+    let checkpoint = client.advance_anchor(&anchor, None).await.unwrap();
+    let checkpoint = TrustAnchor::from_json(checkpoint.to_json().as_bytes()).unwrap();
+    let full = client.get_receipt(&settled_id, &anchor).await.unwrap();
+    let short = client.get_receipt(&settled_id, &checkpoint).await.unwrap();
+    assert_eq!((full.epoch_proofs.len(), short.epoch_proofs.len()), (2, 0));
+    assert_eq!(short.verify(&checkpoint).unwrap(), full.verify(&checkpoint).unwrap());
+    assert_eq!(short.verify(&anchor), Err(ReceiptError::MissingCheckpoint(2)));
+
+    // The same signer keys certify another history, as stolen keys of past epochs could.
+    let fork = create_fixture(1);
+    let fork_receipt = fork.client.get_receipt(&settled_id, &anchor).await.unwrap();
+    assert_eq!(fork_receipt.verify(&checkpoint), Err(ReceiptError::CheckpointMismatch(2)));
+
+    for _ in 0..EPOCH_LENGTH {
+        node.finalize_mempool();
+    }
+    let later = client.advance_anchor(&checkpoint, None).await.unwrap();
+    assert_eq!(full.verify(&later), Err(ReceiptError::BeforeCheckpoint { epoch: 2, checkpoint_epoch: 3 }));
+}

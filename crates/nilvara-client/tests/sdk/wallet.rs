@@ -1,0 +1,137 @@
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use nilvara_client::{
+    Client, Error, SettlementFailure, SettlementProgress, WaitOptions, Wallet,
+    api::{ErrorCode, Reason, Status},
+    types::Transfer,
+};
+use nilvara_http::{SubmitError, test_node::*};
+
+use crate::{WAIT, create_client, finalize_until, get_balance_change};
+
+async fn open_wallet(client: &Client) -> Wallet {
+    Wallet::open(client.clone(), derive_account_key(0), 0).await.unwrap()
+}
+
+#[tokio::test]
+async fn lost_transaction_of_a_burst_is_resent() {
+    let node = TestNode::start();
+    let mut loss_count = 0;
+    node.set_submit_hook(move |transaction| {
+        (transaction.id().sequence == 3 && loss_count < 2).then(|| {
+            loss_count += 1;
+            Ok(())
+        })
+    });
+    let client = create_client(&[&node]);
+    let wallet = open_wallet(&client).await;
+    let payments = (1..=20).map(|amount| wallet.send_transfer(create_transfer(1, amount), WAIT));
+    let outcomes = finalize_until(&node, try_join_all(payments)).await.unwrap();
+    assert!(outcomes.iter().all(|outcome| outcome.status == Status::Final), "{outcomes:?}");
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 210);
+}
+
+#[tokio::test]
+async fn gap_left_by_a_crash_is_filled_and_its_transaction_cancelled() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let mut signed = open_wallet(&client)
+        .await
+        .sign_transfers(&[1, 2, 4].map(|amount| create_transfer(1, amount)), 1)
+        .await
+        .unwrap();
+    let lost = signed.remove(1);
+    client.submit_transactions(&signed, WAIT.timeout).await.unwrap();
+
+    let wallet = open_wallet(&client).await;
+    let outcome = finalize_until(&node, wallet.send_transfer(create_transfer(1, 8), WAIT)).await.unwrap();
+    assert_eq!((outcome.status, outcome.id.sequence), (Status::Final, 3));
+    let outcomes = wallet.settle_transactions(&[lost], WAIT, |_| {}).await.unwrap();
+    assert_eq!(outcomes[0].reason, Some(Reason::Conflict));
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 1 + 4 + 8);
+}
+
+#[tokio::test]
+async fn settlement_passes_over_dead_foreign_overloaded_and_isolated_nodes() {
+    let [dead, overloaded, isolated, healthy] = [(); 4].map(|()| TestNode::start());
+    dead.stop_server();
+    overloaded.set_submit_hook(|_| Some(Err(SubmitError::Overloaded)));
+    // This node would report a conflict for sequence number 0.
+    let foreign = TestNode::start_with("other", Default::default());
+    foreign.finalize_transactions(&create_unsigned_transfers(1));
+    let client = create_client(&[&foreign, &dead, &overloaded, &isolated, &healthy])
+        .with_failover_timeout(Duration::from_secs(1));
+
+    let wallet = open_wallet(&client).await;
+    let outcome = finalize_until(&healthy, wallet.send_transfer(create_transfer(1, 5), WAIT)).await.unwrap();
+    assert_eq!((outcome.status, outcome.id.sequence), (Status::Final, 0));
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
+    assert_eq!(isolated.finalize_mempool().payload[0].id(), &outcome.id);
+}
+
+#[tokio::test]
+async fn timeout_names_the_transaction_and_a_rerun_pays_once() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let transactions = open_wallet(&client).await.sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap();
+    client.submit_transactions(&transactions, WAIT.timeout).await.unwrap();
+    node.stop_server();
+    let options = WaitOptions { timeout: Duration::from_millis(300), ..WAIT };
+    let error = client.settle_transactions(&transactions, options, |_| {}).await.unwrap_err();
+    assert!(matches!(error.cause, SettlementFailure::Timeout { .. }));
+    assert!(error.to_string().contains(&transactions[0].id().to_string()));
+
+    node.finalize_mempool();
+    node.start_server();
+    assert_eq!(client.settle_transactions(&transactions, WAIT, |_| {}).await.unwrap()[0].status, Status::Final);
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
+}
+
+#[tokio::test]
+async fn batches_above_the_body_limit_are_split() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let wallet = open_wallet(&client).await;
+    let transfers = vec![Transfer { reference: "x".repeat(140), ..create_transfer(1, 1) }; 25_601];
+    let transactions = wallet.sign_transfers(&transfers, 256).await.unwrap();
+    let mut last_progress = SettlementProgress::default();
+    let settlement = wallet.settle_transactions(&transactions, WAIT, |progress| last_progress = progress);
+    finalize_until(&node, settlement).await.unwrap();
+    assert_eq!(last_progress, SettlementProgress { accepted_count: 101, outcome_count: 101 });
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 25_601);
+}
+
+#[tokio::test]
+async fn invalid_input_fails_without_using_a_sequence_number() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let wallet = open_wallet(&client).await;
+    assert!(wallet.sign_transfers(&[create_transfer(1, 1), create_transfer(1, 0)], 1).await.is_err());
+    assert!(wallet.sign_transfers(&[create_transfer(1, 1)], 0).await.is_err());
+    assert_eq!(wallet.sign_transfers(&[create_transfer(1, 1)], 1).await.unwrap()[0].id().sequence, 0);
+
+    let unfunded = Wallet::open(client.clone(), derive_account_key(9), 0).await.unwrap();
+    let Err(Error::Settlement(error)) = unfunded.send_transfer(create_transfer(1, 1), WAIT).await else { panic!() };
+    assert!(matches!(error.cause, SettlementFailure::Refused(refusal) if refusal.code == ErrorCode::UnfundedFee));
+
+    client.submit_transactions(&[node.sign_transfer(2, 1 << 20, create_transfer(1, 1))], WAIT.timeout).await.unwrap();
+    assert!(matches!(Wallet::open(client, derive_account_key(2), 0).await, Err(Error::GapTooLong { .. })));
+}
+
+#[tokio::test]
+async fn stricter_risk_is_awaited_unless_it_is_unreachable() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let ids = [*node.finalize_transactions(&create_unsigned_transfers(1)).payload[0].id()];
+    let wait_for_risk = |max_risk| client.wait_for_outcomes(&ids, WaitOptions { max_risk: Some(max_risk), ..WAIT });
+    let expected = SettlementFailure::UnreachableRisk { max_risk: 1e-9, smallest_risk: BLOCK_RISK.signer_risk };
+    assert_eq!(wait_for_risk(1e-9).await.unwrap_err().cause, expected);
+
+    let lower_risk = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        node.lower_risk(1, 1e-7);
+    };
+    let (outcomes, ()) = tokio::join!(wait_for_risk(1e-7), lower_risk);
+    assert_eq!(outcomes.unwrap()[0].risk.as_ref().unwrap().risk, 1e-7);
+}

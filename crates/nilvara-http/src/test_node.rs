@@ -1,0 +1,307 @@
+//! A node for tests of the server and its clients: a real ledger, store and server, with consensus left to the test.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::BoxFuture;
+use nilvara_api::PeerView;
+use nilvara_config::ApiConfig;
+use nilvara_consensus::ConsensusStatus;
+use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
+use nilvara_storage::{SnapshotMetadata, Store, StoreOptions, StoreReader};
+use nilvara_types::*;
+use parking_lot::Mutex;
+use tempfile::TempDir;
+use tokio::{net::TcpListener, sync::watch, task::JoinSet};
+
+use crate::{Backend, FinalityState, SubmitError, serve_api};
+
+pub const USD: AssetId = 1;
+pub const EUR: AssetId = 2;
+/// Accounts 0 to 3 hold this much of each asset.
+pub const OPENING_BALANCE: Amount = 1 << 60;
+/// Also the snapshot interval.
+pub const EPOCH_LENGTH: u64 = 4;
+pub const BLOCK_RISK: BlockRisk = BlockRisk { vote_risk: 1e-5, signer_risk: 1e-8 };
+
+pub fn derive_account_key(index: u64) -> SecretKey {
+    SecretKey::derive_insecure("test-account", index)
+}
+
+pub fn derive_address(index: u64) -> PublicKey {
+    derive_account_key(index).public_key()
+}
+
+/// Each epoch has one signer of its own.
+fn derive_signer_key(epoch: u64) -> SecretKey {
+    SecretKey::derive_insecure("test-signer", epoch)
+}
+
+fn build_signer_table(epoch: u64) -> SignerTable {
+    let signers = vec![Signer { key: derive_signer_key(epoch).public_key(), weight: 1 }];
+    SignerTable { signers, signer_risk: BLOCK_RISK.signer_risk }
+}
+
+pub fn create_transfer(recipient_index: u64, amount: Amount) -> Transfer {
+    Transfer { recipient: derive_address(recipient_index), asset: USD, amount, reference: "a\n\ndata: \"<b>\"".into() }
+}
+
+/// Replaces the admission of a transaction by returning `Some`. `Some(Ok(()))` loses the transaction.
+type SubmitHook = Box<dyn FnMut(&Transaction) -> Option<Result<(), SubmitError>> + Send>;
+
+struct TestBackend {
+    genesis: Arc<Genesis>,
+    network_id: NetworkId,
+    writers: Mutex<(Ledger, Store)>,
+    ledger: LedgerReader,
+    store: StoreReader,
+    finality: watch::Sender<FinalityState>,
+    consensus: Mutex<Arc<ConsensusStatus>>,
+    tentative_block: Mutex<Option<Arc<Block>>>,
+    submit_hook: Mutex<SubmitHook>,
+    _directory: TempDir,
+}
+
+pub struct TestNode {
+    backend: Arc<TestBackend>,
+    config: ApiConfig,
+    /// Keeps the port reserved while the server is stopped.
+    listener: std::net::TcpListener,
+    server: Mutex<JoinSet<()>>,
+}
+
+impl TestNode {
+    pub fn start() -> Self {
+        Self::start_with("test", ApiConfig::default())
+    }
+
+    pub fn start_with(network_name: &str, config: ApiConfig) -> Self {
+        let list_balances =
+            |account| (0..3).map(move |asset| OpeningBalance { account, asset, amount: OPENING_BALANCE });
+        let balances: Vec<_> = (0..4).map(derive_address).flat_map(list_balances).collect();
+        let parameters =
+            Parameters { epoch_length: EPOCH_LENGTH, snapshot_interval: EPOCH_LENGTH, ..Profile::Fast.to_parameters() };
+        let currencies = ["USD", "EUR"].map(|code| Currency { code: code.into(), decimals: 2 });
+        let founders = build_signer_table(0).signers;
+        let genesis = Arc::new(Genesis::new(network_name, 0, parameters, &currencies, founders, &balances));
+        let ledger = Ledger::from_genesis(genesis.clone(), &balances, MempoolLimits::default()).unwrap();
+        let directory = TempDir::new().unwrap();
+        let (store, _) =
+            Store::open(directory.path(), &genesis, &PublicKey::default(), StoreOptions::default()).unwrap();
+        let backend = Arc::new(TestBackend {
+            network_id: genesis.compute_network_id(),
+            genesis,
+            ledger: ledger.reader(),
+            store: store.create_reader(),
+            finality: watch::Sender::new(FinalityState::new(0, ledger.final_hash())),
+            writers: Mutex::new((ledger, store)),
+            consensus: Mutex::default(),
+            tentative_block: Mutex::default(),
+            submit_hook: Mutex::new(Box::new(|_| None)),
+            _directory: directory,
+        });
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        listener.set_nonblocking(true).unwrap();
+        let node = Self { backend, config, listener, server: Mutex::default() };
+        node.start_server();
+        node
+    }
+
+    pub fn url(&self) -> String {
+        format!("http://{}", self.listener.local_addr().unwrap())
+    }
+
+    pub fn genesis(&self) -> &Genesis {
+        &self.backend.genesis
+    }
+
+    pub fn start_server(&self) {
+        let server =
+            serve_api(self.clone_listener(), self.backend.clone(), self.config.clone(), std::future::pending());
+        *self.server.lock() = JoinSet::from_iter([server]);
+    }
+
+    /// Closes all connections, and from now on each new one.
+    pub fn stop_server(&self) {
+        let listener = self.clone_listener();
+        *self.server.lock() = JoinSet::from_iter([async move { while listener.accept().await.is_ok() {} }]);
+    }
+
+    fn clone_listener(&self) -> TcpListener {
+        TcpListener::from_std(self.listener.try_clone().unwrap()).unwrap()
+    }
+
+    pub fn set_submit_hook(&self, hook: impl FnMut(&Transaction) -> Option<Result<(), SubmitError>> + Send + 'static) {
+        *self.backend.submit_hook.lock() = Box::new(hook);
+    }
+
+    pub fn update_consensus(&self, update: impl FnOnce(&mut ConsensusStatus)) {
+        update(Arc::make_mut(&mut self.backend.consensus.lock()));
+    }
+
+    pub fn lower_risk(&self, height: u64, vote_risk: f64) {
+        self.backend.finality.send_modify(|state| state.lower_risk(height, vote_risk));
+    }
+
+    /// Signs `transfer` in lane 0 of account `sender_index`, without expiry.
+    pub fn sign_transfer(&self, sender_index: u64, sequence: u64, transfer: Transfer) -> Transaction {
+        let (key, fee) = (derive_account_key(sender_index), self.genesis().operation_fee);
+        let operations = vec![Operation::Transfer(transfer)];
+        let body =
+            TransactionBody { sender: key.public_key(), lane: 0, sequence, expiry_height: u64::MAX, fee, operations };
+        body.sign(&self.backend.network_id, &key).unwrap()
+    }
+
+    /// Builds a tentative child of the final block.
+    pub fn propose_block(&self, selection: Selection) -> ExecutedBlock {
+        let (ledger, _) = &mut *self.backend.writers.lock();
+        let (parent, height) = (ledger.final_hash(), ledger.final_height() + 1);
+        let body = BlockBody { votes: vec![Vote::new(parent, self.backend.miner(), 0, 0)], ..BlockBody::default() };
+        let built = ledger.build_payload(parent, height, &body.list_rewarded_miners(), selection).unwrap();
+        let header = BlockHeader {
+            height,
+            parent,
+            timestamp_ms: height * 1_000,
+            body_hash: body.compute_hash(),
+            payload: built.commitment(),
+            next_table_hash: get_next_table(height).map(|table| table.compute_hash()),
+            ..BlockHeader::default()
+        };
+        let block = Arc::new(Block::new(header, body, Signature([0; 64])).unwrap());
+        let executed = ledger.bind_payload(built, &block, Duration::ZERO).unwrap();
+        *self.backend.tentative_block.lock() = Some(block.clone());
+        self.update_consensus(|status| (status.tip_height, status.tip_hash) = (height, block.hash()));
+        ExecutedBlock { block, payload: executed.transactions, rejections: Rejections::clone(&executed.rejections) }
+    }
+
+    /// Finalizes a child of the final block, which another node may have built.
+    pub fn finalize_block(&self, executed: &ExecutedBlock) {
+        let (ledger, store) = &mut *self.backend.writers.lock();
+        let (block, next_table) = (&executed.block, get_next_table(executed.block.height()));
+        store
+            .append_finalization(&[(executed.clone(), BLOCK_RISK)], &self.certify_block(block), next_table.as_ref())
+            .unwrap();
+        store.commit().unwrap();
+        ledger.apply_final(block, executed.payload.clone()).unwrap();
+        self.publish_block(block);
+    }
+
+    /// Finalizes a block of the executable pending transactions.
+    pub fn finalize_mempool(&self) -> ExecutedBlock {
+        self.finalize_selection(Selection::Mempool { arrived_by: Duration::ZERO })
+    }
+
+    /// Finalizes a block of `transactions`, without verifying their signatures.
+    pub fn finalize_transactions(&self, transactions: &[Transaction]) -> ExecutedBlock {
+        self.finalize_selection(Selection::Given(transactions))
+    }
+
+    fn finalize_selection(&self, selection: Selection) -> ExecutedBlock {
+        let executed = self.propose_block(selection);
+        self.finalize_block(&executed);
+        executed
+    }
+
+    /// Joins at the final block of `source`, which must be the first epoch boundary.
+    pub fn install_snapshot(&self, source: &Self) {
+        let export = source.backend.writers.lock().0.export_snapshot();
+        let block = source.backend.store.read_block(EPOCH_LENGTH).unwrap().into_option().unwrap();
+        let epoch_proof = source.backend.store.read_epoch_proof(0).unwrap().unwrap();
+        let mut importer = SnapshotImporter::new(block.header(), export.manifest().clone()).unwrap();
+        for (index, chunk) in export.into_chunks().enumerate() {
+            importer.add_chunk(index, &chunk).unwrap();
+        }
+        let metadata = SnapshotMetadata { block: block.clone(), chain_state: Vec::new(), ledger_manifest: Vec::new() };
+        let (ledger, store) = &mut *self.backend.writers.lock();
+        store
+            .install_snapshot(&metadata, [].into_iter(), BLOCK_RISK, &source.certify_block(&block), &[epoch_proof])
+            .unwrap();
+        ledger.install_snapshot(importer).unwrap();
+        self.publish_block(&block);
+    }
+
+    fn certify_block(&self, block: &Block) -> FinalityProof {
+        let epoch = (block.height() - 1) / EPOCH_LENGTH;
+        let summary = self.backend.store.read_summary(epoch * EPOCH_LENGTH).unwrap().into_option();
+        let boundary = summary.map_or_else(|| self.genesis().build_block().hash(), |summary| summary.hash);
+        let statement =
+            Statement { epoch, boundary, height: block.height(), block: block.hash(), phase: Phase::Commit };
+        let signatures = Arc::new(vec![(0, derive_signer_key(epoch).sign(&statement.compute_signing_hash()))]);
+        FinalityProof { headers: vec![block.header().clone()], certificate: Certificate { statement, signatures } }
+    }
+
+    fn publish_block(&self, block: &Block) {
+        self.backend.finality.send_modify(|state| (state.height, state.hash) = (block.height(), block.hash()));
+    }
+}
+
+/// Returns `count` consecutive transfers from account 0 to account 1. Their signatures are invalid, which is faster.
+pub fn create_unsigned_transfers(count: u64) -> Vec<Transaction> {
+    let (sender, operations) = (derive_address(0), vec![Operation::Transfer(create_transfer(1, 1))]);
+    let body = TransactionBody { sender, lane: 0, sequence: 0, expiry_height: u64::MAX, fee: 10, operations };
+    let create_transaction =
+        |sequence| Transaction::new(TransactionBody { sequence, ..body.clone() }, Signature([0; 64]));
+    (0..count).map(create_transaction).collect::<Result<_, _>>().unwrap()
+}
+
+fn get_next_table(height: u64) -> Option<SignerTable> {
+    height.is_multiple_of(EPOCH_LENGTH).then(|| build_signer_table(height / EPOCH_LENGTH))
+}
+
+impl TestBackend {
+    fn admit_transaction(&self, transaction: &Transaction) -> Result<(), SubmitError> {
+        if let Some(result) = self.submit_hook.lock()(transaction) {
+            return result;
+        }
+        if self.ledger.precheck(transaction).map_err(SubmitError::Admission)? == Admission::Duplicate {
+            return Ok(());
+        }
+        let transactions = std::slice::from_ref(transaction);
+        if !verify_transactions(&self.network_id, transactions) {
+            return Err(SubmitError::InvalidSignature);
+        }
+        let results = self.writers.lock().0.admit(transactions, Origin::Local, Duration::ZERO);
+        results[0].map(drop).map_err(SubmitError::Admission)
+    }
+}
+
+impl Backend for TestBackend {
+    fn genesis(&self) -> &Genesis {
+        &self.genesis
+    }
+
+    fn miner(&self) -> PublicKey {
+        self.genesis.founders[0].key
+    }
+
+    fn store(&self) -> &StoreReader {
+        &self.store
+    }
+
+    fn ledger(&self) -> &LedgerReader {
+        &self.ledger
+    }
+
+    fn watch_finality(&self) -> watch::Receiver<FinalityState> {
+        self.finality.subscribe()
+    }
+
+    fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
+        self.consensus.lock().clone()
+    }
+
+    fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>> {
+        self.tentative_block.lock().clone().filter(|block| block.hash() == *hash)
+    }
+
+    fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {
+        Box::pin(async move { transactions.iter().map(|transaction| self.admit_transaction(transaction)).collect() })
+    }
+
+    fn list_peers(&self) -> Vec<PeerView> {
+        Vec::new()
+    }
+
+    fn encode_metrics(&self) -> String {
+        "# EOF\n".into()
+    }
+}

@@ -1,0 +1,110 @@
+use std::time::Duration;
+
+use futures::future::select_all;
+use nilvara_api::{ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES, WaitQuery};
+use nilvara_client::NodeClient;
+use nilvara_config::ApiConfig;
+use nilvara_http::test_node::*;
+use reqwest::Method;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::{assert_error, build_request, get_json, start_node};
+
+fn start_with_four_connections() -> TestNode {
+    TestNode::start_with("test", ApiConfig { max_connection_count: 4, ..ApiConfig::default() })
+}
+
+async fn open_socket(node: &TestNode, request: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(node.url().trim_start_matches("http://")).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket
+}
+
+async fn read_until_closed(mut socket: TcpStream) -> String {
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+const POST_HEADER: &str = "POST /v1/transactions HTTP/1.1\r\ncontent-type: application/json\r\nconnection: close\r\n";
+
+#[tokio::test]
+async fn oversized_requests_are_refused() {
+    let (node, client) = start_node();
+    let length = MAX_BODY_BYTES + 1;
+    for rest in [
+        "content-length: 99999999999\r\n\r\n".into(),
+        format!("transfer-encoding: chunked\r\n\r\n{length:x}\r\n{}\r\n0\r\n\r\n", " ".repeat(length)),
+    ] {
+        let response = read_until_closed(open_socket(&node, &format!("{POST_HEADER}{rest}")).await).await;
+        assert!(response.starts_with("HTTP/1.1 413") && response.contains("4194304 bytes"), "{response}");
+    }
+    let transactions = create_unsigned_transfers(MAX_BATCH_LENGTH as u64 + 1);
+    let error = client.submit_transactions(&transactions).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::RequestTooLarge));
+}
+
+#[tokio::test(start_paused = true)]
+async fn incomplete_header_closes_the_connection() {
+    let node = TestNode::start();
+    let mut socket = open_socket(&node, POST_HEADER).await;
+    assert!(socket.read_u8().await.is_err());
+}
+
+#[tokio::test]
+async fn incomplete_body_times_out() {
+    let node = TestNode::start();
+    let mut socket =
+        open_socket(&node, &format!("{POST_HEADER}expect: 100-continue\r\ncontent-length: 9\r\n\r\n")).await;
+    // The interim response shows that the server is waiting for the body.
+    socket.read_u8().await.unwrap();
+    tokio::time::pause();
+    let response = read_until_closed(socket).await;
+    assert!(response.contains("HTTP/1.1 408"), "{response}");
+}
+
+#[tokio::test]
+async fn connections_over_the_limit_are_refused() {
+    let node = start_with_four_connections();
+    let _sockets = futures::future::join_all([""; 4].map(|request| open_socket(&node, request))).await;
+    assert_error(get_json(&node, "/v1/status").await, 429, "4 connections");
+}
+
+#[tokio::test]
+async fn stream_limit_is_released_when_the_reader_disconnects() {
+    let node = start_with_four_connections();
+    let client = NodeClient::new(&node.url()).unwrap();
+    let stream = client.stream_final_blocks(None).await.unwrap();
+    assert_error(get_json(&node, "/v1/events").await, 429, "1 streams");
+    drop(stream);
+    let reconnect = async { while client.stream_final_blocks(None).await.is_err() {} };
+    tokio::time::timeout(Duration::from_secs(60), reconnect).await.unwrap();
+}
+
+#[tokio::test]
+async fn waiters_cannot_take_every_connection() {
+    let node = start_with_four_connections();
+    let (client, id) = (NodeClient::new(&node.url()).unwrap(), *create_unsigned_transfers(1)[0].id());
+    let query = WaitQuery { wait: Some(Duration::from_secs(100)), max_risk: None };
+    let (result, _, _waiters) = select_all((0..3).map(|_| Box::pin(client.get_transaction(&id, query)))).await;
+    assert!(result.unwrap_err().to_string().contains("2 waiting requests"));
+    client.get_status().await.unwrap();
+}
+
+#[tokio::test]
+async fn other_web_origins_cannot_use_a_loopback_listener() {
+    let config = ApiConfig { allowed_hosts: vec!["proxy.test".into()], ..ApiConfig::default() };
+    let node = TestNode::start_with("test", config);
+    for (host, expected) in
+        [("localhost:1", 200), ("[::1]:1", 200), ("PROXY.test", 200), ("127.0.0.1.rebound.test", 403)]
+    {
+        let request = build_request(&node, Method::GET, "/").header("host", host).header("origin", "http://other.test");
+        let response = request.send().await.unwrap();
+        assert_eq!(response.status().as_u16(), expected, "{host}");
+        assert!(!response.headers().contains_key("access-control-allow-origin"));
+        assert!(response.headers().contains_key("content-security-policy"));
+    }
+}

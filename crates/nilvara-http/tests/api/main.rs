@@ -1,0 +1,37 @@
+//! The server, over real sockets.
+
+mod limits;
+mod reads;
+mod streams;
+mod transactions;
+
+use nilvara_client::NodeClient;
+use nilvara_http::test_node::TestNode;
+use reqwest::{Method, RequestBuilder};
+use serde_json::Value;
+
+fn start_node() -> (TestNode, NodeClient) {
+    let node = TestNode::start();
+    let client = NodeClient::new(&node.url()).unwrap();
+    (node, client)
+}
+
+fn build_request(node: &TestNode, method: Method, path: &str) -> RequestBuilder {
+    reqwest::Client::builder().no_proxy().build().unwrap().request(method, node.url() + path)
+}
+
+/// Returns the HTTP status and the JSON body.
+async fn send_request(request: RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    (response.status().as_u16(), response.json().await.unwrap())
+}
+
+async fn get_json(node: &TestNode, path: &str) -> (u16, Value) {
+    send_request(build_request(node, Method::GET, path)).await
+}
+
+#[track_caller]
+fn assert_error((http_status, body): (u16, Value), expected_status: u16, expected_text: &str) {
+    assert_eq!(http_status, expected_status, "{body}");
+    assert!(body["error"]["message"].as_str().unwrap().contains(expected_text), "{body}");
+}
