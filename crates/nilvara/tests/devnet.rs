@@ -1,0 +1,108 @@
+//! Drives `devnet`, `load` and `fault` as a script would.
+
+use std::{
+    fs,
+    path::Path,
+    process::{Child, Command},
+    thread::sleep,
+    time::{Duration, Instant},
+};
+
+use nilvara_testbed::{AccountSet, Manifest};
+use serde_json::{Value, json};
+
+const ACCOUNTS: &str = "account_index,broker_index,asset,balance
+0,0,USD,1000
+1,1,USD,500
+2,2,EUR,300
+";
+const TRANSFERS: &str = "time_ms,sender_index,recipient_index,asset,amount,reference,kind
+0,0,1,USD,100,a,normal
+100,1,2,USD,40,b.0,conflict_pair
+100,1,2,USD,40,b.1,conflict_pair
+200,2,0,EUR,301,c,overdraft
+300,2,0,EUR,7,d,normal
+400,0,1,USD,100,a,retry_same
+";
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+struct DevnetProcess(Child);
+
+impl Drop for DevnetProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+fn build_command(directory: &Path, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_nilvara"));
+    command.current_dir(directory).args(arguments.split(' '));
+    command
+}
+
+fn run_json_command(directory: &Path, arguments: &str) -> Value {
+    let output = build_command(directory, arguments).arg("--json").output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+fn wait_until(mut is_done: impl FnMut() -> bool) {
+    let start_time = Instant::now();
+    while !is_done() {
+        assert!(start_time.elapsed() < TIMEOUT, "the condition is false after {TIMEOUT:?}");
+        sleep(Duration::from_millis(50));
+    }
+}
+
+fn start_devnet(directory: &Path) -> (DevnetProcess, Vec<u32>) {
+    let previous = Manifest::read(directory).ok();
+    let arguments = "devnet --nodes 4 --data-directory . --accounts accounts.csv";
+    let process = DevnetProcess(build_command(directory, arguments).spawn().unwrap());
+    wait_until(|| Manifest::read(directory).is_ok_and(|manifest| Some(manifest) != previous));
+    (process, Manifest::read(directory).unwrap().nodes.iter().map(|node| node.pid.unwrap()).collect())
+}
+
+fn send_signal(signal: &str, pid: u32) -> bool {
+    Command::new("sh").args(["-c", &format!("kill -{signal} {pid}")]).output().unwrap().status.success()
+}
+
+fn get_counts(report: &Value) -> [u64; 4] {
+    ["submitted_count", "final_count", "rejected_count", "pending_count"].map(|name| report[name].as_u64().unwrap())
+}
+
+#[test]
+fn workload_settles_only_while_connected_and_survives_a_restart() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    fs::write(directory.join("accounts.csv"), ACCOUNTS).unwrap();
+    fs::write(directory.join("transfers.csv"), TRANSFERS).unwrap();
+    let (mut devnet, pids) = start_devnet(directory);
+
+    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv");
+    assert_eq!(get_counts(&report), [5, 3, 2, 0]);
+    assert_eq!(report["rejection_reasons"], json!({"conflict": 1, "insufficient_funds": 1}));
+    assert!(report["latency_p99_seconds"].is_f64() && report["max_risk"].as_f64().unwrap() <= 1e-4, "{report}");
+
+    assert!(send_signal("STOP", pids[0]) && send_signal("TERM", devnet.0.id()));
+    assert!(devnet.0.wait().unwrap().success());
+    assert!(pids.iter().all(|&pid| !send_signal("0", pid)), "a node outlived the devnet");
+
+    let (_devnet, _) = start_devnet(directory);
+    run_json_command(directory, "fault --devnet . partition 0-1 2-3");
+    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv --timeout 20s");
+    assert_eq!((get_counts(&report), &report["latency_p50_seconds"]), ([5, 0, 0, 5], &Value::Null));
+
+    run_json_command(directory, "fault --devnet . heal");
+    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv --history history.jsonl");
+    assert_eq!(get_counts(&report), [5, 3, 2, 0]);
+
+    // All three runs have settled, the one sent during the partition too.
+    let history = fs::read_to_string(directory.join("history.jsonl")).unwrap();
+    let records: Vec<Value> = history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let blocks = records.iter().filter(|record| record["type"] == "block");
+    let outcomes = blocks.flat_map(|block| block["transactions"].as_array().unwrap());
+    assert_eq!(outcomes.filter(|outcome| outcome["status"] == "final").count(), 9);
+    let address = AccountSet::read(directory).unwrap().accounts[0].address.to_string();
+    assert!(records.iter().any(|record| record["type"] == "balance" && record["address"] == address));
+    assert_eq!(get_counts(&records.last().unwrap()["report"]), [5, 3, 2, 0]);
+}
