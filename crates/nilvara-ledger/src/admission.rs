@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Amount, AssetId, Genesis, Operation, Transaction, TransactionBody};
+use nilvara_types::{Amount, AssetId, Genesis, NATIVE_ASSET, Operation, Transaction, TransactionBody};
 
 use crate::{
-    execution::{compute_minimum_fee, find_unknown_asset},
+    execution::{compute_minimum_fee, find_unknown_asset, list_credits},
     tables::{Field, Tables},
 };
 
@@ -71,12 +71,26 @@ impl AdmissionError {
     }
 }
 
+/// What the state says about the sender of a transaction.
+#[derive(Clone, Copy)]
+pub struct SenderState {
+    /// The next sequence of the transaction's lane in the final state.
+    pub next_sequence: u64,
+    pub native_balance: Amount,
+}
+
+/// Returns an upper bound on the native units that the operations of `body` debit from its sender.
+pub fn sum_native_payments(body: &TransactionBody) -> u128 {
+    list_credits(body).filter(|&(_, asset, _)| asset == NATIVE_ASSET).map(|(_, _, amount)| u128::from(amount)).sum()
+}
+
 pub fn estimate_memory(transaction: &Transaction) -> usize {
     ENTRY_OVERHEAD_BYTES + transaction.encoded_length() + transaction.body().operations.len() * size_of::<Operation>()
 }
 
-/// Checks the rules whose violation is permanent: no future block can contain the transaction.
-pub fn check_includable(genesis: &Genesis, tables: &Tables, body: &TransactionBody) -> Result<(), AdmissionError> {
+/// Checks the rules whose violation is permanent: no future block can contain the transaction. Returns the next
+/// sequence of its lane in the final state.
+pub fn check_includable(genesis: &Genesis, tables: &Tables, body: &TransactionBody) -> Result<u64, AdmissionError> {
     if let Some(asset) = find_unknown_asset(genesis, body) {
         return Err(AdmissionError::UnknownAsset(asset));
     }
@@ -88,5 +102,5 @@ pub fn check_includable(genesis: &Genesis, tables: &Tables, body: &TransactionBo
     if body.sequence < next_sequence {
         return Err(AdmissionError::SequenceConsumed { sequence: body.sequence, next_sequence });
     }
-    Ok(())
+    Ok(next_sequence)
 }

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use crate::{
     Admission, AdmissionError, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin, PayloadError,
     Selection, SnapshotError, SnapshotExport, SnapshotImporter, SnapshotManifest,
-    admission::check_includable,
+    admission::{SenderState, check_includable},
     block_tree::{BlockTree, TentativeBlock},
     execution::{Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
@@ -124,9 +124,9 @@ impl Ledger {
         for batch in split_batches(transactions) {
             prefetch_senders(&tables, &self.state.overlay, batch);
             self.update_mempool(batch, |mempool, transaction| {
-                results.push(check_includable(&self.genesis, &tables, transaction.body()).and_then(|()| {
-                    let fee_budget = self.state.overlay.get_fee_budget(&tables, &transaction.body().sender);
-                    mempool.admit_transaction(transaction, origin, fee_budget, now)
+                results.push(check_includable(&self.genesis, &tables, transaction.body()).and_then(|next_sequence| {
+                    let native_balance = self.state.overlay.get_fee_budget(&tables, &transaction.body().sender);
+                    mempool.admit_transaction(transaction, origin, SenderState { next_sequence, native_balance }, now)
                 }));
             });
         }

@@ -12,12 +12,12 @@ use std::{
 };
 
 use foldhash::{HashMap, HashSet};
-use nilvara_types::{Amount, Hash, LaneKey, PublicKey, Transaction, TransactionId};
+use nilvara_types::{Hash, LaneKey, PublicKey, Transaction, TransactionId};
 use smallvec::SmallVec;
 
 use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
-    admission::{MAX_SLOT_CANDIDATES, estimate_memory},
+    admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, sum_native_payments},
     sequence_runs::SequenceRuns,
     state::Overlay,
     tables::{Field, Tables},
@@ -27,6 +27,9 @@ use crate::{
 const SENDER_SHARE_FACTOR: usize = 4;
 /// The multiple for a transaction that precedes a pending one of its lane, which cannot drain without it.
 const GAP_SHARE_FACTOR: usize = 64;
+/// A transaction that may never execute may never pay, so it cannot use the last 1/4 of the mempool.
+const EXECUTABLE_RESERVE_DIVISOR: usize = 4;
+const SHARD_COUNT: usize = 32;
 
 /// One sequence number of one lane.
 pub type Slot = (LaneKey, u64);
@@ -79,10 +82,36 @@ struct Entry {
     blocks: SmallVec<[BlockReference; 1]>,
 }
 
+type SlotEntries = SmallVec<[Entry; 1]>;
+
+/// The entries of each slot, oldest first. Sharded, because readers wait while a map grows.
+#[derive(Default)]
+struct Slots([HashMap<Slot, SlotEntries>; SHARD_COUNT]);
+
+impl Slots {
+    fn compute_shard_index((lane_key, sequence): Slot) -> usize {
+        (usize::from(lane_key.0[0]) ^ sequence as usize) % SHARD_COUNT
+    }
+
+    fn get_entries(&self, slot: Slot) -> &[Entry] {
+        self.0[Self::compute_shard_index(slot)].get(&slot).map_or(&[], SlotEntries::as_slice)
+    }
+
+    fn get_shard_mut(&mut self, slot: Slot) -> &mut HashMap<Slot, SlotEntries> {
+        &mut self.0[Self::compute_shard_index(slot)]
+    }
+
+    fn find_entry_mut(&mut self, id: &TransactionId) -> Option<&mut Entry> {
+        let slot = get_slot(id);
+        self.get_shard_mut(slot).get_mut(&slot)?.iter_mut().find(|entry| entry.transaction.id() == id)
+    }
+}
+
 #[derive(Default)]
 struct Sender {
     waiting_bytes: usize,
     pending_fees: u128,
+    pending_native_payments: u128,
     /// The (lane, sequence) of each pending slot.
     sequences: SequenceRuns,
 }
@@ -101,6 +130,7 @@ impl Indexes {
         let body = entry.transaction.body();
         let sender = self.senders.entry(body.sender).or_default();
         sender.pending_fees += u128::from(body.fee);
+        sender.pending_native_payments += sum_native_payments(body);
         sender.sequences.insert(body.lane, body.sequence);
         self.entry_count += 1;
         if entry.blocks.is_empty() {
@@ -116,6 +146,7 @@ impl Indexes {
         let body = entry.transaction.body();
         let sender = self.get_sender(entry);
         sender.pending_fees -= u128::from(body.fee);
+        sender.pending_native_payments -= sum_native_payments(body);
         if is_last_of_slot {
             sender.sequences.remove(body.lane, body.sequence);
             if sender.sequences.is_empty() {
@@ -146,7 +177,7 @@ impl Indexes {
 #[derive(Default)]
 pub struct Mempool {
     pub limits: MempoolLimits,
-    slots: HashMap<Slot, SmallVec<[Entry; 1]>>,
+    slots: Slots,
     indexes: Indexes,
     arrival_count: u64,
 }
@@ -159,7 +190,7 @@ impl Mempool {
     /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].
     pub fn prefetch_batch(&self, batch: &[Transaction]) {
         for transaction in batch {
-            black_box(self.slots.get(&get_slot(transaction.id())).map(|entries| entries[0].blocks.len()));
+            black_box(self.slots.get_entries(get_slot(transaction.id())).first().map(|entry| entry.blocks.len()));
         }
         for transaction in batch {
             black_box(self.indexes.senders.get(&transaction.body().sender).map(|sender| sender.waiting_bytes));
@@ -167,15 +198,19 @@ impl Mempool {
     }
 
     /// Checks that there is room for a transaction that is not pending.
-    pub fn check_capacity(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
+    pub fn check_capacity(&self, transaction: &Transaction, state: SenderState) -> Result<(), AdmissionError> {
         let (body, new_sender) = (transaction.body(), Sender::default());
         let sender = self.indexes.senders.get(&body.sender).unwrap_or(&new_sender);
-        if self.slots.get(&get_slot(transaction.id())).is_some_and(|entries| entries.len() >= MAX_SLOT_CANDIDATES) {
+        if self.slots.get_entries(get_slot(transaction.id())).len() >= MAX_SLOT_CANDIDATES {
             return Err(AdmissionError::TooManyConflicts);
         }
         let byte_count = estimate_memory(transaction);
         let free_bytes = self.limits.max_bytes.saturating_sub(self.indexes.waiting_bytes);
-        if byte_count > free_bytes {
+        let required = sender.pending_fees + sender.pending_native_payments + u128::from(body.fee);
+        let is_executable = required <= u128::from(state.native_balance)
+            && sender.sequences.contains_range(body.lane, state.next_sequence..body.sequence);
+        let reserved_bytes = if is_executable { 0 } else { self.limits.max_bytes / EXECUTABLE_RESERVE_DIVISOR };
+        if byte_count + reserved_bytes > free_bytes {
             return Err(AdmissionError::Full);
         }
         let fits_share = |factor| sender.waiting_bytes + byte_count <= free_bytes.saturating_mul(factor);
@@ -187,32 +222,32 @@ impl Mempool {
         }
     }
 
-    /// Admits a transaction whose slot is not final. The sender's pending fees must fit in `fee_budget`.
+    /// Admits a transaction whose slot is not final. The sender's pending fees must fit in its native balance.
     pub fn admit_transaction(
         &mut self,
         transaction: &Transaction,
         origin: Origin,
-        fee_budget: Amount,
+        state: SenderState,
         now: Duration,
     ) -> Result<Admission, AdmissionError> {
-        if let Some(entry) = find_entry_mut(&mut self.slots, transaction.id()) {
+        if let Some(entry) = self.slots.find_entry_mut(transaction.id()) {
             entry.origin = entry.origin.max(Some(origin));
             return Ok(Admission::Duplicate);
         }
         let body = transaction.body();
         let pending_fees = self.indexes.senders.get(&body.sender).map_or(0, |sender| sender.pending_fees);
         let required = pending_fees + u128::from(body.fee);
-        if required > u128::from(fee_budget) || fee_budget == 0 {
-            return Err(AdmissionError::CannotPayFee { balance: fee_budget, required });
+        if required > u128::from(state.native_balance) || state.native_balance == 0 {
+            return Err(AdmissionError::CannotPayFee { balance: state.native_balance, required });
         }
-        self.check_capacity(transaction)?;
+        self.check_capacity(transaction, state)?;
         self.insert_entry(transaction, Some(origin), None, now);
         Ok(Admission::Admitted)
     }
 
     /// Records that the validated `block` contains `transaction`.
     pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) {
-        let Some(entry) = find_entry_mut(&mut self.slots, transaction.id()) else {
+        let Some(entry) = self.slots.find_entry_mut(transaction.id()) else {
             return self.insert_entry(transaction, None, Some(block.clone()), now);
         };
         if entry.blocks.is_empty() {
@@ -223,7 +258,7 @@ impl Mempool {
 
     /// Records that `block` was discarded. An admitted transaction waits again, even if that exceeds the limit.
     pub fn remove_inclusion(&mut self, id: &TransactionId, block: &Hash) {
-        let Some(entry) = find_entry_mut(&mut self.slots, id) else { return };
+        let Some(entry) = self.slots.find_entry_mut(id) else { return };
         if entry.origin.is_none() && entry.blocks.len() == 1 {
             return self.remove_entries(get_slot(id), |other| other == id);
         }
@@ -235,7 +270,7 @@ impl Mempool {
 
     /// Removes the transactions of `slot` whose id satisfies `predicate`.
     pub fn remove_entries(&mut self, slot: Slot, predicate: impl Fn(&TransactionId) -> bool) {
-        let hash_map::Entry::Occupied(mut occupied) = self.slots.entry(slot) else { return };
+        let hash_map::Entry::Occupied(mut occupied) = self.slots.get_shard_mut(slot).entry(slot) else { return };
         let entries = occupied.get_mut();
         while let Some(index) = entries.iter().position(|entry| predicate(entry.transaction.id())) {
             let entry = entries.remove(index);
@@ -278,7 +313,7 @@ impl Mempool {
             for (lane, sequences) in self.list_pending_sequences(sender) {
                 let lane_key = LaneKey::new(sender, lane);
                 let mut is_reachable = *sequences.start() == tables.get_final_value(sender, Field::Sequence(lane));
-                for entries in sequences.map(|sequence| &self.slots[&(lane_key, sequence)]) {
+                for entries in sequences.map(|sequence| self.slots.get_entries((lane_key, sequence))) {
                     let is_executable = |entry: &Entry| is_reachable && entry.transaction.body().fee <= fee_budget;
                     let stale_entries = entries.iter().filter(|entry| {
                         !is_executable(entry)
@@ -312,11 +347,11 @@ impl Mempool {
     }
 
     pub fn find_oldest(&self, slot: &Slot) -> Option<&Transaction> {
-        Some(&self.slots.get(slot)?.first()?.transaction)
+        Some(&self.slots.get_entries(*slot).first()?.transaction)
     }
 
     pub fn list_transactions(&self) -> impl Iterator<Item = &Transaction> {
-        self.slots.values().flatten().map(|entry| &entry.transaction)
+        self.slots.0.iter().flat_map(HashMap::values).flatten().map(|entry| &entry.transaction)
     }
 
     pub fn get_usage(&self) -> MempoolUsage {
@@ -325,7 +360,7 @@ impl Mempool {
     }
 
     fn find_entry(&self, id: &TransactionId) -> Option<&Entry> {
-        self.slots.get(&get_slot(id))?.iter().find(|entry| entry.transaction.id() == id)
+        self.slots.get_entries(get_slot(id)).iter().find(|entry| entry.transaction.id() == id)
     }
 
     fn insert_entry(
@@ -339,10 +374,7 @@ impl Mempool {
         let arrival = Arrival::new(now, self.arrival_count);
         let entry = Entry { transaction: transaction.clone(), arrival, origin, blocks: block.into_iter().collect() };
         self.indexes.add_entry(&entry);
-        self.slots.entry(get_slot(transaction.id())).or_default().push(entry);
+        let slot = get_slot(transaction.id());
+        self.slots.get_shard_mut(slot).entry(slot).or_default().push(entry);
     }
-}
-
-fn find_entry_mut<'a>(slots: &'a mut HashMap<Slot, SmallVec<[Entry; 1]>>, id: &TransactionId) -> Option<&'a mut Entry> {
-    slots.get_mut(&get_slot(id))?.iter_mut().find(|entry| entry.transaction.id() == id)
 }

@@ -5,8 +5,7 @@
 
 use std::{borrow::Borrow, hint::black_box};
 
-use nilvara_types::Transaction;
-use smallvec::SmallVec;
+use nilvara_types::{PublicKey, Transaction};
 
 use crate::{execution::list_credits, state::Overlay, tables::Tables};
 
@@ -31,19 +30,17 @@ pub fn split_batches<T: Borrow<Transaction>>(mut transactions: &[T]) -> impl Ite
 
 /// Loads the rows and overlay entries of the senders of `batch`.
 pub fn prefetch_senders<T: Borrow<Transaction>>(tables: &Tables, overlay: &Overlay, batch: &[T]) {
-    prefetch_accounts(tables, overlay, &batch.iter().map(|entry| &entry.borrow().body().sender).collect::<Keys>());
+    prefetch_accounts(tables, overlay, &batch.iter().map(|entry| &entry.borrow().body().sender).collect::<Vec<_>>());
 }
 
 /// Loads the rows and overlay entries of the recipients of `batch`.
 pub fn prefetch_recipients<T: Borrow<Transaction>>(tables: &Tables, overlay: &Overlay, batch: &[T]) {
-    let mut keys = Keys::new();
+    let mut keys = Vec::with_capacity(BATCH_OPERATION_COUNT);
     batch.iter().flat_map(|entry| list_credits(entry.borrow().body())).for_each(|credit| keys.push(credit.0));
     prefetch_accounts(tables, overlay, &keys);
 }
 
-type Keys<'a> = SmallVec<[&'a nilvara_types::PublicKey; 4 * BATCH_OPERATION_COUNT]>;
-
-fn prefetch_accounts(tables: &Tables, overlay: &Overlay, keys: &[&nilvara_types::PublicKey]) {
+fn prefetch_accounts(tables: &Tables, overlay: &Overlay, keys: &[&PublicKey]) {
     let accounts: Vec<_> = keys.iter().filter_map(|key| tables.guess_account(key)).collect();
     let cells: Vec<_> = accounts
         .iter()

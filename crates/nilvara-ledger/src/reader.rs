@@ -7,7 +7,7 @@ use parking_lot::RwLock;
 
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
-    admission::check_includable,
+    admission::{SenderState, check_includable},
     mempool::Mempool,
     tables::{Field, Tables},
 };
@@ -75,10 +75,10 @@ impl LedgerReader {
     /// Returns [`Admission::Duplicate`] only if a client has already submitted this id here, so that admitting it again
     /// would have no effect.
     pub fn precheck(&self, transaction: &Transaction) -> Result<Admission, AdmissionError> {
-        let balance = {
+        let (next_sequence, balance) = {
             let tables = self.tables.read();
-            check_includable(&self.genesis, &tables, transaction.body())?;
-            tables.get_final_value(&transaction.body().sender, Field::Balance(NATIVE_ASSET))
+            let next_sequence = check_includable(&self.genesis, &tables, transaction.body())?;
+            (next_sequence, tables.get_final_value(&transaction.body().sender, Field::Balance(NATIVE_ASSET)))
         };
         let mempool = self.mempool.read();
         if mempool.is_local(transaction.id()) {
@@ -91,7 +91,7 @@ impl LedgerReader {
             if fee > balance {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
-            mempool.check_capacity(transaction)?;
+            mempool.check_capacity(transaction, SenderState { next_sequence, native_balance: balance })?;
         }
         Ok(Admission::Admitted)
     }

@@ -1,6 +1,6 @@
 //! A set of one sender's (lane, sequence) pairs, stored as runs. A sender usually has one run per active lane.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use smallvec::SmallVec;
 
@@ -26,6 +26,12 @@ impl SequenceRuns {
 
     pub fn contains_at_or_after(&self, lane: u16, sequence: u64) -> bool {
         self.get_run(self.find_index(lane, sequence), lane).is_some()
+    }
+
+    /// Returns whether every one of `sequences` is present in `lane`.
+    pub fn contains_range(&self, lane: u16, sequences: Range<u64>) -> bool {
+        let run = self.get_run(self.find_index(lane, sequences.start), lane);
+        sequences.is_empty() || run.is_some_and(|run| run.first <= sequences.start && run.last >= sequences.end - 1)
     }
 
     pub fn insert(&mut self, lane: u16, sequence: u64) {
@@ -82,6 +88,11 @@ mod tests {
             let (lane, sequence) = (rng.random_range(0..3), rng.random_range(0..10_u64).wrapping_sub(4));
             let has_successor = expected.range((lane, sequence)..=(lane, u64::MAX)).next().is_some();
             assert_eq!(runs.contains_at_or_after(lane, sequence), has_successor);
+            let range = sequence..sequence.saturating_add(rng.random_range(0..4));
+            assert_eq!(
+                runs.contains_range(lane, range.clone()),
+                range.into_iter().all(|other| expected.contains(&(lane, other)))
+            );
             if rng.random() {
                 runs.insert(lane, sequence);
                 expected.insert((lane, sequence));

@@ -43,8 +43,10 @@ fn busy_sender_leaves_room_for_others_and_for_its_own_gap() {
     let mut setup = Setup::new(&(0..100).map(|account| (account, NATIVE_ASSET, 100_000)).collect::<Vec<_>>());
     setup.limits.max_bytes = 100_000;
     let mut chain = setup.create_chain();
-    let busy_error = (1..1000).find_map(|sequence| chain.admit_one(&create_noop(0, sequence)).err()).unwrap();
-    assert_eq!(chain.admit_one(&create_noop(0, 0)), Ok(Admitted));
+    let [gap, after_gap] = [0, 1].map(|sequence| create_transaction(0, 1, sequence, &[Operation::Noop]));
+    chain.admit_one(&after_gap).unwrap();
+    let busy_error = (0..1000).find_map(|sequence| chain.admit_one(&create_noop(0, sequence)).err()).unwrap();
+    assert_eq!(chain.admit_one(&gap), Ok(Admitted));
     assert_eq!(chain.admit_one(&create_noop(1, 0)), Ok(Admitted));
     let full_error = (2..99).find_map(|sender| chain.admit_one(&create_noop(sender, 0)).err()).unwrap();
     assert_eq!((busy_error, full_error), (AdmissionError::SenderLimit, AdmissionError::Full));
@@ -55,6 +57,23 @@ fn busy_sender_leaves_room_for_others_and_for_its_own_gap() {
     chain.propose_block(WHOLE_MEMPOOL);
     assert_eq!(chain.ledger.reader().get_mempool_usage(), MempoolUsage { waiting_count: 0, waiting_bytes: 0, ..usage });
     assert_eq!(chain.admit_one(&create_noop(99, 0)), Ok(Admitted));
+}
+
+#[test]
+fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
+    let mut setup = Setup::new(&(0..40).map(|account| (account, NATIVE_ASSET, 1_000)).collect::<Vec<_>>());
+    setup.limits.max_bytes = 200_000;
+    for has_gap in [true, false] {
+        let mut chain = setup.create_chain();
+        for sender in 1..40 {
+            let drain = create_transaction(sender, 0, 0, &[create_transfer(50, NATIVE_ASSET, 1_000 - FEE)]);
+            let noops = (1..20).map(|sequence| create_noop(sender, sequence));
+            let transactions: Vec<_> = (!has_gap).then_some(drain).into_iter().chain(noops).collect();
+            chain.ledger.admit(&transactions, Origin::Peer, START);
+        }
+        assert_eq!(chain.admit_one(&create_noop(0, 1)), Err(AdmissionError::Full));
+        assert_eq!([0, 1].map(|sequence| chain.admit_one(&create_noop(0, sequence))), [Ok(Admitted); 2]);
+    }
 }
 
 #[test]
