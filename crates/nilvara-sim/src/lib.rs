@@ -1,5 +1,7 @@
 //! Deterministic simulator and attacker strategies.
 
+mod attacker;
 mod cluster;
 
+pub use attacker::*;
 pub use cluster::*;

@@ -1,0 +1,49 @@
+//! What the simulator offers an attacker strategy beyond [`Engine`].
+//!
+//! The attacker is the last node, and `PeerId(i)` is node `i`. It is a peer of every honest node on every side of a
+//! partition. It receives each honest message in the tick of its creation, and its own messages take one tick.
+//!
+//! - `Effect::Send` reaches one node, whose relay then spreads the message like an honest one.
+//! - `Effect::Broadcast` reaches all nodes if `source` is `None`, and is ignored otherwise.
+//! - `PayloadContent::Given` omits every honest transfer, and its transactions are unseen by honest nodes.
+//! - The payload of a block is withheld until the attacker emits `Effect::BlockProposed` for it.
+
+use std::{sync::Arc, time::Duration};
+
+use nilvara_consensus::{Engine, EngineSetup, Now};
+use nilvara_types::{ConsensusMessage, PeerId};
+
+/// One honest message on its way to one honest node.
+#[derive(Clone, Copy, Debug)]
+pub struct Delivery<'a> {
+    pub message: &'a ConsensusMessage,
+    pub sender: PeerId,
+    pub recipient: PeerId,
+    /// The delay of the network model.
+    pub ordinary_delay: Duration,
+}
+
+/// The faults in effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Conditions {
+    /// The side of each honest node. Empty without a partition.
+    pub sides: Vec<usize>,
+    /// Added to every honest link.
+    pub extra_delay: Duration,
+    /// Whether the transfer rate is above its initial value.
+    pub is_load_spike: bool,
+}
+
+pub trait Attacker: Engine {
+    /// Returns the delay of `delivery`, which the simulator limits so that validation ends within the delay bound. It
+    /// is called before the attacker receives the message.
+    fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {
+        delivery.ordinary_delay
+    }
+
+    /// Called at each change of `conditions`.
+    fn observe_conditions(&mut self, _now: Now, _conditions: &Conditions) {}
+}
+
+/// Creates the attacker of one run from its setup, the start time and the run's seed.
+pub type AttackerFactory = Arc<dyn Fn(EngineSetup, Now, u64) -> Box<dyn Attacker> + Send + Sync>;
