@@ -1,0 +1,103 @@
+//! A node returns after SIGKILL, and a new key joins and becomes a signer.
+
+use std::{
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use nilvara_client::NodeClient;
+use nilvara_config::NodeConfig;
+use nilvara_testbed::{AccountSet, Devnet, DevnetOptions, LoadOptions, run_load};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_nilvara");
+const TIMEOUT: Duration = Duration::from_secs(240);
+
+async fn wait_until(condition: &str, is_met: impl AsyncFn() -> bool) {
+    let started_at = Instant::now();
+    while !is_met().await {
+        assert!(started_at.elapsed() < TIMEOUT, "timeout: {condition}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// Starts four nodes with short epochs, and settles transfers past the second snapshot.
+async fn start_used_devnet(directory: &Path) -> Devnet {
+    let mut options = DevnetOptions::new(directory, 4);
+    options.parameter_overrides =
+        ["epoch_length=8", "window_epochs=2", "snapshot_interval=6"].map(|text| text.parse().unwrap()).into();
+    let devnet = Devnet::start(BINARY.as_ref(), &options).await.unwrap();
+    let report =
+        run_load(&LoadOptions::new(directory, 100.0, Duration::from_secs(20)), std::future::pending()).await.unwrap();
+    assert_eq!(report.final_count, 2_000);
+    devnet
+}
+
+async fn read_blocks(client: &NodeClient, final_height: u64) -> Vec<Vec<u8>> {
+    futures::future::try_join_all((1..=final_height).map(|height| client.get_block_bytes(height))).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_killed_node_returns_with_every_final_block_without_peers() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut devnet = start_used_devnet(directory.path()).await;
+    let (client, address) =
+        (devnet.create_client(1).unwrap(), AccountSet::read(directory.path()).unwrap().accounts[0].address);
+    let account = client.get_account(&address).await.unwrap();
+    let final_height = client.get_status().await.unwrap().final_height;
+    let blocks = read_blocks(&client, final_height).await;
+
+    (0..4).for_each(|index| devnet.kill_node(index).unwrap());
+    devnet.restart_node(1).await.unwrap();
+    let client = devnet.create_client(1).unwrap();
+    assert!(read_blocks(&client, final_height).await == blocks);
+    assert_eq!(client.get_account(&address).await.unwrap().balances, account.balances);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let devnet = start_used_devnet(directory.path()).await;
+    let founder = devnet.create_client(0).unwrap();
+    wait_until("the third snapshot", async || founder.get_status().await.unwrap().final_height > 18).await;
+
+    let founder_config = NodeConfig::read(&devnet.manifest().nodes[0].config_file).unwrap();
+    let config = format!(
+        "genesis_file = 'genesis.json'\nkey_file = 'new.key'\ndata_directory = 'new'\nhash_rate = {:?}\n\
+         api.listen_address = '127.0.0.1:0'\nnetwork.listen_address = '127.0.0.1:0'\nnetwork.bootstrap_addresses = ['{}']",
+        founder_config.hash_rate / 4.0,
+        devnet.manifest().nodes[0].peer_address,
+    );
+    std::fs::write(directory.path().join("new.toml"), config).unwrap();
+    let build_command = |arguments: &str| {
+        let mut command = Command::new(BINARY);
+        command.current_dir(directory.path()).args(arguments.split(' ')).kill_on_drop(true);
+        command
+    };
+    assert!(build_command("key generate new.key --data-directory new").status().await.unwrap().success());
+    let mut process = build_command("node --config new.toml").stderr(std::process::Stdio::piped()).spawn().unwrap();
+    let mut log_lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    let client = loop {
+        let line = log_lines.next_line().await.unwrap().expect("the node exited during start-up");
+        if let Some(address) = line.split(' ').find_map(|field| field.strip_prefix("api=")) {
+            break NodeClient::new(&format!("http://{address}")).unwrap();
+        }
+    };
+
+    assert_eq!(client.get_consensus().await.unwrap().signing.own_weight_share, 0.0);
+    wait_until("the new key signs", async || {
+        client.get_consensus().await.unwrap().signing.last_signed_height.is_some()
+    })
+    .await;
+    let view = client.get_consensus().await.unwrap();
+    assert!(view.status.first_stored_height > 12 && view.peers.len() > 1, "{view:?}");
+    assert_eq!(founder.get_consensus().await.unwrap().signing.signer_count, 5);
+    let address = AccountSet::read(directory.path()).unwrap().accounts[0].address;
+    assert_eq!(
+        client.get_account(&address).await.unwrap().balances,
+        founder.get_account(&address).await.unwrap().balances
+    );
+}
