@@ -87,6 +87,12 @@ async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
         }
     };
 
+    tokio::spawn(async move {
+        while let Ok(Some(line)) = log_lines.next_line().await {
+            eprintln!("{line}");
+        }
+    });
+
     assert_eq!(client.get_consensus().await.unwrap().signing.own_weight_share, 0.0);
     wait_until("the new key signs", async || {
         client.get_consensus().await.unwrap().signing.last_signed_height.is_some()
