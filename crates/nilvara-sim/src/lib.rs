@@ -1,5 +1,6 @@
 //! Deterministic simulator and attacker strategies.
 
+pub mod attack;
 mod attacker;
 mod cluster;
 

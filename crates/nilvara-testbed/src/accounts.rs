@@ -95,6 +95,15 @@ impl AccountSet {
         write_atomically(&directory.join(ACCOUNTS_FILE), encode(&(ACCOUNTS_VERSION, self)))
     }
 
+    /// Returns whether `genesis` funds exactly these accounts, whose keys anyone can derive.
+    pub fn matches_genesis(&self, genesis: &nilvara_types::Genesis) -> bool {
+        nilvara_types::compute_opening_balances_hash(&self.list_opening_balances()) == genesis.opening_balances_hash
+            && self
+                .accounts
+                .last()
+                .is_some_and(|account| self.derive_key(account.index).public_key() == account.address)
+    }
+
     pub fn derive_key(&self, account_index: u64) -> SecretKey {
         SecretKey::derive_insecure(&self.key_label, account_index)
     }

@@ -2,6 +2,7 @@
 
 mod client_arguments;
 mod commands {
+    pub mod attacker;
     pub mod balance;
     pub mod demo;
     pub mod devnet;
@@ -39,6 +40,9 @@ struct Arguments {
 enum Command {
     /// Runs one node until SIGTERM or Ctrl-C.
     Node(commands::node::Arguments),
+    /// Runs one misbehaving node of a devnet.
+    #[command(hide = true)]
+    Attacker(commands::attacker::Arguments),
     /// Starts a small devnet, shows transfers turn final with their risk, and stops.
     Demo(commands::demo::Arguments),
     /// Generates a key, or prints its address.
@@ -68,6 +72,7 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Node(arguments) => commands::node::run(arguments, Box::new(nilvara_node::create_honest_engine)),
+        Command::Attacker(arguments) => commands::attacker::run(arguments),
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),

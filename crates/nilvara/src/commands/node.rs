@@ -9,7 +9,7 @@ use nilvara_node::EngineFactory;
 pub struct Arguments {
     /// The node's configuration file (TOML).
     #[arg(long)]
-    config: PathBuf,
+    pub config: PathBuf,
     /// One of error, warn, info, debug and trace.
     #[arg(long, env = "NILVARA_LOG_LEVEL", default_value = "info")]
     log_level: tracing::Level,

@@ -1,0 +1,118 @@
+//! Balances until the tie-break starts, and then moves the root between the branches with hidden certificates.
+//!
+//! A signer that has prepared a higher rival may not commit the root. With a silent 25% attacker, 9% of the weight in
+//! that state prevents the commit certificate, and the attacker's signature can later lift the rival over a third.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use nilvara_types::{Certificate, ConsensusMessage, Hash, PeerId, Phase, Signature, SignerIndex, Statement, is_quorum};
+
+use super::{
+    Delivery, Strategy,
+    balance::Balancer,
+    participant::{Audience, Participant},
+};
+
+/// The honest prepares of one block.
+#[derive(Default)]
+struct Tally {
+    weight: u128,
+    signatures: BTreeMap<SignerIndex, Signature>,
+}
+
+#[derive(Default)]
+pub struct Bounce {
+    balancer: Balancer,
+    /// The prepared blocks above the root that the attacker has not signed.
+    tallies: BTreeMap<Statement, Tally>,
+    /// The highest released statement. No lower one can move the root.
+    released: Option<Statement>,
+    /// The root, and since when.
+    root: (Hash, Duration),
+}
+
+impl Bounce {
+    fn use_tie_break_turn(&mut self, participant: &mut Participant) {
+        let Some((height, blocks)) = self.balancer.poll_tie_break_turn(participant) else { return };
+        // Two thirds of the honest nodes form a quorum with the attacker's signature, and not without it.
+        let peers: Vec<PeerId> = participant.peer_tips.keys().copied().collect();
+        let (minority, majority) = peers.split_at(peers.len() / 3);
+        participant.publish_tie_break(height, blocks[0], Audience::Peers(minority));
+        participant.publish_tie_break(height, blocks[1], Audience::Peers(majority));
+    }
+
+    fn release_signatures(&mut self, participant: &mut Participant) -> Option<()> {
+        let (tree, table) = (participant.tree(), &participant.consensus.checkpoint().table);
+        let own_weight = u128::from(table.signers[usize::from(table.find_index(&participant.key)?)].weight);
+        let total_weight = table.compute_total_weight();
+        // Honest nodes follow such a rival once the attacker signs it, and not before.
+        let find_rival = |height: u64, block: &Hash| {
+            let mut higher = self.tallies.iter().rev().take_while(|(rival, _)| rival.height > height);
+            let rival = higher.find(|(rival, tally)| {
+                (tally.weight * 3..(tally.weight + own_weight) * 3).contains(&total_weight)
+                    && !tree.is_ancestor(block, &rival.block)
+            });
+            rival.map(|(rival, _)| *rival)
+        };
+
+        let hidden = self.tallies.iter().rev().find(|(statement, tally)| {
+            is_quorum(tally.weight + own_weight, total_weight)
+                && find_rival(statement.height, &statement.block).is_some()
+        });
+        if let Some((&statement, tally)) = hidden {
+            let (own, mut signatures) = (participant.sign_statement(statement)?, tally.signatures.clone());
+            signatures.insert(own.signer_index, own.signature);
+            let certificate = Certificate { statement, signatures: Arc::new(signatures.into_iter().collect()) };
+            participant.publish_message(ConsensusMessage::Certificate(certificate), Audience::All);
+            participant.add_count("released_certificates", 1);
+            self.released = Some(statement);
+            return Some(());
+        }
+
+        // No signer commits the root in its first 2Δ. A balanced fork directly above the rival's height blocks
+        // finality for longer than a second move of the root would.
+        let rival = find_rival(tree.root().height(), &tree.root().hash())?;
+        let is_blocked = self.balancer.find_fork_height(participant).is_some_and(|height| height <= rival.height + 1);
+        if !is_blocked && participant.now.monotonic >= self.root.1 + participant.delay_bound() * 7 / 4 {
+            participant.publish_attestation(rival, Audience::All);
+            participant.add_count("bounces", 1);
+            self.released = Some(rival);
+        }
+        Some(())
+    }
+}
+
+impl Strategy for Bounce {
+    fn observe_message(&mut self, participant: &Participant, source: PeerId, message: &ConsensusMessage) {
+        self.balancer.observe_message(source, message);
+        let checkpoint = participant.consensus.checkpoint();
+        if let ConsensusMessage::Attestation(attestation) = message
+            && (attestation.statement.phase, attestation.statement.boundary) == (Phase::Prepare, checkpoint.boundary)
+            && let Some(signer) = checkpoint.table.signers.get(usize::from(attestation.signer_index))
+        {
+            let tally = self.tallies.entry(attestation.statement).or_default();
+            if tally.signatures.insert(attestation.signer_index, attestation.signature).is_none() {
+                tally.weight += u128::from(signer.weight);
+            }
+        }
+    }
+
+    fn run_step(&mut self, participant: &mut Participant) {
+        let (root, epoch) = (participant.tree().root(), participant.consensus.checkpoint().epoch);
+        if self.root.0 != root.hash() {
+            self.root = (root.hash(), participant.now.monotonic);
+        }
+        self.tallies.retain(|statement, _| {
+            statement.epoch == epoch && statement.height >= root.height() && Some(*statement) > self.released
+        });
+        self.balancer.run_step(participant);
+        self.use_tie_break_turn(participant);
+        self.release_signatures(participant);
+    }
+
+    /// An honest tie-break reaches a fifth of the nodes at once, which then prepare it `Δ` before the others.
+    fn is_delayed(&self, delivery: Delivery) -> bool {
+        let is_early = matches!(delivery.message, ConsensusMessage::TieBreak(_)) && delivery.recipient.0 % 5 == 2;
+        !is_early && Balancer::is_delayed(delivery)
+    }
+}

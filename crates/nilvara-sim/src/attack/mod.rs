@@ -1,0 +1,167 @@
+//! Misbehaving nodes for the simulator and for devnets. `docs/attacks.md` describes each strategy.
+
+mod balance;
+mod bounce;
+mod censor;
+mod cold_block;
+mod equivocate;
+mod participant;
+mod payloads;
+mod private_fork;
+mod triggers;
+mod withhold;
+
+use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
+
+use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, Now, SetupError};
+use nilvara_types::{ConsensusMessage, ParseError, PeerId};
+use participant::Participant;
+pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
+
+use crate::{Attacker, Delivery};
+
+/// The longest time between two steps of a strategy.
+const STEP_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AttackKind {
+    Silent,
+    PrivateFork,
+    Withhold,
+    Balance,
+    Equivocate,
+    Bounce,
+    Censor,
+    ColdBlock,
+}
+
+impl AttackKind {
+    pub const ALL: [Self; 8] = [
+        Self::Silent,
+        Self::PrivateFork,
+        Self::Withhold,
+        Self::Balance,
+        Self::Equivocate,
+        Self::Bounce,
+        Self::Censor,
+        Self::ColdBlock,
+    ];
+}
+
+impl fmt::Display for AttackKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Silent => "silent",
+            Self::PrivateFork => "private-fork",
+            Self::Withhold => "withhold",
+            Self::Balance => "balance",
+            Self::Equivocate => "equivocate",
+            Self::Bounce => "bounce",
+            Self::Censor => "censor",
+            Self::ColdBlock => "cold-block",
+        })
+    }
+}
+
+impl FromStr for AttackKind {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        Self::ALL.into_iter().find(|attack| attack.to_string() == text).ok_or_else(|| {
+            let names = Self::ALL.map(|attack| attack.to_string()).join(", ");
+            ParseError::new("attack", format!("{text:?}, expected one of {names}"))
+        })
+    }
+}
+
+#[derive(Clone)]
+pub struct AttackOptions {
+    pub attack: AttackKind,
+    /// Signs the attacker's transfers. `None` yields placeholders, for a driver that only counts transactions.
+    pub account: Option<Arc<AttackerAccount>>,
+}
+
+trait Strategy: Send {
+    fn observe_message(&mut self, _participant: &Participant, _source: PeerId, _message: &ConsensusMessage) {}
+
+    fn run_step(&mut self, participant: &mut Participant);
+
+    /// Returns whether an attacker that controls the network holds the honest message for `Δ`, or delivers it at once.
+    fn is_delayed(&self, _delivery: Delivery) -> bool {
+        true
+    }
+
+    /// Returns whether the attacker's weight should count as present in the honest delay monitors.
+    fn sends_heartbeats(&self) -> bool {
+        false
+    }
+}
+
+struct Silent;
+
+impl Strategy for Silent {
+    fn run_step(&mut self, participant: &mut Participant) {
+        participant.mine_on(participant.tree().tip().hash());
+    }
+}
+
+/// Runs one strategy. It relays no consensus message, so it never joins the sides of a partition.
+pub struct AttackEngine {
+    participant: Participant,
+    strategy: Box<dyn Strategy>,
+}
+
+impl AttackEngine {
+    pub fn new(setup: EngineSetup, now: Now, options: AttackOptions) -> Result<Self, SetupError> {
+        let payloads = payloads::PayloadSource::new(options.account);
+        let strategy: Box<dyn Strategy> = match options.attack {
+            AttackKind::Silent => Box::new(Silent),
+            AttackKind::PrivateFork => Box::new(private_fork::PrivateFork::new(payloads)),
+            AttackKind::Withhold => Box::<withhold::Withhold>::default(),
+            AttackKind::Balance => Box::<balance::Balance>::default(),
+            AttackKind::Equivocate => Box::new(equivocate::Equivocate::new(payloads)),
+            AttackKind::Bounce => Box::<bounce::Bounce>::default(),
+            AttackKind::Censor => Box::<censor::Censor>::default(),
+            AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
+        };
+        Ok(Self { participant: Participant::new(setup, now)?, strategy })
+    }
+
+    /// The attacker's view of the network. Its tree holds the hidden blocks too, as not validated.
+    pub fn consensus(&self) -> &Consensus {
+        &self.participant.consensus
+    }
+
+    /// Returns how often the strategy has taken each of its actions.
+    pub fn get_counters(&self) -> BTreeMap<&'static str, u64> {
+        self.participant.counters.clone()
+    }
+}
+
+impl Engine for AttackEngine {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.participant.now = now;
+        if let Input::Message { source, message } = &input {
+            self.strategy.observe_message(&self.participant, *source, message);
+        }
+        self.participant.handle_input(input);
+    }
+
+    fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
+        self.participant.now = now;
+        let deadline = self.participant.update_view(self.strategy.sends_heartbeats());
+        self.strategy.run_step(&mut self.participant);
+        effects.append(&mut self.participant.effects);
+        deadline.min(now.monotonic + STEP_INTERVAL)
+    }
+
+    fn get_status(&self, now: Now) -> ConsensusStatus {
+        self.consensus().get_status(now)
+    }
+}
+
+impl Attacker for AttackEngine {
+    fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {
+        if self.strategy.is_delayed(delivery) { self.participant.delay_bound() } else { Duration::ZERO }
+    }
+}

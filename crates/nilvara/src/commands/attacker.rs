@@ -1,0 +1,43 @@
+//! `nilvara attacker`, the misbehaving node that `nilvara devnet --attack` starts.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, ensure};
+use nilvara_config::{NodeConfig, read_genesis};
+use nilvara_sim::attack::{AttackEngine, AttackKind, AttackOptions, AttackerAccount};
+use nilvara_testbed::AccountSet;
+
+use super::node;
+
+/// The SDKs start at lane 0, and `nilvara load` at lane 1,024.
+const MIN_LANE: u16 = 256;
+
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Arguments {
+    #[command(flatten)]
+    node: node::Arguments,
+    /// The strategy.
+    #[arg(long)]
+    attack: AttackKind,
+}
+
+/// Returns the last funded account of the devnet that `genesis_file` belongs to. `nilvara load` sends from the first.
+fn open_account(genesis_file: &Path) -> anyhow::Result<AttackerAccount> {
+    let genesis = read_genesis(genesis_file)?;
+    let accounts = AccountSet::read(&genesis_file.with_file_name(""))?;
+    ensure!(accounts.matches_genesis(&genesis), "its opening balances are not those of the devnet's accounts");
+    let [recipient, sender] = accounts.accounts.last_chunk().context("it has fewer than 2 accounts")?;
+    // A restarted process probably starts at lanes that it has not used.
+    let first_lane = MIN_LANE + (std::process::id() % u32::from(MIN_LANE)) as u16;
+    Ok(AttackerAccount::new(&genesis, accounts.derive_key(sender.index), recipient.address, first_lane))
+}
+
+pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let genesis_file = NodeConfig::read(&arguments.node.config)?.genesis_file;
+    let account = open_account(&genesis_file).with_context(|| {
+        format!("an attacker runs only in a devnet, and {} is not usable as one", genesis_file.display())
+    })?;
+    let options = AttackOptions { attack: arguments.attack, account: Some(Arc::new(account)) };
+    node::run(arguments.node, Box::new(move |setup, now| Ok(Box::new(AttackEngine::new(setup, now, options.clone())?))))
+}
