@@ -175,10 +175,7 @@ impl FromStr for Assignment {
     }
 }
 
-pub fn apply_assignments<T: Serialize + DeserializeOwned>(
-    mut target: T,
-    assignments: &[Assignment],
-) -> Result<T> {
+pub fn apply_assignments<T: Serialize + DeserializeOwned>(mut target: T, assignments: &[Assignment]) -> Result<T> {
     for Assignment { name, value } in assignments {
         let describe_failure = || format!("cannot set {name} to {value}");
         let mut root = toml::Value::try_from(&target)?;

@@ -7,8 +7,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use nilvara_types::Transaction;
-use rayon::prelude::*;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{
     Run,
@@ -19,8 +18,8 @@ use super::{
 
 /// A transaction leaves up to this long after its scheduled time, and that wait counts as latency.
 const BATCH_DURATION: Duration = Duration::from_millis(10);
+/// How many batches are signed ahead of time, each by one thread.
 const SIGNED_BATCH_COUNT: usize = 50;
-const MIN_SIGNATURES_PER_THREAD: usize = 64;
 
 pub(super) enum Workload {
     Generated(Box<GeneratedWorkload>),
@@ -63,7 +62,8 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
     let (sender, mut batches) = mpsc::channel(SIGNED_BATCH_COUNT);
     let signing_run = run.clone();
     std::thread::spawn(move || sign_workload(&signing_run, workload, &sender));
-    while let Some(batch) = batches.recv().await {
+    while let Some(signing_job) = batches.recv().await {
+        let batch = signing_job.await.expect("a signing job sends its batch");
         tokio::time::sleep_until((run.get_start_time() + batch.send_time).into()).await;
         for (transaction, delivery) in batch.transactions.iter().filter(|entry| entry.1.kind != Kind::RetrySame) {
             run.history.record_transaction(transaction, delivery.kind);
@@ -79,9 +79,9 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
     }
 }
 
-fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<Batch>) {
+fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<oneshot::Receiver<Batch>>) {
     let network_id = run.environment.genesis.compute_network_id();
-    let sign_plan = |Plan { body, key, delivery }| {
+    let sign_plan = move |Plan { body, key, delivery }| {
         (body.sign(&network_id, &key).expect("a workload yields well-formed bodies"), delivery)
     };
     let mut items = std::iter::from_fn(|| workload.take_next(run.is_backlog_full.load(Ordering::Relaxed))).peekable();
@@ -94,9 +94,13 @@ fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<Batch
                 None => batch.skipped_transfer_count += run.environment.options.transfers_per_transaction as u64,
             }
         }
-        batch.transactions = plans.into_par_iter().with_min_len(MIN_SIGNATURES_PER_THREAD).map(sign_plan).collect();
-        if batches.blocking_send(batch).is_err() {
+        let (result_sender, signing_job) = oneshot::channel();
+        if batches.blocking_send(signing_job).is_err() {
             return;
         }
+        rayon::spawn_fifo(move || {
+            batch.transactions = plans.into_iter().map(sign_plan).collect();
+            result_sender.send(batch).ok();
+        });
     }
 }
