@@ -44,7 +44,15 @@ pub(super) fn assign_addresses(
             let port = options.base_port + 2 * index as u16;
             NodeAddresses::new(options.get_host(index), port, Ipv4Addr::UNSPECIFIED, port)
         });
-        return Ok((addresses.collect(), Vec::new()));
+        let addresses: Vec<_> = addresses.collect();
+        // Otherwise the readiness check would accept the answer of whichever process holds the port.
+        for address in
+            addresses[options.list_local_nodes()].iter().flat_map(|node| [node.peer_listener, node.api_listener])
+        {
+            TcpListener::bind(address)
+                .with_context(|| format!("cannot listen on {address}; free it or change --base-port"))?;
+        }
+        return Ok((addresses, Vec::new()));
     }
     let first_slot = rand::random_range(0..SLOT_COUNT);
     let mut candidate_slots = (0..SLOT_COUNT).map(|offset| (first_slot + offset) % SLOT_COUNT);
@@ -72,6 +80,14 @@ fn reserve_slot(slot: u16) -> Option<Route> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn deployment_refuses_a_port_in_use() {
+        let (_, routes) = assign_addresses(&DevnetOptions::new("", 1), None).unwrap();
+        let (hosts, base_port) = (vec!["localhost".into()], routes[0].listener.local_addr().unwrap().port());
+        let options = DevnetOptions { hosts, host_index: Some(0), base_port, ..DevnetOptions::new("", 1) };
+        assert!(assign_addresses(&options, None).is_err_and(|error| error.to_string().contains("--base-port")));
+    }
 
     #[test]
     fn slot_stays_reserved_while_its_node_is_down() {
