@@ -47,7 +47,6 @@ pub enum Domain {
     Eq,
     PartialOrd,
     Ord,
-    Hash,
     BorshSerialize,
     BorshDeserialize,
     SerializeDisplay,
@@ -89,6 +88,14 @@ impl Hash {
     /// Returns the first eight bytes as a big-endian integer, which orders like the hash.
     pub fn get_prefix(&self) -> u64 {
         u64::from_be_bytes(*self.0.first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+/// Two integer writes cost less than one slice write.
+impl std::hash::Hash for Hash {
+    #[inline]
+    fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
+        self.0.as_chunks().0.iter().for_each(|half| hasher.write_u128(u128::from_le_bytes(*half)));
     }
 }
 
