@@ -13,6 +13,8 @@ pub struct NetworkConfig {
     /// `host:port` of at least one running node.
     pub bootstrap_addresses: Vec<String>,
     pub outbound_peer_count: usize,
+    /// How many outbound peers, up to half, are chosen for a short round trip in a network of about 50 nodes or more.
+    pub nearby_peer_count: usize,
     pub max_inbound_peer_count: usize,
     /// The time between two writes of votes and attestations to one peer. Shorter is faster and costs more packets.
     #[serde(with = "humantime_serde")]
@@ -43,6 +45,7 @@ impl Default for NetworkConfig {
             advertised_address: None,
             bootstrap_addresses: Vec::new(),
             outbound_peer_count: 6,
+            nearby_peer_count: 3,
             max_inbound_peer_count: 18,
             vote_flush_interval: Duration::from_millis(25),
             transaction_flush_interval: Duration::from_millis(50),

@@ -167,13 +167,10 @@ impl Assembly {
         ChunkRequest { first_index: range.start as u32, offsets }
     }
 
-    /// Applies the response to `request`. Returns `false` if the response is provably wrong.
+    /// Applies one transaction per offset of `request`. Returns `false` if the response is provably wrong.
     pub fn apply_response(&mut self, request: &ChunkRequest, transactions: &[Transaction]) -> bool {
         let chunk_index = request.first_index as usize >> self.manifest.chunk_exponent;
         let is_whole_chunk = request.offsets.len() == self.get_chunk_range(chunk_index).len();
-        if transactions.len() != request.offsets.len() {
-            return false;
-        }
         if is_whole_chunk && self.chunks[chunk_index] == ChunkState::Mismatched {
             self.chunks[chunk_index] = ChunkState::Open { missing_count: 0 };
         }

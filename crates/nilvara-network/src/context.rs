@@ -53,6 +53,8 @@ pub struct Link {
 pub struct Peer {
     pub link: Link,
     pub round_trip_time: Duration,
+    /// When the peer last gossiped a vote, an attestation or a heartbeat.
+    pub last_gossip_time: Duration,
     pub limits: PeerLimits,
 }
 
@@ -131,7 +133,12 @@ impl Context {
     pub fn add_peer(&mut self, link: Link) -> Slot {
         let slot = self.peers.iter().position(Option::is_none).expect("the peer counts fit the peer table");
         self.deliver_event(Event::PeerConnected(link.peer));
-        self.peers[slot] = Some(Peer { link, round_trip_time: MAX_ASSUMED_ROUND_TRIP, limits: PeerLimits::default() });
+        self.peers[slot] = Some(Peer {
+            link,
+            round_trip_time: MAX_ASSUMED_ROUND_TRIP,
+            last_gossip_time: Duration::ZERO,
+            limits: PeerLimits::default(),
+        });
         self.slots.insert(slot);
         slot
     }

@@ -135,6 +135,13 @@ impl<T: Item> ItemCache<T> {
         (&mut self.entries[(position - self.first_position) as usize], position == end_position)
     }
 
+    /// Caches an item that a payload contains. Returns whether it is new.
+    pub fn insert_included(&mut self, now: Duration, item: &T) -> bool {
+        let (entry, is_new) = self.get_or_insert(now, item);
+        entry.renewal_count = 0;
+        is_new
+    }
+
     pub fn get_end_position(&self) -> u64 {
         self.first_position + self.entries.len() as u64
     }

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// The initial limit on one peer's unanswered requests, over all payloads. Each response raises it by one.
-const INITIAL_WINDOW: usize = 16;
+const INITIAL_WINDOW: usize = 8;
 const MAX_WINDOW: usize = 64;
 /// The limit on one peer's unanswered requests for a payload that is mostly cached.
 pub const MAX_SMALL_REQUESTS: usize = 512;
@@ -110,7 +110,12 @@ impl PayloadFetch {
     ) {
         let (Some(assembly), Some(provider)) = (&mut self.assembly, self.providers.get_mut(&slot)) else { return };
         let chunk_index = first_index as usize >> assembly.manifest.chunk_exponent;
-        let Some(request) = provider.requests.remove(&chunk_index) else { return };
+        // A response of another length may answer an expired request.
+        let has_same_length =
+            |_: &usize, request: &mut Request| request.chunk_request.offsets.len() == transactions.len();
+        let Some((_, request)) = provider.requests.extract_if(chunk_index..=chunk_index, has_same_length).next() else {
+            return;
+        };
         for transaction in &mut transactions {
             // The cached value may carry the verified flag.
             let entry = gossip.cache.get(transaction.compute_fingerprint() as ItemId);
@@ -131,11 +136,7 @@ impl PayloadFetch {
             }
             return;
         }
-        transactions.retain(|transaction| {
-            let (entry, is_new) = gossip.cache.get_or_insert(context.now, transaction);
-            entry.renewal_count = 0;
-            is_new
-        });
+        transactions.retain(|transaction| gossip.cache.insert_included(context.now, transaction));
         gossip.distinct_count += transactions.len() as u64;
         if !transactions.is_empty() {
             context.deliver_event(Event::PayloadChunk { block: self.block, transactions });
@@ -166,7 +167,9 @@ impl PayloadFetch {
         }
         let window = (INITIAL_WINDOW + provider.response_count).min(MAX_WINDOW);
         for (chunk_index, times) in &mut self.chunks {
-            if if is_small { provider.requests.len() >= MAX_SMALL_REQUESTS } else { *request_count >= window } {
+            let is_full =
+                if is_small { provider.requests.len() >= MAX_SMALL_REQUESTS } else { *request_count >= window };
+            if is_full {
                 break;
             }
             let is_faster = is_small && now + round_trip + MIN_HEDGE_GAIN < times.expected_time;

@@ -110,7 +110,7 @@ impl PayloadRelay {
             && !matches!(state.content, Content::Complete(_))
         {
             for transaction in payload.iter() {
-                gossip.cache.get_or_insert(now, transaction).0.renewal_count = 0;
+                gossip.cache.insert_included(now, transaction);
             }
             (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
         }

@@ -1,9 +1,13 @@
 //! Decides whom to dial, accept and disconnect.
 //!
-//! Outbound peers are drawn at random from the address book. Two rules replace an outbound peer of a node whose slots
-//! are full. A peer drawn from a much smaller book is drawn again, which removes the bias towards the nodes that
-//! started first. And the addresses that failed most recently are probed, and displace another peer once they answer,
-//! which rejoins the sides of a partition.
+//! Outbound peers are drawn at random from the address book. Four rules replace an outbound peer of a node whose
+//! slots are full:
+//!
+//! - A peer drawn from a much smaller book is drawn again, which removes the bias towards the first nodes to start.
+//! - A peer is drawn again after about an hour, or after a minute without gossip.
+//! - A few further addresses are tried until `nearby_peer_count` peers have about the shortest round trip.
+//! - The addresses that failed most recently are probed, and displace another peer once they answer, which rejoins the
+//!   sides of a partition.
 
 use std::{
     cmp::Reverse,
@@ -32,9 +36,15 @@ const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the most recently failed addresses are probed.
 const PROBED_ADDRESS_COUNT: usize = 12;
-const REDRAW_INTERVAL: Duration = Duration::from_secs(2);
+const REDRAW_INTERVAL: Duration = Duration::from_millis(400);
+/// A peer with a shorter dial is always nearby.
+const NEARBY_DIAL_DURATION: Duration = Duration::from_millis(120);
+/// The limit on the dials of one search for nearby peers.
+const MAX_SEARCH_DIALS: usize = 16;
 /// The mean lifetime of an outbound link. Rotation gives inbound peers to nodes that joined late.
 const LINK_LIFETIME: Duration = Duration::from_secs(3600);
+/// An outbound peer whose last gossip is this much older than that of another peer is replaced.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const BAN_DURATION: Duration = Duration::from_secs(60);
 const MAX_BANS: usize = 1024;
@@ -42,6 +52,8 @@ const MAX_BANS: usize = 1024;
 struct OutboundPeer {
     connection_time: Duration,
     rotation_time: Duration,
+    /// The time from the dial to the first frame, about three round trips.
+    dial_duration: Duration,
     /// The size of the address book when the peer was drawn.
     book_size: usize,
     /// Whether the address had failed before.
@@ -61,6 +73,7 @@ pub struct PeerManager {
     /// Outbound links that the acceptor has neither accepted nor refused, with their deadlines.
     pending_links: BTreeMap<PeerId, (Link, Duration)>,
     bans: VecDeque<(NodeKey, Duration)>,
+    search_dial_count: usize,
     maintenance_time: Duration,
     probe_time: Duration,
     redraw_time: Duration,
@@ -117,19 +130,22 @@ impl PeerManager {
     pub fn handle_first_frame(&mut self, context: &mut Context, peer: PeerId, frame: &Frame) -> Option<Slot> {
         let (link, _) = self.pending_links.remove(&peer)?;
         let now = context.now;
-        self.dials.remove(link.address.as_ref()?);
+        let dial_duration = self.dials.remove(link.address.as_ref()?).map_or(ACCEPTANCE_TIMEOUT, |time| now - time);
         let failure_time = self.get_record(&link).and_then(|record| {
             record.next_dial_time = now + REFUSAL_BACKOFF;
             record.failure_time.take()
         });
         if let Frame::Control(ControlFrame::Refusal(addresses)) = frame {
             self.add_addresses(context, addresses.iter().cloned());
-        } else if self.resolve_identity(context, &link) {
+        } else if (failure_time.is_some() || self.needs_peer(now, dial_duration))
+            && self.resolve_identity(context, &link)
+        {
             self.free_outbound_slot(context, failure_time);
             let slot = self.activate_link(context, link);
             let outbound_peer = OutboundPeer {
                 connection_time: now,
                 rotation_time: now + LINK_LIFETIME.mul_f64(context.rng.random_range(0.5..1.5)),
+                dial_duration,
                 book_size: self.book.records.len(),
                 is_recovered: failure_time.is_some(),
             };
@@ -177,16 +193,40 @@ impl PeerManager {
     fn free_outbound_slot(&mut self, context: &mut Context, failure_time: Option<Duration>) {
         let evicted = self.outbound_peers.iter().max_by_key(|(_, peer)| {
             let is_substitute = !peer.is_recovered && failure_time.is_some_and(|time| peer.connection_time >= time);
-            (self.needs_redraw(context.now, peer), is_substitute, peer.connection_time)
+            (
+                self.needs_redraw(context.now, peer),
+                is_substitute,
+                !self.is_nearby(peer.dial_duration),
+                peer.connection_time,
+            )
         });
         if let Some((&slot, _)) = evicted.filter(|_| self.outbound_peers.len() >= self.config.outbound_peer_count) {
             self.close_link(context, slot);
         }
     }
 
+    /// Returns whether a newly drawn peer has a use.
+    fn needs_peer(&self, now: Duration, dial_duration: Duration) -> bool {
+        self.outbound_peers.len() < self.config.outbound_peer_count
+            || self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer))
+            || self.lacks_nearby_peers() && self.is_nearby(dial_duration)
+    }
+
     fn needs_redraw(&self, now: Duration, peer: &OutboundPeer) -> bool {
-        let max_degree = self.config.outbound_peer_count + self.config.max_inbound_peer_count;
-        now >= peer.rotation_time || self.book.records.len() > 2 * peer.book_size.max(max_degree)
+        now >= peer.rotation_time || self.is_large_network() && self.book.records.len() > 2 * peer.book_size
+    }
+
+    fn is_large_network(&self) -> bool {
+        self.book.records.len() > 2 * (self.config.outbound_peer_count + self.config.max_inbound_peer_count)
+    }
+
+    fn is_nearby(&self, dial_duration: Duration) -> bool {
+        self.outbound_peers.values().all(|peer| dial_duration <= (peer.dial_duration * 3 / 2).max(NEARBY_DIAL_DURATION))
+    }
+
+    fn lacks_nearby_peers(&self) -> bool {
+        let nearby_count = self.outbound_peers.values().filter(|peer| self.is_nearby(peer.dial_duration)).count();
+        self.is_large_network() && nearby_count < self.config.nearby_peer_count.min(self.config.outbound_peer_count / 2)
     }
 
     fn activate_link(&mut self, context: &mut Context, link: Link) -> Slot {
@@ -248,7 +288,7 @@ impl PeerManager {
         };
         let used_count = self.outbound_peers.len() + self.dials.iter().filter(is_reserving).count();
         let is_redrawing = restart_if_due(&mut self.redraw_time, now, REDRAW_INTERVAL)
-            && self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer));
+            && (self.outbound_peers.values().any(|peer| self.needs_redraw(now, peer)) || self.advance_search());
         for _ in used_count..self.config.outbound_peer_count + usize::from(is_redrawing) {
             if !self.dial_random_address(context) {
                 break;
@@ -257,6 +297,12 @@ impl PeerManager {
         if restart_if_due(&mut self.probe_time, now, PROBE_INTERVAL) {
             self.probe_failed_address(context);
         }
+    }
+
+    /// Returns whether the search for nearby peers makes another dial.
+    fn advance_search(&mut self) -> bool {
+        self.search_dial_count = if self.lacks_nearby_peers() { self.search_dial_count + 1 } else { 0 };
+        (1..=MAX_SEARCH_DIALS).contains(&self.search_dial_count)
     }
 
     fn close_faulty_links(&mut self, context: &mut Context) {
@@ -271,6 +317,14 @@ impl PeerManager {
                 if let Some(record) = self.get_record(&link).filter(|_| link.is_outbound) {
                     record.next_dial_time = now + BAN_DURATION;
                 }
+            }
+        }
+        let newest_gossip_time = context.get_slots().iter().map(|slot| context.get_peer(slot).last_gossip_time).max();
+        for (&slot, peer) in &mut self.outbound_peers {
+            if Some(context.get_peer(slot).last_gossip_time.max(peer.connection_time) + SILENCE_TIMEOUT)
+                < newest_gossip_time
+            {
+                peer.rotation_time = now;
             }
         }
         while let Some((&peer, _)) = self.pending_links.iter().find(|(_, (_, deadline))| now >= *deadline) {

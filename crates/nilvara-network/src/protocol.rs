@@ -205,7 +205,10 @@ impl Protocol {
             ControlFrame::Pong(time) => {
                 context.get_peer_mut(slot).round_trip_time = now.saturating_sub(Duration::from_micros(time));
             }
-            ControlFrame::Gossip(batch) => self.messages.handle_batch(context, slot, batch),
+            ControlFrame::Gossip(batch) => {
+                context.get_peer_mut(slot).last_gossip_time = now;
+                self.messages.handle_batch(context, slot, batch);
+            }
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::frame::{Channel, Frame};
+use crate::frame::{Channel, Frame, STREAMS};
 
 /// A token bucket, stored as the time at which it is full again.
 #[derive(Default)]
@@ -33,8 +33,7 @@ impl TokenBucket {
 
 #[derive(Default)]
 pub struct PeerLimits {
-    consensus: TokenBucket,
-    bulk: TokenBucket,
+    streams: [TokenBucket; STREAMS.len()],
     addresses: TokenBucket,
     violations: TokenBucket,
     pub has_too_many_violations: bool,
@@ -42,10 +41,9 @@ pub struct PeerLimits {
 
 impl PeerLimits {
     pub fn admit_frame(&mut self, now: Duration, frame: &Frame) -> bool {
-        match frame.get_stream().channel {
-            Channel::Consensus => self.consensus.take_tokens(now, &CONSENSUS_RATE, frame.compute_cost()),
-            Channel::Bulk => self.bulk.take_tokens(now, &BULK_RATE, frame.compute_cost()),
-        }
+        let stream = frame.get_stream();
+        let rate = if stream.channel == Channel::Consensus { &CONSENSUS_RATE } else { &BULK_RATE };
+        self.streams[stream.index].take_tokens(now, rate, frame.compute_cost())
     }
 
     pub fn admit_addresses(&mut self, now: Duration, address_count: usize) -> bool {

@@ -221,3 +221,24 @@ fn an_invalid_configuration_names_its_field() {
         assert!(error.to_string().contains(field), "{error}");
     }
 }
+
+/// Starts a node that advertises its listen address. Another socket may take the free port first.
+fn start_advertised_node(bootstrap_node: Option<&Network>) -> Network {
+    let try_start = |_| {
+        let mut setup = create_setup(&[]);
+        setup.config.listen_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        setup.config.advertised_address = Some(setup.config.listen_address.to_string());
+        setup.config.bootstrap_addresses.extend(bootstrap_node.map(|node| node.get_listen_address().to_string()));
+        start(setup, |_| true).ok()
+    };
+    (0..10).find_map(try_start).expect("no free port")
+}
+
+#[test]
+fn more_nodes_than_the_bootstrap_node_accepts_find_peers() {
+    let bootstrap_node = start_advertised_node(None);
+    let nodes: Vec<_> = (0..24).map(|_| start_advertised_node(Some(&bootstrap_node))).collect();
+    let NetworkConfig { outbound_peer_count, max_inbound_peer_count, .. } = NetworkConfig::default();
+    wait_until(|| nodes.iter().all(|node| node.list_peers().len() >= outbound_peer_count));
+    assert!(bootstrap_node.list_peers().iter().filter(|peer| !peer.is_outbound).count() <= max_inbound_peer_count);
+}

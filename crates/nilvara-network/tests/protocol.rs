@@ -150,6 +150,35 @@ fn restarted_nodes_reconnect_without_the_bootstrap_node() {
 }
 
 #[test]
+fn a_silent_outbound_peer_is_replaced() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+    let count_dialers = |simulation: &Simulation| {
+        simulation.nodes[0].protocol.list_peers().iter().filter(|peer| !peer.is_outbound).count()
+    };
+    let initial_count = count_dialers(&simulation);
+    simulation.nodes[0].is_silent = true;
+    for nonce in 0..70 {
+        broadcast_message(
+            &mut simulation,
+            1 + nonce % (NODE_COUNT - 1),
+            ConsensusMessage::Vote(create_vote(nonce as u64)),
+        );
+        trace_run(&mut simulation, SECOND);
+    }
+    assert!(count_dialers(&simulation) < initial_count / 4);
+}
+
+#[test]
+fn frames_above_the_rate_limit_are_dropped_without_affecting_votes() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+    let protocol = &mut simulation.nodes[0].protocol;
+    let peer = protocol.list_peers()[0].id;
+    (0..2000).for_each(|_| protocol.handle_frame(peer, Frame::Block(BlockFrame::GetBlock(Hash::ZERO))));
+    assert!((1..1000).contains(&protocol.get_statistics().queue_drop_count));
+    assert_eq!(count_reached_nodes(&mut simulation), 2);
+}
+
+#[test]
 fn every_strategy_delivers_each_item_once() {
     for strategy in [GossipStrategy::Flood, GossipStrategy::Tree, GossipStrategy::Pull] {
         let config = NetworkConfig { vote_gossip: strategy, transaction_gossip: strategy, ..NetworkConfig::default() };
