@@ -1,0 +1,49 @@
+# Measuring delay with signed heartbeats
+
+## Problem
+
+Signers must stop when the delay bound fails, since the vote bound then means nothing. A 25% attacker must be able
+neither to trigger that nor to hide a real delay. The first design judged each key by the timestamp of its latest vote,
+but votes are unsigned: anyone can mine one under any key, with any timestamp.
+
+## Options
+
+The figures for the rejected options are computed, not simulated.
+
+| Input | Defect |
+|---|---|
+| The share of late votes | A burst of hoarded votes triggers it |
+| Each key's latest vote | The attacker leaves its own 25% late at no cost, and mines one backdated vote after each vote of another 9% of the weight. That stops finality for good |
+| The most timely of each key's last four votes | Triggering now needs more than the attacker's rate, but hiding is cheap: one forged vote per four, for 42% of the weight, is about 10% of the puzzle rate. With 800 keys on `k51`, a key votes every 4 minutes, so it also reacts too slowly |
+| An attestation's arrival, relative to the own signature | Needs no clock, but signers confirm at different times, and the signal ends as soon as signing stops |
+| A heartbeat that states the age of a known block | Needs no clock, but measures between 0 and twice the delay, so the threshold would have to be `2Δ` |
+| A signed heartbeat with the wall clock | Chosen. Costs one message per signer per `2Δ`: 200 signatures a second with 800 signers, beside about 1,070 attestations at one block a second |
+
+Heartbeats also separate the two reasons. During a balancing attack nobody signs either, so missing attestations cannot
+mean `insufficient_signers`; missing heartbeats can.
+
+## Details
+
+- An absent signer counts like a late one. Neither side of an even partition keeps signing, so healing finds few
+  prepares to get past.
+- Signing resumes `2Δ` after the quorum is timely again, so that delayed rival votes arrive first.
+- A rate limit alone lets an attacker replay a key's old heartbeats, one per slot, and keep out the current ones. So a
+  timely heartbeat always replaces a late one.
+- Requiring ascending timestamps would ignore a signer for minutes after its fast clock is corrected. So a timestamp
+  closer to the local clock is accepted too.
+- One-way timestamps cannot tell a fast own clock from delay. Such a node stops signing but still follows finality.
+
+## Measurements
+
+Simulated: 8 full engines in a full mesh, 100 to 600 ms of base delay, no attacker, 20 seeds per profile, with a
+throwaway driver. With 5 s added for 60 s, no block above the earlier tips became final in any of the 60 runs, and every
+node reported `delay_exceeded`. The table gives the time until every node has a new final block, median / worst.
+
+| Profile | After the delay ends | After a 60 s even partition heals |
+|---|---|---|
+| `fast` | 8.5 s / 9.0 s | 7.5 s / 8.5 s |
+| `one-block` | 7.5 s / 8.5 s | 9.0 s / 30.5 s |
+| `k51` | 8.0 s / 9.0 s | 8.5 s / 9.0 s |
+
+`cargo test -p nilvara-consensus withholding` covers a delay of exactly `Δ`, replayed heartbeats, and a quarter of the
+weight with a clock that is 5 minutes off in either direction. None of them adds latency.

@@ -1,0 +1,45 @@
+# When a restarted signer may sign
+
+## Problem
+
+A signer that has lost part of its state can sign twice at one height, and with a 25% attacker only 8.4% more weight
+is needed for a conflict. A node cannot know that its disk is old. Waiting for a final block that includes a new own
+vote, the anchor, is safe with any disk, but it deadlocks when a third of the weight restarts at once and when a network
+is founded.
+
+## Options
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| A key whose state has never signed | Sign at once: a backup taken just after key generation looks the same, and is a likely backup | Sign without the timeout only while a timely quorum reports genesis as final |
+| When the timeout counts | On a timer alone: an isolated node with an old disk would always resume | Only while a timely quorum reports no higher final block |
+| When it takes effect | At expiry | With the first signature, so that a node which catches up first still waits for its anchor |
+| Peers return a signature that the state lacks | Treat the disk as empty: an attacker that controls the network hides the signature anyway, and a third of such disks would halt finality for good | Raise the state |
+| Where the anchor is kept | In memory only: a second restart that loses blocks would resume below it | In the signing state; without it the model checker finds a conflict in 16 steps |
+
+The heartbeat conditions protect against accidents. They do not make an old disk safe against an attacker that controls
+delays: `timeout-on-old-disk` still yields a conflict, and the docs count that weight as faulty.
+
+The default timeout is `T + 2·(stall_timeout + Δ)`: 25 s on `fast` and 39 s on the 15 s profiles. It is longer than
+one tie-break round on `fast`, so an ordinary stall does not trigger it.
+
+## Measurements
+
+Simulated: 8 full engines in a full mesh, 100 to 600 ms of delay, no attacker, 20 seeds, with a throwaway driver. The
+time is from restarting every node to a new final block on every node.
+
+| Profile | Median | Worst |
+|---|---|---|
+| `fast` | 32.5 s | 34.5 s |
+| `one-block` | 45.5 s | 45.5 s |
+| `k51` | 65.5 s | 71.5 s |
+
+`k51` misses the target of 60 s. By calculation a shorter timeout would not help: the margin rule needs a block with a new
+own vote, then its child, then about 33 s of votes.
+
+## A failure
+
+Random partitions, delays and restarts (4 nodes, epochs of 10 heights, one node cut off for good in half of the runs)
+deadlocked in 13 of 300 runs on `fast` and 4 of 300 on `k51`. In each, a signer was a few final blocks behind, and that
+driver synced only at a lag of 12 blocks and only when a block became final. With sync at any lag, as the node does it,
+all 600 runs recovered: on `fast` within 43 s, on `k51` within 131 s. So the timeout depends on sync working during a stall.
