@@ -1,19 +1,20 @@
 //! What the simulator offers an attacker strategy beyond [`Engine`].
 //!
 //! The attacker is the last node, and `PeerId(i)` is node `i`. It is a peer of every honest node on every side of a
-//! partition. It receives each honest message in the tick of its creation, and its own messages take one tick.
+//! partition. Unless the delays are `ordinary`, it receives each honest message in the tick of its creation, and its own
+//! messages take one tick.
 //!
 //! - `Effect::Send` reaches one node, whose relay then spreads the message like an honest one.
 //! - `Effect::Broadcast` reaches all nodes if `source` is `None`, and is ignored otherwise.
 //! - `PayloadContent::Given` omits every honest transfer, and its transactions are unseen by honest nodes.
 //! - The payload of a block is withheld until the attacker emits `Effect::BlockProposed` for it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_consensus::{Engine, EngineSetup, Now};
 use nilvara_types::{ConsensusMessage, PeerId};
 
-/// One honest message on its way to one honest node.
+/// One message on its way to one honest node.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivery<'a> {
     pub message: &'a ConsensusMessage,
@@ -43,6 +44,11 @@ pub trait Attacker: Engine {
 
     /// Called at each change of `conditions`.
     fn observe_conditions(&mut self, _now: Now, _conditions: &Conditions) {}
+
+    /// Returns the strategy's event counts, for the report.
+    fn get_counters(&self) -> BTreeMap<&'static str, u64> {
+        BTreeMap::new()
+    }
 }
 
 /// Creates the attacker of one run from its setup, the start time and the run's seed.

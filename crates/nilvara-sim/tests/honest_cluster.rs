@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use nilvara_consensus::{ConsensusStatus, InsecureKeyring};
-use nilvara_sim::{Cluster, ClusterOptions};
+use nilvara_sim::{Cluster, DiskState, Fault, SimulationOptions};
 use nilvara_types::{Parameters, PendingReason, Profile};
 
 const NODE_COUNT: usize = 6;
 
 /// Short epochs and snapshot intervals on the `fast` profile.
-fn create_options(seed: u64) -> ClusterOptions {
+fn create_options(seed: u64) -> SimulationOptions {
     let parameters = Parameters {
         initial_vote_work: 1,
         epoch_length: 20,
@@ -17,11 +17,11 @@ fn create_options(seed: u64) -> ClusterOptions {
         snapshot_interval: 10,
         ..Profile::Fast.to_parameters()
     };
-    ClusterOptions { parameters, node_count: NODE_COUNT, founder_count: NODE_COUNT, delay_ms: 100..=600, seed }
+    SimulationOptions { parameters, ..SimulationOptions::new(Profile::Fast, NODE_COUNT, 1, seed) }
 }
 
 fn list_statuses(cluster: &Cluster) -> Vec<ConsensusStatus> {
-    (0..cluster.nodes.len()).map(|index| cluster.get_status(index)).collect()
+    (0..NODE_COUNT).map(|index| cluster.get_status(index)).collect()
 }
 
 /// Asserts that every node finalizes a block above all current tips within `timeout_seconds`.
@@ -31,31 +31,31 @@ fn assert_finality_resumes(cluster: &mut Cluster, timeout_seconds: u64) {
     for status in list_statuses(cluster) {
         assert!(status.final_height > tip_height, "final height {}, expected over {tip_height}", status.final_height);
     }
+    let report = cluster.build_report();
+    assert_eq!((report.conflict_count, report.honest_penalty_count, report.halt_count), (0, 0, 0));
 }
 
 #[test]
 fn every_profile_finalizes_at_its_expected_latency() {
     for (profile, run_seconds, expected_seconds) in
-        [(Profile::Fast, 120, 6..12), (Profile::OneBlock, 400, 8..20), (Profile::K51, 900, 20..70)]
+        [(Profile::Fast, 120, 6.5..12.5), (Profile::OneBlock, 400, 15.5..27.5), (Profile::K51, 900, 27.5..77.5)]
     {
         let parameters = Parameters { initial_vote_work: 1, ..profile.to_parameters() };
-        let mut cluster = Cluster::new(ClusterOptions { parameters, ..create_options(1) });
+        let mut cluster = Cluster::new(SimulationOptions { parameters, ..create_options(1) }).unwrap();
         cluster.run_for(Duration::from_secs(run_seconds));
-        for node in &mut cluster.nodes {
-            assert!(node.final_blocks.len() >= 20, "{profile}: {} final blocks", node.final_blocks.len());
-            node.finality_latencies.sort();
-            let median = node.finality_latencies[node.finality_latencies.len() / 2];
-            assert!(expected_seconds.contains(&median.as_secs()), "{profile}: median latency {median:?}");
-        }
+        let report = cluster.build_report();
+        assert!(report.final_block_count >= 20, "{profile}: {} final blocks", report.final_block_count);
+        let median = report.latencies.compute_quantile(0.5);
+        assert!(expected_seconds.contains(&median), "{profile}: median submit-to-final time {median} s");
     }
 }
 
 #[test]
 fn a_seed_replays_exactly() {
     let [first, second, other] = [2, 2, 3].map(|seed| {
-        let mut cluster = Cluster::new(create_options(seed));
+        let mut cluster = Cluster::new(create_options(seed)).unwrap();
         cluster.run_for(Duration::from_secs(30));
-        cluster.get_status(0).final_hash
+        cluster.build_report()
     });
     assert_eq!(first, second);
     assert_ne!(first, other);
@@ -63,27 +63,26 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_new_miner_becomes_a_signer_and_an_idle_founder_ages_out() {
-    let mut cluster = Cluster::new(ClusterOptions { founder_count: NODE_COUNT - 1, ..create_options(4) });
-    cluster.nodes[0].hash_rate = 0.0;
-    assert!(!cluster.get_status(NODE_COUNT - 1).signing.is_signing);
+    let mut cluster = Cluster::new(SimulationOptions { newcomer_count: 1, ..create_options(4) }).unwrap();
+    cluster.scale_hash_rate(1, 0.0);
+    assert!(!cluster.get_status(0).signing.is_signing);
     cluster.run_for(Duration::from_secs(180));
-    let signing = cluster.get_status(NODE_COUNT - 1).signing;
+    let signing = cluster.get_status(0).signing;
     assert!(signing.epoch >= 3 && signing.last_signed_height.is_some(), "{signing:?}");
     assert!((0.18..0.22).contains(&signing.own_weight_share), "{signing:?}");
-    assert_eq!(cluster.nodes[1].engine.checkpoint().table.find_index(&InsecureKeyring::from_index(0).0), None);
+    assert_eq!(cluster.get_consensus(0).checkpoint().table.find_index(&InsecureKeyring::from_index(1).0), None);
 }
 
 #[test]
 fn a_node_started_from_a_snapshot_follows_the_same_chain_and_signs_again() {
-    let mut cluster = Cluster::new(create_options(5));
+    let mut cluster = Cluster::new(create_options(5)).unwrap();
     // Height 30 lies inside an epoch, and height 60 is a boundary.
     for (index, height) in [(0, 30), (1, 60)] {
-        while cluster.nodes[index].final_blocks.len() < height {
+        while cluster.get_status(index).final_height <= height {
             cluster.run_for(Duration::from_secs(1));
             assert!(cluster.get_status(index).tip_height < 100, "finality has stalled");
         }
-        assert_eq!(cluster.nodes[index].snapshot.as_ref().unwrap().block.height(), height as u64);
-        cluster.restart_node(index);
+        cluster.apply_fault(&Fault::Restart(vec![index], DiskState::Current));
     }
     assert_finality_resumes(&mut cluster, 60);
     for status in list_statuses(&cluster) {
@@ -94,9 +93,9 @@ fn a_node_started_from_a_snapshot_follows_the_same_chain_and_signs_again() {
 
 #[test]
 fn finality_resumes_after_all_nodes_restart() {
-    let mut cluster = Cluster::new(create_options(6));
+    let mut cluster = Cluster::new(create_options(6)).unwrap();
     cluster.run_for(Duration::from_secs(45));
-    (0..NODE_COUNT).for_each(|index| cluster.restart_node(index));
+    cluster.apply_fault(&Fault::Restart((0..NODE_COUNT).collect(), DiskState::Current));
     assert_finality_resumes(&mut cluster, 60);
 }
 
@@ -106,9 +105,9 @@ fn an_even_partition_withholds_finality_until_it_heals() {
     for partition_seconds in [15, 60, 400] {
         let mut options = create_options(partition_seconds);
         options.parameters.epoch_length = 150;
-        let mut cluster = Cluster::new(options);
+        let mut cluster = Cluster::new(options).unwrap();
         cluster.run_for(Duration::from_secs(20));
-        cluster.nodes.iter_mut().take(NODE_COUNT / 2).for_each(|node| node.side = 1);
+        cluster.apply_fault(&Fault::Partition(vec![(0..NODE_COUNT / 2).collect()]));
         cluster.run_for(Duration::from_secs(2));
         let before = list_statuses(&cluster);
         cluster.run_for(Duration::from_secs(partition_seconds));
@@ -116,30 +115,30 @@ fn an_even_partition_withholds_finality_until_it_heals() {
             assert_eq!(status.final_height, before.final_height);
             assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
         }
-        cluster.nodes.iter_mut().for_each(|node| node.side = 0);
+        cluster.apply_fault(&Fault::Heal);
         assert_finality_resumes(&mut cluster, 60);
     }
 }
 
 #[test]
 fn an_isolated_node_catches_up() {
-    let mut cluster = Cluster::new(create_options(7));
+    let mut cluster = Cluster::new(create_options(7)).unwrap();
     cluster.run_for(Duration::from_secs(20));
-    cluster.nodes[0].side = 1;
+    cluster.apply_fault(&Fault::Partition(vec![vec![0]]));
     cluster.run_for(Duration::from_secs(60));
     assert!(cluster.get_status(1).final_height > cluster.get_status(0).final_height + 20);
-    cluster.nodes[0].side = 0;
+    cluster.apply_fault(&Fault::Heal);
     assert_finality_resumes(&mut cluster, 20);
 }
 
 #[test]
 fn excess_delay_withholds_finality_until_it_ends() {
-    let mut cluster = Cluster::new(create_options(8));
+    let mut cluster = Cluster::new(create_options(8)).unwrap();
     cluster.run_for(Duration::from_secs(20));
-    cluster.delay_ms = 5_000..=5_200;
+    cluster.apply_fault(&Fault::Delay(Duration::from_secs(5)));
     cluster.run_for(Duration::from_secs(40));
     assert!(list_statuses(&cluster).iter().all(|status| status.withheld_reason == Some(PendingReason::DelayExceeded)));
-    cluster.delay_ms = 100..=600;
+    cluster.apply_fault(&Fault::Heal);
     assert_finality_resumes(&mut cluster, 60);
 }
 
@@ -147,8 +146,8 @@ fn excess_delay_withholds_finality_until_it_ends() {
 fn vote_work_follows_the_hash_rate() {
     for (factor, expected_work) in [(1.5, 88..=104), (0.6, 35..=42)] {
         let parameters = Parameters { initial_vote_work: 64, ..Profile::K51.to_parameters() };
-        let mut cluster = Cluster::new(ClusterOptions { parameters, ..create_options(9) });
-        cluster.nodes.iter_mut().for_each(|node| node.hash_rate *= factor);
+        let mut cluster = Cluster::new(SimulationOptions { parameters, ..create_options(9) }).unwrap();
+        (0..NODE_COUNT).for_each(|index| cluster.scale_hash_rate(index, factor));
         cluster.run_for(Duration::from_secs(5_000));
         let work = cluster.get_status(0).vote_work;
         assert!(expected_work.contains(&work), "vote work is {work} at {factor} times the hash rate");

@@ -11,7 +11,7 @@ mod system;
 
 pub use accounts::{AccountSet, DevnetAccount};
 pub use demo::run_demo;
-pub use devnet::{Assignment, Devnet, DevnetOptions, apply_assignments};
+pub use devnet::{Assignment, Devnet, DevnetOptions, apply_assignments, override_parameters};
 pub use fault::{Fault, NetworkState, NodeSet, send_fault};
 pub use load::{IntervalReport, Latency, LoadOptions, LoadReport, NodeReport, run_load};
 pub use manifest::{Manifest, NodeEntry};

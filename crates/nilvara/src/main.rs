@@ -14,6 +14,7 @@ mod commands {
     pub mod node;
     pub mod receipt;
     pub mod risk;
+    pub mod simulate;
     pub mod status;
     pub mod transfer;
 }
@@ -67,6 +68,8 @@ enum Command {
     Load(commands::load::Arguments),
     /// Computes a failure bound and the expected latency.
     Risk(commands::risk::Arguments),
+    /// Runs the protocol on a seeded clock, network and disk, and checks its promises.
+    Simulate(commands::simulate::Arguments),
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
@@ -85,6 +88,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Fault(arguments) => commands::fault::run(arguments),
         Command::Load(arguments) => commands::load::run(arguments),
         Command::Risk(arguments) => commands::risk::run(arguments),
+        Command::Simulate(arguments) => commands::simulate::run(arguments),
     }
 }
 

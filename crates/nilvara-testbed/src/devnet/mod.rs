@@ -17,7 +17,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use nilvara_client::NodeClient;
 use nilvara_config::NodeConfig;
-pub use options::{Assignment, DevnetOptions, apply_assignments};
+pub use options::{Assignment, DevnetOptions, apply_assignments, override_parameters};
 use process::NodeProcess;
 use rayon::prelude::*;
 use rustix::process::Signal;

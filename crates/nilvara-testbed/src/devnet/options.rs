@@ -121,14 +121,8 @@ impl DevnetOptions {
         Ok(())
     }
 
-    /// Retunes the thetas if an override affects them, unless they are overridden themselves.
     pub(super) fn build_parameters(&self) -> Result<Parameters> {
-        let overrides = &self.parameter_overrides;
-        let mut parameters = apply_assignments(self.profile.to_parameters(), overrides)?;
-        if overrides.iter().any(|assignment| THETA_INPUT_NAMES.contains(&assignment.name.as_str())) {
-            nilvara_risk::tune_thetas(&mut parameters);
-        }
-        apply_assignments(parameters, overrides)
+        override_parameters(self.profile.to_parameters(), &self.parameter_overrides)
     }
 
     pub(super) fn has_proxy(&self) -> bool {
@@ -157,6 +151,16 @@ impl DevnetOptions {
             None => 0..0,
         }
     }
+}
+
+/// Retunes the thetas if an override affects them, unless they are overridden themselves.
+pub fn override_parameters(parameters: Parameters, overrides: &[Assignment]) -> Result<Parameters> {
+    let mut parameters = apply_assignments(parameters, overrides)?;
+    if overrides.iter().any(|assignment| THETA_INPUT_NAMES.contains(&assignment.name.as_str())) {
+        nilvara_risk::check_parameter_ranges(&parameters)?;
+        nilvara_risk::tune_thetas(&mut parameters);
+    }
+    apply_assignments(parameters, overrides)
 }
 
 /// `NAME=VALUE`, where `NAME` is a dotted path, and `VALUE` is a TOML value or else a string.

@@ -1,0 +1,254 @@
+//! Checks what honest nodes report against the promises. It calls no consensus code.
+
+mod confirmations;
+
+use std::{sync::Arc, time::Duration};
+
+pub(crate) use confirmations::ConfirmationChecker;
+use foldhash::{HashMap, HashSet};
+use nilvara_types::{Block, Genesis, Hash, PendingReason, Phase, PublicKey, SignerTable, Work};
+
+use crate::{
+    Report, Share,
+    report::to_seconds,
+    workload::{BatchCounts, Workload},
+};
+
+/// A node's tip is compared with confirmed blocks from this long after a network fault or its own restart.
+const SETTLING_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Default)]
+struct NodeRecord {
+    is_down: bool,
+    started_at: Duration,
+    tip: Hash,
+    confirmed_tip: Hash,
+    final_height: u64,
+    /// The last finalization or start.
+    progress_at: Duration,
+    /// The last heal or restart, until the node finalizes a block that was built after it.
+    recovering_since: Option<Duration>,
+}
+
+pub(crate) struct Checker {
+    pub report: Report,
+    confirmations: ConfirmationChecker,
+    honest_keys: HashSet<PublicKey>,
+    nodes: Vec<NodeRecord>,
+    /// The first block that any node reported final, by height.
+    final_chain: Vec<Hash>,
+    conflicting_blocks: HashSet<Hash>,
+    vote_works: HashMap<Hash, Work>,
+    stall_heights: u64,
+    /// The highest commit certificate in `final_chain`.
+    committed_height: u64,
+    /// The batches in `final_chain`, and those that their entry node has reported final.
+    included_counts: BatchCounts,
+    reported_counts: BatchCounts,
+    /// When the last network fault ended. `None` during one.
+    healed_at: Option<Duration>,
+}
+
+fn raise_maximum(maximum_seconds: &mut f64, duration: Duration) {
+    *maximum_seconds = maximum_seconds.max(to_seconds(duration));
+}
+
+impl NodeRecord {
+    fn report_stall(&self, now: Duration, healed_at: Option<Duration>, report: &mut Report) {
+        if !self.is_down {
+            raise_maximum(&mut report.longest_stall_seconds, now - self.progress_at);
+            let start = self.progress_at.max(healed_at.unwrap_or(now));
+            raise_maximum(&mut report.longest_stall_outside_faults_seconds, now - start);
+        }
+    }
+
+    fn end_recovery(&mut self, now: Duration, report: &mut Report) {
+        raise_maximum(&mut report.longest_recovery_seconds, now - self.recovering_since.take().unwrap_or(now));
+    }
+}
+
+impl Checker {
+    pub fn new(genesis: &Genesis, honest_keys: HashSet<PublicKey>) -> Self {
+        let hash = genesis.build_block().hash();
+        Self {
+            report: Report::default(),
+            confirmations: ConfirmationChecker::new(hash),
+            nodes: vec![NodeRecord { tip: hash, ..NodeRecord::default() }; honest_keys.len()],
+            honest_keys,
+            final_chain: vec![hash],
+            conflicting_blocks: HashSet::default(),
+            vote_works: HashMap::from_iter([(hash, genesis.parameters.initial_vote_work)]),
+            stall_heights: genesis.parameters.stall_heights,
+            committed_height: 0,
+            included_counts: BatchCounts::default(),
+            reported_counts: BatchCounts::default(),
+            healed_at: Some(Duration::ZERO),
+        }
+    }
+
+    /// Records a block that an honest node has accepted.
+    pub fn record_block(&mut self, block: &Block) {
+        self.confirmations.record_block(block.hash(), block.parent());
+        self.vote_works.insert(block.hash(), block.header().vote_work);
+    }
+
+    fn check_tip(&mut self, now: Duration, index: usize) {
+        let disturbed_at = self.healed_at.unwrap_or(now).max(self.nodes[index].started_at);
+        if !self.nodes[index].is_down && (disturbed_at.is_zero() || now >= disturbed_at + SETTLING_TIME) {
+            self.confirmations.check_tip(&self.nodes[index].tip);
+        }
+    }
+
+    pub fn record_tip(&mut self, now: Duration, index: usize, tip: Hash) {
+        self.nodes[index].tip = tip;
+        self.report.extend_transcript(tip, [index as u64, now.as_millis() as u64]);
+        self.check_tip(now, index);
+    }
+
+    /// A node that has no confirmed block names its final block, which does not count.
+    pub fn record_confirmation(&mut self, now: Duration, index: usize, hash: Hash, get_final_hash: impl Fn() -> Hash) {
+        if std::mem::replace(&mut self.nodes[index].confirmed_tip, hash) != hash
+            && hash != get_final_hash()
+            && self.confirmations.record_confirmation(&hash)
+        {
+            (0..self.nodes.len()).for_each(|index| self.check_tip(now, index));
+        }
+    }
+
+    /// Records that node `index` has reported the consecutive `blocks` final.
+    pub fn record_final_blocks(&mut self, now: Duration, index: usize, blocks: &[Arc<Block>], workload: &Workload) {
+        for block in blocks {
+            let height = block.height() as usize;
+            if height == self.final_chain.len() && block.parent() == self.final_chain[height - 1] {
+                self.extend_final_chain(block, workload);
+            } else if self.final_chain.get(height) != Some(&block.hash()) {
+                self.conflicting_blocks.insert(block.hash());
+            }
+        }
+        let node = &mut self.nodes[index];
+        let Some(block) = blocks.last().filter(|block| block.height() > node.final_height) else { return };
+        let payload = workload.get_payload(&block.hash());
+        self.report.extend_transcript(block.hash(), [index as u64, now.as_millis() as u64]);
+        node.report_stall(now, self.healed_at, &mut self.report);
+        (node.final_height, node.progress_at) = (block.height(), now);
+        if node.recovering_since.is_some_and(|time| time <= payload.built_at) {
+            node.end_recovery(now, &mut self.report);
+        }
+        for (lane_index, lane) in workload.lanes.iter().enumerate().filter(|(_, lane)| lane.entry_node == index) {
+            for batch in lane.batches[..payload.batch_counts[lane_index]].iter().skip(self.reported_counts[lane_index])
+            {
+                self.reported_counts[lane_index] += 1;
+                self.report.final_transfer_count += u64::from(batch.transfer_count);
+                self.report.latencies.record_latency(now - batch.submitted_at, batch.transfer_count);
+            }
+        }
+    }
+
+    fn extend_final_chain(&mut self, block: &Block, workload: &Workload) {
+        self.final_chain.push(block.hash());
+        self.confirmations.check_tip(&block.hash());
+        self.report.attacker_block_share.add_sample(!self.honest_keys.contains(&block.header().leader), 1);
+        let body = block.body();
+        self.vote_works.extend(body.uncle_headers.iter().map(|header| (header.compute_hash(), header.vote_work)));
+        if block.height() - self.committed_height <= self.stall_heights {
+            for vote in body.votes.iter().chain(&body.late_votes) {
+                let work = self.vote_works[&vote.parent()];
+                self.report.attacker_weight_share.add_sample(!self.honest_keys.contains(&vote.miner()), work);
+            }
+        }
+        let statements = body.certificates.iter().map(|certificate| certificate.statement);
+        let heights = statements.filter(|statement| statement.phase == Phase::Commit).map(|statement| statement.height);
+        self.committed_height = heights.fold(self.committed_height, u64::max);
+
+        // The oldest batch of each lane that the ancestors lack has waited at least until this block.
+        let payload = workload.get_payload(&block.hash());
+        for (lane, included_count) in workload.lanes.iter().zip(self.included_counts) {
+            if let Some((batch, healed_at)) = lane.batches.get(included_count).zip(self.healed_at) {
+                let wait = payload.built_at.saturating_sub(batch.submitted_at.max(healed_at));
+                raise_maximum(&mut self.report.longest_censorship_seconds, wait);
+            }
+        }
+        self.included_counts = payload.batch_counts;
+    }
+
+    pub fn record_signer_table(&mut self, table: &SignerTable) {
+        let mut share = Share::default();
+        table
+            .signers
+            .iter()
+            .for_each(|signer| share.add_sample(!self.honest_keys.contains(&signer.key), signer.weight));
+        self.report.largest_attacker_table_share = self.report.largest_attacker_table_share.max(share.to_ratio());
+    }
+
+    pub fn record_status(&mut self, withheld_reason: Option<PendingReason>, tree_block_count: usize) {
+        self.report.largest_tree_block_count = self.report.largest_tree_block_count.max(tree_block_count as u64);
+        if let Ok(serde_json::Value::String(name)) = serde_json::to_value(withheld_reason) {
+            *self.report.withheld_reasons.entry(name).or_default() += 1;
+        }
+    }
+
+    /// Records whether a partition or an extra delay is in effect from `now` on.
+    pub fn record_network_state(&mut self, now: Duration, is_faulty: bool) {
+        if is_faulty == self.healed_at.is_some() {
+            for node in &mut self.nodes {
+                node.report_stall(now, self.healed_at, &mut self.report);
+                node.end_recovery(now, &mut self.report);
+                node.recovering_since = (!is_faulty && !node.is_down).then_some(now);
+            }
+            self.healed_at = (!is_faulty).then_some(now);
+        }
+    }
+
+    pub fn record_crash(&mut self, now: Duration, index: usize) {
+        let node = &mut self.nodes[index];
+        node.report_stall(now, self.healed_at, &mut self.report);
+        node.end_recovery(now, &mut self.report);
+        node.is_down = true;
+    }
+
+    pub fn record_start(&mut self, now: Duration, index: usize, final_height: u64) {
+        self.nodes[index] = NodeRecord {
+            started_at: now,
+            tip: self.final_chain[0],
+            final_height,
+            progress_at: now,
+            recovering_since: self.healed_at.and(Some(now)),
+            ..NodeRecord::default()
+        };
+    }
+
+    /// Returns the smallest final height and the earliest last progress among the running nodes.
+    pub fn get_slowest_progress(&self) -> (u64, Duration) {
+        let running_nodes = self.nodes.iter().filter(|node| !node.is_down);
+        let height = running_nodes.clone().map(|node| node.final_height).min();
+        height.zip(running_nodes.map(|node| node.progress_at).min()).unwrap_or_default()
+    }
+
+    /// Counts every wait that has not ended as if it ended at `now`.
+    pub fn build_report(&self, now: Duration, workload: &Workload) -> Report {
+        let mut report = Report {
+            final_block_count: self.final_chain.len() as u64 - 1,
+            conflict_count: self.conflicting_blocks.len() as u64,
+            confirmed_block_count: self.confirmations.confirmed_count,
+            reverted_confirmation_count: self.confirmations.reverted_count,
+            published_block_count: self.confirmations.count_blocks(),
+            simulated_seconds: now.as_secs() as f64,
+            ..self.report.clone()
+        };
+        for mut node in self.nodes.iter().cloned() {
+            node.report_stall(now, self.healed_at, &mut report);
+            node.end_recovery(now, &mut report);
+        }
+        // A pending transfer counts as never final once it is older than the slowest final one.
+        let max_seconds = if report.final_transfer_count == 0 { 0.0 } else { report.latencies.compute_quantile(1.0) };
+        for (lane, reported_count) in workload.lanes.iter().zip(self.reported_counts) {
+            for batch in &lane.batches[reported_count..] {
+                report.pending_transfer_count += u64::from(batch.transfer_count);
+                if to_seconds(now - batch.submitted_at) > max_seconds {
+                    report.latencies.record_latency(Duration::MAX, batch.transfer_count);
+                }
+            }
+        }
+        report
+    }
+}

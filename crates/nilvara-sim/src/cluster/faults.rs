@@ -1,0 +1,145 @@
+//! Applies faults, starts nodes from their disks, and synchronizes lagging nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use nilvara_consensus::{Consensus, EngineOptions, EngineSetup, Input, InsecureKeyring};
+use nilvara_types::PeerId;
+use rand::seq::IndexedRandom;
+
+use super::{Cluster, NodeEngine, Process};
+use crate::{DiskState, Fault, disk::Disk};
+
+/// A node reports `syncing` while it fetches at least this many final blocks.
+const SYNCING_HEIGHT_COUNT: usize = 12;
+
+impl Cluster {
+    /// Panics if `fault` names a node that does not exist.
+    pub fn apply_fault(&mut self, fault: &Fault) {
+        let old_conditions = self.conditions.clone();
+        match fault {
+            Fault::Partition(sides) => {
+                let find_side = |index| sides.iter().position(|side| side.contains(&index)).unwrap_or(sides.len());
+                self.set_sides((0..self.honest_count).map(find_side).collect());
+            }
+            Fault::Delay(delay) => self.conditions.extra_delay = *delay,
+            Fault::Heal => {
+                self.conditions.extra_delay = Duration::ZERO;
+                self.set_sides(Vec::new());
+            }
+            Fault::Load(rate) => {
+                self.workload.transfer_rate = *rate;
+                self.conditions.is_load_spike = *rate > self.options.transfer_rate;
+            }
+            Fault::Crash(indexes) => indexes.iter().for_each(|index| self.crash_node(*index)),
+            Fault::Backup(indexes) => {
+                indexes.iter().for_each(|index| self.nodes[*index].backup = self.nodes[*index].disk.clone());
+            }
+            Fault::Restart(indexes, disk_state) => {
+                indexes.iter().for_each(|index| self.crash_node(*index));
+                for &index in indexes {
+                    let node = &mut self.nodes[index];
+                    match disk_state {
+                        DiskState::Current => {}
+                        DiskState::Old => node.disk = node.backup.clone(),
+                        DiskState::Empty => node.disk = Disk::default(),
+                    }
+                    self.checker.record_start(self.now, index, node.disk.get_final_height());
+                    self.start_process(index);
+                }
+            }
+            Fault::Clock(indexes, step_ms) => {
+                indexes.iter().for_each(|index| self.nodes[*index].clock_offset_ms += step_ms);
+            }
+        }
+        if self.conditions != old_conditions {
+            let is_faulty = !self.conditions.sides.is_empty() || !self.conditions.extra_delay.is_zero();
+            self.checker.record_network_state(self.now, is_faulty);
+            let node = self.nodes.last_mut().expect("a cluster has a node");
+            if let (now, Some(attacker)) = (node.read_clocks(self.now), node.get_attacker()) {
+                attacker.observe_conditions(now, &self.conditions);
+            }
+        }
+    }
+
+    /// A cut link loses messages silently, and is replaced by a new connection when the cut ends.
+    fn set_sides(&mut self, sides: Vec<usize>) {
+        let old_peers: Vec<_> = (0..self.honest_count).map(|index| self.list_peers(index)).collect();
+        self.conditions.sides = sides;
+        for (index, old_peers) in old_peers.into_iter().enumerate() {
+            let peers = self.list_peers(index);
+            let new_peers = peers.iter().filter(|peer| !old_peers.contains(peer)).map(|peer| PeerId(*peer as u64));
+            for input in new_peers.clone().map(Input::PeerDisconnected).chain(new_peers.map(Input::PeerConnected)) {
+                self.handle_input(index, input);
+            }
+        }
+    }
+
+    fn crash_node(&mut self, index: usize) {
+        self.checker.record_crash(self.now, index);
+        self.queue.discard_deliveries(index);
+        if self.nodes[index].process.take().is_some() {
+            for peer in self.list_peers(index) {
+                self.handle_input(peer, Input::PeerDisconnected(PeerId(index as u64)));
+            }
+        }
+    }
+
+    /// Starts an engine from the node's disk, and connects it.
+    pub(super) fn start_process(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let (now, disk) = (node.read_clocks(self.now), &node.disk);
+        let setup = EngineSetup {
+            genesis: self.genesis.clone(),
+            keyring: Arc::new(InsecureKeyring(node.key)),
+            snapshot: disk.snapshot.clone(),
+            signing_state: disk.signing_state.clone(),
+            options: EngineOptions { sign_without_margin: self.options.sign_without_margin, ..Default::default() },
+        };
+        let process = node.process.insert(Process::new(match &self.options.attacker {
+            Some(attacker) if index == self.honest_count => {
+                NodeEngine::Attacker((attacker.factory)(setup, now, self.options.seed))
+            }
+            _ => NodeEngine::Honest(Box::new(Consensus::new(setup, now).expect("the genesis and the disk are valid"))),
+        }));
+        let blocks = disk.list_blocks_above(disk.get_snapshot_height()).expect("the snapshot is final").to_vec();
+        if !blocks.is_empty() {
+            process.handle_input(now, Input::FinalBlocks { blocks, certificate: disk.certificate.clone() });
+        }
+        disk.tentative_blocks.values().for_each(|block| process.handle_input(now, Input::StoredBlock(block.clone())));
+        for peer in self.list_peers(index) {
+            self.handle_input(index, Input::PeerConnected(PeerId(peer as u64)));
+            self.handle_input(peer, Input::PeerConnected(PeerId(index as u64)));
+        }
+    }
+
+    /// Catches up if the node lacks a height that a peer had at the previous poll, and then polls a random peer.
+    pub(super) fn poll_sync(&mut self, index: usize) {
+        if let Some((peer, height)) = self.get_process(index).sync_claim
+            && self.can_reach(index, peer)
+            && self.nodes[index].disk.get_final_height() < height.min(self.nodes[peer].disk.get_final_height())
+        {
+            self.copy_final_blocks(index, peer);
+        }
+        let peer = self.topology.list_peers(index).choose(&mut self.random).copied();
+        let peer = peer.filter(|peer| self.is_honest(*peer) && self.can_reach(index, *peer));
+        self.get_process(index).sync_claim = peer.map(|peer| (peer, self.nodes[peer].disk.get_final_height()));
+    }
+
+    fn copy_final_blocks(&mut self, index: usize, peer: usize) {
+        let source = self.nodes[peer].disk.clone();
+        if source.list_blocks_above(self.nodes[index].disk.get_final_height()).is_none() {
+            self.nodes[index].disk.write_snapshot(source.snapshot.clone().expect("a pruned disk has a snapshot"));
+            self.start_process(index);
+        }
+        let blocks = source.list_blocks_above(self.nodes[index].disk.get_final_height()).unwrap_or_default().to_vec();
+        let now = self.nodes[index].read_clocks(self.now);
+        let final_hash = self.get_process(index).engine.as_engine().get_status(now).final_hash;
+        // A node never adopts a history that conflicts with its own.
+        if blocks.iter().any(|block| block.parent() == final_hash) {
+            self.store_final_blocks(index, &blocks, source.certificate.clone());
+            self.handle_input(index, Input::Syncing(blocks.len() >= SYNCING_HEIGHT_COUNT));
+            self.handle_input(index, Input::FinalBlocks { blocks, certificate: source.certificate });
+            self.handle_input(index, Input::Syncing(false));
+        }
+    }
+}

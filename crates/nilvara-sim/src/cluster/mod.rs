@@ -1,0 +1,287 @@
+//! Runs the node's own engine on a seeded clock, network and disk.
+
+mod effects;
+mod faults;
+mod gossip;
+mod node;
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result};
+use foldhash::HashMap;
+use gossip::DirectMessages;
+use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, Input, InsecureKeyring};
+use nilvara_types::{Genesis, Hash, Signer};
+pub(crate) use node::draw_exponential;
+use node::{LocalEvent, Node, NodeEngine, Process};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::{
+    Conditions, Report, ScheduledFault, SimulationOptions, checker::Checker, disk::Disk, message_queue::MessageQueue,
+    topology::Topology, workload::Workload,
+};
+
+const TOTAL_FOUNDING_WEIGHT: f64 = 1e9;
+/// The period of each node's sync poll, and of the sample of one node's status.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Cluster {
+    options: SimulationOptions,
+    genesis: Arc<Genesis>,
+    honest_count: usize,
+    nodes: Vec<Node>,
+    now: Duration,
+    random: ChaCha8Rng,
+    topology: Topology,
+    queue: MessageQueue,
+    direct_messages: DirectMessages,
+    conditions: Conditions,
+    /// By ascending time.
+    pending_faults: VecDeque<ScheduledFault>,
+    workload: Workload,
+    /// When the payload of each block became available.
+    publication_times: HashMap<Hash, Duration>,
+    /// The nodes that wait for each withheld payload.
+    awaited_payloads: HashMap<Hash, Vec<usize>>,
+    checker: Checker,
+    next_sample_at: Duration,
+    next_sync_at: Duration,
+    /// Reused buffers.
+    effects: Vec<Effect>,
+    deliveries: Vec<(usize, usize)>,
+}
+
+/// Runs until the block count, the duration or the stall timeout of `options` is reached.
+pub fn run_simulation(options: &SimulationOptions) -> Result<Report> {
+    let mut cluster = Cluster::new(options.clone())?;
+    let last_fault_at = options.faults.iter().map(|fault| fault.time).max().unwrap_or_default();
+    loop {
+        cluster.run_tick();
+        let (final_height, progress_at) = cluster.checker.get_slowest_progress();
+        if final_height >= options.block_count || cluster.now >= options.max_duration {
+            return Ok(cluster.build_report());
+        }
+        if cluster.now.saturating_sub(progress_at.max(last_fault_at)) >= options.stall_timeout {
+            return Ok(Report { stalled_seeds: vec![options.seed], ..cluster.build_report() });
+        }
+    }
+}
+
+/// Runs `seed_count` consecutive seeds from `options.seed` on `job_count` threads, and merges their reports in order.
+pub fn run_seeds(options: &SimulationOptions, seed_count: u64, job_count: usize) -> Result<Report> {
+    let run_seed = |seed| run_simulation(&SimulationOptions { seed, ..options.clone() });
+    let reports = map_seeds(options.seed, seed_count, job_count, run_seed)?;
+    reports.into_iter().reduce(Report::merge_report).context("--seeds is 0, expected at least 1")
+}
+
+/// A `job_count` of 0 uses all cores.
+pub(crate) fn map_seeds<T: Send>(
+    first_seed: u64,
+    seed_count: u64,
+    job_count: usize,
+    run_seed: impl Fn(u64) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(job_count.min(seed_count as usize)).build()?;
+    pool.install(|| (0..seed_count).into_par_iter().map(|offset| run_seed(first_seed.wrapping_add(offset))).collect())
+}
+
+impl Cluster {
+    /// Starts all nodes. Their puzzle rates sum to the target vote rate, and those of honest nodes are equal.
+    pub fn new(options: SimulationOptions) -> Result<Self> {
+        options.check_ranges()?;
+        let (parameters, honest_count) = (&options.parameters, options.count_honest_nodes());
+        let attacker_share = options.attacker.as_ref().map_or(0.0, |attacker| attacker.share);
+        let get_share =
+            |index| if index < honest_count { (1.0 - attacker_share) / honest_count as f64 } else { attacker_share };
+        let mut random = ChaCha8Rng::seed_from_u64(options.seed);
+        let nodes = Vec::from_iter((0..options.node_count).map(|index| Node {
+            key: InsecureKeyring::from_index(index).0,
+            hash_rate: parameters.get_vote_rate() * parameters.initial_vote_work as f64 * get_share(index),
+            mining_distance: draw_exponential(&mut random),
+            clock_offset_ms: 0,
+            disk: Disk::new(),
+            backup: Disk::new(),
+            process: None,
+        }));
+        let founders = nodes.iter().enumerate().skip(options.newcomer_count);
+        let founders = founders.map(|(index, node)| Signer {
+            key: node.key,
+            weight: (TOTAL_FOUNDING_WEIGHT * get_share(index)).ceil() as u64,
+        });
+        let name = format!("simulation {}", options.seed);
+        let genesis = Genesis::new(&name, 0, parameters.clone(), &[], founders.collect(), &[]);
+        nilvara_risk::check_genesis(&genesis)?;
+        let mut pending_faults = options.faults.clone();
+        pending_faults.sort_by_key(|fault| fault.time);
+        let mut cluster = Self {
+            checker: Checker::new(&genesis, nodes[..honest_count].iter().map(|node| node.key).collect()),
+            topology: Topology::new(nodes.len(), options.bandwidth, &mut random),
+            queue: MessageQueue::new(nodes.len()),
+            workload: Workload::new(parameters, honest_count, options.transfer_rate),
+            genesis: Arc::new(genesis),
+            pending_faults: pending_faults.into(),
+            now: Duration::ZERO,
+            direct_messages: DirectMessages::default(),
+            conditions: Conditions::default(),
+            publication_times: HashMap::default(),
+            awaited_payloads: HashMap::default(),
+            next_sample_at: POLL_INTERVAL,
+            next_sync_at: POLL_INTERVAL,
+            effects: Vec::new(),
+            deliveries: Vec::new(),
+            options,
+            honest_count,
+            nodes,
+            random,
+        };
+        (0..cluster.nodes.len()).for_each(|index| cluster.start_process(index));
+        Ok(cluster)
+    }
+
+    /// Panics unless node `index` is honest and running.
+    pub fn get_consensus(&self, index: usize) -> &Consensus {
+        self.nodes[index].get_consensus().expect("the node is honest and running")
+    }
+
+    pub fn get_status(&self, index: usize) -> ConsensusStatus {
+        self.get_consensus(index).get_status(self.nodes[index].read_clocks(self.now))
+    }
+
+    pub fn scale_hash_rate(&mut self, index: usize, factor: f64) {
+        self.nodes[index].hash_rate *= factor;
+    }
+
+    pub fn build_report(&self) -> Report {
+        let (seed, report) = (self.options.seed, self.checker.build_report(self.now, &self.workload));
+        let attacker_counters = match self.nodes.last().and_then(|node| node.process.as_ref()) {
+            Some(Process { engine: NodeEngine::Attacker(attacker), .. }) => attacker.get_counters(),
+            _ => Default::default(),
+        };
+        Report {
+            run_count: 1,
+            conflict_seeds: Vec::from_iter((report.conflict_count > 0).then_some(seed)),
+            reverted_seeds: Vec::from_iter((report.reverted_confirmation_count > 0).then_some(seed)),
+            longest_stall_seed: seed,
+            attacker_counters,
+            ..report
+        }
+    }
+
+    pub fn run_for(&mut self, duration: Duration) {
+        let end = self.now + duration;
+        while self.now < end {
+            self.run_tick();
+        }
+    }
+
+    fn run_tick(&mut self) {
+        self.now += self.options.tick;
+        self.queue.advance_tick();
+        while let Some(scheduled) = self.pending_faults.pop_front_if(|fault| fault.time <= self.now) {
+            self.apply_fault(&scheduled.fault);
+            if let Some(period) = self.options.fault_period {
+                self.pending_faults
+                    .push_back(ScheduledFault { time: scheduled.time.saturating_add(period), ..scheduled });
+            }
+        }
+        self.submit_transfers();
+        let is_sync_due = self.now >= self.next_sync_at;
+        if is_sync_due {
+            self.next_sync_at = self.now + POLL_INTERVAL + 2 * self.conditions.extra_delay;
+        }
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].process.is_some() {
+                if is_sync_due {
+                    self.poll_sync(index);
+                }
+                self.run_node(index);
+            }
+        }
+        if self.now >= self.next_sample_at {
+            self.sample_status();
+        }
+    }
+
+    fn sample_status(&mut self) {
+        self.next_sample_at += POLL_INTERVAL;
+        let sample_index = self.now.as_secs() as usize;
+        if sample_index.is_multiple_of(32) {
+            self.direct_messages.remove_expired(self.now);
+        }
+        let index = sample_index % self.honest_count;
+        if let Some(consensus) = self.nodes[index].get_consensus() {
+            self.checker.record_status(self.get_status(index).withheld_reason, consensus.tree().list_blocks().count());
+        }
+    }
+
+    fn submit_transfers(&mut self) {
+        let is_running = |index: usize| self.nodes[index].process.is_some();
+        let Some(lane_index) = self.workload.submit_batch(self.now, self.options.tick, is_running) else { return };
+        let lane = &self.workload.lanes[lane_index];
+        let (sender, batch_count) = (lane.entry_node, lane.batches.len());
+        let horizon = self.now.saturating_sub(8 * self.options.get_delay_bound());
+        for index in 0..self.nodes.len() {
+            if self.can_reach(sender, index) {
+                let delay = match self.options.delay_mode {
+                    crate::DelayMode::Maximal if index != sender => self.options.get_delay_bound(),
+                    _ => self.topology.compute_transaction_delay(sender, index),
+                };
+                let arrives_at = self.now + delay + self.get_extra_delay(sender, index);
+                self.get_process(index).mempool.record_arrival(lane_index, arrives_at, batch_count, horizon);
+            }
+        }
+    }
+
+    fn get_process(&mut self, index: usize) -> &mut Process {
+        self.nodes[index].process.as_mut().expect("the node is running")
+    }
+
+    /// Does nothing if the node is down.
+    fn handle_input(&mut self, index: usize, input: Input) {
+        let now = self.nodes[index].read_clocks(self.now);
+        if let Some(process) = &mut self.nodes[index].process {
+            process.handle_input(now, input);
+        }
+    }
+
+    fn schedule_event(&mut self, index: usize, delay: Duration, event: LocalEvent) {
+        let time = self.now + delay;
+        self.get_process(index).schedule_event(time, event);
+    }
+
+    /// Delivers the inputs of this tick, and polls the engine until it has no work left.
+    fn run_node(&mut self, index: usize) {
+        let node = &mut self.nodes[index];
+        let now = node.read_clocks(self.now);
+        node.mine_votes(now, self.options.tick, &mut self.random);
+        let process = node.process.as_mut().expect("the node is running");
+        for (source, message) in self.queue.list_arrivals(index) {
+            process.handle_input(now, Input::Message { source, message: message.clone() });
+        }
+        // A local event occurs in the nearest tick.
+        let due_by = self.now + self.options.tick / 2;
+        let mut effects = std::mem::take(&mut self.effects);
+        let mut is_poll_due = self.get_process(index).poll_at <= now.monotonic;
+        loop {
+            while let Some(entry) = self.get_process(index).events.first_entry().filter(|entry| *entry.key() <= due_by)
+            {
+                entry.remove().into_iter().for_each(|event| self.handle_event(index, event));
+                is_poll_due = true;
+            }
+            if !std::mem::take(&mut is_poll_due) {
+                break;
+            }
+            let process = self.get_process(index);
+            process.poll_at = process.engine.as_engine().poll_effects(now, &mut effects);
+            effects.drain(..).for_each(|effect| self.apply_effect(index, effect));
+            if let Some(consensus) = self.nodes[index].get_consensus() {
+                self.checker.record_confirmation(self.now, index, consensus.get_confirmed_tip(), || {
+                    consensus.tree().final_block().hash()
+                });
+            }
+        }
+        self.effects = effects;
+    }
+}

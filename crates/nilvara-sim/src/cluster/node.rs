@@ -1,0 +1,115 @@
+//! One simulated machine, and the process that runs on it.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use nilvara_consensus::{ChainSnapshot, Consensus, Engine, Input, MiningJob, Now};
+use nilvara_types::{Block, Certificate, ConsensusMessage, Hash, PublicKey, Vote};
+use rand::{Rng, RngExt};
+
+use crate::{Attacker, disk::Disk, workload::Mempool};
+
+const START_WALL_MS: u64 = 1_800_000_000_000;
+
+pub(super) enum NodeEngine {
+    Honest(Box<Consensus>),
+    Attacker(Box<dyn Attacker>),
+}
+
+impl NodeEngine {
+    pub fn as_engine(&mut self) -> &mut dyn Engine {
+        match self {
+            Self::Honest(consensus) => &mut **consensus,
+            Self::Attacker(attacker) => &mut **attacker,
+        }
+    }
+}
+
+/// The completion of local work. A crash loses it.
+pub(super) enum LocalEvent {
+    Input(Input),
+    PayloadChecked(Hash),
+    SigningStateWritten { signing_state: Vec<u8>, blocks: Vec<Arc<Block>>, messages: Vec<ConsensusMessage> },
+    FinalBlocksWritten { blocks: Vec<Arc<Block>>, certificate: Certificate },
+    SnapshotWritten(ChainSnapshot),
+}
+
+/// The state that a crash loses.
+pub(super) struct Process {
+    pub engine: NodeEngine,
+    pub mempool: Mempool,
+    pub job: Option<MiningJob>,
+    pub poll_at: Duration,
+    pub events: BTreeMap<Duration, Vec<LocalEvent>>,
+    /// When the verification of the queued cold payloads ends.
+    pub verifier_idle_at: Duration,
+    /// The peer and its final height at the last sync poll.
+    pub sync_claim: Option<(usize, u64)>,
+}
+
+impl Process {
+    pub fn new(engine: NodeEngine) -> Self {
+        let (mempool, job, poll_at, events, verifier_idle_at, sync_claim) = Default::default();
+        Self { engine, mempool, job, poll_at, events, verifier_idle_at, sync_claim }
+    }
+
+    pub fn handle_input(&mut self, now: Now, input: Input) {
+        self.engine.as_engine().handle_input(now, input);
+        self.poll_at = now.monotonic;
+    }
+
+    pub fn schedule_event(&mut self, time: Duration, event: LocalEvent) {
+        self.events.entry(time).or_default().push(event);
+    }
+}
+
+pub(super) struct Node {
+    pub key: PublicKey,
+    /// Puzzle attempts per second.
+    pub hash_rate: f64,
+    /// The exponentially distributed distance to the next vote, in expected votes.
+    pub mining_distance: f64,
+    pub clock_offset_ms: i64,
+    pub disk: Disk,
+    pub backup: Disk,
+    /// `None` while the node is down.
+    pub process: Option<Process>,
+}
+
+/// Returns an exponentially distributed value with mean 1.
+pub(crate) fn draw_exponential(random: &mut impl Rng) -> f64 {
+    -libm::log(1.0 - random.random::<f64>())
+}
+
+impl Node {
+    pub fn read_clocks(&self, monotonic: Duration) -> Now {
+        let wall_ms = (START_WALL_MS + monotonic.as_millis() as u64).saturating_add_signed(self.clock_offset_ms);
+        Now { monotonic, wall_ms }
+    }
+
+    pub fn get_consensus(&self) -> Option<&Consensus> {
+        match &self.process.as_ref()?.engine {
+            NodeEngine::Honest(consensus) => Some(consensus),
+            NodeEngine::Attacker(_) => None,
+        }
+    }
+
+    pub fn get_attacker(&mut self) -> Option<&mut Box<dyn Attacker>> {
+        match &mut self.process.as_mut()?.engine {
+            NodeEngine::Honest(_) => None,
+            NodeEngine::Attacker(attacker) => Some(attacker),
+        }
+    }
+
+    /// Gives the engine the votes of the `tick` that ends at `now`.
+    pub fn mine_votes(&mut self, now: Now, tick: Duration, random: &mut impl Rng) {
+        let Some(process) = &mut self.process else { return };
+        let Some(job) = process.job else { return };
+        self.mining_distance -= self.hash_rate * tick.as_secs_f64() / job.work as f64;
+        while self.mining_distance < 0.0 {
+            self.mining_distance += draw_exponential(random);
+            let mut attempts = std::iter::repeat_with(|| Vote::new(job.parent, self.key, now.wall_ms, random.random()));
+            let vote = attempts.find(|vote| vote.meets_work(job.work)).expect("the attempts are unlimited");
+            process.handle_input(now, Input::VoteMined(vote));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! The inputs of one run.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use nilvara_types::{Parameters, Profile};
+
+use crate::{AttackerFactory, Fault, ScheduledFault};
+
+pub const MAX_NODE_COUNT: usize = 5_000;
+
+/// Who sets the delay of a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum DelayMode {
+    /// The attacker chooses each delay up to the delay bound, and its own links have none.
+    Chosen,
+    /// The network model sets all delays, also those of the attacker.
+    Ordinary,
+    /// Each honest delay is uniform up to the delay bound.
+    Random,
+    /// Each honest delay equals the delay bound.
+    Maximal,
+}
+
+#[derive(Clone)]
+pub struct AttackerOptions {
+    /// The attacker's share of the puzzle rate and of the founding weight.
+    pub share: f64,
+    pub factory: AttackerFactory,
+}
+
+#[derive(Clone)]
+pub struct SimulationOptions {
+    pub parameters: Parameters,
+    /// Includes the attacker, which has the last index.
+    pub node_count: usize,
+    /// This many honest nodes, from index 0, have no founding weight.
+    pub newcomer_count: usize,
+    /// The run ends once every running honest node has this many final blocks.
+    pub block_count: u64,
+    /// The run also ends at this simulated time.
+    pub max_duration: Duration,
+    /// The run also ends once a node has finalized nothing for this long since the last scheduled fault.
+    pub stall_timeout: Duration,
+    pub seed: u64,
+    pub attacker: Option<AttackerOptions>,
+    pub delay_mode: DelayMode,
+    /// Transfers per second.
+    pub transfer_rate: u32,
+    /// Of each link, in Mbit/s.
+    pub bandwidth: u32,
+    pub faults: Vec<ScheduledFault>,
+    /// Repeats `faults` with this period.
+    pub fault_period: Option<Duration>,
+    /// Nodes receive their inputs in batches, at multiples of this time.
+    pub tick: Duration,
+    pub sign_without_margin: bool,
+}
+
+impl SimulationOptions {
+    /// A vote's work is 1, so that it costs one hash. That work is too small for a retarget step.
+    pub fn new(profile: Profile, node_count: usize, block_count: u64, seed: u64) -> Self {
+        Self {
+            parameters: Parameters { initial_vote_work: 1, ..profile.to_parameters() },
+            node_count,
+            newcomer_count: 0,
+            block_count,
+            max_duration: Duration::MAX,
+            stall_timeout: Duration::from_secs(900),
+            seed,
+            attacker: None,
+            delay_mode: DelayMode::Chosen,
+            transfer_rate: 4_000,
+            bandwidth: 1_000,
+            faults: Vec::new(),
+            fault_period: None,
+            tick: Duration::from_millis(25),
+            sign_without_margin: false,
+        }
+    }
+
+    pub fn count_honest_nodes(&self) -> usize {
+        self.node_count - usize::from(self.attacker.is_some())
+    }
+
+    pub(crate) fn get_delay_bound(&self) -> Duration {
+        Duration::from_millis(self.parameters.delay_bound_ms)
+    }
+
+    pub(crate) fn check_ranges(&self) -> Result<()> {
+        let Self { node_count, tick, .. } = *self;
+        ensure!((1..=MAX_NODE_COUNT).contains(&node_count), "--nodes is {node_count}, expected 1 to {MAX_NODE_COUNT}");
+        ensure!(self.block_count > 0, "--blocks is 0, expected at least 1");
+        ensure!(self.bandwidth > 0, "--bandwidth is 0, expected at least 1");
+        if let Some(AttackerOptions { share, .. }) = self.attacker {
+            ensure!(share > 0.0 && share < 1.0, "--attacker-share is {share}, expected more than 0 and less than 1");
+            ensure!(node_count > 1, "--nodes is 1, which leaves no honest node beside the attacker");
+        }
+        nilvara_risk::check_parameters(&self.parameters)?;
+        let work = self.parameters.initial_vote_work;
+        ensure!(work <= 4_096, "initial_vote_work is {work}, expected at most 4096, since every attempt is hashed");
+        let tick_range = Duration::from_millis(1)..=self.get_delay_bound() / 4;
+        ensure!(tick_range.contains(&tick), "--tick is {tick:?}, expected 1ms to a quarter of the delay bound");
+        Fault::Load(self.transfer_rate).check_ranges(0)?;
+        for ScheduledFault { time, fault } in &self.faults {
+            fault.check_ranges(self.count_honest_nodes())?;
+            if let Some(period) = self.fault_period {
+                ensure!(tick.max(*time) < period, "--fault-period is {period:?}, expected over {:?}", tick.max(*time));
+            }
+        }
+        Ok(())
+    }
+}

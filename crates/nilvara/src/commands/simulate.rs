@@ -1,0 +1,107 @@
+//! `nilvara simulate`.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use humantime::parse_duration;
+use nilvara_sim::{AttackerFactory, AttackerOptions, DelayMode, ScheduledFault, SimulationOptions, run_seeds};
+use nilvara_testbed::{Assignment, override_parameters};
+use nilvara_types::Profile;
+
+use crate::output::{Output, format_fields};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of nodes, including the attacker.
+    #[arg(long, value_name = "N", default_value_t = 16)]
+    nodes: usize,
+    /// Ends a run once every honest node has this many final blocks. Without it and --duration, 100.
+    #[arg(long, value_name = "B")]
+    blocks: Option<u64>,
+    /// Ends a run at this simulated time.
+    #[arg(long, value_parser = parse_duration)]
+    duration: Option<Duration>,
+    /// Ends a run once a node has finalized nothing for this long after the last fault.
+    #[arg(long, value_parser = parse_duration, default_value = "15m")]
+    stall_timeout: Duration,
+    /// The same seed and options give the same run.
+    #[arg(long, value_name = "S", default_value_t = 0)]
+    seed: u64,
+    /// Runs this many consecutive seeds, and reports their sums and maxima.
+    #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100_000))]
+    seeds: u64,
+    /// The number of seeds that run at once. 0 uses all cores.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    jobs: u8,
+    /// fast, one-block or k51.
+    #[arg(long, default_value_t)]
+    profile: Profile,
+    /// Overrides the risk bound per block, and retunes the thetas.
+    #[arg(long, value_name = "E")]
+    risk_bound: Option<f64>,
+    /// Overrides a genesis parameter, such as `epoch_length=200`. Repeatable.
+    #[arg(long = "parameter", value_name = "NAME=VALUE")]
+    parameter_overrides: Vec<Assignment>,
+    /// The share of the puzzle rate and founding weight of the last node, which runs --attack.
+    #[arg(long, requires = "attack")]
+    attacker_share: Option<f64>,
+    /// The attacker's strategy.
+    #[arg(long, requires = "attacker_share")]
+    attack: Option<String>,
+    /// Who sets the delay of each message.
+    #[arg(long, value_enum, default_value = "chosen")]
+    delays: DelayMode,
+    /// Transfers per second.
+    #[arg(long, default_value_t = 4_000)]
+    rate: u32,
+    /// The bandwidth of each link, in Mbit/s.
+    #[arg(long, default_value_t = 1_000)]
+    bandwidth: u32,
+    /// A time and a fault: `20s partition 0-3 4-7`, `20s delay 5s`, `80s heal`, `20s load 12000`, `20s crash 0,2`,
+    /// `20s backup 0`, `40s restart 0 [current|old|empty]` or `20s clock 0 -5m`. Repeatable.
+    #[arg(long = "fault", value_name = "FAULT")]
+    faults: Vec<ScheduledFault>,
+    /// Repeats the faults with this period.
+    #[arg(long, value_parser = parse_duration, requires = "faults")]
+    fault_period: Option<Duration>,
+    /// The resolution of the simulated clock.
+    #[arg(long, value_parser = parse_duration, default_value = "25ms")]
+    tick: Duration,
+    /// Runs every node with the setting `consensus.sign_without_margin`.
+    #[arg(long)]
+    sign_without_margin: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+fn create_attacker_factory(attack: &str) -> Result<AttackerFactory> {
+    anyhow::bail!("--attack {attack} is not available")
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    let block_count = arguments.blocks.unwrap_or(if arguments.duration.is_some() { u64::MAX } else { 100 });
+    let defaults = SimulationOptions::new(arguments.profile, arguments.nodes, block_count, arguments.seed);
+    let mut overrides = arguments.parameter_overrides;
+    if let Some(risk_bound) = arguments.risk_bound {
+        overrides.push(format!("risk_bound={risk_bound:?}").parse().map_err(anyhow::Error::msg)?);
+    }
+    let factory = arguments.attack.as_deref().map(create_attacker_factory).transpose()?;
+    let options = SimulationOptions {
+        parameters: override_parameters(defaults.parameters.clone(), &overrides)?,
+        max_duration: arguments.duration.unwrap_or(Duration::MAX),
+        stall_timeout: arguments.stall_timeout,
+        attacker: arguments.attacker_share.zip(factory).map(|(share, factory)| AttackerOptions { share, factory }),
+        delay_mode: arguments.delays,
+        transfer_rate: arguments.rate,
+        bandwidth: arguments.bandwidth,
+        faults: arguments.faults,
+        fault_period: arguments.fault_period,
+        tick: arguments.tick,
+        sign_without_margin: arguments.sign_without_margin,
+        ..defaults
+    };
+    let report = run_seeds(&options, arguments.seeds, arguments.jobs.into())?;
+    let object = serde_json::to_value(&report)?;
+    let fields = object.as_object().into_iter().flatten().map(|(name, value)| (name.as_str(), value.to_string()));
+    arguments.output.print_result(&report, &format_fields(&Vec::from_iter(fields)))
+}
