@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use nilvara_consensus::{Engine, EngineSetup, Now};
 use nilvara_types::{ConsensusMessage, PeerId};
 
-/// One message on its way to one honest node.
+/// One honest message on its way to one honest node.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivery<'a> {
     pub message: &'a ConsensusMessage,

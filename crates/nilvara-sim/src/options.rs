@@ -1,11 +1,14 @@
 //! The inputs of one run.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use nilvara_types::{Parameters, Profile};
 
-use crate::{AttackerFactory, Fault, ScheduledFault};
+use crate::{
+    AttackerFactory, Fault, ScheduledFault,
+    attack::{AttackEngine, AttackKind, AttackOptions},
+};
 
 pub const MAX_NODE_COUNT: usize = 5_000;
 
@@ -27,6 +30,16 @@ pub struct AttackerOptions {
     /// The attacker's share of the puzzle rate and of the founding weight.
     pub share: f64,
     pub factory: AttackerFactory,
+}
+
+impl AttackerOptions {
+    pub fn new(attack: AttackKind, share: f64) -> Self {
+        let factory: AttackerFactory = Arc::new(move |setup, now, _| {
+            let engine = AttackEngine::new(setup, now, AttackOptions { attack, account: None });
+            Box::new(engine.expect("the genesis and the disk are valid"))
+        });
+        Self { share, factory }
+    }
 }
 
 #[derive(Clone)]

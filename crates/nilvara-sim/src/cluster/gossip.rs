@@ -103,7 +103,7 @@ impl Cluster {
         match mode {
             DelayMode::Random if is_honest_link => limit.mul_f64(self.random.random()),
             DelayMode::Maximal if is_honest_link => limit,
-            DelayMode::Chosen if self.is_honest(recipient) && self.honest_count < self.nodes.len() => {
+            DelayMode::Chosen if is_honest_link && self.honest_count < self.nodes.len() => {
                 let node = &mut self.nodes[self.honest_count];
                 let now = node.read_clocks(self.now);
                 let (sender, recipient) = (PeerId(sender as u64), PeerId(recipient as u64));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use humantime::parse_duration;
-use nilvara_sim::{AttackerFactory, AttackerOptions, DelayMode, ScheduledFault, SimulationOptions, run_seeds};
+use nilvara_sim::{AttackerOptions, DelayMode, ScheduledFault, SimulationOptions, attack::AttackKind, run_seeds};
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::Profile;
 
@@ -45,9 +45,9 @@ pub struct Arguments {
     /// The share of the puzzle rate and founding weight of the last node, which runs --attack.
     #[arg(long, requires = "attack")]
     attacker_share: Option<f64>,
-    /// The attacker's strategy.
+    /// silent, private-fork, withhold, balance, equivocate, bounce, censor or cold-block.
     #[arg(long, requires = "attacker_share")]
-    attack: Option<String>,
+    attack: Option<AttackKind>,
     /// Who sets the delay of each message.
     #[arg(long, value_enum, default_value = "chosen")]
     delays: DelayMode,
@@ -74,10 +74,6 @@ pub struct Arguments {
     output: Output,
 }
 
-fn create_attacker_factory(attack: &str) -> Result<AttackerFactory> {
-    anyhow::bail!("--attack {attack} is not available")
-}
-
 pub fn run(arguments: Arguments) -> Result<()> {
     let block_count = arguments.blocks.unwrap_or(if arguments.duration.is_some() { u64::MAX } else { 100 });
     let defaults = SimulationOptions::new(arguments.profile, arguments.nodes, block_count, arguments.seed);
@@ -85,12 +81,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if let Some(risk_bound) = arguments.risk_bound {
         overrides.push(format!("risk_bound={risk_bound:?}").parse().map_err(anyhow::Error::msg)?);
     }
-    let factory = arguments.attack.as_deref().map(create_attacker_factory).transpose()?;
     let options = SimulationOptions {
         parameters: override_parameters(defaults.parameters.clone(), &overrides)?,
         max_duration: arguments.duration.unwrap_or(Duration::MAX),
         stall_timeout: arguments.stall_timeout,
-        attacker: arguments.attacker_share.zip(factory).map(|(share, factory)| AttackerOptions { share, factory }),
+        attacker: arguments
+            .attack
+            .zip(arguments.attacker_share)
+            .map(|(attack, share)| AttackerOptions::new(attack, share)),
         delay_mode: arguments.delays,
         transfer_rate: arguments.rate,
         bandwidth: arguments.bandwidth,
