@@ -121,6 +121,23 @@ fn an_even_partition_withholds_finality_until_it_heals() {
 }
 
 #[test]
+fn a_long_partition_pauses_the_chain_until_it_heals() {
+    let mut options = create_options(10);
+    options.parameters.stall_heights = 20;
+    let mut cluster = Cluster::new(options);
+    cluster.run_for(Duration::from_secs(20));
+    cluster.nodes.iter_mut().take(NODE_COUNT / 2).for_each(|node| node.side = 1);
+    let [first, second] = [150, 100].map(|seconds| {
+        cluster.run_for(Duration::from_secs(seconds));
+        let tree = cluster.nodes[0].engine.tree();
+        (tree.tip().height() - tree.root().height(), tree.get_received_work())
+    });
+    assert_eq!(second, (40, first.1));
+    cluster.nodes.iter_mut().for_each(|node| node.side = 0);
+    assert_finality_resumes(&mut cluster, 60);
+}
+
+#[test]
 fn an_isolated_node_catches_up() {
     let mut cluster = Cluster::new(create_options(7)).unwrap();
     cluster.run_for(Duration::from_secs(20));

@@ -47,6 +47,12 @@ impl Vote {
         self.hash
     }
 
+    /// Returns whether this vote has the smaller hash.
+    #[inline]
+    pub fn is_smaller_than(&self, other: &Self) -> bool {
+        (self.hash.get_prefix(), &self.hash) < (other.hash.get_prefix(), &other.hash)
+    }
+
     /// Returns the last eight bytes of the hash, which the puzzle leaves uniformly random.
     pub fn get_fingerprint(&self) -> u64 {
         u64::from_le_bytes(*self.hash.0.last_chunk().expect("a hash has 32 bytes"))

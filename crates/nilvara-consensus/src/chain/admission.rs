@@ -1,12 +1,12 @@
 //! Which received votes and blocks enter the tree.
 
-use std::{collections::VecDeque, slice, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use nilvara_types::{Block, ConsensusMessage, Hash, PeerId, Vote};
 
 use super::{
     BlockError, CertificateLayer, Chain, OwnVote,
-    state::ChainState,
+    state::{ChainState, group_by_parent},
     validation::{check_certificate_signatures, check_format, check_transition},
 };
 use crate::{Effect, TreeBlock};
@@ -153,7 +153,7 @@ impl Chain {
         let is_free = if self.is_far_below_tip(block.height()) {
             sibling_count < FREE_VARIANT_COUNT
         } else {
-            let rank = parent.leading_votes().partition_point(|vote| vote.hash() < block.body().votes[0].hash());
+            let rank = parent.leading_votes().partition_point(|vote| vote.is_smaller_than(&block.body().votes[0]));
             variant_count < FREE_VARIANT_COUNT && sibling_count.min(rank) < FREE_CHILD_COUNT
         };
         if is_free {
@@ -189,11 +189,11 @@ impl Chain {
     /// The block relays its own votes, so they cause no broadcast.
     fn insert_included_votes(&mut self, now: Duration, block: &Block, source: Option<PeerId>) {
         self.tree.insert_votes(&block.parent(), &block.body().votes, now);
-        for vote in &block.body().late_votes {
-            if self.tree.get_block(&vote.parent()).is_some() {
-                self.tree.insert_votes(&vote.parent(), slice::from_ref(vote), now);
+        for (parent, votes) in group_by_parent(&block.body().late_votes) {
+            if self.tree.get_block(&parent).is_some() {
+                self.tree.insert_votes(&parent, votes, now);
             } else {
-                self.insert_orphan_vote(now, *vote, source);
+                votes.into_iter().for_each(|vote| self.insert_orphan_vote(now, *vote, source));
             }
         }
     }

@@ -28,7 +28,7 @@ impl Chain {
     pub(super) fn compute_turn_time(&self, parent: &TreeBlock, leader_vote: &Vote) -> Option<Duration> {
         let quorum_at = *parent.vote_times().get(self.quorum_size() - 1)?;
         let leading_votes = parent.leading_votes();
-        let smaller_votes = &leading_votes[..leading_votes.partition_point(|vote| vote.hash() < leader_vote.hash())];
+        let smaller_votes = &leading_votes[..leading_votes.partition_point(|vote| vote.is_smaller_than(leader_vote))];
         let is_awaited = |&(index, vote): &(usize, &Vote)| {
             let has_failed = self.tree.list_children(parent).any(|child| {
                 child.block().header().leader == vote.miner()

@@ -238,11 +238,8 @@ impl ChainState {
         quorum.sort_unstable();
 
         let parents = self.resolve_vote_parents(parameters, &body.uncle_headers)?;
-        let mut late_votes: Vec<&Vote> = body.late_votes.iter().collect();
-        late_votes.sort_unstable_by_key(|vote| vote.parent());
         let mut groups = Vec::new();
-        for votes in late_votes.chunk_by(|left, right| left.parent() == right.parent()) {
-            let parent = votes[0].parent();
+        for (parent, votes) in group_by_parent(&body.late_votes) {
             let &(height, work) = parents.get(&parent).ok_or(BlockError::LateVoteParent(votes[0].hash()))?;
             let epoch_age = (self.child_epoch().number - height / parameters.epoch_length) as usize;
             mined.resize_with(mined.len().max(epoch_age + 1), MinedWork::default);
@@ -250,7 +247,7 @@ impl ChainState {
             if parent == self.block().hash {
                 included.0.push(&quorum);
             }
-            for vote in votes {
+            for vote in &votes {
                 ensure!(!included.contains_vote(vote), BlockError::DuplicateVote(vote.hash()));
                 add_vote(&mut mined[epoch_age], vote, work)?;
             }
@@ -323,6 +320,17 @@ impl ChainState {
         let epoch = Epoch { number: previous.number + 1, boundary: Hash::ZERO, table };
         Arc::make_mut(&mut self.epochs).push(epoch);
     }
+}
+
+/// Returns the groups by ascending parent.
+pub(super) fn group_by_parent(votes: &[Vote]) -> Vec<(Hash, Vec<&Vote>)> {
+    let mut by_parent: HashMap<Hash, Vec<&Vote>> = HashMap::default();
+    for run in votes.chunk_by(|left, right| left.parent() == right.parent()) {
+        by_parent.entry(run[0].parent()).or_default().extend(run);
+    }
+    let mut groups = Vec::from_iter(by_parent);
+    groups.sort_unstable_by_key(|(parent, _)| *parent);
+    groups
 }
 
 fn push_bounded<T>(queue: &mut VecDeque<T>, value: T, limit: u64) {

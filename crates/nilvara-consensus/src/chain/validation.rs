@@ -45,7 +45,7 @@ pub(super) fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block
     ensure!(has_state_root == parameters.is_snapshot_height(header.height), BlockError::StateRootPresence);
 
     for votes in [&body.votes, &body.late_votes] {
-        ensure!(votes.is_sorted_by(|left, right| left.hash() < right.hash()), BlockError::VoteOrder);
+        ensure!(votes.is_sorted_by(Vote::is_smaller_than), BlockError::VoteOrder);
     }
     for vote in &body.votes {
         ensure!(vote.parent() == header.parent, BlockError::QuorumVoteParent(vote.hash()));

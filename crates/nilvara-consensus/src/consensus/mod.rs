@@ -7,8 +7,8 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashSet;
 use nilvara_risk::GenesisError;
 use nilvara_types::{
-    Block, BlockRisk, Certificate, CertificateError, Checkpoint, ConsensusMessage, FinalityProof, Hash, PeerId, Phase,
-    SignerTable,
+    Block, BlockRisk, Certificate, CertificateError, Checkpoint, ConsensusMessage, FinalityProof, Hash, PeerId,
+    PendingReason, Phase, SignerTable,
 };
 
 use crate::{
@@ -36,6 +36,8 @@ pub struct Consensus {
     peers: HashSet<PeerId>,
     /// Whether the node has lost all its peers, and so may have missed votes.
     is_isolated: bool,
+    /// While set, the node drops all votes and blocks, its own too. See [`Self::update_pause`].
+    is_paused: bool,
     /// When a certificate last made a block final.
     finalized_at: Option<Duration>,
 }
@@ -85,6 +87,7 @@ impl Consensus {
             sign_without_margin: setup.options.sign_without_margin,
             peers: HashSet::default(),
             is_isolated: false,
+            is_paused: false,
             finalized_at: None,
         })
     }
@@ -123,6 +126,7 @@ impl Consensus {
 
     fn handle_message(&mut self, now: Now, source: PeerId, message: ConsensusMessage) {
         match message {
+            ConsensusMessage::Vote(_) | ConsensusMessage::Block(_) if self.is_paused => {}
             ConsensusMessage::Vote(vote) => self.chain.handle_vote(now.monotonic, vote, Some(source)),
             ConsensusMessage::Block(block) => {
                 self.chain.handle_block(now.monotonic, block, BlockSource::Peer(source), &mut self.finality);
@@ -147,6 +151,19 @@ impl Consensus {
             }
             let certificate = certificate.filter(|_| epochs.peek().is_none());
             self.finality.handle_final_blocks(now, blocks, certificate, self.chain.get_next_table());
+        }
+    }
+
+    /// Pauses the chain while it is `2 * stall_heights` above the root and too few signers are reachable to certify any
+    /// of it. That bounds the memory of a stall, and the branches to exchange after it. To the rest of the protocol, a
+    /// pause is a disconnection.
+    fn update_pause(&mut self, now: Now) {
+        let uncertified_heights = self.tree().tip().height() - self.tree().root().height();
+        let is_paused = uncertified_heights >= 2 * self.chain.parameters().stall_heights
+            && self.finality.find_withheld_reason(now).is_some_and(|reason| reason != PendingReason::Syncing);
+        if is_paused != self.is_paused {
+            self.is_paused = is_paused;
+            self.confirmation.record_reconnection(now.monotonic);
         }
     }
 
@@ -179,6 +196,7 @@ impl Engine for Consensus {
         let time = now.monotonic;
         match input {
             Input::Message { source, message } => self.handle_message(now, source, message),
+            Input::VoteMined(_) if self.is_paused => {}
             Input::VoteMined(vote) => {
                 self.chain.handle_own_vote(time, vote);
                 self.confirmation.record_own_vote(time, self.chain.tree());
@@ -227,6 +245,7 @@ impl Engine for Consensus {
         }
         let root = self.finality.find_root(&self.view());
         self.chain.update_fork_choice(now.monotonic, &root);
+        self.update_pause(now);
         let chain_deadline = self.chain.poll_timers(now.monotonic, &self.finality);
         self.chain.drain_effects(effects);
         let confirmation_deadline = self.confirmation.update(now.monotonic, self.chain.tree());

@@ -170,10 +170,15 @@ impl BlockTree {
     }
 
     /// Adds `votes`, which name `parent` and meet its work. Returns how many were new.
-    pub fn insert_votes(&mut self, parent: &Hash, votes: &[Vote], now: Duration) -> usize {
+    pub fn insert_votes<'a>(
+        &mut self,
+        parent: &Hash,
+        votes: impl IntoIterator<Item = &'a Vote>,
+        now: Duration,
+    ) -> usize {
         let block = self.get_block_mut(parent);
         let old_count = block.votes.len();
-        votes.iter().for_each(|vote| block.insert_vote(vote, now));
+        votes.into_iter().for_each(|vote| block.insert_vote(vote, now));
         let new_count = block.votes.len() - old_count;
         let work = new_count as u128 * u128::from(block.vote_work());
         if new_count > 0 && block.validated_at.is_some() {

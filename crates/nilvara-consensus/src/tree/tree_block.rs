@@ -144,9 +144,9 @@ impl TreeBlock {
         }
         self.votes.push(*vote);
         self.vote_times.push(now);
-        if self.leading_votes.get(LEADING_VOTE_COUNT - 1).is_none_or(|last| vote.hash() < last.hash()) {
+        if self.leading_votes.get(LEADING_VOTE_COUNT - 1).is_none_or(|last| vote.is_smaller_than(last)) {
             self.leading_votes.truncate(LEADING_VOTE_COUNT - 1);
-            let index = self.leading_votes.partition_point(|other| other.hash() < vote.hash());
+            let index = self.leading_votes.partition_point(|other| other.is_smaller_than(vote));
             self.leading_votes.insert(index, *vote);
         }
     }
