@@ -153,7 +153,7 @@ impl Chain {
         let is_free = if self.is_far_below_tip(block.height()) {
             sibling_count < FREE_VARIANT_COUNT
         } else {
-            let rank = parent.leading_votes().partition_point(|vote| vote.is_smaller_than(&block.body().votes[0]));
+            let rank = parent.list_smaller_votes(&block.body().votes[0]).len();
             variant_count < FREE_VARIANT_COUNT && sibling_count.min(rank) < FREE_CHILD_COUNT
         };
         if is_free {

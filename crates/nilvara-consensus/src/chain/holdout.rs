@@ -42,7 +42,8 @@ impl Chain {
             now + omission.get_longest_holdout(self.parameters())
         } else {
             // The hold-out of a leader of a later rank ends early if the timeouts of all earlier ranks expire.
-            let turn_at = self.compute_turn_time(parent, &block.block().body().votes[0]);
+            let turn_at =
+                self.compute_turn_time(parent, &block.block().body().votes[0], self.count_ranked_votes(parent));
             turn_at.unwrap_or(now).min(now + Duration::from_millis(self.parameters().holdout_ms))
         };
         if vote_omission != Omission::None {
@@ -56,6 +57,14 @@ impl Chain {
             self.holdouts.insert((end, hash));
         }
         self.tree.mark_validated(&hash, now, omission, end > now);
+    }
+
+    /// Returns how many of the first arrivals on `parent` can cause the hold-out of a child. Nodes disagree on the
+    /// latest ones, which would split them for the whole hold-out. With `2k` votes the network is slow enough for many
+    /// proposals, and ranking all votes reunites it. See `journal/holdout.md`.
+    fn count_ranked_votes(&self, parent: &TreeBlock) -> usize {
+        let vote_count = parent.vote_times().len();
+        if vote_count < 2 * self.quorum_size() { self.quorum_size() * 3 / 4 } else { vote_count }
     }
 
     /// Returns the votes that the block could have included, and that had arrived, on blocks that had been validated,

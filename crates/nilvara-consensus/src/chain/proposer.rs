@@ -23,22 +23,30 @@ impl Chain {
     }
 
     /// Returns when the miner of `leader_vote` may propose a child of `parent`: once `k` votes are known, after one
-    /// `leader_timeout` for each other miner with a smaller vote. A miner whose child is invalid or omits overdue items
-    /// has had its turn. Returns `None` below `k` votes.
-    pub(super) fn compute_turn_time(&self, parent: &TreeBlock, leader_vote: &Vote) -> Option<Duration> {
+    /// `leader_timeout` for each other miner with a smaller vote among the first `ranked_count` arrivals. A miner whose
+    /// child is invalid or omits overdue items has had its turn. Returns `None` below `k` votes.
+    pub(super) fn compute_turn_time(
+        &self,
+        parent: &TreeBlock,
+        leader_vote: &Vote,
+        ranked_count: usize,
+    ) -> Option<Duration> {
         let quorum_at = *parent.vote_times().get(self.quorum_size() - 1)?;
-        let leading_votes = parent.leading_votes();
-        let smaller_votes = &leading_votes[..leading_votes.partition_point(|vote| vote.is_smaller_than(leader_vote))];
-        let is_awaited = |&(index, vote): &(usize, &Vote)| {
-            let has_failed = self.tree.list_children(parent).any(|child| {
-                child.block().header().leader == vote.miner()
+        let has_failed = |miner| {
+            self.tree.list_children(parent).any(|child| {
+                child.block().header().leader == miner
                     && (child.is_payload_invalid() || child.omission() == Omission::Overdue)
-            });
-            let mut counted = smaller_votes[..index].iter().chain([leader_vote]);
-            !has_failed && counted.all(|other| other.miner() != vote.miner())
+            })
         };
-        let rank = smaller_votes.iter().enumerate().filter(is_awaited).count() as u64;
-        Some(quorum_at.max(parent.validated_at()?) + Duration::from_millis(rank * self.parameters().leader_timeout_ms))
+        let mut awaited_miners = Vec::new();
+        for entry in parent.list_smaller_votes(leader_vote).iter().filter(|entry| entry.arrival_index < ranked_count) {
+            let miner = entry.vote.miner();
+            if miner != leader_vote.miner() && !awaited_miners.contains(&miner) && !has_failed(miner) {
+                awaited_miners.push(miner);
+            }
+        }
+        let timeout = Duration::from_millis(self.parameters().leader_timeout_ms * awaited_miners.len() as u64);
+        Some(quorum_at.max(parent.validated_at()?) + timeout)
     }
 
     /// Requests a payload if it is this node's turn on the tip. Returns the time of that turn if it lies ahead.
@@ -52,8 +60,8 @@ impl Chain {
         {
             return None;
         }
-        let own_index = tip.leading_votes().iter().position(|vote| vote.miner() == self.own_key)?;
-        let turn_at = self.compute_turn_time(tip, &tip.leading_votes()[own_index])?;
+        let own_entry = tip.leading_votes().iter().find(|entry| entry.vote.miner() == self.own_key)?;
+        let turn_at = self.compute_turn_time(tip, &own_entry.vote, usize::MAX)?;
         if turn_at > now {
             return Some(turn_at);
         }

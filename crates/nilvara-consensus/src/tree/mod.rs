@@ -16,7 +16,7 @@ use std::{cmp::Reverse, collections::VecDeque, iter, sync::Arc, time::Duration};
 use foldhash::HashMap;
 use nilvara_types::{Block, Hash, Vote};
 use tree_block::PayloadState;
-pub use tree_block::TreeBlock;
+pub use tree_block::{LeadingVote, TreeBlock};
 
 use crate::Omission;
 

@@ -17,6 +17,14 @@ pub(super) enum PayloadState {
     Invalid,
 }
 
+/// One of the smallest votes on a block.
+#[derive(Clone, Copy, Debug)]
+pub struct LeadingVote {
+    pub vote: Vote,
+    /// The number of votes on the same block that reached this node earlier.
+    pub arrival_index: usize,
+}
+
 /// A block whose header and body are valid. All times are on the node's monotonic clock.
 #[derive(Debug)]
 pub struct TreeBlock {
@@ -34,7 +42,7 @@ pub struct TreeBlock {
     pub(super) absent_child_support: u128,
     pub(super) votes: Vec<Vote>,
     pub(super) vote_times: Vec<Duration>,
-    pub(super) leading_votes: Vec<Vote>,
+    pub(super) leading_votes: Vec<LeadingVote>,
     pub(super) fingerprints: HashSet<u64>,
 }
 
@@ -133,8 +141,13 @@ impl TreeBlock {
     }
 
     /// The smallest votes directly on this block, by ascending hash.
-    pub fn leading_votes(&self) -> &[Vote] {
+    pub fn leading_votes(&self) -> &[LeadingVote] {
         &self.leading_votes
+    }
+
+    /// Returns those of [`Self::leading_votes`] that are smaller than `vote`.
+    pub fn list_smaller_votes(&self, vote: &Vote) -> &[LeadingVote] {
+        &self.leading_votes[..self.leading_votes.partition_point(|other| other.vote.is_smaller_than(vote))]
     }
 
     /// Adds `vote` unless it is a duplicate.
@@ -144,10 +157,10 @@ impl TreeBlock {
         }
         self.votes.push(*vote);
         self.vote_times.push(now);
-        if self.leading_votes.get(LEADING_VOTE_COUNT - 1).is_none_or(|last| vote.is_smaller_than(last)) {
+        if self.leading_votes.get(LEADING_VOTE_COUNT - 1).is_none_or(|last| vote.is_smaller_than(&last.vote)) {
             self.leading_votes.truncate(LEADING_VOTE_COUNT - 1);
-            let index = self.leading_votes.partition_point(|other| other.is_smaller_than(vote));
-            self.leading_votes.insert(index, *vote);
+            let entry = LeadingVote { vote: *vote, arrival_index: self.vote_times.len() - 1 };
+            self.leading_votes.insert(self.list_smaller_votes(vote).len(), entry);
         }
     }
 

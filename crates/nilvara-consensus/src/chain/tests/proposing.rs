@@ -48,6 +48,20 @@ fn each_miner_with_a_smaller_vote_delays_the_proposal_by_one_timeout() {
 }
 
 #[test]
+fn a_smaller_vote_that_arrives_late_causes_a_holdout_only_on_a_slow_network() {
+    for (extra_count, expected_ms) in [(0, 0), (QUORUM_SIZE, 2_000)] {
+        let mut fixture = Fixture::new();
+        let block = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
+        let mut votes = block.body().votes.clone();
+        votes.push(fixture.find_vote(block.parent(), 2, |vote| vote.is_smaller_than(&votes[0])));
+        votes.extend(fixture.mine_votes(&fixture.get_tip(), OTHER, extra_count));
+        fixture.receive_votes(&votes);
+        fixture.receive_block(&block);
+        assert_eq!(measure_holdout(&mut fixture, &block), expected_ms);
+    }
+}
+
+#[test]
 fn a_stalled_proposal_has_no_transactions() {
     let mut fixture = Fixture::new();
     fixture.extend_tip(STALL_HEIGHTS);

@@ -1,0 +1,39 @@
+# The block tree and the state per block
+
+## Support
+
+Adding a vote to every ancestor costs time in proportion to the unfinalized depth. Instead, a block of the best chain
+stores the work outside its subtree, so a vote on the tip changes one counter. The fork choice runs again only from the
+lowest fork whose side branch gained support. A randomized test compares both with their recursive definitions.
+
+Measured with `cargo run --release -p nilvara-consensus --example vote_cost` on one core of a heavily loaded 32-core VM,
+three alternating runs each, in nanoseconds:
+
+| Hash map keys | New vote | Duplicate vote | Idle poll | Block of 801 votes by 800 miners |
+|---|---|---|---|---|
+| Hashed as a byte slice | 195, 223, 220 | 72, 77, 78 | 666, 711, 740 | 203,000 to 224,000 |
+| Hashed as two integers | 148, 197, 205 | 34, 53, 52 | 311, 517, 531 | 149,000 to 224,000 |
+
+The aim was 100 ns per new vote, which this misses. In a 10-node simulation, the integer keys cut the whole run by 12 to
+29%. Comparing vote hashes by an integer prefix, together with grouping late votes by parent, cut it by 6 to 13%.
+
+## State
+
+Each block has its own immutable state, with the large parts shared. The alternative, one state at the final block and
+a walk over the tentative ancestors, is quadratic in a stall, and needs a second code path for snapshots. Here a
+snapshot is the encoding of one block's state, with zeros for the block's own hash, since the header commits to it.
+
+Included votes are stored as the last eight bytes of their hashes. The first eight would be sorted already, but the
+puzzle forces their leading bits to zero.
+
+## Votes on losing branches
+
+Validating a losing branch would make a block's validity depend on data that a syncing node never sees. An uncle header
+only has to show that the vote was mined after a recent ancestor, at a work that the chain itself used. A lower work
+would multiply rewards, and a higher one would raise the variance of the signer weights.
+
+## Lost honest work
+
+The chain cannot measure work that it never included, and timestamps do not reveal it once retargeting has adapted. A
+long gap between certified heights is visible to every node alike, so the work in such a gap is assumed to be the
+attacker's. This is conservative: a stall without any attacker can keep the old table until the gap leaves the window.
