@@ -280,7 +280,7 @@ impl Finality {
         self.pool = AttestationPool::new(table, self.history.get_height());
         self.tie_breaks = TieBreaks::default();
         self.drawn_height = None;
-        self.progress = Progress::new(now);
+        self.progress.start_epoch(now, self.history.get_height(), self.timeouts.stall);
         self.restore_relied_certificate();
         self.inbox.release_deferred();
     }

@@ -47,21 +47,33 @@ impl<C: ChainView> SafetyView for EpochView<'_, C> {
 /// The highest root and confirmed block of the epoch so far, and when either last rose.
 pub(super) struct Progress {
     heights: (u64, u64),
-    advanced_at: Duration,
+    /// `None` if the previous epoch ended in a stall, and nothing has risen since.
+    advanced_at: Option<Duration>,
+    stalled_at: Option<Duration>,
 }
 
 impl Progress {
     pub fn new(now: Now) -> Self {
-        Self { heights: (0, 0), advanced_at: now.monotonic }
+        Self { heights: (0, 0), advanced_at: Some(now.monotonic), stalled_at: None }
     }
 
-    /// Records the current heights, and returns the time since one of them last rose.
-    fn measure_stall(&mut self, now: Now, root_height: u64, confirmed_height: u64) -> Duration {
+    /// A stall within the last `timeout` continues, because the new epoch discards the root that ended it.
+    pub fn start_epoch(&mut self, now: Now, boundary_height: u64, timeout: Duration) {
+        self.heights = (boundary_height, boundary_height);
+        self.advanced_at = self.stalled_at.is_none_or(|time| time + timeout < now.monotonic).then_some(now.monotonic);
+    }
+
+    /// Records the current heights, and returns whether neither has risen for `timeout`.
+    fn detect_stall(&mut self, now: Now, root_height: u64, confirmed_height: u64, timeout: Duration) -> bool {
         let heights = (self.heights.0.max(root_height), self.heights.1.max(confirmed_height));
         if heights != self.heights {
-            *self = Self { heights, advanced_at: now.monotonic };
+            (self.heights, self.advanced_at) = (heights, Some(now.monotonic));
         }
-        now.monotonic.saturating_sub(self.advanced_at)
+        let is_stalled = self.advanced_at.is_none_or(|time| time + timeout <= now.monotonic);
+        if is_stalled {
+            self.stalled_at = Some(now.monotonic);
+        }
+        is_stalled
     }
 }
 
@@ -84,7 +96,7 @@ impl Finality {
     pub(super) fn sign_blocks(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         let [root, confirmed, tip] =
             [self.find_root(chain), chain.get_confirmed_tip(), chain.get_tip()].map(|hash| resolve_block(chain, hash));
-        let is_stalled = self.progress.measure_stall(now, root.height, confirmed.height) >= self.timeouts.stall;
+        let is_stalled = self.progress.detect_stall(now, root.height, confirmed.height, self.timeouts.stall);
         let is_timely = self.monitor.find_suspension_reason().is_none();
         let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else { return };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };

@@ -219,7 +219,8 @@ impl Participant {
     /// Returns whether the attacker mined the smallest vote on `parent`, so that its child is not held out.
     pub fn is_leader(&self, parent: &TreeBlock) -> bool {
         let hidden_votes = self.hidden_votes.get(&(parent.height(), parent.hash())).into_iter().flatten();
-        let smallest = hidden_votes.chain(parent.leading_votes().first()).min_by_key(|vote| vote.hash());
+        let smallest =
+            hidden_votes.chain(parent.leading_votes().first().map(|entry| &entry.vote)).min_by_key(|vote| vote.hash());
         smallest.is_some_and(|vote| vote.miner() == self.key)
     }
 
