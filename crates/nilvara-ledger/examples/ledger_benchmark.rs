@@ -13,6 +13,7 @@ use std::{
 };
 
 use clap::Parser;
+use hdrhistogram::Histogram;
 use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
 use nilvara_types::*;
 use rand::{RngExt, SeedableRng};
@@ -70,18 +71,17 @@ fn read_resident_megabytes() -> u64 {
     status.split(' ').nth(1).unwrap().parse::<u64>().unwrap() * 4096 / 1_000_000
 }
 
-/// Queries about 20,000 accounts a second until `is_stopped`, and returns the sorted latencies.
-fn measure_queries(reader: &LedgerReader, account_count: usize, is_stopped: &AtomicBool) -> Vec<Duration> {
-    let mut latencies = Vec::new();
+/// Queries about 20,000 accounts a second until `is_stopped`, and returns the latencies in nanoseconds.
+fn measure_queries(reader: &LedgerReader, account_count: usize, is_stopped: &AtomicBool) -> Histogram<u64> {
+    let mut latencies = Histogram::new(3).unwrap();
     while !is_stopped.load(Ordering::Relaxed) {
         for _ in 0..22 {
             let (key, start) = (derive_key(rand::random_range(0..account_count)), Instant::now());
             black_box((reader.list_pending_sequences(&key), reader.get_account(&key)));
-            latencies.push(start.elapsed());
+            latencies += start.elapsed().as_nanos() as u64;
         }
         thread::sleep(Duration::from_millis(1));
     }
-    latencies.sort_unstable();
     latencies
 }
 
@@ -181,6 +181,7 @@ fn main() {
     assert_eq!(currency_balances.map(|balance| u128::from(balance.1)).sum::<u128>(), currency_supply);
 
     timings.print_stages(transaction_count * arguments.transfers_per_transaction);
-    let [p50, p99, maximum] = [50, 99, 100].map(|percent| latencies[(latencies.len() - 1) * percent / 100]);
+    let [p50, p99, maximum] =
+        [0.5, 0.99, 1.0].map(|quantile| Duration::from_nanos(latencies.value_at_quantile(quantile)));
     println!("{} queries: p50 {p50:.1?}, p99 {p99:.1?}, maximum {maximum:.1?}", latencies.len());
 }

@@ -346,10 +346,6 @@ impl Mempool {
         Some(PendingTransaction { transaction: entry.transaction.clone(), blocks })
     }
 
-    pub fn find_oldest(&self, slot: &Slot) -> Option<&Transaction> {
-        Some(&self.slots.get_entries(*slot).first()?.transaction)
-    }
-
     pub fn list_transactions(&self) -> impl Iterator<Item = &Transaction> {
         self.slots.0.iter().flat_map(HashMap::values).flatten().map(|entry| &entry.transaction)
     }

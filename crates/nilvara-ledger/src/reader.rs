@@ -64,11 +64,6 @@ impl LedgerReader {
         self.mempool.read().list_pending_sequences(sender)
     }
 
-    /// Returns the oldest pending transaction of each (lane key, sequence).
-    pub fn find_by_slots(&self, slots: impl IntoIterator<Item = (LaneKey, u64)>) -> Vec<Option<Transaction>> {
-        slots.into_iter().map(|slot| self.mempool.read().find_oldest(&slot).cloned()).collect()
-    }
-
     /// Predicts [`Ledger::admit`](crate::Ledger::admit) for a client's transaction, before the cost of verifying its
     /// signatures. Counts only final funds toward the fee.
     ///

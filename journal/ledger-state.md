@@ -1,0 +1,73 @@
+# Final and tentative state
+
+## Problem
+
+A node holds a million accounts in about 120 MB and executes blocks on a tree that is about ten blocks deep, or thousands
+during a stall. It also needs a state root in tens of milliseconds, because the root is part of block validation. The
+budget for admitting, executing and finalizing one transfer was 2 µs.
+
+## Options
+
+The first four were rejected by calculation and never built.
+
+| Option | Why not |
+|---|---|
+| One hash map keyed by (key, asset) | 3.9 million rows of 48 bytes: 187 MB before the map's spare capacity |
+| One map per tentative block, searched from the tip | A read costs one probe per ancestor, thousands in a stall |
+| Copying a whole account into each block that touches it | An account with 65,536 lanes makes one transfer copy 786 kB |
+| A snapshot sorted by key | Sorts a million keys, and hashes all 94 MB, inside block validation |
+| **Append-only tables and one overlay** | Chosen |
+
+Rows are numbered in creation order, which execution makes deterministic. That order is the snapshot's order, so nothing
+is sorted, the key columns are hashed once, and only 8 bytes per cell are hashed per snapshot or copied for an export.
+
+A block's effect is a list of (cell, difference modulo 2^64). The active branch is the sum of its lists in one hash map.
+Finalizing subtracts a list from the map and adds it to the table; leaving a branch subtracts it; undoing a rejected
+transaction subtracts the list's tail. The price is that checking a block on another branch costs time in proportion to
+the blocks between the two tips.
+
+## Measurements
+
+`cargo run --release -p nilvara-ledger --example ledger_benchmark -- --blocks 24`: a million accounts, 40,000 singly
+signed transfers per block, eight tentative blocks, half of the transfers from eight accounts and half from any, and a
+thread that queries accounts. Real wall-clock times on a shared 32-core AMD EPYC virtual machine at a load average of 40
+to 120, so they include time without a core. Versions ran alternately, three times each.
+
+| Version (each includes the previous) | Admit + check + finalize, µs per transfer | Slowest query, ms | Resident MB |
+|---|---|---|---|
+| First | 9.4, 8.3, 8.7 | 95, 105, 80 | 527 |
+| Pending sequences as runs instead of a B-tree per sender | 6.9, 8.4, 7.7 | 77, 89, 89 | 481 |
+| Prefetching, and locking, per batch of 128 operations | 5.8, 6.0, 5.9 | 75, 73, 85 | 481 to 486 |
+| Slot map in 32 shards, and the executable reserve | 4.5, 6.1, 5.1 | 26, 30, 29 | 502 to 510 |
+| The same binary with `GLIBC_TUNABLES=glibc.malloc.hugetlb=1` | 4.3, 5.0, 3.4 | 118, 132, 88 | 508 to 510 |
+
+The wrong guess was that compact tables alone would come close to 2 µs. A transfer follows about twenty dependent cache
+misses, and the first version took four times the budget. Prefetching takes one step of that chain for a whole batch in
+a tight loop, which lets the processor overlap the misses without `unsafe`. The prefetch loops were then the ledger's
+largest entry in the profile, at 24% of all samples. Huge pages help, but had the slowest queries, so they are not set.
+
+The budget is missed: about 5 µs, or 4.0 µs in one run with `--senders 300`. Untried: storing the sender's row index at
+admission, and addressing mempool entries by index from a block, so that checking and finalizing need no hashing.
+
+Single runs of the last version, without huge pages:
+
+| Case | Result |
+|---|---|
+| Resident memory at genesis (3 million balances) | 114 MB |
+| `--transfers-per-block 4000 --blocks 1000`, ending with 865,000 lanes | 211 MB, 4.9 µs; query p50 2.5 µs, p99 113 µs |
+| State root on a tentative block | 31 to 53 ms |
+| Capturing the final state for export | 3 to 22 ms |
+| Encoding and importing a snapshot | 0.3 to 1.1 s |
+
+A pending transaction takes about 1.1 kB with its indexes, so nine blocks of 40,000 take most of the 510 MB above.
+
+With `--transfers-per-block 200000 --transfers-per-transaction 256 --blocks 504 --senders 300`, a transfer takes 1.0 µs,
+and resident memory is 446, 461, 461 and 461 MB after each quarter of 100 million transfers. An earlier run with
+unrestricted senders grew from 494 to 583 MB. About 52 MB of that was the benchmark's own list of query latencies, now a
+histogram. That run also kept creating lanes, and was not repeated to attribute the rest.
+
+## Testing
+
+A model that copies the whole state for every transaction is compared with three ledgers (leader, validator, and a
+follower restored from each snapshot) on random block trees. It fails under each of four injected bugs: no rollback
+after a rejection, an expiry off by one, rows kept after leaving a branch, and admitted transactions dropped with a block.
