@@ -1,0 +1,199 @@
+//! All cases share one devnet, and each uses accounts of its own.
+
+use std::{fs, path::Path, time::Duration};
+
+use futures::StreamExt;
+use nilvara_api::{Cursor, Reason, Status};
+use nilvara_client::{Client, WaitOptions, Wallet};
+use nilvara_config::write_key_file;
+use nilvara_testbed::{AccountSet, Devnet, DevnetOptions};
+use nilvara_types::{PublicKey, SecretKey, Transfer};
+use serde_json::json;
+
+use crate::{CommandOutput, run_command};
+
+const ACCOUNT_COUNT: u64 = 8;
+const EPOCH_LENGTH: u64 = 6;
+const OPENING_BALANCE: u64 = 1 << 54;
+
+struct Fixture<'a> {
+    directory: &'a Path,
+    accounts: AccountSet,
+    client: Client,
+}
+
+impl Fixture<'_> {
+    async fn run_command(&self, arguments: &str) -> CommandOutput {
+        run_command(self.directory, &format!("{arguments} --devnet devnet --json")).await
+    }
+
+    async fn get_balance(&self, address: PublicKey, code: &str) -> u64 {
+        let account = self.run_command(&format!("balance {address}")).await.parse_json(0);
+        account["balances"][code].as_str().unwrap().parse().unwrap()
+    }
+
+    async fn open_wallet(&self, account_index: u64) -> Wallet {
+        Wallet::open(self.client.clone(), self.accounts.derive_key(account_index), 0).await.unwrap()
+    }
+
+    fn create_transfer(&self, recipient: PublicKey) -> Transfer {
+        self.client.create_transfer(recipient, "USD", "0.01", "").unwrap()
+    }
+}
+
+fn create_recipient() -> PublicKey {
+    SecretKey::generate().public_key()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn broker_workflows_hold_on_a_devnet() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let format_rows = |index| format!("{index},{index},USD,{OPENING_BALANCE}\n{index},{index},EUR,{OPENING_BALANCE}\n");
+    let rows: String = (0..ACCOUNT_COUNT).map(format_rows).collect();
+    fs::write(directory.join("accounts.csv"), format!("account_index,broker_index,asset,balance\n{rows}")).unwrap();
+    let options = DevnetOptions {
+        accounts_file: Some(directory.join("accounts.csv")),
+        parameter_overrides: vec![format!("epoch_length={EPOCH_LENGTH}").parse().unwrap()],
+        ..DevnetOptions::new(directory.join("devnet"), 4)
+    };
+    let mut devnet = Devnet::start(Path::new(env!("CARGO_BIN_EXE_nilvara")), &options).await.unwrap();
+    let accounts = AccountSet::read(devnet.directory()).unwrap();
+    for index in 0..ACCOUNT_COUNT {
+        write_key_file(&directory.join(format!("{index}.key")), &accounts.derive_key(index)).unwrap();
+    }
+    let client = Client::connect(devnet.manifest().nodes.iter().map(|node| &node.api_url)).await.unwrap();
+    let fixture = Fixture { directory, accounts, client };
+
+    tokio::join!(
+        check_large_transfer_at_the_smallest_risk(&fixture),
+        check_rejection_and_invalid_input(&fixture),
+        check_concurrent_identical_transfers(&fixture),
+        check_exchange(&fixture),
+        check_sequence_gap_and_resends(&fixture),
+    );
+    // The receipt of the next transfer then needs an epoch proof.
+    let mut blocks = devnet.create_client(0).unwrap().stream_final_blocks(Some(EPOCH_LENGTH)).await.unwrap();
+    blocks.next().await.unwrap().unwrap();
+    let id = check_timeout_and_resumption(&fixture, &devnet).await;
+    check_receipt(&fixture, &id).await;
+    check_failover(&fixture, &mut devnet).await;
+    devnet.stop();
+}
+
+async fn check_large_transfer_at_the_smallest_risk(fixture: &Fixture<'_>) {
+    let recipient = create_recipient();
+    let arguments = format!(
+        "transfer --key 0.key --to {recipient} --amount 90071992547409.93 --asset usd --transaction-file large.json"
+    );
+    let outcome = fixture.run_command(&format!("{arguments} --max-risk 1e-9")).await.parse_json(0);
+    assert!(outcome["status"] == "final" && outcome["risk"].as_f64().unwrap() <= 1e-9, "{outcome}");
+    assert_eq!(fixture.run_command(&arguments).await.parse_json(0)["position"], outcome["position"]);
+    fixture.run_command(&format!("{arguments} --reference other")).await.assert_failure("different payment");
+    assert_eq!(fixture.get_balance(recipient, "USD").await, (1 << 53) + 1);
+}
+
+async fn check_rejection_and_invalid_input(fixture: &Fixture<'_>) {
+    let run_transfer = async |arguments| {
+        fixture.run_command(&format!("transfer --key 1.key --to {} {arguments}", create_recipient())).await
+    };
+    run_transfer("--amount 1.0001 --asset USD").await.assert_failure("2 decimals");
+    run_transfer("--amount -1 --asset USD").await.assert_failure("invalid amount");
+    run_transfer("--amount 1 --asset CHF").await.assert_failure("expected one of NIL, USD, EUR");
+    let outcome = run_transfer("--amount 999999999999999 --asset USD").await.parse_json(1);
+    let status = fixture.run_command(&format!("status {}", outcome["id"].as_str().unwrap())).await.parse_json(0);
+    assert_eq!([&status["status"], &status["reason"]], ["rejected", "insufficient_funds"]);
+}
+
+async fn check_concurrent_identical_transfers(fixture: &Fixture<'_>) {
+    let recipient = create_recipient();
+    let arguments = format!("transfer --key 2.key --to {recipient} --amount 1 --asset USD");
+    let (first, second) = tokio::join!(fixture.run_command(&arguments), fixture.run_command(&arguments));
+    assert_ne!(first.parse_json(0)["id"], second.parse_json(0)["id"]);
+    assert_eq!(fixture.get_balance(recipient, "USD").await, 200);
+}
+
+async fn check_exchange(fixture: &Fixture<'_>) {
+    let taker = fixture.accounts.derive_key(4).public_key();
+    let arguments =
+        format!("exchange offer --key 3.key --taker {taker} --pay 10 USD --receive 9.20 EUR --output offer.json");
+    let offer = fixture.run_command(&arguments).await.parse_json(0);
+    fixture.run_command("exchange accept offer.json --key 3.key").await.assert_failure("only the taker");
+    for _ in 0..2 {
+        let outcome = fixture.run_command("exchange accept offer.json --key 4.key").await.parse_json(0);
+        assert_eq!(outcome["id"], offer["transaction"]["id"]);
+    }
+    assert_eq!(fixture.run_command("exchange show offer.json").await.parse_json(0)["transaction"]["status"], "final");
+    assert_eq!(fixture.get_balance(taker, "USD").await, OPENING_BALANCE + 1_000);
+    assert_eq!(fixture.get_balance(taker, "EUR").await, OPENING_BALANCE - 920);
+}
+
+async fn check_sequence_gap_and_resends(fixture: &Fixture<'_>) {
+    let (client, recipient, options) = (&fixture.client, create_recipient(), WaitOptions::default());
+    let transfers = vec![fixture.create_transfer(recipient); 100];
+    let mut burst = fixture.open_wallet(5).await.sign_transfers(&transfers, 1).await.unwrap();
+    let lost = burst.remove(40);
+    client.submit_transactions(&burst, options.timeout).await.unwrap();
+
+    let resend_until_final = async {
+        loop {
+            let results = client.call_any_node(async |node| node.submit_transactions(&burst).await).await.unwrap();
+            assert!(results.iter().all(|result| result.error.is_none() && result.status != Status::Rejected));
+            if results.iter().all(|result| result.status == Status::Final) {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let restarted_wallet = fixture.open_wallet(5).await;
+    let send_transfer = async { restarted_wallet.send_transfer(transfers[0].clone(), options).await.unwrap() };
+    assert_eq!(tokio::join!(send_transfer, resend_until_final).0.status, Status::Final);
+    assert_eq!(client.get_transaction(lost.id()).await.unwrap().reason, Some(Reason::Conflict));
+    assert_eq!(fixture.get_balance(recipient, "USD").await, 100);
+}
+
+/// Returns the id of the transfer.
+async fn check_timeout_and_resumption(fixture: &Fixture<'_>, devnet: &Devnet) -> String {
+    let recipient = create_recipient();
+    let arguments = format!("transfer --key 6.key --to {recipient} --amount 5 --asset USD");
+    (2..4).for_each(|index| devnet.pause_node(index).unwrap());
+    let output = fixture.run_command(&format!("{arguments} --timeout 1s")).await;
+    (2..4).for_each(|index| devnet.resume_node(index).unwrap());
+    let id = output.parse_json(3)["id"].as_str().unwrap().to_owned();
+    assert!(output.stderr.starts_with(&format!("Sending transaction {id}")));
+
+    let resume_option =
+        output.stderr.lines().find_map(|line| line.strip_prefix("To resume, repeat this command with "));
+    let outcome = fixture.run_command(&format!("{arguments} {}", resume_option.unwrap())).await.parse_json(0);
+    assert_eq!([&outcome["id"], &outcome["status"]], [&id, "final"]);
+    assert_eq!(fixture.get_balance(recipient, "USD").await, 500);
+    id
+}
+
+async fn check_receipt(fixture: &Fixture<'_>, id: &str) {
+    let summary = fixture.run_command(&format!("receipt get {id} --output receipt.json")).await.parse_json(0);
+    assert_eq!(summary["transfers"][0]["amount"], json!("500"));
+    fixture.run_command("receipt checkpoint --epoch 1 --output checkpoint.json").await.parse_json(0);
+    let text = fs::read_to_string(fixture.directory.join("receipt.json")).unwrap();
+    fs::write(fixture.directory.join("altered.json"), text.replace("\"500\"", "\"900\"")).unwrap();
+    for anchor in ["--genesis devnet/genesis.json", "--checkpoint checkpoint.json"] {
+        let verify_file =
+            async |file| run_command(fixture.directory, &format!("receipt verify {file} {anchor} --json")).await;
+        assert_eq!(verify_file("receipt.json").await.parse_json(0), summary);
+        verify_file("altered.json").await.assert_failure("summary differs");
+    }
+}
+
+async fn check_failover(fixture: &Fixture<'_>, devnet: &mut Devnet) {
+    // A new client starts at node 0.
+    let client = Client::connect(devnet.manifest().nodes.iter().map(|node| &node.api_url)).await.unwrap();
+    let wallet = Wallet::open(client.clone(), fixture.accounts.derive_key(7), 0).await.unwrap();
+    let recipient = create_recipient();
+    let mut follower = client.follow_events(&[recipient], Cursor::from_height(1));
+    assert!(tokio::time::timeout(Duration::from_millis(500), follower.receive_payment()).await.is_err());
+
+    devnet.kill_node(0).unwrap();
+    let outcome = wallet.send_transfer(fixture.create_transfer(recipient), WaitOptions::default()).await.unwrap();
+    let event = follower.receive_payment().await.unwrap();
+    assert_eq!((event.id, Some(event.position)), (outcome.id, outcome.position));
+}
