@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     Backend, FinalityState,
     error::{HttpError, Result},
+    worker_pool::WorkerPool,
 };
 
 /// The limit on the request bodies that are being received or processed.
@@ -21,7 +22,6 @@ const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
 /// The limit on the ids of all batch look-ups in progress.
 const MAX_LOOKUP_ID_COUNT: usize = 1 << 18;
 const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(4).expect("4 is not zero");
-const THREADS_PER_POOL: usize = 2;
 
 type StoredBlock = (ExecutedBlock, BlockRisk);
 
@@ -41,7 +41,7 @@ pub struct Context {
     pub lookup_ids: Limit,
     pub waiters: Limit,
     pub streams: Limit,
-    pools: [Arc<Semaphore>; 2],
+    pools: [WorkerPool; 2],
     blocks: Mutex<LruCache<u64, Arc<OnceCell<StoredBlock>>>>,
 }
 
@@ -77,7 +77,7 @@ impl Context {
             lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),
             waiters: Limit::new(connection_count / 2, "waiting requests"),
             streams: Limit::new(connection_count / 4, "streams"),
-            pools: [(); 2].map(|()| Arc::new(Semaphore::new(THREADS_PER_POOL))),
+            pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
         }
     }
@@ -92,19 +92,13 @@ impl Context {
         Risk::new(bounds, &self.backend.genesis().parameters)
     }
 
-    /// Runs `work` on a blocking thread. The connection limit bounds the queue.
     pub async fn run_blocking<T: Send + 'static>(
         self: &Arc<Self>,
         pool: Pool,
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permit = self.pools[pool as usize].clone().acquire_owned().await;
         let context = self.clone();
-        let task = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            work(&context)
-        });
-        task.await.map_err(HttpError::from_internal)?
+        self.pools[pool as usize].run_job(move || work(&context)).await
     }
 
     /// Returns the final block at `height`. Concurrent readers of one height share one read.

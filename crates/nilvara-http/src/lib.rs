@@ -11,6 +11,7 @@ mod routes;
 mod server;
 #[cfg(feature = "test-node")]
 pub mod test_node;
+mod worker_pool;
 
 pub use backend::*;
 pub use server::serve_api;
