@@ -124,16 +124,16 @@ fn an_even_partition_withholds_finality_until_it_heals() {
 fn a_long_partition_pauses_the_chain_until_it_heals() {
     let mut options = create_options(10);
     options.parameters.stall_heights = 20;
-    let mut cluster = Cluster::new(options);
+    let mut cluster = Cluster::new(options).unwrap();
     cluster.run_for(Duration::from_secs(20));
-    cluster.nodes.iter_mut().take(NODE_COUNT / 2).for_each(|node| node.side = 1);
+    cluster.apply_fault(&Fault::Partition(vec![(0..NODE_COUNT / 2).collect()]));
     let [first, second] = [150, 100].map(|seconds| {
         cluster.run_for(Duration::from_secs(seconds));
-        let tree = cluster.nodes[0].engine.tree();
+        let tree = cluster.get_consensus(0).tree();
         (tree.tip().height() - tree.root().height(), tree.get_received_work())
     });
     assert_eq!(second, (40, first.1));
-    cluster.nodes.iter_mut().for_each(|node| node.side = 0);
+    cluster.apply_fault(&Fault::Heal);
     assert_finality_resumes(&mut cluster, 60);
 }
 
