@@ -159,8 +159,10 @@ impl<T: Item> Gossip<T> {
             return;
         }
         if entry.is_published || !entry.is_delivered {
-            (entry.tree, entry.arrival, entry.holders) = (self.own_tree, Arrival::Local, SlotSet::default());
+            entry.arrival = if entry.is_published { Arrival::Repeated } else { Arrival::Local };
+            (entry.tree, entry.holders) = (self.own_tree, SlotSet::default());
         }
+        entry.mark_handled(context.now);
         (entry.is_delivered, entry.is_published) = (true, true);
         // The node's value carries the verified flag, which a copy decoded earlier lacks.
         entry.item = item.clone();
@@ -227,6 +229,11 @@ impl<T: Item> Gossip<T> {
             if needs_delivery(context, entry) {
                 entry.arrival = Arrival::Pushed { slot: slot as u8 };
                 self.deliveries.push(create_delivery(context, slot, tree, entry));
+            } else if entry.get_idle_time(context.now) >= REDELIVERY_AGE && self.trees.get_parent(tree) == Some(slot) {
+                // A repeated announcement moves only down the tree, so that it ends at any delay.
+                (entry.tree, entry.arrival, entry.holders) = (tree, Arrival::Repeated, SlotSet::from_iter([slot]));
+                entry.mark_handled(context.now);
+                self.unsent_ids.push(id);
             }
         } else if let Some(pull) = self.pulls.get_mut(&id) {
             pull.announcers.insert(slot);
@@ -297,6 +304,7 @@ impl<T: Item> Gossip<T> {
         let Some(entry) = self.cache.get(id) else { return };
         let recipients = context.get_slots().difference(entry.holders);
         let push_slots = match self.strategy {
+            _ if entry.arrival == Arrival::Repeated => SlotSet::default(),
             GossipStrategy::Flood => recipients,
             GossipStrategy::Tree => recipients.intersection(self.trees.use_tree(context.now, entry.tree)),
             GossipStrategy::Pull => SlotSet::default(),
@@ -337,10 +345,11 @@ impl<T: Item> Gossip<T> {
 
 /// An item that the node refused some time ago, for example at a full mempool, is offered to it again.
 fn needs_delivery<T>(context: &Context, entry: &Entry<T>) -> bool {
-    !entry.is_delivered || !entry.is_published && entry.get_age(context.now) >= REDELIVERY_AGE
+    !entry.is_delivered || !entry.is_published && entry.get_idle_time(context.now) >= REDELIVERY_AGE
 }
 
 fn create_delivery<T: Item>(context: &Context, slot: Slot, tree: TreeId, entry: &mut Entry<T>) -> Delivery<T> {
     (entry.tree, entry.is_delivered) = (tree, true);
+    entry.mark_handled(context.now);
     Delivery { source: context.get_peer(slot).link.peer, id: entry.fingerprint as ItemId, item: entry.item.clone() }
 }

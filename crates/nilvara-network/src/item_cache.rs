@@ -53,11 +53,13 @@ impl Item for Transaction {
     }
 }
 
-/// How the first copy of an item arrived.
+/// How an item arrived, which decides how it is relayed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
     /// From the node, or in a payload.
     Local,
+    /// The origin has published the item again, so it is only announced.
+    Repeated,
     Pushed {
         slot: u8,
     },
@@ -80,12 +82,22 @@ pub struct Entry<T> {
     /// Zero once a payload contains the item.
     pub renewal_count: u8,
     insertion_ms: u64,
+    /// When the item was last delivered or queued for relay.
+    handling_ms: u64,
     byte_count: u32,
 }
 
 impl<T> Entry<T> {
     pub fn get_age(&self, now: Duration) -> Duration {
         now.saturating_sub(Duration::from_millis(self.insertion_ms))
+    }
+
+    pub fn get_idle_time(&self, now: Duration) -> Duration {
+        now.saturating_sub(Duration::from_millis(self.handling_ms))
+    }
+
+    pub fn mark_handled(&mut self, now: Duration) {
+        self.handling_ms = now.as_millis() as u64;
     }
 }
 
@@ -129,6 +141,7 @@ impl<T: Item> ItemCache<T> {
                 is_published: false,
                 renewal_count: T::RENEWAL_COUNT,
                 insertion_ms: now.as_millis() as u64,
+                handling_ms: 0,
                 byte_count: byte_count as u32,
             });
         }

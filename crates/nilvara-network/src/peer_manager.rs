@@ -119,6 +119,10 @@ impl PeerManager {
         }
         self.add_addresses(context, link.address.clone());
         if self.resolve_identity(context, &link) && self.free_inbound_slot(context, &link) {
+            // No dial can clear the failure while this link lasts, and a failed address is not shared.
+            if let Some(record) = self.get_record(&link) {
+                record.failure_time = None;
+            }
             self.activate_link(context, link);
         } else {
             let refusal = ControlFrame::Refusal(self.book.sample_addresses(&mut context.rng));

@@ -150,6 +150,22 @@ fn restarted_nodes_reconnect_without_the_bootstrap_node() {
 }
 
 #[test]
+fn a_failed_address_is_shared_again_once_its_node_connects_inbound() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 4);
+    simulation.start_node(0);
+    trace_run(&mut simulation, 10 * SECOND);
+    let outbound_peers = simulation.nodes[0].protocol.list_peers().into_iter().filter(|peer| peer.is_outbound);
+    for peer in outbound_peers {
+        simulation.nodes[0].protocol.handle_disconnect(peer.id);
+        simulation.start_node(parse_node_index(&peer.address.unwrap()));
+    }
+    trace_run(&mut simulation, 10 * SECOND);
+    simulation.start_node(4);
+    trace_run(&mut simulation, SECOND);
+    assert_eq!(list_neighbors(&simulation, 4).len(), 4);
+}
+
+#[test]
 fn a_silent_outbound_peer_is_replaced() {
     let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
     let count_dialers = |simulation: &Simulation| {
@@ -210,13 +226,18 @@ fn a_tree_recovers_when_a_quarter_of_the_nodes_turn_silent() {
 }
 
 #[test]
-fn a_republished_transaction_reaches_a_node_that_refused_it() {
-    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
-    simulation.nodes[1].is_silent = true;
-    for _ in 0..2 {
+fn a_republished_transaction_reaches_a_distant_node_that_refused_it() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+    let distant_index = (1..NODE_COUNT).find(|index| !list_neighbors(&simulation, 0).contains(index)).unwrap();
+    simulation.nodes[distant_index].is_silent = true;
+    for _ in 0..3 {
         submit_transactions(&mut simulation, 0, &create_transactions(0..1));
-        assert_eq!(trace_run(&mut simulation, 5 * SECOND).count_transactions(1), 1);
+        assert_eq!(trace_run(&mut simulation, 5 * SECOND).count_transactions(distant_index), 1);
     }
+    assert_eq!(count_received_transactions(&simulation), NODE_COUNT - 1);
+    assert!(
+        !trace_run(&mut simulation, 10 * SECOND).frames.iter().any(|frame| matches!(frame, Frame::Transactions(_)))
+    );
 }
 
 #[test]
