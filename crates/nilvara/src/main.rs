@@ -4,6 +4,7 @@ mod client_arguments;
 mod commands {
     pub mod attacker;
     pub mod balance;
+    pub mod check_history;
     pub mod demo;
     pub mod devnet;
     pub mod exchange;
@@ -66,6 +67,8 @@ enum Command {
     Fault(commands::fault::Arguments),
     /// Sends an open-loop load to a devnet, and reports outcomes and latency.
     Load(commands::load::Arguments),
+    /// Checks a recorded client history against every promise.
+    CheckHistory(commands::check_history::Arguments),
     /// Computes a failure bound and the expected latency.
     Risk(commands::risk::Arguments),
     /// Runs the protocol on a seeded clock, network and disk, and checks its promises.
@@ -87,6 +90,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Devnet(options) => commands::devnet::run(options),
         Command::Fault(arguments) => commands::fault::run(arguments),
         Command::Load(arguments) => commands::load::run(arguments),
+        Command::CheckHistory(arguments) => commands::check_history::run(arguments),
         Command::Risk(arguments) => commands::risk::run(arguments),
         Command::Simulate(arguments) => commands::simulate::run(arguments),
     }

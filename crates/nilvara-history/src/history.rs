@@ -1,0 +1,185 @@
+//! A history in memory, with every string interned.
+
+use foldhash::fast::RandomState;
+use indexmap::{IndexMap, IndexSet};
+
+use crate::record::{Fault, Header, LoadCounts, Request};
+
+/// An interned address, hash, asset, reason or error code.
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub struct Symbol(u32);
+
+#[derive(Default)]
+pub struct Symbols(IndexSet<Box<str>, RandomState>);
+
+impl Symbols {
+    pub fn intern(&mut self, text: &str) -> Symbol {
+        Symbol(self.0.get_index_of(text).unwrap_or_else(|| self.0.insert_full(text.into()).0) as u32)
+    }
+
+    pub fn find_symbol(&self, text: &str) -> Option<Symbol> {
+        self.0.get_index_of(text).map(|index| Symbol(index as u32))
+    }
+
+    pub fn get_text(&self, symbol: Symbol) -> &str {
+        &self.0[symbol.0 as usize]
+    }
+}
+
+/// An index into [`History::transactions`].
+pub type TransactionIndex = usize;
+
+#[derive(Default)]
+pub struct History {
+    pub header: Header,
+    pub symbols: Symbols,
+    pub opening_balances: Vec<AccountBalances>,
+    /// Keyed by transaction id.
+    pub transactions: IndexMap<Box<str>, Transaction, RandomState>,
+    pub answers: Vec<Answer>,
+    pub blocks: Vec<Block>,
+    pub claims: Vec<FinalClaim>,
+    pub height_reads: Vec<HeightRead>,
+    pub balance_reads: Vec<BalanceRead>,
+    /// The line and the value of every field that must state a risk.
+    pub risks: Vec<(u64, Option<f64>)>,
+    /// The node and the time of every `unreachable` record.
+    pub outages: Vec<(usize, u64)>,
+    /// In time order.
+    pub faults: Vec<Fault>,
+    pub load_counts: LoadCounts,
+    pub line_count: u64,
+}
+
+impl History {
+    pub fn get_id(&self, transaction: TransactionIndex) -> &str {
+        self.transactions.get_index(transaction).expect("the reader issues only valid indexes").0
+    }
+
+    /// Iterates over the answers that are `final` or `rejected`.
+    pub fn iter_outcomes(&self) -> impl Iterator<Item = (&Answer, Outcome)> {
+        self.answers.iter().filter_map(|answer| match answer.state {
+            State::Decided(outcome) => Some((answer, outcome)),
+            _ => None,
+        })
+    }
+
+    pub fn describe_state(&self, state: State) -> String {
+        let get_reason = |reason: Option<Symbol>| reason.map_or("no reason", |reason| self.symbols.get_text(reason));
+        match state {
+            State::Unknown(reason) => format!("unknown ({})", get_reason(reason)),
+            State::Pending(reason) => format!("pending ({})", get_reason(reason)),
+            State::Decided(Outcome { result, position: Position { height, index, block_hash } }) => {
+                format!("{result:?} at height {height}, index {index} of block {}", self.symbols.get_text(block_hash))
+            }
+        }
+    }
+
+    pub fn describe_answer(&self, answer: &Answer) -> String {
+        let (id, state) = (self.get_id(answer.transaction), self.describe_state(answer.state));
+        format!("line {}: node {} reports transaction {id} as {state}", answer.line, answer.request.node)
+    }
+}
+
+pub struct AccountBalances {
+    pub address: Symbol,
+    /// Pairs of asset and amount.
+    pub amounts: Vec<(Symbol, u64)>,
+}
+
+#[derive(Clone, Copy, Eq, Hash, PartialEq)]
+pub struct Slot {
+    pub sender: Symbol,
+    pub lane: u32,
+    pub sequence: u64,
+}
+
+pub struct Transaction {
+    /// A time before the first submission. `None` for a foreign transaction.
+    pub signing_time_us: Option<u64>,
+    /// The earliest `request_time_us` of its submissions, or `u64::MAX` if there is none.
+    pub first_submission_time_us: u64,
+    pub slot: Slot,
+    pub expiry_height: u64,
+    pub fee: u64,
+    pub transfers: Box<[Transfer]>,
+}
+
+pub struct Transfer {
+    pub sender: Symbol,
+    pub recipient: Symbol,
+    pub asset: Symbol,
+    pub amount: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ExecutionResult {
+    Settled,
+    InsufficientFunds,
+    Expired,
+    Conflict,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Position {
+    pub height: u64,
+    pub index: u32,
+    pub block_hash: Symbol,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Outcome {
+    pub result: ExecutionResult,
+    pub position: Position,
+}
+
+#[derive(Clone, Copy)]
+pub enum State {
+    Unknown(Option<Symbol>),
+    Pending(Option<Symbol>),
+    Decided(Outcome),
+}
+
+/// What a node said about one transaction.
+pub struct Answer {
+    pub line: u64,
+    pub request: Request,
+    pub transaction: TransactionIndex,
+    pub is_submission: bool,
+    pub state: State,
+    pub refusal: Option<Symbol>,
+}
+
+pub struct Block {
+    pub line: u64,
+    pub height: u64,
+    pub hash: Symbol,
+    pub parent_hash: Symbol,
+    pub entries: Vec<(TransactionIndex, ExecutionResult)>,
+}
+
+/// A node's statement, in a record of any type, that a block is final.
+pub struct FinalClaim {
+    pub line: u64,
+    pub node: usize,
+    pub time_us: u64,
+    pub height: u64,
+    pub hash: Symbol,
+}
+
+/// An answer that bounds a node's final height from above.
+pub struct HeightRead {
+    pub line: u64,
+    pub request: Request,
+    /// `u64::MAX` for a `reread` that found its block final.
+    pub max_final_height: u64,
+    /// Whether the node reported `syncing`, or the record type has no field for that.
+    pub may_be_syncing: bool,
+}
+
+pub struct BalanceRead {
+    pub line: u64,
+    pub node: usize,
+    pub height: u64,
+    pub account: AccountBalances,
+}

@@ -1,0 +1,55 @@
+//! Checks a client history (docs/history-format.md) against the promises listed in docs/fault-testing.md.
+//!
+//! The crate is written from the documents alone and shares no code with the node. It reads the file once into a
+//! compact [`history::History`], so that no check depends on the order of the lines.
+
+mod checks {
+    pub mod answers;
+    pub mod chain;
+    pub mod ledger;
+    pub mod monotonicity;
+    pub mod withholding;
+}
+mod history;
+mod reader;
+mod record;
+mod report;
+
+use std::io::BufRead;
+
+use anyhow::Result;
+
+use crate::checks::{answers, chain, ledger, monotonicity, withholding};
+pub use crate::report::{Check, Report, Verdict};
+
+/// Facts about the run that a client history does not record.
+#[derive(Clone, Debug, Default)]
+pub struct CheckOptions {
+    /// The nodes that restarted with an old or empty disk. With `None` these are unknown, so a node that restarts
+    /// below its final height and reports `syncing` causes a warning instead of a violation.
+    pub replaced_disks: Option<Vec<usize>>,
+}
+
+/// Runs every check. Fails if `input` is malformed or truncated; broken promises are in the report.
+pub fn check_history(input: impl BufRead, options: &CheckOptions) -> Result<Report> {
+    let history = reader::read_history(input)?;
+    let chain = chain::Chain::new(&history);
+    let withholding = withholding::check_withholding(&history, &chain);
+    let has_evidence = chain.count_own_transfers(&history, |_| true) > 0 || withholding.has_evidence();
+    let mut checks = vec![
+        chain::check_completeness(&history, &chain),
+        chain::check_final_prefix(&history),
+        answers::check_positions(&history, &chain),
+        ledger::check_sequences(&history, &chain),
+        ledger::check_balances(&history, &chain),
+    ];
+    checks.extend(monotonicity::check_monotonicity(&history, &chain, options));
+    checks.extend([
+        withholding,
+        answers::check_reasons(&history),
+        answers::check_risk(&history),
+        answers::check_agreement(&history),
+        answers::check_resends(&history, &chain),
+    ]);
+    Ok(Report::new(&history, checks, has_evidence))
+}

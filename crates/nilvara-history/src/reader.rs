@@ -1,0 +1,182 @@
+//! Reads a history file line by line.
+
+use std::io::{BufRead, Read};
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::history::{
+    AccountBalances, Answer, BalanceRead, Block, ExecutionResult, FinalClaim, HeightRead, History, Outcome, Position,
+    Slot, State, Transaction, TransactionIndex, Transfer,
+};
+use crate::record::{Balances, BlockStatus, Record, Request, StatusAnswer, TransactionRecord};
+
+const FORMAT_VERSION: u32 = 1;
+/// A `block` record of a million transactions has about 160 MB.
+const MAX_LINE_BYTES: u64 = 256 << 20;
+
+pub fn read_history(mut input: impl BufRead) -> Result<History> {
+    let mut history = History::default();
+    let mut has_end = false;
+    let mut bytes = Vec::new();
+    while input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', &mut bytes)? > 0 {
+        history.line_count += 1;
+        let line = history.line_count;
+        ensure!((bytes.len() as u64) < MAX_LINE_BYTES, "line {line} exceeds {MAX_LINE_BYTES} bytes");
+        if line == 1 || !bytes.trim_ascii().is_empty() {
+            ensure!(!has_end, "line {line} follows the `end` record");
+            let record: Record = serde_json::from_slice(&bytes)
+                .with_context(|| format!("line {line} is truncated or is not a history record"))?;
+            ensure!(matches!(record, Record::Header(_)) == (line == 1), "line {line}: `header` must be line 1");
+            has_end = matches!(record, Record::End { .. });
+            history.add_record(record).with_context(|| format!("line {line}"))?;
+        }
+        bytes.clear();
+    }
+    ensure!(has_end, "the history is truncated: no `end` record after {} lines", history.line_count);
+    history.faults.sort_by_key(|fault| fault.time_us);
+    Ok(history)
+}
+
+fn parse_amount(text: &str) -> Result<u64> {
+    text.parse().with_context(|| format!("amount {text:?} is not an integer below 2^64"))
+}
+
+fn parse_result(answer: &StatusAnswer) -> Result<ExecutionResult> {
+    Ok(match (answer.status, answer.reason) {
+        ("final", None) => ExecutionResult::Settled,
+        ("rejected", Some("insufficient_funds")) => ExecutionResult::InsufficientFunds,
+        ("rejected", Some("expired")) => ExecutionResult::Expired,
+        ("rejected", Some("conflict")) => ExecutionResult::Conflict,
+        (status, reason) => bail!("transaction {} has invalid status {status:?} with reason {reason:?}", answer.id),
+    })
+}
+
+impl History {
+    fn add_record(&mut self, record: Record) -> Result<()> {
+        let line = self.line_count;
+        match record {
+            Record::Header(header) => {
+                let version = header.version;
+                ensure!(version == FORMAT_VERSION, "format version is {version}, expected {FORMAT_VERSION}");
+                self.symbols.intern(&header.genesis_hash);
+                self.symbols.intern(&header.native_asset);
+                self.header = header;
+            }
+            Record::OpeningBalance { address, balances } => {
+                let account = self.parse_balances(address, balances)?;
+                self.opening_balances.push(account);
+            }
+            Record::Transaction(transaction) => self.add_transaction(transaction)?,
+            Record::Submit { request, results } => {
+                for answer in results {
+                    self.add_submission(answer.id, request.request_time_us)?;
+                    self.add_answer(request, answer, true)?;
+                }
+            }
+            Record::SubmitFailure { request_time_us, ids } => {
+                ids.into_iter().try_for_each(|id| self.add_submission(id, request_time_us))?;
+            }
+            Record::Status { request, answer } => self.add_answer(request, answer, false)?,
+            Record::Final { time_us, node, height, hash, risk } => {
+                self.add_claim(node, time_us, height, hash);
+                self.risks.push((line, risk));
+            }
+            Record::Reread { status: BlockStatus::Pruned, .. } => {}
+            Record::Reread { request, height, status, hash, risk } => {
+                let is_final = status == BlockStatus::Final;
+                if is_final {
+                    self.add_claim(request.node, request.time_us, height, hash.context("a final block has no hash")?);
+                    self.risks.extend((height > 0).then_some((line, risk)));
+                }
+                let max_final_height = if is_final { u64::MAX } else { height.saturating_sub(1) };
+                self.height_reads.push(HeightRead { line, request, max_final_height, may_be_syncing: true });
+            }
+            Record::Block { time_us, node, height, hash, parent_hash, transactions } => {
+                ensure!(height > 0, "a `block` record has height 0");
+                self.add_claim(node, time_us, height, hash);
+                let entries = transactions.iter().map(|entry| Ok((self.find_index(entry.id)?, parse_result(entry)?)));
+                let entries = entries.collect::<Result<_>>()?;
+                let (hash, parent_hash) = (self.symbols.intern(hash), self.symbols.intern(parent_hash));
+                self.blocks.push(Block { line, height, hash, parent_hash, entries });
+            }
+            Record::NodeStatus { request, final_height, final_hash, withheld_reason } => {
+                self.add_claim(request.node, request.time_us, final_height, final_hash);
+                let may_be_syncing = withheld_reason == Some("syncing");
+                self.height_reads.push(HeightRead { line, request, max_final_height: final_height, may_be_syncing });
+            }
+            Record::Unreachable { time_us, node } => self.outages.push((node, time_us)),
+            Record::Balance { request, address, height, balances } => {
+                let account = self.parse_balances(address, balances)?;
+                self.balance_reads.push(BalanceRead { line, node: request.node, height, account });
+                self.height_reads.push(HeightRead { line, request, max_final_height: height, may_be_syncing: false });
+            }
+            Record::Fault(fault) => self.faults.push(fault),
+            Record::End { report } => self.load_counts = report,
+        }
+        Ok(())
+    }
+
+    fn find_index(&self, id: &str) -> Result<TransactionIndex> {
+        self.transactions.get_index_of(id).with_context(|| format!("id {id} has no earlier `transaction` record"))
+    }
+
+    fn parse_balances(&mut self, address: &str, balances: Balances) -> Result<AccountBalances> {
+        let amounts = balances.iter().map(|(asset, amount)| Ok((self.symbols.intern(asset), parse_amount(amount)?)));
+        Ok(AccountBalances { amounts: amounts.collect::<Result<_>>()?, address: self.symbols.intern(address) })
+    }
+
+    fn add_transaction(&mut self, record: TransactionRecord) -> Result<()> {
+        let is_foreign = record.kind == "foreign";
+        if self.transactions.contains_key(record.id) {
+            ensure!(is_foreign, "transaction {} is recorded twice", record.id);
+            return Ok(());
+        }
+        let mut transfers = Vec::with_capacity(record.transfers.len());
+        for transfer in &record.transfers {
+            let [sender, recipient, asset] =
+                [transfer.sender, transfer.recipient, transfer.asset].map(|text| self.symbols.intern(text));
+            transfers.push(Transfer { sender, recipient, asset, amount: parse_amount(transfer.amount)? });
+        }
+        let transaction = Transaction {
+            signing_time_us: (!is_foreign).then_some(record.time_us),
+            first_submission_time_us: u64::MAX,
+            slot: Slot { sender: self.symbols.intern(record.sender), lane: record.lane, sequence: record.sequence },
+            expiry_height: record.expiry_height,
+            fee: parse_amount(record.fee)?,
+            transfers: transfers.into(),
+        };
+        self.transactions.insert(record.id.into(), transaction);
+        Ok(())
+    }
+
+    fn add_submission(&mut self, id: &str, request_time_us: u64) -> Result<()> {
+        let index = self.find_index(id)?;
+        let first_time_us = &mut self.transactions[index].first_submission_time_us;
+        *first_time_us = request_time_us.min(*first_time_us);
+        Ok(())
+    }
+
+    fn add_claim(&mut self, node: usize, time_us: u64, height: u64, hash: &str) {
+        self.claims.push(FinalClaim { line: self.line_count, node, time_us, height, hash: self.symbols.intern(hash) });
+    }
+
+    fn add_answer(&mut self, request: Request, answer: StatusAnswer, is_submission: bool) -> Result<()> {
+        let (line, transaction) = (self.line_count, self.find_index(answer.id)?);
+        let [reason, refusal] = [answer.reason, answer.refusal].map(|text| text.map(|text| self.symbols.intern(text)));
+        let state = match answer.status {
+            "unknown" => State::Unknown(reason),
+            "pending" => State::Pending(reason),
+            _ => {
+                let result = parse_result(&answer)?;
+                let position = answer.position.context("an outcome has no `position`")?;
+                self.add_claim(request.node, request.time_us, position.height, position.block_hash);
+                self.risks.push((line, answer.risk));
+                let block_hash = self.symbols.intern(position.block_hash);
+                let position = Position { height: position.height, index: position.index, block_hash };
+                State::Decided(Outcome { result, position })
+            }
+        };
+        self.answers.push(Answer { line, request, transaction, is_submission, state, refusal });
+        Ok(())
+    }
+}

@@ -1,0 +1,168 @@
+//! The lines of a history file, as docs/history-format.md defines them.
+
+use std::collections::BTreeMap;
+
+use serde::Deserialize;
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case", bound(deserialize = "'de: 'a"))]
+pub enum Record<'a> {
+    Header(Header),
+    OpeningBalance {
+        address: &'a str,
+        balances: Balances<'a>,
+    },
+    Transaction(TransactionRecord<'a>),
+    Submit {
+        #[serde(flatten)]
+        request: Request,
+        results: Vec<StatusAnswer<'a>>,
+    },
+    SubmitFailure {
+        request_time_us: u64,
+        ids: Vec<&'a str>,
+    },
+    Status {
+        #[serde(flatten)]
+        request: Request,
+        #[serde(flatten)]
+        answer: StatusAnswer<'a>,
+    },
+    Final {
+        time_us: u64,
+        node: usize,
+        height: u64,
+        hash: &'a str,
+        risk: Option<f64>,
+    },
+    Reread {
+        #[serde(flatten)]
+        request: Request,
+        height: u64,
+        status: BlockStatus,
+        hash: Option<&'a str>,
+        risk: Option<f64>,
+    },
+    Block {
+        time_us: u64,
+        node: usize,
+        height: u64,
+        hash: &'a str,
+        parent_hash: &'a str,
+        transactions: Vec<StatusAnswer<'a>>,
+    },
+    NodeStatus {
+        #[serde(flatten)]
+        request: Request,
+        final_height: u64,
+        final_hash: &'a str,
+        withheld_reason: Option<&'a str>,
+    },
+    Unreachable {
+        time_us: u64,
+        node: usize,
+    },
+    Balance {
+        #[serde(flatten)]
+        request: Request,
+        address: &'a str,
+        height: u64,
+        balances: Balances<'a>,
+    },
+    Fault(Fault),
+    End {
+        report: LoadCounts,
+    },
+}
+
+/// Decimal amounts by asset.
+pub type Balances<'a> = BTreeMap<&'a str, &'a str>;
+
+#[derive(Default, Deserialize)]
+pub struct Header {
+    pub version: u32,
+    pub genesis_hash: String,
+    pub native_asset: String,
+    pub risk_bound: f64,
+    pub delay_bound_ms: u64,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub index: usize,
+    pub honest: bool,
+    pub weight_share: f64,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct Request {
+    pub node: usize,
+    pub request_time_us: u64,
+    /// When the answer arrived.
+    pub time_us: u64,
+}
+
+#[derive(Deserialize)]
+pub struct TransactionRecord<'a> {
+    pub time_us: u64,
+    pub id: &'a str,
+    pub kind: &'a str,
+    pub sender: &'a str,
+    pub lane: u32,
+    pub sequence: u64,
+    pub expiry_height: u64,
+    pub fee: &'a str,
+    pub transfers: Vec<TransferRecord<'a>>,
+}
+
+#[derive(Deserialize)]
+pub struct TransferRecord<'a> {
+    pub sender: &'a str,
+    pub recipient: &'a str,
+    pub asset: &'a str,
+    pub amount: &'a str,
+}
+
+#[derive(Deserialize)]
+pub struct StatusAnswer<'a> {
+    pub id: &'a str,
+    pub status: &'a str,
+    pub reason: Option<&'a str>,
+    pub position: Option<PositionRecord<'a>>,
+    pub risk: Option<f64>,
+    pub refusal: Option<&'a str>,
+}
+
+#[derive(Deserialize)]
+pub struct PositionRecord<'a> {
+    pub height: u64,
+    pub index: u32,
+    pub block_hash: &'a str,
+}
+
+#[derive(Clone, Copy, Deserialize, PartialEq)]
+#[serde(rename_all = "snake_case")]
+pub enum BlockStatus {
+    Final,
+    Pending,
+    Missing,
+    Pruned,
+}
+
+#[derive(Deserialize)]
+pub struct Fault {
+    pub time_us: u64,
+    pub sides: Vec<Vec<usize>>,
+    pub one_way: bool,
+    pub delay_ms: u64,
+}
+
+/// The load generator's own counts of transfers.
+#[derive(Default, Deserialize)]
+pub struct LoadCounts {
+    pub submitted_count: u64,
+    pub final_count: u64,
+    #[serde(default)]
+    pub skipped_count: u64,
+}
