@@ -88,9 +88,9 @@ pub(super) fn describe_node(
 ) -> NodeEntry {
     let node_directory = directory.join("nodes").join(index.to_string());
     let config_file = node_directory.join("node.toml");
-    let attack = options.attack.as_deref().filter(|_| index >= options.count_honest_nodes());
+    let attack = options.attack.filter(|_| index >= options.count_honest_nodes()).map(|attack| attack.to_string());
     let (binary, config_argument) = (binary.to_string_lossy(), config_file.to_string_lossy());
-    let command: &[&str] = match attack {
+    let command: &[&str] = match &attack {
         Some(attack) => &[&binary, "attacker", "--config", &config_argument, "--attack", attack],
         None => &[&binary, "node", "--config", &config_argument],
     };

@@ -3,6 +3,7 @@
 use std::{ops::Range, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
+use nilvara_sim::attack::AttackKind;
 use nilvara_types::{Parameters, Profile};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -14,8 +15,6 @@ const DEFAULT_BASE_PORT: u16 = 10_000;
 /// The parameters on which the best thetas depend.
 const THETA_INPUT_NAMES: [&str; 5] =
     ["votes_per_block", "block_interval_ms", "delay_bound_ms", "attacker_share", "risk_bound"];
-const ATTACK_NAMES: [&str; 8] =
-    ["silent", "private-fork", "withhold", "balance", "equivocate", "bounce", "censor", "cold-block"];
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct DevnetOptions {
@@ -46,9 +45,9 @@ pub struct DevnetOptions {
     /// The share of the hash rate and founding weight of the last node, which runs --attack.
     #[arg(long, requires = "attack")]
     pub attacker_share: Option<f64>,
-    /// The attacker's strategy.
-    #[arg(long, requires = "attacker_share", value_parser = ATTACK_NAMES)]
-    pub attack: Option<String>,
+    /// The attacker's strategy, such as silent, withhold or equivocate.
+    #[arg(long, requires = "attacker_share")]
+    pub attack: Option<AttackKind>,
     /// Splits the nodes into 2 to 6 consecutive ranges, with round trips of 30 to 250 ms between them.
     #[arg(long = "regions", value_name = "N", num_args = 0..=1, default_missing_value = "4")]
     pub region_count: Option<usize>,
