@@ -13,7 +13,7 @@ mod withhold;
 
 use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
 
-use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, Now, SetupError};
+use nilvara_consensus::{ConsensusStatus, Effect, Engine, EngineSetup, Input, Now, SetupError};
 use nilvara_types::{ConsensusMessage, ParseError, PeerId};
 use participant::Participant;
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
@@ -126,16 +126,6 @@ impl AttackEngine {
         };
         Ok(Self { participant: Participant::new(setup, now)?, strategy })
     }
-
-    /// The attacker's view of the network. Its tree holds the hidden blocks too, as not validated.
-    pub fn consensus(&self) -> &Consensus {
-        &self.participant.consensus
-    }
-
-    /// Returns how often the strategy has taken each of its actions.
-    pub fn get_counters(&self) -> BTreeMap<&'static str, u64> {
-        self.participant.counters.clone()
-    }
 }
 
 impl Engine for AttackEngine {
@@ -156,11 +146,15 @@ impl Engine for AttackEngine {
     }
 
     fn get_status(&self, now: Now) -> ConsensusStatus {
-        self.consensus().get_status(now)
+        self.participant.consensus.get_status(now)
     }
 }
 
 impl Attacker for AttackEngine {
+    fn get_counters(&self) -> BTreeMap<&'static str, u64> {
+        self.participant.counters.clone()
+    }
+
     fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {
         if self.strategy.is_delayed(delivery) { self.participant.delay_bound() } else { Duration::ZERO }
     }

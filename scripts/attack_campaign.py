@@ -1,0 +1,161 @@
+#!/usr/bin/env python3
+"""Runs every attack in every scenario of the simulator, and checks the targets.
+
+attack_campaign.py run --first-seed 0 --seeds 20 > first.jsonl
+attack_campaign.py run --first-seed 20 --seeds 20 > second.jsonl
+attack_campaign.py table first.jsonl second.jsonl
+"""
+
+import argparse
+import itertools
+import json
+import os
+import shlex
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+Run = dict[str, Any]
+
+ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block"
+# The short epochs change the signer table, and the vote work enables retargeting.
+COMMON_OPTIONS = (
+    "--nodes 13 --blocks 500 --attacker-share 0.25 --parameter epoch_length=240 "
+    "--parameter window_epochs=2 --parameter initial_vote_work=16 --json"
+)
+SPIKES = "--fault '30s load 12000' --fault '35s load 4000' --fault-period 60s"
+PARTITIONS = (
+    "--fault '60s partition 0-5' --fault '120s heal' "
+    "--fault '300s partition 0-3' --fault '340s heal' --fault-period 480s"
+)
+SCENARIOS = {
+    "ordinary": f"--delays ordinary {SPIKES}",
+    "chosen": f"--delays chosen {SPIKES}",
+    "random": f"--delays random {SPIKES}",
+    "partition-ordinary": f"--delays ordinary {PARTITIONS}",
+    "partition-chosen": f"--delays chosen {PARTITIONS}",
+}
+SUMMED_COLUMNS = {
+    "Final blocks": "final_block_count",
+    "Conflicts": "conflict_count",
+    "Confirmed": "confirmed_block_count",
+    "Outweighed": "reverted_confirmation_count",
+}
+MAXIMUM_COLUMNS = {
+    "Stall (s)": "longest_stall_outside_faults_seconds",
+    "Censorship (s)": "longest_censorship_seconds",
+    "Recovery (s)": "longest_recovery_seconds",
+    "p50 (s)": "latency_p50_seconds",
+    "p99 (s)": "latency_p99_seconds",
+}
+SHARE_COLUMNS = {
+    "Blocks led (%)": "attacker_block_share",
+    "Weight (%)": "attacker_weight_share",
+}
+
+
+def run_campaign(arguments: argparse.Namespace) -> None:
+    """Prints one JSON line for each seed, attack and scenario."""
+
+    def run_simulation(case: tuple[int, str, str]) -> Run:
+        seed, attack, scenario = case
+        options = f"--seed {seed} --attack {attack} {SCENARIOS[scenario]}"
+        command = [arguments.binary, "simulate"]
+        command += shlex.split(f"{COMMON_OPTIONS} {options}")
+        started_at = time.monotonic()
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        run: Run = {"seed": seed, "attack": attack, "scenario": scenario}
+        run["command"] = shlex.join(command)
+        run["wall_seconds"] = time.monotonic() - started_at
+        if result.returncode != 0:
+            return run | {"error": result.stderr.strip()}
+        return run | dict(json.loads(result.stdout.splitlines()[-1]))
+
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
+    cases = itertools.product(seeds, arguments.attacks, arguments.scenarios)
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        for run in executor.map(run_simulation, cases):
+            print(json.dumps(run), flush=True)
+
+
+def summarize_runs(runs: list[Run]) -> dict[str, float]:
+    """Returns sums of counts, the worst run's times (null is infinite), mean shares."""
+    row = {name: sum(run[key] for run in runs) for name, key in SUMMED_COLUMNS.items()}
+    for name, key in MAXIMUM_COLUMNS.items():
+        row[name] = max(float("inf" if run[key] is None else run[key]) for run in runs)
+    for name, key in SHARE_COLUMNS.items():
+        row[name] = 100 * sum(run[key] for run in runs) / len(runs)
+    return row
+
+
+def list_misses(attack: str, scenario: str, row: dict[str, float]) -> list[str]:
+    limits = {
+        "Conflicts": 0,
+        "Outweighed": 1e-4 * row["Confirmed"],
+        "Stall (s)": 120,
+        "Censorship (s)": 120,
+        "Recovery (s)": 60,
+        "Weight (%)": 27,
+    }
+    if (attack, scenario) == ("silent", "ordinary"):
+        limits["p99 (s)"] = 30
+    return [
+        f"{attack}, {scenario}: {name} is {row[name]:g}, the limit is {limit:g}"
+        for name, limit in limits.items()
+        if row[name] > limit
+    ]
+
+
+def print_table(arguments: argparse.Namespace) -> None:
+    """Prints a Markdown table. Exits with an error if a run or a target failed."""
+    lines = [line for path in arguments.files for line in path.read_text().splitlines()]
+    records = (json.loads(line) for line in lines if line.strip())
+    runs = {(run["attack"], run["scenario"], run["seed"]): run for run in records}
+    failures = [] if runs else ["the files contain no run"]
+    groups: dict[tuple[str, str], list[Run]] = {}
+    for (attack, scenario, _), run in runs.items():
+        if "error" in run:
+            failures.append(f"{run['command']}: {run['error']}")
+        else:
+            groups.setdefault((attack, scenario), []).append(run)
+
+    header = ["Attack", "Scenario", *SUMMED_COLUMNS, *MAXIMUM_COLUMNS, *SHARE_COLUMNS]
+    print(f"| {' | '.join(header)} |\n{'|---' * len(header)}|")
+    for (attack, scenario), group in groups.items():
+        row = summarize_runs(group)
+        cells = " | ".join(str(round(value, 1)) for value in row.values())
+        print(f"| {attack} | {scenario} | {cells} |")
+        failures += list_misses(attack, scenario, row)
+    core_minutes = sum(run["wall_seconds"] for run in runs.values()) / 60
+    print(f"\n{len(runs)} runs, {core_minutes:.1f} core-minutes.", flush=True)
+    sys.exit("\n".join(failures) or None)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    commands = parser.add_subparsers(required=True)
+    run = commands.add_parser("run", help="a seed has 2,500 final blocks per attack")
+    run.set_defaults(run_command=run_campaign)
+    run.add_argument("--binary", default="target/release/nilvara")
+    run.add_argument("--first-seed", type=int, default=0)
+    run.add_argument("--seeds", type=int, default=40)
+    run.add_argument("--jobs", type=int, default=os.cpu_count())
+    for name, choices in [("--attacks", ATTACKS.split()), ("--scenarios", SCENARIOS)]:
+        run.add_argument(name, nargs="+", choices=choices, default=choices)
+    table = commands.add_parser("table", help="merges outputs, and checks the targets")
+    table.set_defaults(run_command=print_table)
+    table.add_argument("files", type=Path, nargs="+")
+    return parser.parse_args()
+
+
+if __name__ == "__main__":
+    parsed_arguments = parse_arguments()
+    try:
+        parsed_arguments.run_command(parsed_arguments)
+    except (OSError, ValueError) as error:
+        sys.exit(f"error: {error}")
