@@ -61,7 +61,7 @@ Not modelled: loss, bandwidth, the round trip of the TCP handshake, and connecti
 With 100 nodes in four regions at 1,000/s, the proxy took 0.8 cores and 137 MB, against 8 cores for the nodes.
 `--no-proxy` removes that cost from throughput measurements. It is off by default because `fault` needs the proxy.
 
-The first partition under load found a fault in transaction gossip. After 15 s of 4 against 4 at 1,000/s, one side
+The first partition under load found a fault in the node. After 15 s of 4 against 4 at 1,000/s, one side
 proposed empty blocks, while the 8,600 transactions that the other side had accepted waited until 53 s after healing.
 The p99 was 78 s and 84 s in two runs, although finality itself had resumed. The report's timeline showed it as a
 backlog that stood still. A test that only waits for the final height to advance would have passed.

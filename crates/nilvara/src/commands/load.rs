@@ -1,6 +1,8 @@
 //! `nilvara load`.
 
-use anyhow::{Result, ensure};
+use std::io::Write;
+
+use anyhow::{Context, Result, ensure};
 use nilvara_testbed::{LoadOptions, run_load};
 
 use crate::shutdown::listen_for_shutdown;
@@ -17,11 +19,8 @@ pub struct Arguments {
 #[tokio::main]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let report = run_load(&arguments.options, listen_for_shutdown()?).await?;
-    if arguments.json {
-        println!("{}", serde_json::to_string(&report)?);
-    } else {
-        print!("{report}");
-    }
+    let text = if arguments.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
+    std::io::stdout().write_all(text.as_bytes()).context("cannot print the report")?;
     let conflict_count = report.conflicting_block_count;
     ensure!(conflict_count == 0, "honest nodes reported {conflict_count} conflicting final blocks");
     Ok(())
