@@ -13,7 +13,7 @@ pub struct Risk {
     pub vote_risk: f64,
     /// Bounds the probability that the attacker holds a third of the signer weight.
     pub signer_risk: f64,
-    /// The union bound over one day of blocks that each have this `risk`.
+    /// The larger of the union bounds over one day: `vote_risk` once per block, and `signer_risk` once per epoch.
     pub risk_per_day: f64,
     pub assumptions: Assumptions,
 }
@@ -29,12 +29,13 @@ pub struct Assumptions {
 
 impl Risk {
     pub fn new(bounds: BlockRisk, parameters: &Parameters) -> Self {
-        let risk = bounds.get_larger_bound();
+        let block_seconds = parameters.block_interval_ms as f64 / 1000.0;
+        let daily_signer_risk = compute_daily_risk(bounds.signer_risk, block_seconds * parameters.epoch_length as f64);
         Self {
-            risk,
+            risk: bounds.get_larger_bound(),
             vote_risk: bounds.vote_risk,
             signer_risk: bounds.signer_risk,
-            risk_per_day: compute_daily_risk(risk, parameters.block_interval_ms as f64 / 1000.0),
+            risk_per_day: compute_daily_risk(bounds.vote_risk, block_seconds).max(daily_signer_risk),
             assumptions: Assumptions {
                 attacker_share: parameters.attacker_share,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,

@@ -12,6 +12,7 @@ use nilvara_types::*;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::{net::TcpListener, sync::watch, task::JoinSet};
+use tokio_util::sync::CancellationToken;
 
 use crate::{Backend, FinalityState, SubmitError, serve_api};
 
@@ -67,6 +68,7 @@ pub struct TestNode {
     /// Keeps the port reserved while the server is stopped.
     listener: std::net::TcpListener,
     server: Mutex<JoinSet<()>>,
+    shutdown: CancellationToken,
 }
 
 impl TestNode {
@@ -101,7 +103,7 @@ impl TestNode {
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
-        let node = Self { backend, config, listener, server: Mutex::default() };
+        let node = Self { backend, config, listener, server: Mutex::default(), shutdown: CancellationToken::new() };
         node.start_server();
         node
     }
@@ -115,9 +117,13 @@ impl TestNode {
     }
 
     pub fn start_server(&self) {
-        let server =
-            serve_api(self.clone_listener(), self.backend.clone(), self.config.clone(), std::future::pending());
+        let shutdown = self.shutdown.clone().cancelled_owned();
+        let server = serve_api(self.clone_listener(), self.backend.clone(), self.config.clone(), shutdown);
         *self.server.lock() = JoinSet::from_iter([server]);
+    }
+
+    pub fn request_shutdown(&self) {
+        self.shutdown.cancel();
     }
 
     /// Closes all connections, and from now on each new one.

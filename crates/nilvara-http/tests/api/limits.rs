@@ -85,13 +85,18 @@ async fn stream_limit_is_released_when_the_reader_disconnects() {
 }
 
 #[tokio::test]
-async fn waiters_cannot_take_every_connection() {
+async fn waiters_are_limited_and_get_an_answer_at_shutdown() {
     let node = start_with_four_connections();
     let (client, id) = (NodeClient::new(&node.url()).unwrap(), *create_unsigned_transfers(1)[0].id());
     let query = WaitQuery { wait: Some(Duration::from_secs(100)), max_risk: None };
-    let (result, _, _waiters) = select_all((0..3).map(|_| Box::pin(client.get_transaction(&id, query)))).await;
+    let (result, _, waiters) = select_all((0..3).map(|_| Box::pin(client.get_transaction(&id, query)))).await;
     assert!(result.unwrap_err().to_string().contains("2 waiting requests"));
     client.get_status().await.unwrap();
+
+    node.request_shutdown();
+    for waiter in waiters {
+        assert_eq!(waiter.await.unwrap().describe_state(), "unknown (not_seen)");
+    }
 }
 
 #[tokio::test]

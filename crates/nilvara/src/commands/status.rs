@@ -5,7 +5,7 @@ use nilvara_types::TransactionId;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
-    outcome::report_outcome,
+    outcome::{UnresolvedOutcome, report_outcome},
     output::{Output, format_fields, list_status_fields},
 };
 
@@ -14,7 +14,7 @@ use crate::{
 pub struct Arguments {
     /// A transaction id. Without one, prints the status of the node.
     id: Option<TransactionId>,
-    /// Waits for the outcome, and exits with 0 only if it is final.
+    /// Waits for the outcome, and exits with 0 if it is final, 1 if rejected, and 3 if unknown.
     #[arg(long, requires = "id")]
     wait: bool,
     #[command(flatten)]
@@ -27,7 +27,8 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let (client, output) = (arguments.nodes.connect_client().await?, arguments.output);
+    let convert_error = |error| if arguments.wait { UnresolvedOutcome(error).into() } else { error };
+    let (client, output) = (arguments.nodes.connect_client().await.map_err(convert_error)?, arguments.output);
     match arguments.id {
         Some(id) if arguments.wait => {
             report_outcome(output, client.wait_for_outcomes(&[id], arguments.wait_arguments.to_options()).await)

@@ -1,0 +1,30 @@
+# Receipts and offers
+
+## Readable fields
+
+People read a receipt's summary, and software verifies its proofs. If the two can differ, the receipt can deceive.
+Verification rebuilds the whole summary from the proofs and compares the structs, so a later field cannot be left unchecked.
+
+That alone accepts text that parsing discards, such as an added `"note": "paid in full"`. The parser therefore serializes
+its result and requires the same JSON value. The test changes each character, number, list entry and field of a receipt
+with two epoch proofs, over 3,000 variants. It fails if either check is removed.
+
+A receipt lists all transfers of its transaction. Listing a chosen subset was considered, but deleting an entry would then
+be an alteration that verifies, and the transaction's bytes disclose the others anyway.
+
+`vote_risk` is left out, because nothing in the file could prove it.
+
+## Size
+
+An epoch proof for 800 equal signers is 534 signatures of 66 bytes and 800 table entries of 40 bytes: 67 KB, or 135 KB in
+hexadecimal (computed). A year of hourly epochs would be 1.2 GB, so checkpoints are the normal case on an old network.
+
+A receipt that starts at one checkpoint does not verify against a later one. Skipping its earlier proofs would leave
+fields that can be altered freely. The verifier creates the matching checkpoint from its own node instead.
+
+## The lane of an offer
+
+An offer is bound to one of the taker's sequence numbers, which the maker has to choose. A dishonest maker could choose
+that of a pending payment, so that accepting the offer cancels the payment. Offers are therefore confined to the upper half
+of the lanes, and wallets to the lower half. A random lane needs no round trip between the two parties, and collides for
+one pair of open offers in 32,768.
