@@ -167,7 +167,7 @@ impl Ledger {
         let mempool = self.mempool.read();
         let candidates = match selection {
             Selection::Mempool { arrived_by } => {
-                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions())
+                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(), false)
             }
             Selection::Given(transactions) => transactions.iter().collect(),
         };
@@ -239,7 +239,7 @@ impl Ledger {
         let Some(payload) = self.get_executed(block) else { return false };
         self.tree.activate_branch(&mut self.state, block).expect("the block is in the tree");
         let mempool = self.mempool.read();
-        let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions());
+        let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(), true);
         omits_candidate(&self.state, &payload, &candidates, self.genesis.parameters.max_payload_bytes)
     }
 

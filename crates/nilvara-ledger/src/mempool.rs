@@ -281,17 +281,18 @@ impl Mempool {
         }
     }
 
-    /// Returns, oldest first, the admitted transactions that arrived by `arrived_by` and are waiting or among
-    /// `rival_transactions`.
+    /// Returns, oldest first, the transactions that arrived by `arrived_by` and are waiting or among
+    /// `rival_transactions`. `requires_admission` leaves out those that only a block has delivered.
     pub fn list_candidates<'a>(
         &self,
         arrived_by: Duration,
         rival_transactions: impl Iterator<Item = &'a Transaction>,
+        requires_admission: bool,
     ) -> Vec<&Transaction> {
         let last_arrival = Arrival::last_at(arrived_by);
         let rival_entries = rival_transactions.filter_map(|transaction| self.find_entry(transaction.id()));
         let mut candidates: Vec<_> = rival_entries
-            .filter(|entry| entry.origin.is_some() && entry.arrival <= last_arrival)
+            .filter(|entry| (entry.origin.is_some() || !requires_admission) && entry.arrival <= last_arrival)
             .map(|entry| (entry.arrival, &entry.transaction))
             .chain(self.indexes.waiting.range(..=last_arrival).map(|(arrival, transaction)| (*arrival, transaction)))
             .collect();

@@ -19,7 +19,8 @@ use crate::{
 #[derive(Clone, Copy, Debug)]
 pub enum Selection<'a> {
     /// The admitted transactions that arrived at or before `arrived_by`, oldest first. A time slightly in the past
-    /// leaves out the transactions that gossip has not yet spread.
+    /// leaves out the transactions that gossip has not yet spread. The transactions of rival blocks count too:
+    /// after a partition, they reach the other side in no other way.
     Mempool {
         arrived_by: Duration,
     },

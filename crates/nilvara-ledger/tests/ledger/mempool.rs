@@ -118,6 +118,16 @@ fn reorganization_keeps_admitted_transactions_and_drops_the_others() {
 }
 
 #[test]
+fn selection_takes_the_transactions_of_a_rival_block_without_requiring_them() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let transactions = [0, 1].map(|sequence| create_noop(0, sequence));
+    chain.propose_block(Selection::Given(&transactions));
+    let (empty_block, _) = chain.propose_block(Selection::Given(&[]));
+    assert!(!chain.ledger.omits_overdue(&empty_block.hash(), SECOND));
+    assert_eq!(*chain.propose_on(&empty_block, &[], WHOLE_MEMPOOL).1.transactions, transactions);
+}
+
+#[test]
 fn eviction_removes_only_old_transactions_that_cannot_execute() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let timeout = MempoolLimits::default().stale_timeout;
