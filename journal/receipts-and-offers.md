@@ -28,3 +28,13 @@ An offer is bound to one of the taker's sequence numbers, which the maker has to
 that of a pending payment, so that accepting the offer cancels the payment. Offers are therefore confined to the upper half
 of the lanes, and wallets to the lower half. A random lane needs no round trip between the two parties, and collides for
 one pair of open offers in 32,768.
+
+## One id per offer
+
+At first the taker was free to choose the transaction's fee and expiry, which are part of the id. By adding one unit to the
+fee, a taker could settle the exchange while the id that the maker was watching became `rejected` with `conflict`. A maker
+who then offered again would trade twice. This was found while writing the limits in the manual.
+
+Clients could inspect the winning transaction after each conflict, but a plain status query would still mislead. Adding the
+fee to the terms would change the encoding. Instead the ledger requires the minimum fee and the expiry of the terms. The
+cost is that an exchange cannot offer a higher fee.

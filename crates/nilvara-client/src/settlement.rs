@@ -49,7 +49,7 @@ pub struct SettlementError {
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum SettlementFailure {
     #[error("the timeout has passed{}", .last_error.as_ref().map(|error| format!("; {error}")).unwrap_or_default())]
-    Timeout { last_error: Option<RequestError> },
+    Timeout { last_error: Option<Box<RequestError>> },
     /// No node accepted the transaction from this call, and a retry would not change that.
     #[error("the node refused it: {0}")]
     Refused(ApiError),
@@ -167,7 +167,10 @@ impl<'a> Settlement<'a> {
 
     async fn run(mut self, duration: Duration, report_progress: impl FnMut(SettlementProgress)) -> Statuses {
         let failure = timeout(duration, self.run_rounds(report_progress)).await.unwrap_or_else(|_| {
-            Some((*self.open_indexes.first()?, SettlementFailure::Timeout { last_error: self.last_error }))
+            Some((
+                *self.open_indexes.first()?,
+                SettlementFailure::Timeout { last_error: self.last_error.map(Box::new) },
+            ))
         });
         let statuses = self.entries.into_iter().map(|entry| entry.status).collect();
         match failure {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nilvara_types::{Amount, AssetId, Genesis, NATIVE_ASSET, Operation, Transaction, TransactionBody};
 
 use crate::{
-    execution::{compute_minimum_fee, find_unknown_asset, list_credits},
+    execution::{compute_minimum_fee, find_unknown_asset, is_noncanonical_exchange, list_credits},
     tables::{Field, Tables},
 };
 
@@ -49,6 +49,8 @@ pub enum Admission {
 pub enum AdmissionError {
     #[error("fee is {fee}, the minimum for this number of operations is {minimum}")]
     FeeTooLow { fee: Amount, minimum: u128 },
+    #[error("an exchange must have a fee of exactly operation_fee, and the expiry_height of its terms")]
+    NoncanonicalExchange,
     #[error("asset {0} is not defined in this network")]
     UnknownAsset(AssetId),
     /// A final block contains this transaction or a conflicting one. The block store knows which.
@@ -91,6 +93,9 @@ pub fn estimate_memory(transaction: &Transaction) -> usize {
 /// Checks the rules whose violation is permanent: no future block can contain the transaction. Returns the next
 /// sequence of its lane in the final state.
 pub fn check_includable(genesis: &Genesis, tables: &Tables, body: &TransactionBody) -> Result<u64, AdmissionError> {
+    if is_noncanonical_exchange(genesis, body) {
+        return Err(AdmissionError::NoncanonicalExchange);
+    }
     if let Some(asset) = find_unknown_asset(genesis, body) {
         return Err(AdmissionError::UnknownAsset(asset));
     }

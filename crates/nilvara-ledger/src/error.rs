@@ -17,6 +17,8 @@ pub enum GenesisError {
 pub enum InclusionError {
     #[error("fee is {fee}, the minimum is {minimum}")]
     FeeTooLow { fee: Amount, minimum: u128 },
+    #[error("an exchange must have a fee of exactly operation_fee, and the expiry_height of its terms")]
+    NoncanonicalExchange,
     #[error("asset {0} is not defined in the genesis")]
     UnknownAsset(AssetId),
     #[error("sequence {sequence} is already consumed, the lane's next sequence is {next_sequence}")]

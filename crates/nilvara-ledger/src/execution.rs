@@ -17,6 +17,13 @@ pub fn compute_minimum_fee(genesis: &Genesis, body: &TransactionBody) -> u128 {
     u128::from(genesis.operation_fee) * body.operations.len() as u128
 }
 
+/// Returns whether `body` is an exchange that its terms do not fully determine. Such a variant has another id, so the
+/// maker would see a conflict for an exchange that has settled.
+pub fn is_noncanonical_exchange(genesis: &Genesis, body: &TransactionBody) -> bool {
+    matches!(body.operations.as_slice(), [Operation::Exchange(exchange)]
+        if (body.fee, body.expiry_height) != (genesis.operation_fee, exchange.terms.expiry_height))
+}
+
 pub fn find_unknown_asset(genesis: &Genesis, body: &TransactionBody) -> Option<AssetId> {
     list_credits(body).map(|(_, asset, _)| asset).find(|&asset| usize::from(asset) >= genesis.currencies.len())
 }
@@ -85,6 +92,9 @@ impl<'a> Executor<'a> {
         if u128::from(fee) < minimum {
             return Err(InclusionError::FeeTooLow { fee, minimum });
         }
+        if is_noncanonical_exchange(self.genesis, body) {
+            return Err(InclusionError::NoncanonicalExchange);
+        }
         if let Some(asset) = find_unknown_asset(self.genesis, body) {
             return Err(InclusionError::UnknownAsset(asset));
         }
@@ -126,7 +136,6 @@ impl<'a> Executor<'a> {
                 }
                 Operation::Exchange(exchange) => {
                     let terms = &exchange.terms;
-                    self.check_expiry(terms.expiry_height)?;
                     let maker = self.writer.find_account(&terms.maker).ok_or(RejectionReason::InsufficientFunds)?;
                     // Both debits precede both credits, so neither leg funds the other.
                     self.debit_account(maker, terms.maker_asset, terms.maker_amount)?;

@@ -37,13 +37,18 @@ async fn both_legs_settle_exactly_once() {
     let client = create_client(&[&node]);
     let offer = Offer::from_json(sign_offer(&client, 92, 100_000).await.to_json().as_bytes()).unwrap();
     let body = offer.verify(node.genesis()).unwrap();
+    for variant in
+        [TransactionBody { fee: 11, ..body.clone() }, TransactionBody { expiry_height: u64::MAX, ..body.clone() }]
+    {
+        let variant = variant.sign(client.network_id(), &taker_key).unwrap();
+        let error = client.submit_transactions(&[variant], WAIT.timeout).await.unwrap_err();
+        assert!(error.to_string().contains("an exchange must have"), "{error}");
+    }
     for _ in 0..2 {
         let transaction = client.sign_acceptance(&taker_key, &offer).await.unwrap();
         assert_eq!(transaction.id(), &body.compute_id());
         assert_eq!(settle_transaction(&node, &client, transaction).await, "final");
     }
-    let other_fee = TransactionBody { fee: 11, ..body.clone() }.sign(client.network_id(), &taker_key).unwrap();
-    assert_eq!(settle_transaction(&node, &client, other_fee).await, "rejected (conflict)");
     let other_sequence = TransactionBody { sequence: 1, ..body }.sign(client.network_id(), &taker_key);
     assert_eq!(other_sequence, Err(TransactionFormatError::ExchangeSlotMismatch));
     assert_eq!(list_balance_changes(&client).await, [-100, 92, 100, -92]);
@@ -59,9 +64,8 @@ async fn neither_leg_settles_without_funds_or_after_expiry() {
     let offer = sign_offer(&client, 92, 1).await;
     node.finalize_mempool();
     assert!(matches!(client.sign_acceptance(&taker_key, &offer).await, Err(Error::Offer(OfferError::Expired { .. }))));
-    let extended = TransactionBody { expiry_height: u64::MAX, ..offer.verify(node.genesis()).unwrap() };
-    let extended = extended.sign(client.network_id(), &taker_key).unwrap();
-    assert_eq!(settle_transaction(&node, &client, extended).await, "rejected (expired)");
+    let late = offer.verify(node.genesis()).unwrap().sign(client.network_id(), &taker_key).unwrap();
+    assert_eq!(settle_transaction(&node, &client, late).await, "rejected (expired)");
     assert_eq!(list_balance_changes(&client).await, [0; 4]);
 }
 

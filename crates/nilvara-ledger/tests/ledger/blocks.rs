@@ -39,6 +39,9 @@ fn each_payload_rule_has_its_error_and_leaves_the_state_unchanged() {
         let error = get_error(&mut chain, &[create_noop(0, 0), transaction], |_| {});
         assert_eq!(error, PayloadError::Transaction { index: 1, cause });
     }
+    let variant = edit_transaction(create_exchange((0, 1), (1, 1), 0, 9), |body| body.fee += 1);
+    let error = get_error(&mut chain, &[variant], |_| {});
+    assert_eq!(error, PayloadError::Transaction { index: 0, cause: InclusionError::NoncanonicalExchange });
     let noops = [0, 1, 2, 3].map(|sequence| create_noop(0, sequence));
     assert_eq!(get_error(&mut chain, &noops, |_| {}), PayloadError::TooLarge { byte_count: 512, limit: 400 });
     let error = get_error(&mut chain, &noops[..1], |stated| stated.transaction_count = 0);

@@ -46,7 +46,8 @@ pub fn create_exchange(maker: (u32, Amount), taker: (u32, Amount), sequence: u64
         reference: String::new(),
     };
     let exchange = Exchange { terms, maker_signature: Signature([0; 64]) };
-    create_transaction(taker.0, 0, sequence, &[Operation::Exchange(Box::new(exchange))])
+    let transaction = create_transaction(taker.0, 0, sequence, &[Operation::Exchange(Box::new(exchange))]);
+    edit_transaction(transaction, |body| body.expiry_height = expiry_height)
 }
 
 pub fn edit_transaction(transaction: Transaction, edit: impl FnOnce(&mut TransactionBody)) -> Transaction {

@@ -119,10 +119,10 @@ impl Simulation {
         let base = self.blocks.choose(rng).unwrap();
         let (sender, lane) = (rng.random_range(0..ACCOUNT_COUNT), rng.random_range(0..LANE_COUNT));
         let sequence = base.state.get_sequence(derive_key(sender), lane) + u64::from(rng.random_bool(0.3));
-        let [expiry_height, terms_expiry] = [(); 2].map(|()| base.block.height() + rng.random_range(0..10));
+        let expiry_height = base.block.height() + rng.random_range(0..10);
         let transaction = if lane == 0 && rng.random() {
             let maker = (rng.random_range(0..ACCOUNT_COUNT), rng.random_range(1..300));
-            create_exchange(maker, (sender, rng.random_range(1..300)), sequence, terms_expiry)
+            create_exchange(maker, (sender, rng.random_range(1..300)), sequence, expiry_height)
         } else {
             let operations = (0..rng.random_range(1..4)).map(|_| {
                 create_transfer(rng.random_range(0..ACCOUNT_COUNT), rng.random_range(0..3), rng.random_range(1..300))
