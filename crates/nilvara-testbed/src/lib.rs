@@ -7,6 +7,7 @@ mod fault;
 mod load;
 mod manifest;
 mod proxy;
+mod suite;
 mod system;
 
 pub use accounts::{AccountSet, DevnetAccount};
@@ -15,3 +16,4 @@ pub use devnet::{Assignment, Devnet, DevnetOptions, apply_assignments, override_
 pub use fault::{Fault, NetworkState, NodeSet, send_fault};
 pub use load::{IntervalReport, Latency, LoadOptions, LoadReport, NodeReport, run_load};
 pub use manifest::{Manifest, NodeEntry};
+pub use suite::{ScenarioReport, SuiteOptions, run_fault_suite};

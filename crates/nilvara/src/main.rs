@@ -9,6 +9,7 @@ mod commands {
     pub mod devnet;
     pub mod exchange;
     pub mod fault;
+    pub mod fault_suite;
     pub mod genesis;
     pub mod key;
     pub mod load;
@@ -69,6 +70,8 @@ enum Command {
     Load(commands::load::Arguments),
     /// Checks a recorded client history against every promise.
     CheckHistory(commands::check_history::Arguments),
+    /// Injects faults into devnets under load, and checks every promise.
+    FaultSuite(commands::fault_suite::Arguments),
     /// Computes a failure bound and the expected latency.
     Risk(commands::risk::Arguments),
     /// Runs the protocol on a seeded clock, network and disk, and checks its promises.
@@ -91,6 +94,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Fault(arguments) => commands::fault::run(arguments),
         Command::Load(arguments) => commands::load::run(arguments),
         Command::CheckHistory(arguments) => commands::check_history::run(arguments),
+        Command::FaultSuite(arguments) => commands::fault_suite::run(arguments),
         Command::Risk(arguments) => commands::risk::run(arguments),
         Command::Simulate(arguments) => commands::simulate::run(arguments),
     }

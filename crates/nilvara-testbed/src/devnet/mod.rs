@@ -51,7 +51,7 @@ impl Devnet {
     pub async fn start(binary: &Path, options: &DevnetOptions) -> Result<Self> {
         let mut devnet = Self::prepare(binary, options)?;
         for index in options.list_local_nodes() {
-            devnet.spawn_node(index)?;
+            devnet.spawn_node(index, &[])?;
         }
         for index in options.list_local_nodes() {
             devnet.wait_until_ready(index).await?;
@@ -133,10 +133,19 @@ impl Devnet {
 
     /// Starts a node that has ended, and returns once it answers.
     pub async fn restart_node(&mut self, index: usize) -> Result<()> {
-        let is_running = self.processes.get(&index).is_some_and(|process| process.get_exit_status().is_none());
-        ensure!(!is_running, "node {index} is still running");
-        self.spawn_node(index)?;
-        self.wait_until_ready(index).await?;
+        self.restart_nodes(&[index], &[]).await
+    }
+
+    /// Starts nodes that have ended, all at once. `wrapper` precedes their command, and must `exec` it.
+    pub async fn restart_nodes(&mut self, indexes: &[usize], wrapper: &[&str]) -> Result<()> {
+        for &index in indexes {
+            let is_running = self.processes.get(&index).is_some_and(|process| process.get_exit_status().is_none());
+            ensure!(!is_running, "node {index} is still running");
+            self.spawn_node(index, wrapper)?;
+        }
+        for &index in indexes {
+            self.wait_until_ready(index).await?;
+        }
         self.manifest.write(&self.directory)
     }
 
@@ -161,9 +170,9 @@ impl Devnet {
         self.processes.get(&index).with_context(|| format!("node {index} is not running"))
     }
 
-    fn spawn_node(&mut self, index: usize) -> Result<()> {
+    pub(crate) fn spawn_node(&mut self, index: usize, wrapper: &[&str]) -> Result<()> {
         let node = self.manifest.nodes.get_mut(index).with_context(|| format!("node {index} does not exist"))?;
-        let process = NodeProcess::spawn(node)?;
+        let process = NodeProcess::spawn(node, wrapper)?;
         node.pid = Some(process.get_pid());
         self.processes.insert(index, process);
         Ok(())
@@ -186,7 +195,7 @@ impl Devnet {
     }
 }
 
-fn read_log_tail(path: &Path) -> Result<String> {
+pub(crate) fn read_log_tail(path: &Path) -> Result<String> {
     let (mut file, mut tail) = (File::open(path)?, Vec::new());
     file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
     file.read_to_end(&mut tail)?;

@@ -26,11 +26,12 @@ pub(super) struct NodeProcess {
 }
 
 impl NodeProcess {
-    pub fn spawn(node: &NodeEntry) -> Result<Self> {
+    pub fn spawn(node: &NodeEntry, wrapper: &[&str]) -> Result<Self> {
         let log = File::options().create(true).append(true).open(&node.log_file);
         let log = log.with_context(|| format!("cannot open {}", node.log_file.display()))?;
-        let mut command = Command::new(&node.command[0]);
-        command.args(&node.command[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let arguments: Vec<_> = wrapper.iter().copied().chain(node.command.iter().map(String::as_str)).collect();
+        let mut command = Command::new(arguments[0]);
+        command.args(&arguments[1..]).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         #[cfg(target_os = "linux")]
         set_parent_death_signal(&mut command);
 
@@ -48,7 +49,7 @@ impl NodeProcess {
             reaper_exit.changed.notify_all();
             Some(())
         })?;
-        let pid = pid_receiver.recv()?.with_context(|| format!("cannot run {}", node.command[0]))?;
+        let pid = pid_receiver.recv()?.with_context(|| format!("cannot run {}", arguments[0]))?;
         Ok(Self { pid, exit })
     }
 

@@ -1,6 +1,10 @@
 //! The options of a load run.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use clap::Parser;
@@ -74,6 +78,9 @@ pub struct LoadOptions {
     /// The length of one entry of the timeline.
     #[arg(long, value_parser = parse_duration, default_value = "10s")]
     pub report_interval: Duration,
+    /// Setting it ends the workload early. The run still waits for the outcomes.
+    #[arg(skip)]
+    pub is_sending_stopped: Arc<AtomicBool>,
 }
 
 impl LoadOptions {

@@ -62,7 +62,9 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
     let (sender, mut batches) = mpsc::channel(SIGNED_BATCH_COUNT);
     let signing_run = run.clone();
     std::thread::spawn(move || sign_workload(&signing_run, workload, &sender));
-    while let Some(signing_job) = batches.recv().await {
+    while let Some(signing_job) = batches.recv().await
+        && !run.environment.options.is_sending_stopped.load(Ordering::Relaxed)
+    {
         let batch = signing_job.await.expect("a signing job sends its batch");
         tokio::time::sleep_until((run.get_start_time() + batch.send_time).into()).await;
         for (transaction, delivery) in batch.transactions.iter().filter(|entry| entry.1.kind != Kind::RetrySame) {

@@ -1,0 +1,195 @@
+//! The fault suite. Each scenario runs on a new devnet under load, and its client history is then checked.
+
+mod clock;
+mod harness;
+mod scenarios;
+
+use std::{
+    fmt,
+    fs::{self, File},
+    io::BufReader,
+    path::{Path, PathBuf},
+    sync::atomic::Ordering,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use harness::{Harness, RECOVERY_TIMEOUT};
+use nilvara_history::{CheckOptions, Verdict, check_history};
+use scenarios::Scenario;
+use serde::Serialize;
+
+use crate::{Assignment, Devnet, DevnetOptions, LoadOptions, LoadReport, run_load};
+
+const HISTORY_FILE: &str = "history.jsonl";
+const SHORT_EPOCH_PARAMETERS: [&str; 3] = ["epoch_length=20", "window_epochs=6", "snapshot_interval=10"];
+/// A scenario stops its load long before this.
+const MAX_LOAD_DURATION: Duration = Duration::from_secs(3 * 3_600);
+/// The kinds of history evidence that every scenario must produce.
+const REQUIRED_EVIDENCE: [&str; 5] =
+    ["decided_double_spends", "replayed_rejections", "compared_accounts", "outcomes_from_several_nodes", "resends"];
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct SuiteOptions {
+    /// The number of node processes, at least 4.
+    #[arg(long = "nodes", value_name = "N", default_value_t = 8)]
+    node_count: usize,
+    /// Transfers per second, at least 100.
+    #[arg(long, default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(100..=1_000_000))]
+    rate: u32,
+    /// Determines the keys, the workload, the affected nodes and the fault times.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The scenarios to run, separated by commas. The default is all of them.
+    #[arg(long = "scenario", value_name = "NAME", value_delimiter = ',', num_args = 1..)]
+    scenarios: Vec<Scenario>,
+    /// Holds one subdirectory per scenario, which is kept only if the scenario fails.
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    data_directory: PathBuf,
+}
+
+#[derive(Debug, Serialize)]
+pub struct ScenarioReport {
+    scenario: Scenario,
+    /// Empty if the scenario passed.
+    pub failures: Vec<String>,
+    recovery_seconds: Vec<f64>,
+    /// The machine's one-minute load average when the faults ended. `None` without `/proc`.
+    load_average: Option<f64>,
+    load: Option<LoadReport>,
+    history: Option<nilvara_history::Report>,
+    kept_directory: Option<PathBuf>,
+}
+
+/// Runs the scenarios in order on nodes that run `binary`, and passes each result to `handle_report`.
+pub async fn run_fault_suite(
+    binary: &Path,
+    options: &SuiteOptions,
+    mut handle_report: impl FnMut(ScenarioReport),
+) -> Result<()> {
+    ensure!(options.node_count >= 4, "--nodes is {}, expected at least 4", options.node_count);
+    let parent = &options.data_directory;
+    for &scenario in if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios } {
+        let directory = fs::create_dir_all(parent)
+            .and_then(|()| tempfile::TempDir::with_prefix_in(format!("nilvara-{scenario}-"), parent))
+            .with_context(|| format!("cannot create a directory in {}", parent.display()))?;
+        eprintln!("Running {scenario} in {}", directory.path().display());
+        let mut report = run_scenario(binary, options, scenario, directory.path()).await?;
+        report.kept_directory = (!report.failures.is_empty()).then(|| directory.keep());
+        handle_report(report);
+    }
+    Ok(())
+}
+
+fn build_devnet_options(options: &SuiteOptions, scenario: Scenario, directory: &Path) -> DevnetOptions {
+    let parse_assignment = |text: &str| text.parse::<Assignment>().expect("the text is NAME=VALUE");
+    let mut devnet = DevnetOptions { seed: options.seed, ..DevnetOptions::new(directory, options.node_count) };
+    if scenario.has_short_epochs() {
+        devnet.parameter_overrides.extend(SHORT_EPOCH_PARAMETERS.map(parse_assignment));
+    }
+    if scenario == Scenario::Pruning {
+        devnet.config_overrides.push(parse_assignment("storage.retained_heights=20"));
+    }
+    devnet
+}
+
+fn build_load_options(options: &SuiteOptions, scenario: Scenario, directory: &Path) -> LoadOptions {
+    let rate = f64::from(options.rate);
+    LoadOptions {
+        seed: options.seed,
+        conflict_share: 0.005,
+        retry_share: 0.005,
+        overdraft_share: 0.005,
+        burst_rate: (scenario == Scenario::CatchUp).then_some(3.0 * rate),
+        burst_interval: Duration::from_secs(20),
+        history_file: Some(directory.join(HISTORY_FILE)),
+        timeout: 2 * RECOVERY_TIMEOUT,
+        ..LoadOptions::new(directory, rate, MAX_LOAD_DURATION)
+    }
+}
+
+async fn run_scenario(
+    binary: &Path,
+    options: &SuiteOptions,
+    scenario: Scenario,
+    directory: &Path,
+) -> Result<ScenarioReport> {
+    let devnet = Devnet::start(binary, &build_devnet_options(options, scenario, directory)).await?;
+    let mut harness = Harness::new(devnet, options.seed)?;
+    harness.random.set_stream(scenario as u64);
+    let load_options = build_load_options(options, scenario, directory);
+    let inject_faults = async {
+        let result = async {
+            harness.expect_signing().await?;
+            harness.expect_progress(&harness.list_nodes(), Duration::ZERO).await?;
+            harness.sleep_randomly(0.0..5.0).await;
+            scenario.inject_faults(&mut harness, options.rate.into()).await
+        }
+        .await;
+        load_options.is_sending_stopped.store(true, Ordering::Relaxed);
+        if let Err(error) = &result {
+            harness.log_step(&format!("Failure: {error:#}"));
+        }
+        (result, read_load_average())
+    };
+    let ((fault_result, load_average), load) =
+        tokio::join!(inject_faults, run_load(&load_options, std::future::pending()));
+    let exit_result = harness.check_exits();
+    harness.devnet.stop();
+
+    let check_options = CheckOptions { replaced_disks: Some(harness.replaced_disks) };
+    let history = File::open(directory.join(HISTORY_FILE)).context("cannot open the history");
+    let history = history.and_then(|file| check_history(BufReader::new(file), &check_options));
+    let mut report = ScenarioReport {
+        scenario,
+        failures: Vec::new(),
+        recovery_seconds: harness.recovery_seconds,
+        load_average,
+        load: None,
+        history: None,
+        kept_directory: None,
+    };
+    let load_result = load.and_then(|load| check_outcomes(report.load.insert(load)));
+    let history_result = history.and_then(|history| check_evidence(scenario, report.history.insert(history)));
+    let errors = [fault_result, exit_result, load_result, history_result].into_iter().filter_map(Result::err);
+    report.failures.extend(errors.map(|error| format!("{error:#}")));
+    Ok(report)
+}
+
+fn check_outcomes(load: &LoadReport) -> Result<()> {
+    ensure!(load.pending_count == 0, "{} transfers remain pending", load.pending_count);
+    ensure!(load.unexpected_rejection_count == 0, "{} valid transfers were rejected", load.unexpected_rejection_count);
+    Ok(())
+}
+
+fn check_evidence(scenario: Scenario, history: &nilvara_history::Report) -> Result<()> {
+    ensure!(history.verdict == Verdict::Passed && history.warning_count == 0, "the history check reports:\n{history}");
+    for kind in REQUIRED_EVIDENCE.into_iter().chain(scenario.get_required_evidence()) {
+        ensure!(history.count_evidence(kind) > 0, "the history has no evidence of the kind {kind}");
+    }
+    Ok(())
+}
+
+fn read_load_average() -> Option<f64> {
+    fs::read_to_string("/proc/loadavg").ok()?.split(' ').next()?.parse().ok()
+}
+
+impl fmt::Display for ScenarioReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let result = if self.failures.is_empty() { "ok" } else { "FAILED" };
+        write!(formatter, "{result:6} {:18} recovery {:.1?} s", self.scenario, self.recovery_seconds)?;
+        if let Some(load) = &self.load {
+            let latency = load.sender.p99_seconds.unwrap_or(f64::INFINITY);
+            write!(formatter, ", {} transfers, p99 {latency:.1} s", load.submitted_count)?;
+        }
+        if let Some(history) = &self.history {
+            write!(formatter, ", {} double spends", history.count_evidence("decided_double_spends"))?;
+        }
+        if let Some(load_average) = self.load_average {
+            write!(formatter, ", load average {load_average:.0}")?;
+        }
+        self.failures.iter().try_for_each(|failure| write!(formatter, "\n    {failure}"))?;
+        self.kept_directory.iter().try_for_each(|path| write!(formatter, "\n    files kept in {}", path.display()))
+    }
+}

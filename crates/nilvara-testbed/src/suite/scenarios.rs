@@ -1,0 +1,245 @@
+//! The fault scenarios. `docs/fault-testing.md` describes each one.
+
+use std::{
+    fmt, fs,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use nilvara_api::Reason;
+use serde::Serialize;
+use tokio::process::Command;
+
+use super::{
+    clock::ClockShim,
+    harness::{Harness, RECOVERY_TIMEOUT, run_command},
+};
+use crate::Fault;
+
+/// The approximate size of a transfer in a node's log, and of one log segment (`docs/storage.md`).
+const TRANSFER_BYTES: f64 = 180.0;
+const SEGMENT_BYTES: f64 = (64 << 20) as f64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    Kill,
+    KillAll,
+    Pause,
+    PartitionHalf,
+    PartitionMinority,
+    PartitionOneNode,
+    PartitionOneWay,
+    PartitionFlapping,
+    Delay,
+    OldDisk,
+    EmptyDisk,
+    FullDisk,
+    ClockStep,
+    CatchUp,
+    Pruning,
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+impl Scenario {
+    pub(super) fn has_short_epochs(self) -> bool {
+        use Scenario::*;
+        matches!(self, Kill | KillAll | PartitionMinority | PartitionFlapping | OldDisk | EmptyDisk | Pruning)
+    }
+
+    /// Returns the kind of history evidence which shows that clients observed the fault.
+    pub(super) fn get_required_evidence(self) -> Option<&'static str> {
+        use Scenario::*;
+        match self {
+            PartitionHalf | PartitionMinority | PartitionOneNode | PartitionOneWay | PartitionFlapping | Delay => {
+                Some("pending_answers")
+            }
+            Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning => Some("returns_after_outage"),
+            ClockStep => None,
+        }
+    }
+
+    /// Injects the faults while `rate` transfers per second are sent. Returns once the network has recovered.
+    pub(super) async fn inject_faults(self, harness: &mut Harness, rate: f64) -> Result<()> {
+        let node_count = harness.list_nodes().len();
+        match self {
+            Self::Kill => kill_repeatedly(harness, node_count / 4).await,
+            Self::KillAll => {
+                let nodes = harness.list_nodes();
+                harness.kill_nodes(&nodes)?;
+                harness.recover_nodes(&nodes, &[]).await
+            }
+            Self::Pause => pause_quarter_then_half(harness, node_count).await,
+            Self::PartitionHalf | Self::PartitionOneWay => {
+                let (side, _) = harness.split_nodes(node_count / 2);
+                harness.partition_network(&side, self == Self::PartitionOneWay)?;
+                expect_stall_then_heal(harness, Reason::InsufficientSigners).await
+            }
+            Self::PartitionMinority => isolate_minority(harness, node_count * 3 / 10).await,
+            Self::PartitionOneNode => isolate_minority(harness, 1).await,
+            Self::PartitionFlapping => flap_partitions(harness, node_count).await,
+            Self::Delay => {
+                harness.apply_fault(Fault::Delay { duration: Duration::from_secs(5) })?;
+                expect_stall_then_heal(harness, Reason::DelayExceeded).await
+            }
+            Self::OldDisk => restore_old_disk(harness).await,
+            Self::EmptyDisk => erase_disk(harness).await,
+            Self::FullDisk => fill_disk(harness, rate).await,
+            Self::ClockStep => step_clock(harness).await,
+            Self::CatchUp => {
+                let (killed, others) = harness.split_nodes(node_count / 4);
+                harness.kill_nodes(&killed)?;
+                harness.expect_progress(&others, Duration::from_secs(45)).await?;
+                harness.recover_nodes(&killed, &[]).await
+            }
+            Self::Pruning => restart_below_pruned_height(harness, rate).await,
+        }
+    }
+}
+
+async fn expect_stall_then_heal(harness: &mut Harness, reason: Reason) -> Result<()> {
+    harness.expect_withholding(&harness.list_nodes(), reason, Instant::now()).await?;
+    harness.heal_network().await
+}
+
+/// The later kills interrupt the recovery from the earlier ones.
+async fn kill_repeatedly(harness: &mut Harness, count: usize) -> Result<()> {
+    let (killed, others) = harness.split_nodes(count);
+    harness.kill_nodes(&killed)?;
+    harness.expect_progress(&others, Duration::ZERO).await?;
+    for max_seconds in [1.0, 4.0, 16.0] {
+        harness.devnet.restart_nodes(&killed, &[]).await?;
+        harness.sleep_randomly(0.0..max_seconds).await;
+        harness.kill_nodes(&killed)?;
+    }
+    harness.recover_nodes(&killed, &[]).await
+}
+
+async fn pause_quarter_then_half(harness: &mut Harness, node_count: usize) -> Result<()> {
+    let (paused, others) = harness.split_nodes(node_count / 2);
+    let (first_quarter, second_quarter) = paused.split_at(node_count / 4);
+    harness.log_step(&format!("Pause {first_quarter:?}"));
+    harness.pause_nodes(first_quarter)?;
+    harness.expect_progress(&others, Duration::ZERO).await?;
+    harness.log_step(&format!("Pause {second_quarter:?}"));
+    harness.pause_nodes(second_quarter)?;
+    harness.expect_withholding(&others, Reason::InsufficientSigners, Instant::now()).await?;
+    harness.log_step("Resume");
+    paused.iter().try_for_each(|&node| harness.devnet.resume_node(node))?;
+    harness.expect_recovery(Instant::now()).await
+}
+
+async fn isolate_minority(harness: &mut Harness, count: usize) -> Result<()> {
+    let ((minority, majority), fault_time) = (harness.split_nodes(count), Instant::now());
+    harness.partition_network(&minority, false)?;
+    harness.expect_progress(&majority, Duration::ZERO).await?;
+    harness.expect_withholding(&minority, Reason::InsufficientSigners, fault_time).await?;
+    harness.heal_network().await
+}
+
+async fn flap_partitions(harness: &mut Harness, node_count: usize) -> Result<()> {
+    for round in 0..6 {
+        if round > 0 {
+            harness.apply_fault(Fault::Heal)?;
+            harness.sleep_randomly(0.5..5.0).await;
+        }
+        let (side, _) = harness.split_nodes(if round % 3 == 1 { node_count * 3 / 10 } else { node_count / 2 });
+        harness.partition_network(&side, round == 2)?;
+        harness.sleep_randomly(2.0..12.0).await;
+    }
+    harness.heal_network().await
+}
+
+async fn restore_old_disk(harness: &mut Harness) -> Result<()> {
+    let (node, _) = harness.split_nodes(1);
+    let directory = harness.devnet.manifest().nodes[node[0]].data_directory.clone();
+    let backup = directory.with_extension("backup");
+    harness.kill_nodes(&node)?;
+    run_command(Command::new("cp").arg("-a").args([&directory, &backup])).await?;
+    harness.recover_nodes(&node, &[]).await?;
+    harness.expect_progress(&node, Duration::ZERO).await?;
+    harness.kill_nodes(&node)?;
+    fs::remove_dir_all(&directory)?;
+    fs::rename(backup, directory)?;
+    harness.replaced_disks.extend(&node);
+    harness.recover_nodes(&node, &[]).await
+}
+
+async fn erase_disk(harness: &mut Harness) -> Result<()> {
+    let (node, _) = harness.split_nodes(1);
+    harness.expect_progress(&node, Duration::from_secs(30)).await?;
+    harness.kill_nodes(&node)?;
+    fs::remove_dir_all(&harness.devnet.manifest().nodes[node[0]].data_directory)?;
+    harness.replaced_disks.extend(&node);
+    harness.recover_nodes(&node, &[]).await
+}
+
+fn measure_last_segment(data_directory: &Path) -> Result<u64> {
+    let entries = fs::read_dir(data_directory.join("log"))?.collect::<Result<Vec<_>, _>>()?;
+    let segments = entries.iter().map(fs::DirEntry::path).filter(|path| path.extension() == Some("log".as_ref()));
+    Ok(segments.max().context("the node has no log segment")?.metadata()?.len())
+}
+
+/// Runs a node with space for 15 s of load, then with no space, then without a limit.
+async fn fill_disk(harness: &mut Harness, rate: f64) -> Result<()> {
+    let (node, others) = harness.split_nodes(1);
+    harness.kill_nodes(&node)?;
+    let used_bytes = measure_last_segment(&harness.devnet.manifest().nodes[node[0]].data_directory)?;
+    let limit_bytes = (used_bytes as f64 + 15.0 * rate * TRANSFER_BYTES).min(0.9 * SEGMENT_BYTES);
+    // With SIGXFSZ ignored, a write is cut at the limit and the next one fails, as on a full disk.
+    let script = format!("trap '' XFSZ; ulimit -f {}; exec \"$@\"", limit_bytes as u64 / 512);
+    for _ in 0..2 {
+        harness.devnet.spawn_node(node[0], &["sh", "-c", &script, "sh"])?;
+        harness.expect_failure_exit(node[0], "File too large").await?;
+    }
+    harness.expect_progress(&others, Duration::ZERO).await?;
+    harness.recover_nodes(&node, &[]).await
+}
+
+async fn step_clock(harness: &mut Harness) -> Result<()> {
+    let (node, _) = harness.split_nodes(1);
+    let clock = ClockShim::compile(harness.devnet.directory()).await?;
+    harness.kill_nodes(&node)?;
+    harness.recover_nodes(&node, &["env", &clock.environment[0], &clock.environment[1]]).await?;
+    for seconds in [300, -300] {
+        harness.log_step(&format!("Clock offset {seconds} s on {node:?}"));
+        clock.set_offset(seconds)?;
+        harness.expect_progress(&harness.list_nodes(), Duration::from_secs(12)).await?;
+        clock.check_applied_offset()?;
+    }
+    harness.log_step(&format!("Clock offset 0 s on {node:?}"));
+    clock.set_offset(0)?;
+
+    // With the largest tolerated number of other nodes down, finality needs this node to count as timely again.
+    let mut others = harness.list_nodes();
+    let tolerated_count = (others.len() - 1) / 3;
+    others.remove(node[0]);
+    let (killed, running) = others.split_at(tolerated_count);
+    harness.kill_nodes(killed)?;
+    harness.expect_progress(running, Duration::from_secs(15)).await?;
+    harness.recover_nodes(killed, &[]).await
+}
+
+async fn restart_below_pruned_height(harness: &mut Harness, rate: f64) -> Result<()> {
+    let (node, others) = harness.split_nodes(1);
+    let tip_height = harness.devnet.create_client(node[0])?.get_status().await?.tip_height;
+    harness.kill_nodes(&node)?;
+    let timeout = Duration::from_secs_f64(2.0 * SEGMENT_BYTES / (rate * TRANSFER_BYTES)) + RECOVERY_TIMEOUT;
+    let pruning =
+        harness.wait_until(&others, Instant::now() + timeout, |status| status.first_stored_height > tip_height);
+    pruning.await.with_context(|| format!("height {tip_height} is not pruned within {timeout:.0?}"))?;
+    harness.recover_nodes(&node, &[]).await?;
+    // Both a pruned log and an installed snapshot must survive a restart.
+    for index in [node[0], others[0]] {
+        harness.kill_nodes(&[index])?;
+        harness.recover_nodes(&[index], &[]).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,35 @@
+//! A short, seeded part of the fault suite.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+fn assert_scenario_passes(scenario: &str) {
+    let arguments = ["fault-suite", "--nodes=4", "--rate=200", "--seed=1", "--json", "--scenario", scenario];
+    let output = Command::new(env!("CARGO_BIN_EXE_nilvara")).args(arguments).output().unwrap();
+    let [stdout, stderr] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert!(output.status.success(), "{stderr}\n{stdout}");
+    let summary: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert_eq!(summary["passed_count"], 1);
+    assert_eq!(summary["scenarios"][0]["history"]["verdict"], "passed");
+}
+
+#[test]
+fn equal_partition_withholds_finality_and_heals() {
+    assert_scenario_passes("partition-half");
+}
+
+#[test]
+fn final_transfers_survive_killing_all_nodes() {
+    assert_scenario_passes("kill-all");
+}
+
+#[test]
+fn node_with_an_old_disk_catches_up() {
+    assert_scenario_passes("old-disk");
+}
+
+#[test]
+fn node_with_a_full_disk_stops_and_recovers() {
+    assert_scenario_passes("full-disk");
+}
