@@ -80,7 +80,7 @@ pub struct Finality {
     own_index: Option<SignerIndex>,
     pool: AttestationPool,
     tie_breaks: TieBreaks,
-    /// The last height for which the tie-break signer was drawn.
+    /// The greatest height for which the tie-break signer was drawn.
     drawn_height: Option<u64>,
     progress: Progress,
 

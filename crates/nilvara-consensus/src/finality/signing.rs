@@ -50,11 +50,13 @@ pub(super) struct Progress {
     /// `None` if the previous epoch ended in a stall, and nothing has risen since.
     advanced_at: Option<Duration>,
     stalled_at: Option<Duration>,
+    /// The last tie-break that this signer followed, and when its certificate is overdue.
+    followed_tie_break: Option<(BlockId, Duration)>,
 }
 
 impl Progress {
     pub fn new(now: Now) -> Self {
-        Self { heights: (0, 0), advanced_at: Some(now.monotonic), stalled_at: None }
+        Self { heights: (0, 0), advanced_at: Some(now.monotonic), stalled_at: None, followed_tie_break: None }
     }
 
     /// A stall within the last `timeout` continues, because the new epoch discards the root that ended it.
@@ -93,14 +95,32 @@ impl Finality {
         (rules.is_resumed() && self.own_index.is_some() && !self.is_syncing && !self.is_halted).then_some(rules)
     }
 
+    /// Returns whether a stall of the last 2Δ continues, because a tie-break names a higher rival of the root. Signers
+    /// that have prepared the rival can commit nothing until the root passes its height. See `journal/tie-break.md`.
+    fn extend_stall(&mut self, now: Now, chain: &impl ChainView, root: BlockId) -> bool {
+        let is_recent = |time| now.monotonic <= time + 2 * self.timeouts.delay_bound;
+        let mut higher_blocks = self.tie_breaks.list_blocks().take_while(|block| block.height > root.height);
+        let is_stalled = self.progress.stalled_at.is_some_and(is_recent)
+            && higher_blocks.any(|block| is_validated(chain, block) && !is_descendant(chain, block, root));
+        if is_stalled {
+            self.progress.stalled_at = Some(now.monotonic);
+        }
+        is_stalled
+    }
+
     pub(super) fn sign_blocks(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         let [root, confirmed, tip] =
             [self.find_root(chain), chain.get_confirmed_tip(), chain.get_tip()].map(|hash| resolve_block(chain, hash));
-        let is_stalled = self.progress.detect_stall(now, root.height, confirmed.height, self.timeouts.stall);
+        let is_stalled = self.progress.detect_stall(now, root.height, confirmed.height, self.timeouts.stall)
+            || self.extend_stall(now, chain, root);
         let is_timely = self.monitor.find_suspension_reason().is_none();
         let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else { return };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
-        if is_stalled && tip.height > root.height {
+        // Naming a rival of a tie-break whose certificate is still forming would split the signers.
+        let contradicts_tip = |(block, overdue_at)| {
+            now.monotonic <= overdue_at && is_descendant(chain, block, root) && !is_descendant(chain, tip, block)
+        };
+        if is_stalled && tip.height > root.height && !self.progress.followed_tie_break.is_some_and(contradicts_tip) {
             self.name_tie_break(now, tip, effects);
         }
 
@@ -116,6 +136,9 @@ impl Finality {
                 && is_descendant(chain, block, root)
                 && (is_descendant(chain, block, confirmed) || is_descendant(chain, confirmed, block))
         });
+        if let Some(block) = tie_break_block {
+            self.progress.followed_tie_break = Some((block, now.monotonic + 2 * self.timeouts.delay_bound));
+        }
         let prepares = (supported_blocks.filter(|&block| is_validated(chain, block)).take(MAX_SIGNED_AT_ONCE))
             .chain(confirmed_blocks.take(MAX_SIGNED_AT_ONCE))
             .chain(tie_break_block)
@@ -171,9 +194,10 @@ impl Finality {
     }
 
     fn name_tie_break(&mut self, now: Now, tip: BlockId, effects: &mut Vec<Effect>) {
-        let is_new_height = self.drawn_height.replace(tip.height) != Some(tip.height);
+        let is_new_height = Some(tip.height) > self.drawn_height;
+        self.drawn_height = self.drawn_height.max(Some(tip.height));
         if is_new_height
-            && self.tie_breaks.is_useful(tip.height, tip.height)
+            && self.tie_breaks.is_useful(tip, tip.height)
             && draw_tie_break_signer(&self.checkpoint, tip.height) == Some(self.keyring.public_key())
         {
             let boundary = self.checkpoint.boundary;

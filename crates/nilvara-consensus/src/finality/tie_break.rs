@@ -1,6 +1,6 @@
 //! The tie-break: during a stall, one signer per height names the block to prepare.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use nilvara_types::{Checkpoint, Domain, Hash, PublicKey, TieBreak};
 
@@ -8,6 +8,8 @@ use super::BlockId;
 
 /// A tie-break is accepted only within this many heights of the node's tip.
 const MAX_TIP_DISTANCE: u64 = 8;
+/// A second tie-break of one height shows which rival the other signers may have prepared.
+const MAX_TIE_BREAKS_PER_HEIGHT: usize = 2;
 
 /// Returns the signer that names the block at `height`, drawn by weight from the epoch's boundary hash. `None` if the
 /// table has no weight.
@@ -21,25 +23,33 @@ pub fn draw_tie_break_signer(checkpoint: &Checkpoint, height: u64) -> Option<Pub
     })
 }
 
-/// The first verified tie-break of each height near the tip.
+/// The blocks that verified tie-breaks near the tip name.
 #[derive(Default)]
-pub(super) struct TieBreaks(BTreeMap<u64, Hash>);
+pub(super) struct TieBreaks(BTreeSet<BlockId>);
+
+impl From<&TieBreak> for BlockId {
+    fn from(tie_break: &TieBreak) -> Self {
+        Self { height: tie_break.height, hash: tie_break.block }
+    }
+}
 
 impl TieBreaks {
-    pub fn is_useful(&self, height: u64, tip_height: u64) -> bool {
-        height.abs_diff(tip_height) <= MAX_TIP_DISTANCE && !self.0.contains_key(&height)
+    pub fn is_useful(&self, block: BlockId, tip_height: u64) -> bool {
+        block.height.abs_diff(tip_height) <= MAX_TIP_DISTANCE
+            && !self.0.contains(&block)
+            && self.0.iter().filter(|named| named.height == block.height).count() < MAX_TIE_BREAKS_PER_HEIGHT
     }
 
     pub fn insert_tie_break(&mut self, tie_break: &TieBreak) {
-        self.0.insert(tie_break.height, tie_break.block);
+        self.0.insert(tie_break.into());
     }
 
     pub fn prune_below(&mut self, final_height: u64, tip_height: u64) {
-        self.0.retain(|&height, _| height > final_height && height + MAX_TIP_DISTANCE >= tip_height);
+        self.0.retain(|block| block.height > final_height && block.height + MAX_TIP_DISTANCE >= tip_height);
     }
 
     /// Returns the named blocks by descending height.
     pub fn list_blocks(&self) -> impl Iterator<Item = BlockId> {
-        self.0.iter().rev().map(|(&height, &hash)| BlockId { height, hash })
+        self.0.iter().rev().copied()
     }
 }

@@ -148,7 +148,7 @@ impl Finality {
             SignedMessage::TieBreak(tie_break) => {
                 tie_break.boundary == self.checkpoint.boundary
                     && tie_break.height > self.history.get_height()
-                    && self.tie_breaks.is_useful(tie_break.height, self.tip_height)
+                    && self.tie_breaks.is_useful(tie_break.into(), self.tip_height)
             }
             SignedMessage::Heartbeat(heartbeat) => {
                 self.checkpoint.table.find_index(&heartbeat.key).is_some_and(|index| {

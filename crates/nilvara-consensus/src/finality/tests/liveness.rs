@@ -127,6 +127,21 @@ fn attacker_that_equivocates_in_its_tie_break_turns_costs_only_those_turns() {
 }
 
 #[test]
+fn stall_continues_while_a_tie_break_names_a_higher_rival_of_the_root() {
+    for has_rival in [false, true] {
+        let mut cluster = build_balanced_cluster(4, EngineOptions::default());
+        // The tie-break of height 12 moves the root.
+        cluster.run_for(13_000);
+        let root = cluster.nodes[0].finality.find_root(&cluster.nodes[0].chain);
+        let rival = cluster.branch_tips.iter().find(|tip| tip.parent() != root).unwrap();
+        let tie_break = build_tie_break(&Checkpoint::from_genesis(&cluster.genesis), rival.into());
+        (0..4).filter(|_| has_rival).for_each(|index| cluster.inject_message(index, tie_break.clone()));
+        cluster.run_for(3_000);
+        assert_eq!(cluster.nodes[0].finality.find_root(&cluster.nodes[0].chain) != root, has_rival);
+    }
+}
+
+#[test]
 fn tie_break_never_overrides_a_confirmed_block() {
     let mut cluster = build_balanced_cluster(7, EngineOptions::default());
     let checkpoint = Checkpoint::from_genesis(&cluster.genesis);
