@@ -15,9 +15,9 @@ pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result
 
 fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
     let plain = match (normalize_decimal(text, '.'), normalize_decimal(text, ',')) {
-        // `1.250` is how a currency with three decimals is normally written.
-        (Some(point), Some(comma)) if point != comma && !(point == text && currency.decimals == 3) => {
-            let cause = format!("{text:?} is ambiguous; write {comma} or {}", point + "0");
+        (Some(point), Some(comma)) if point != comma => {
+            let (integer, decimal) = if point.contains('.') { (comma, point) } else { (point, comma) };
+            let cause = format!("{text:?} is ambiguous; write {integer} or {decimal}0");
             return Err(ParseError::new("amount", cause));
         }
         (point, comma) => point.or(comma),
@@ -53,15 +53,18 @@ mod tests {
             assert_eq!(parse_with_decimals(2, text), Ok(123_450), "{text}");
         }
         assert_eq!(parse_with_decimals(0, "1,000,000"), Ok(1_000_000));
-        assert_eq!(parse_with_decimals(3, "1.250"), Ok(1_250));
+        assert_eq!(parse_with_decimals(3, "1.2500"), Ok(1_250));
         assert_eq!(parse_with_decimals(6, "0,125"), Ok(125_000));
         assert_eq!(parse_with_decimals(2, "90071992547409.93"), Ok((1 << 53) + 1));
     }
 
     #[test]
     fn ambiguous_and_malformed_amounts_are_refused() {
-        for (decimals, text) in [(2, "1,000"), (2, "1.000"), (0, "12.000"), (3, "1,250"), (6, "1.250")] {
+        for (decimals, text) in [(2, "1,000"), (2, "1.000"), (0, "12.000"), (3, "1,250"), (3, "1.250"), (6, "1.250")] {
             assert!(parse_with_decimals(decimals, text).unwrap_err().contains("ambiguous"), "{text}");
+        }
+        for text in ["1,234", "1.234"] {
+            assert!(parse_with_decimals(3, text).unwrap_err().ends_with("write 1234 or 1.2340"), "{text}");
         }
         for text in ["", "-5", "1e3", "1,23.4", "1.2.3", "1,234 567.0", "$5", "5.", "0.001", "184467440737095516.16"] {
             assert!(parse_with_decimals(2, text).is_err(), "{text}");

@@ -7,7 +7,7 @@ use std::{
 
 use nilvara_types::{GENESIS_VERSION, Genesis, OpeningBalance, compute_opening_balances_hash, encode};
 
-use crate::{FileError, access_file};
+use crate::{FileError, access_file, strip_byte_order_mark};
 
 /// Returns `genesis_path` with the extension `balances`.
 pub fn get_balances_path(genesis_path: &Path) -> PathBuf {
@@ -22,7 +22,7 @@ pub fn write_genesis(path: &Path, genesis: &Genesis, balances: &[OpeningBalance]
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
     access_file(path, || {
-        let genesis: Genesis = serde_json::from_slice(&fs::read(path)?)?;
+        let genesis: Genesis = serde_json::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
         if genesis.version != GENESIS_VERSION {
             return Err(format!("genesis version is {}, expected {GENESIS_VERSION}", genesis.version).into());
         }

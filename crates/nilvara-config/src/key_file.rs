@@ -10,7 +10,7 @@ use std::{
 use nilvara_types::{PublicKey, SecretKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{FileError, access_file};
+use crate::{FileError, access_file, strip_byte_order_mark};
 
 const KEY_FILE_VERSION: u32 = 1;
 
@@ -41,7 +41,7 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
         if mode & 0o077 != 0 {
             return Err(format!("key file has mode {mode:o}, so other users can access it; run chmod 600 on it").into());
         }
-        let content: KeyFile = serde_json::from_str(&io::read_to_string(file)?)
+        let content: KeyFile = serde_json::from_str(strip_byte_order_mark(&io::read_to_string(file)?))
             .map_err(|error| format!("not a key file: invalid JSON at line {}", error.line()))?;
         if content.version != KEY_FILE_VERSION {
             return Err(format!("key file version is {}, expected {KEY_FILE_VERSION}", content.version).into());

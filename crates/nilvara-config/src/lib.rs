@@ -26,6 +26,11 @@ pub struct FileError {
     pub cause: String,
 }
 
+/// Some Windows editors start UTF-8 text with a byte order mark.
+fn strip_byte_order_mark(text: &str) -> &str {
+    text.trim_start_matches('\u{feff}')
+}
+
 /// Runs `operation`, and attaches `path` to its error.
 fn access_file<T>(
     path: &Path,

@@ -10,7 +10,8 @@ const MAX_FILE_BYTES: u64 = 1 << 30;
 const SEPARATORS: [u8; 3] = *b",;\t";
 /// The header must be among this many non-empty rows at the top of the file.
 const HEADER_SEARCH_ROW_COUNT: usize = 20;
-const MAX_REPORTED_ERROR_COUNT: usize = 20;
+/// An error lists at most this many invalid rows, and counts the others.
+pub const MAX_REPORTED_ERROR_COUNT: usize = 1_000;
 
 /// One data row of a table.
 pub struct TableRow<'a> {

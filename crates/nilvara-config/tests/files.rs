@@ -151,3 +151,21 @@ fn invalid_config_names_the_cause() {
         assert_error(NodeConfig::read(&path), &path, expected_cause);
     }
 }
+
+#[test]
+fn byte_order_mark_is_accepted() {
+    let add_mark = |path: &Path| fs::write(path, format!("\u{feff}{}", fs::read_to_string(path).unwrap())).unwrap();
+    let ((_directory, path), key) = (create_path("file"), SecretKey::generate());
+    write_key_file(&path, &key).unwrap();
+    add_mark(&path);
+    assert_eq!(read_key_file(&path).unwrap().to_seed(), key.to_seed());
+
+    let (genesis, balances) = create_genesis(Profile::Fast);
+    write_genesis(&path, &genesis, &balances).unwrap();
+    add_mark(&path);
+    assert_eq!(read_genesis(&path).unwrap(), genesis);
+
+    fs::write(&path, MINIMAL_CONFIG).unwrap();
+    add_mark(&path);
+    assert_eq!(NodeConfig::read(&path).unwrap().hash_rate, 100.0);
+}
