@@ -3,7 +3,7 @@
 use nilvara_api::{ApiError, ErrorCode};
 use nilvara_types::{NetworkId, ParseError, TransactionFormatError};
 
-use crate::{FIRST_EXCHANGE_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError};
+use crate::{FIRST_BULK_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -19,7 +19,7 @@ pub enum Error {
     Receipt(#[from] ReceiptError),
     #[error(transparent)]
     Offer(#[from] OfferError),
-    #[error("lane is {0}, expected less than {FIRST_EXCHANGE_LANE}; higher lanes are reserved for exchanges")]
+    #[error("lane is {0}, expected less than {FIRST_BULK_LANE}; higher lanes are for bulk payments and exchanges")]
     ReservedLane(u16),
     #[error(
         "lane {lane} lacks {length} sequence numbers, over the limit of {MAX_GAP_LENGTH} to fill; use another lane"

@@ -17,6 +17,7 @@ mod client;
 mod error;
 mod exchange;
 mod follower;
+mod history;
 mod node_client;
 mod receipt;
 mod settlement;

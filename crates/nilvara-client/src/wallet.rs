@@ -18,6 +18,9 @@ use tokio::time::{Instant, sleep};
 
 use crate::{Client, Error, FIRST_EXCHANGE_LANE, RequestError, SettlementError, SettlementProgress, WaitOptions};
 
+pub const BULK_LANE_COUNT: u16 = 1_024;
+/// The lanes from here up to the exchange lanes are reserved for bulk payments.
+pub const FIRST_BULK_LANE: u16 = FIRST_EXCHANGE_LANE - BULK_LANE_COUNT;
 /// The largest number of missing sequence numbers that a wallet fills. Each costs one fee.
 pub const MAX_GAP_LENGTH: u64 = 1 << 16;
 const DEFAULT_VALIDITY: Duration = Duration::from_secs(3_600);
@@ -42,7 +45,7 @@ pub struct Wallet {
 impl Wallet {
     /// Continues `lane` after every transaction that the reachable nodes know, final or pending.
     pub async fn open(client: Client, key: SecretKey, lane: u16) -> Result<Self, Error> {
-        if lane >= FIRST_EXCHANGE_LANE {
+        if lane >= FIRST_BULK_LANE {
             return Err(Error::ReservedLane(lane));
         }
         let state = client.get_lane_state(&key.public_key(), lane).await?;

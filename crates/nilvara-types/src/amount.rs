@@ -42,8 +42,13 @@ impl Currency {
 
     /// Formats minor units as a decimal in major units.
     pub fn format_amount(&self, amount: Amount) -> String {
+        self.format_total(amount.into())
+    }
+
+    /// Like [`Self::format_amount`], for a sum or difference of amounts.
+    pub fn format_total(&self, total: i128) -> String {
         let decimals = usize::from(self.decimals);
-        let mut text = format!("{amount:0width$}", width = decimals + 1);
+        let mut text = format!("{total:0width$}", width = decimals + 1 + usize::from(total < 0));
         if decimals > 0 {
             text.insert(text.len() - decimals, '.');
         }

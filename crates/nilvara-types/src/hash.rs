@@ -36,6 +36,7 @@ pub enum Domain {
     Checkpoint = 22,
     LedgerChunk = 23,
     Heartbeat = 30,
+    BulkPaymentLane = 40,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

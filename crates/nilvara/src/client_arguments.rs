@@ -5,7 +5,26 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result};
 use nilvara_api::MIN_RISK;
 use nilvara_client::{Client, WaitOptions};
+use nilvara_config::read_key_file;
 use nilvara_testbed::Manifest;
+use nilvara_types::PublicKey;
+
+#[derive(clap::Args)]
+pub struct AccountArguments {
+    /// The account's address.
+    #[arg(required_unless_present = "key_file", conflicts_with = "key_file")]
+    address: Option<PublicKey>,
+    /// Takes the address from a key file.
+    #[arg(long = "key", value_name = "FILE")]
+    key_file: Option<PathBuf>,
+}
+
+impl AccountArguments {
+    pub fn read_address(&self) -> Result<PublicKey> {
+        let key = self.key_file.as_deref().map(read_key_file).transpose()?;
+        Ok(key.map(|key| key.public_key()).or(self.address).expect("clap requires one of the two"))
+    }
+}
 
 #[derive(clap::Args)]
 pub struct NodeArguments {

@@ -14,12 +14,15 @@ mod commands {
     pub mod key;
     pub mod load;
     pub mod node;
+    pub mod pay;
     pub mod receipt;
     pub mod risk;
     pub mod simulate;
+    pub mod statement;
     pub mod status;
     pub mod transfer;
 }
+mod csv_output;
 mod files;
 mod outcome;
 mod output;
@@ -54,6 +57,10 @@ enum Command {
     Genesis(commands::genesis::Arguments),
     /// Sends one transfer, and waits until it is final.
     Transfer(commands::transfer::Arguments),
+    /// Pays the rows of a CSV file, each at most once.
+    Pay(commands::pay::Arguments),
+    /// Exports an account's history as CSV.
+    Statement(commands::statement::Arguments),
     /// Prints the status of a node or of a transaction.
     Status(commands::status::Arguments),
     /// Prints the final balances of an account.
@@ -86,6 +93,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
         Command::Transfer(arguments) => commands::transfer::run(arguments),
+        Command::Pay(arguments) => commands::pay::run(arguments),
+        Command::Statement(arguments) => commands::statement::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Balance(arguments) => commands::balance::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),

@@ -42,7 +42,7 @@ pub struct Arguments {
     /// repeating the command never pays twice.
     #[arg(long, value_name = "FILE")]
     transaction_file: Option<PathBuf>,
-    /// Systems that share a key each need their own lane, from 0 to 32767.
+    /// Systems that share a key each need their own lane, from 0 to 31743.
     #[arg(long, default_value_t = 0)]
     lane: u16,
     /// How long the transaction can settle. After that a block can only reject it.

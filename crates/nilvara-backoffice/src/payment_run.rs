@@ -1,0 +1,212 @@
+//! Settles each payment of a file at most once, with no local state.
+//!
+//! A payment's identity fixes its lane. A run signs only the next sequence number of a lane, and only after it has read
+//! every earlier transaction of that lane from the final history. The ledger accepts one transaction per sequence
+//! number, so each transaction is a compare-and-swap on its lane. See `journal/bulk-payments.md`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use foldhash::{HashMap, HashSet};
+use nilvara_api::{Account, Cursor, Event, Reason, Status, TransactionStatus, TransferKind};
+use nilvara_client::{Client, WaitOptions};
+use nilvara_config::MAX_REPORTED_ERROR_COUNT;
+use nilvara_types::{MAX_OPERATIONS, NATIVE_ASSET, Operation, SecretKey, Transaction, TransactionBody};
+use tokio::time::Instant;
+
+use crate::{PaymentFile, PaymentResult, PaymentStatus, reference::PaymentKey};
+
+/// How long a transaction of an interrupted run can still settle.
+const VALIDITY: Duration = Duration::from_secs(600);
+
+pub struct PaymentRun {
+    client: Client,
+    key: SecretKey,
+    file: PaymentFile,
+    from_height: u64,
+    /// The history has been read up to this cursor, which lies after `account.height`.
+    cursor: Cursor,
+    account: Account,
+    /// The number of the sender's transactions that the history has shown, by lane.
+    transaction_counts: HashMap<u16, u64>,
+}
+
+impl PaymentRun {
+    /// Marks the payments that the history from `from_height` on contains, and checks the balances. Sends nothing.
+    pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, from_height: u64) -> Result<Self> {
+        let account = client.get_account(&key.public_key()).await?;
+        let next_height = account.height + 1;
+        ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
+        let cursor = Cursor::from_height(from_height);
+        let mut run = Self { client, key, file, from_height, cursor, account, transaction_counts: HashMap::default() };
+        run.read_history().await?;
+        run.check_balances()?;
+        Ok(run)
+    }
+
+    pub fn file(&self) -> &PaymentFile {
+        &self.file
+    }
+
+    /// Pays every unpaid payment. `report_progress` receives estimates of the numbers of accepted payments and of
+    /// payments with an outcome. After an error, pending payments may still settle.
+    pub async fn settle_payments(
+        &mut self,
+        options: WaitOptions,
+        mut report_progress: impl FnMut(usize, usize),
+    ) -> Result<()> {
+        let start_time = Instant::now();
+        let get_timeout = || options.timeout.saturating_sub(start_time.elapsed());
+        while self.file.count_payments(PaymentStatus::Unpaid) > 0 {
+            let closed_count = self.file.payments.len() - self.file.count_payments(PaymentStatus::Unpaid);
+            let (transactions, batches) = self.sign_round().await?;
+            let round_count: usize = batches.iter().map(Vec::len).sum();
+            let estimate_count = |transaction_count| closed_count + round_count * transaction_count / batches.len();
+            let round_options = WaitOptions { timeout: get_timeout(), max_risk: None };
+            let settlement = self.client.settle_transactions(&transactions, round_options, |progress| {
+                report_progress(estimate_count(progress.accepted_count), estimate_count(progress.outcome_count));
+            });
+            let result = settlement.await;
+            for (indexes, status) in batches.iter().zip(result.as_ref().unwrap_or_else(|error| &error.statuses)) {
+                indexes.iter().for_each(|&index| self.file.payments[index].result = convert_status(status));
+            }
+            result?;
+            if self.file.count_payments(PaymentStatus::Unpaid) > 0 {
+                self.account = self.client.get_account(&self.account.address).await?;
+                self.read_history().await?;
+            }
+        }
+        if options.max_risk.is_some() {
+            self.wait_for_risk(WaitOptions { timeout: get_timeout(), ..options }).await?;
+        }
+        Ok(())
+    }
+
+    /// Signs one transaction for each lane with unpaid payments, and returns the payment indexes of each.
+    pub async fn sign_round(&self) -> Result<(Vec<Transaction>, Vec<Vec<usize>>)> {
+        let expiry_height = self.client.compute_expiry_height(VALIDITY).await?;
+        let mut batches = BTreeMap::<u16, Vec<usize>>::new();
+        for (index, payment) in self.file.payments.iter().enumerate() {
+            if payment.result.status == PaymentStatus::Unpaid {
+                batches.entry(payment.lane).or_default().push(index);
+            }
+        }
+        let sequences: HashMap<_, _> = self.account.lanes.iter().map(|view| (view.lane, view.next_sequence)).collect();
+        let mut transactions = Vec::new();
+        for (&lane, indexes) in &mut batches {
+            indexes.truncate(MAX_OPERATIONS);
+            let sequence = sequences.get(&lane).copied().unwrap_or_default();
+            let read_count = self.transaction_counts.get(&lane).copied().unwrap_or_default();
+            ensure!(
+                read_count >= sequence || self.from_height > 1,
+                "the node's history lists {read_count} transactions of lane {lane}, expected {sequence}"
+            );
+            let transfers = indexes.iter().map(|&index| self.file.payments[index].transfer.clone());
+            let operations = transfers.map(Operation::Transfer).collect();
+            let fee = self.client.genesis().operation_fee.saturating_mul(indexes.len() as u64);
+            let body = TransactionBody { sender: self.account.address, lane, sequence, expiry_height, fee, operations };
+            transactions.push(body.sign(self.client.network_id(), &self.key)?);
+        }
+        Ok((transactions, batches.into_values().collect()))
+    }
+
+    async fn read_history(&mut self) -> Result<()> {
+        let (client, address, mut errors) = (self.client.clone(), self.account.address, BTreeMap::new());
+        let scan = client.scan_history(&address, self.cursor, self.account.height, |event| {
+            if event.sender == address {
+                self.record_event(&event, &mut errors);
+            }
+            anyhow::Ok(())
+        });
+        self.cursor = scan.await.context("cannot read the account's history, which shows the rows that are paid")?;
+        let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
+        let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
+        ensure!(errors.is_empty(), "earlier payments contradict {} of the rows:{lines}", errors.len());
+        Ok(())
+    }
+
+    /// `errors` collects, by row number, the payments that resemble a transfer of `event` without being equal to it.
+    fn record_event(&mut self, event: &Event, errors: &mut BTreeMap<usize, String>) {
+        *self.transaction_counts.entry(event.lane).or_default() += 1;
+        let (genesis, height) = (self.client.genesis(), event.position.height);
+        let transfers = event.transfers.iter().filter(|transfer| transfer.kind == TransferKind::Transfer);
+        for transfer in transfers.filter(|_| event.status == Status::Final) {
+            let (reference, key) = (&transfer.reference, PaymentKey::new(transfer.recipient, &transfer.reference));
+            let asset = genesis.find_asset(&transfer.asset);
+            if let Some(&index) = self.file.indexes.get(&key) {
+                let payment = &mut self.file.payments[index];
+                if payment.result.status.is_settled() {
+                    continue;
+                }
+                if (asset, transfer.amount) == (Some(payment.transfer.asset), payment.transfer.amount) {
+                    errors.remove(&payment.row_number);
+                    payment.result = PaymentResult {
+                        status: PaymentStatus::AlreadyPaid,
+                        reason: None,
+                        transaction_id: Some(event.id),
+                        height: Some(height),
+                        risk: Some(event.risk.risk),
+                    };
+                } else {
+                    let cause = format!(
+                        "reference {reference:?} was paid to this recipient at height {height} with another amount or \
+                         asset; restore the row, or use a new reference for an additional payment"
+                    );
+                    errors.insert(payment.row_number, cause);
+                }
+            } else if let Some(&index) = key.truncate_digits().and_then(|key| self.file.indexes.get(&key)) {
+                let payment = &self.file.payments[index];
+                if !payment.result.status.is_settled() && payment.transfer.amount == transfer.amount {
+                    let cause = format!(
+                        "the reference looks like {reference:?}, paid at height {height}, after a spreadsheet dropped \
+                         its last digits; restore them, or add a prefix for an additional payment"
+                    );
+                    errors.insert(payment.row_number, cause);
+                }
+            }
+        }
+    }
+
+    fn check_balances(&self) -> Result<()> {
+        let genesis = self.client.genesis();
+        let mut totals = self.file.sum_amounts(genesis, PaymentStatus::Unpaid);
+        totals[usize::from(NATIVE_ASSET)] +=
+            i128::from(genesis.operation_fee) * self.file.count_payments(PaymentStatus::Unpaid) as i128;
+        let mut shortfalls = Vec::new();
+        for (currency, total) in genesis.currencies.iter().zip(totals) {
+            let balance = self.account.balances.get(&currency.code).copied().unwrap_or_default();
+            if total > balance.into() {
+                let (total, balance) = (currency.format_total(total), currency.format_amount(balance));
+                shortfalls.push(format!("{total} {}, but the balance is {balance}", currency.code));
+            }
+        }
+        ensure!(shortfalls.is_empty(), "insufficient funds: the unpaid rows and fees need {}", shortfalls.join("; "));
+        Ok(())
+    }
+
+    async fn wait_for_risk(&mut self, options: WaitOptions) -> Result<()> {
+        let ids: HashSet<_> = self.file.payments.iter().filter_map(|payment| payment.result.transaction_id).collect();
+        let statuses = self.client.wait_for_outcomes(&Vec::from_iter(ids), options).await?;
+        let risks: HashMap<_, _> = statuses.iter().map(|status| (status.id, convert_status(status).risk)).collect();
+        for payment in &mut self.file.payments {
+            payment.result.risk = payment.result.transaction_id.and_then(|id| risks[&id]);
+        }
+        Ok(())
+    }
+}
+
+fn convert_status(transaction: &TransactionStatus) -> PaymentResult {
+    let status = match (transaction.status, transaction.reason) {
+        (Status::Rejected, Some(Reason::Conflict | Reason::Expired)) => return PaymentResult::UNPAID,
+        (Status::Rejected, _) => PaymentStatus::Rejected,
+        (Status::Final, _) => PaymentStatus::Paid,
+        (Status::Pending | Status::Unknown, _) => PaymentStatus::Pending,
+    };
+    PaymentResult {
+        status,
+        reason: transaction.reason,
+        transaction_id: Some(transaction.id),
+        height: transaction.position.map(|position| position.height),
+        risk: transaction.risk.as_ref().map(|risk| risk.risk),
+    }
+}

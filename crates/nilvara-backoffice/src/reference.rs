@@ -1,0 +1,145 @@
+//! Payment references, and the ways in which a spreadsheet rewrites them.
+
+use std::borrow::Cow;
+
+use nilvara_client::{BULK_LANE_COUNT, FIRST_BULK_LANE};
+use nilvara_types::{Domain, Hash, MAX_REFERENCE_BYTES, PublicKey};
+
+/// A spreadsheet replaces the later digits of a number with zeros.
+const SPREADSHEET_DIGIT_COUNT: usize = 15;
+const MONTH_NAMES: &str = "january february march april may june july august september october november december";
+
+/// The identity of a payment among those of one sender.
+///
+/// The normalization and the lane are a stored format: versions that differ in them can pay one row twice.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct PaymentKey {
+    recipient: PublicKey,
+    reference: String,
+}
+
+impl PaymentKey {
+    /// Ignores letter case, repeated whitespace, leading apostrophes and the leading zeros of a number.
+    pub fn new(recipient: PublicKey, reference: &str) -> Self {
+        let words: Vec<_> = reference.trim_start_matches(['\'', ' ']).split_whitespace().collect();
+        let reference = words.join(" ").to_lowercase();
+        let reference = if is_digits(&reference) { reference.trim_start_matches('0').into() } else { reference };
+        Self { recipient, reference }
+    }
+
+    /// Returns the key after a spreadsheet has dropped digits of the reference, if that differs from `self`.
+    pub fn truncate_digits(&self) -> Option<Self> {
+        let kept_digits = self.reference.get(..SPREADSHEET_DIGIT_COUNT).filter(|_| is_digits(&self.reference))?;
+        let reference = format!("{kept_digits:0<width$}", width = self.reference.len());
+        (reference != self.reference).then_some(Self { recipient: self.recipient, reference })
+    }
+
+    /// Returns the only lane in which this payment is ever signed.
+    pub fn compute_lane(&self) -> u16 {
+        let truncated = self.truncate_digits();
+        let Self { recipient, reference } = truncated.as_ref().unwrap_or(self);
+        let hash = Hash::compute(Domain::BulkPaymentLane, &(recipient, reference));
+        FIRST_BULK_LANE + (hash.get_prefix() % u64::from(BULK_LANE_COUNT)) as u16
+    }
+}
+
+/// Refuses a reference that cannot identify a payment once a spreadsheet has saved it.
+pub(crate) fn check_reference(reference: &str) -> Result<(), String> {
+    let cause = if reference.is_empty() {
+        "is empty; each payment needs a reference that is unique for its recipient".into()
+    } else if reference.len() > MAX_REFERENCE_BYTES {
+        format!("has {} bytes, the limit is {MAX_REFERENCE_BYTES}", reference.len())
+    } else if reference.contains(char::is_control) {
+        "contains a line break or another control character".into()
+    } else if is_decimal(reference) && reference.contains(['e', 'E']) {
+        "is in scientific notation; restore the original digits and format the column as text".into()
+    } else if !is_digits(reference) && (is_decimal(reference) || is_date(reference)) {
+        "reads as a date or a decimal, which a spreadsheet rewrites; use a form such as INV-2027-01".into()
+    } else {
+        return Ok(());
+    };
+    Err(format!("reference {:?} {cause}", format!("{reference:.MAX_REFERENCE_BYTES$}")))
+}
+
+/// How a CSV output file spells references.
+#[derive(Clone, Copy, Debug)]
+pub enum ReferenceFormat {
+    /// Adds one apostrophe before any reference that a spreadsheet could read as a formula, number, date or Boolean.
+    Spreadsheet,
+    Raw,
+}
+
+impl ReferenceFormat {
+    pub(crate) fn format_reference(self, reference: &str) -> Cow<'_, str> {
+        let is_text = reference.chars().next().is_none_or(char::is_alphabetic)
+            && !is_date(reference)
+            && !["true", "false"].iter().any(|word| reference.trim().eq_ignore_ascii_case(word));
+        if is_text || matches!(self, Self::Raw) { reference.into() } else { format!("'{reference}").into() }
+    }
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+fn is_decimal(text: &str) -> bool {
+    text.contains(|character: char| character.is_ascii_digit()) && text.replace(',', ".").parse::<f64>().is_ok()
+}
+
+/// Also matches times, fractions and percentages.
+fn is_date(text: &str) -> bool {
+    let is_month =
+        |part: &str| part.len() >= 3 && MONTH_NAMES.split(' ').any(|name| starts_with_ignoring_case(name, part));
+    let mut parts = text.split(|character: char| !character.is_alphanumeric()).filter(|part| !part.is_empty());
+    !text.starts_with(['\'', '#', '=', '@'])
+        && parts.clone().any(is_digits)
+        && parts.all(|part| if is_digits(part) { part.len() <= 4 } else { is_month(part) })
+}
+
+fn starts_with_ignoring_case(text: &str, prefix: &str) -> bool {
+    text.get(..prefix.len()).is_some_and(|start| start.eq_ignore_ascii_case(prefix))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_key(reference: &str) -> PaymentKey {
+        PaymentKey::new(PublicKey::default(), reference)
+    }
+
+    #[test]
+    fn spreadsheet_spellings_keep_the_key_or_the_lane() {
+        for (original, saved) in [("00123", "123"), ("00123", "'00123"), ("true", "TRUE"), ("a  b", "a\u{a0}b")] {
+            assert_eq!(create_key(original), create_key(saved));
+        }
+        assert_ne!(create_key("INV-01"), create_key("INV-1"));
+        let (original, saved) = (create_key("12345678901234567890"), create_key("12345678901234500000"));
+        assert_eq!(original.compute_lane(), saved.compute_lane());
+        assert_eq!(original.truncate_digits(), Some(saved));
+    }
+
+    #[test]
+    fn lane_assignment_is_stable() {
+        assert_eq!(create_key("Invoice 7").compute_lane(), 32_055);
+    }
+
+    #[test]
+    fn references_that_a_spreadsheet_rewrites_are_refused() {
+        for reference in ["", "1.23457E+19", "1,2E+11", "2027-01-05", "1/5", "May-27", "12345.10", "10:30", "a\nb"] {
+            assert!(check_reference(reference).is_err(), "{reference}");
+        }
+        for reference in ["007", "12345678901234567890", "INV-2027-01", "2027-000123", "May", "rent May 2027", "nan"] {
+            assert_eq!(check_reference(reference), Ok(()));
+        }
+    }
+
+    #[test]
+    fn output_references_stay_text() {
+        for reference in ["=1+1", "+1", "-1", "@A1", "\t=1", " =1", "007", "1E5", "May-27", "TRUE", "'a", "＝1"] {
+            assert_eq!(ReferenceFormat::Spreadsheet.format_reference(reference), format!("'{reference}"));
+            assert_eq!(ReferenceFormat::Raw.format_reference(reference), reference);
+        }
+        assert_eq!(ReferenceFormat::Spreadsheet.format_reference("invoice 7"), "invoice 7");
+    }
+}

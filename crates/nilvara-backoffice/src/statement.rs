@@ -1,0 +1,180 @@
+//! An account's history as rows whose changes add up to its balances.
+
+use std::{
+    io::Write,
+    ops::RangeInclusive,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result, ensure};
+use nilvara_api::{Cursor, Event, Reason, Status, TransferKind};
+use nilvara_client::Client;
+use nilvara_types::{Amount, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey};
+use serde::Serialize;
+
+use crate::{ReferenceFormat, payment_file::create_csv_writer};
+
+pub const MAX_STATEMENT_ROW_COUNT: usize = 5_000_000;
+/// The end of the year 9999, the last that RFC 3339 can express.
+const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
+
+/// All vectors of amounts are indexed by asset.
+pub struct Statement {
+    genesis: Genesis,
+    address: PublicKey,
+    heights: RangeInclusive<u64>,
+    events: Vec<Event>,
+    opening_balances: Vec<i128>,
+    vote_rewards: i128,
+    /// The height of the balances from which `opening_balances` was derived.
+    balance_height: u64,
+}
+
+/// One fee, or one side of a transfer.
+struct Entry<'a> {
+    kind: &'static str,
+    asset: usize,
+    amount: Amount,
+    /// The effect on the balance, which is 0 for a rejected transfer.
+    change: i128,
+    counterparty: Option<PublicKey>,
+    reference: &'a str,
+}
+
+#[derive(Default, Serialize)]
+struct StatementRow<'a> {
+    height: u64,
+    time: &'a str,
+    kind: &'a str,
+    status: Option<Status>,
+    reason: Option<Reason>,
+    asset: &'a str,
+    amount: &'a str,
+    change: &'a str,
+    balance: &'a str,
+    counterparty: Option<PublicKey>,
+    reference: &'a str,
+    risk: Option<f64>,
+    transaction_id: &'a str,
+}
+
+impl Statement {
+    /// The first bytes of every statement file, after any byte order mark.
+    pub const PREFIX: &str = r#""height","time","kind","#;
+
+    /// Reads the part of `heights` that is final. The opening balances are the current balances less every later
+    /// change. The history does not list vote rewards, so the native opening balance includes all of them.
+    pub async fn read(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Result<Self> {
+        let (genesis, account) = (client.genesis().clone(), client.get_account(&address).await?);
+        let (from_height, to_height) = (1.max(*heights.start()), account.height.min(*heights.end()));
+        ensure!(from_height <= to_height + 1, "from_height is {from_height}, but the statement ends at {to_height}");
+        let get_balance = |code| account.balances.get(code).copied().unwrap_or_default().into();
+        let mut opening_balances: Vec<i128> =
+            genesis.currencies.iter().map(|currency| get_balance(&currency.code)).collect();
+        let (mut events, mut row_count) = (Vec::new(), 0);
+        let scan = client.scan_history(&address, Cursor::from_height(from_height), account.height, |event| {
+            let entries = list_entries(&genesis, address, &event)?;
+            entries.iter().for_each(|entry| opening_balances[entry.asset] -= entry.change);
+            if event.position.height <= to_height {
+                row_count += entries.len();
+                ensure!(
+                    row_count <= MAX_STATEMENT_ROW_COUNT,
+                    "the statement exceeds {MAX_STATEMENT_ROW_COUNT} rows at height {}; choose fewer heights",
+                    event.position.height
+                );
+                events.push(event);
+            }
+            Ok(())
+        });
+        scan.await.context("cannot read the account's history")?;
+        let (heights, balance_height) = (from_height..=to_height, account.height);
+        Ok(Self { genesis, address, heights, events, opening_balances, vote_rewards: 0, balance_height })
+    }
+
+    /// Checks that the history leads from the genesis balances to the current ones. A native surplus is vote rewards.
+    pub fn reconcile_with_genesis(&mut self, balances: &[OpeningBalance]) -> Result<()> {
+        ensure!(self.heights == (1..=self.balance_height), "only a statement of all heights starts at the genesis");
+        let mut expected_balances = vec![0; self.opening_balances.len()];
+        for balance in balances.iter().filter(|balance| balance.account == self.address) {
+            expected_balances[usize::from(balance.asset)] += i128::from(balance.amount);
+        }
+        let native_asset = usize::from(NATIVE_ASSET);
+        let surplus = (self.opening_balances[native_asset] - expected_balances[native_asset]).max(0);
+        self.vote_rewards += surplus;
+        self.opening_balances[native_asset] -= surplus;
+        for (asset, currency) in self.genesis.currencies.iter().enumerate() {
+            let difference = self.opening_balances[asset] - expected_balances[asset];
+            let (amount, code) = (currency.format_total(difference), &currency.code);
+            ensure!(
+                difference == 0,
+                "the balance differs from the genesis balance plus the history by {amount} {code}"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn write_csv(&self, output: impl Write, format: ReferenceFormat) -> Result<()> {
+        let (mut writer, mut balances) = (create_csv_writer(output, format)?, self.opening_balances.clone());
+        let mut write_row = |asset: usize, change: i128, row: StatementRow| {
+            let currency = &self.genesis.currencies[asset];
+            balances[asset] += change;
+            let (change, balance) = (&currency.format_total(change), &currency.format_total(balances[asset]));
+            writer.serialize(StatementRow { asset: &currency.code, change, balance, ..row })
+        };
+        let create_row = |kind, height| StatementRow { kind, height, ..StatementRow::default() };
+        for asset in 0..self.opening_balances.len() {
+            write_row(asset, 0, create_row("opening_balance", self.heights.start() - 1))?;
+        }
+        for event in &self.events {
+            let time = UNIX_EPOCH + Duration::from_millis(event.timestamp_ms.min(MAX_TIMESTAMP_MS));
+            let (time, transaction_id) = (&humantime::format_rfc3339_seconds(time).to_string(), &event.id.to_string());
+            for entry in list_entries(&self.genesis, self.address, event)? {
+                let row = StatementRow {
+                    height: event.position.height,
+                    time,
+                    kind: entry.kind,
+                    status: Some(event.status),
+                    reason: event.reason,
+                    amount: &self.genesis.currencies[entry.asset].format_amount(entry.amount),
+                    counterparty: entry.counterparty,
+                    reference: &format.format_reference(entry.reference),
+                    risk: Some(event.risk.risk),
+                    transaction_id,
+                    ..StatementRow::default()
+                };
+                write_row(entry.asset, entry.change, row)?;
+            }
+        }
+        if self.vote_rewards > 0 {
+            write_row(NATIVE_ASSET.into(), self.vote_rewards, create_row("vote_rewards", *self.heights.end()))?;
+        }
+        for asset in 0..self.opening_balances.len() {
+            write_row(asset, 0, create_row("closing_balance", *self.heights.end()))?;
+        }
+        Ok(writer.flush()?)
+    }
+}
+
+fn list_entries<'a>(genesis: &Genesis, address: PublicKey, event: &'a Event) -> Result<Vec<Entry<'a>>> {
+    let mut entries = Vec::new();
+    for transfer in &event.transfers {
+        let (asset, amount) = (genesis.parse_asset(&transfer.asset)?.into(), transfer.amount);
+        let credit = if event.status == Status::Final { i128::from(amount) } else { 0 };
+        let (debit_kind, credit_kind) = match transfer.kind {
+            TransferKind::Transfer => ("outgoing", "incoming"),
+            TransferKind::Exchange => ("exchange_outgoing", "exchange_incoming"),
+        };
+        let sides = [
+            (transfer.sender, debit_kind, -credit, Some(transfer.recipient)),
+            (transfer.recipient, credit_kind, credit, Some(transfer.sender)),
+        ];
+        for (_, kind, change, counterparty) in sides.into_iter().filter(|side| side.0 == address) {
+            entries.push(Entry { kind, asset, amount, change, counterparty, reference: &transfer.reference });
+        }
+    }
+    if event.sender == address {
+        let (asset, change) = (NATIVE_ASSET.into(), -i128::from(event.fee));
+        entries.push(Entry { kind: "fee", asset, amount: event.fee, change, counterparty: None, reference: "" });
+    }
+    Ok(entries)
+}

@@ -1,0 +1,228 @@
+//! Bulk payments and statements, against servers whose blocks each test controls.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::Result;
+use nilvara_backoffice::{PaymentFile, PaymentRun, PaymentStatus, ReferenceFormat, Statement};
+use nilvara_client::{Client, OfferRequest, WaitOptions};
+use nilvara_http::test_node::*;
+use nilvara_types::{OpeningBalance, Transaction, Transfer};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use rand_chacha::ChaCha8Rng;
+
+/// Accounts from this index on start without funds.
+const FIRST_RECIPIENT: u64 = 10;
+
+fn create_client(nodes: &[&TestNode]) -> Client {
+    Client::new(nodes.iter().map(|node| node.url()), nodes[0].genesis().clone()).unwrap()
+}
+
+/// Row `index` pays one dollar to its own recipient.
+fn format_rows(indexes: impl IntoIterator<Item = u64>) -> String {
+    let format_row = |index| format!("{},USD,1.00,INV-{index}\n", derive_address(FIRST_RECIPIENT + index));
+    indexes.into_iter().map(format_row).collect()
+}
+
+async fn prepare_run(nodes: &[&TestNode], rows: &str) -> Result<PaymentRun> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, format!("recipient,asset,amount,reference\n{rows}"))?;
+    let payments = PaymentFile::read(file.path(), nodes[0].genesis())?;
+    PaymentRun::prepare(create_client(nodes), derive_account_key(0), payments, 1).await
+}
+
+async fn get_error(node: &TestNode, rows: &str) -> String {
+    format!("{:#}", prepare_run(&[node], rows).await.err().expect("the rows are refused"))
+}
+
+/// Returns the numbers of payments that are paid, already paid and rejected.
+async fn settle_run(node: &TestNode, run: &mut PaymentRun) -> [usize; 3] {
+    let finalize_blocks = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            node.finalize_mempool();
+        }
+    };
+    tokio::select! {
+        result = run.settle_payments(WaitOptions::default(), |_, _| {}) => result.unwrap(),
+        _ = finalize_blocks => {}
+    }
+    let statuses = [PaymentStatus::Paid, PaymentStatus::AlreadyPaid, PaymentStatus::Rejected];
+    statuses.map(|status| run.file().count_payments(status))
+}
+
+async fn pay_rows(node: &TestNode, rows: &str) -> [usize; 3] {
+    settle_run(node, &mut prepare_run(&[node], rows).await.unwrap()).await
+}
+
+async fn assert_paid_once(node: &TestNode, row_count: u64) {
+    let client = create_client(&[node]);
+    for index in 0..row_count {
+        let account = client.get_account(&derive_address(FIRST_RECIPIENT + index)).await.unwrap();
+        assert_eq!(account.balances["USD"], 100, "row {index}");
+    }
+}
+
+/// Finalizes every transaction of `candidates` whose sequence number is next at its position.
+async fn finalize_executable(node: &TestNode, candidates: &[Transaction]) {
+    let account = create_client(&[node]).get_account(&derive_address(0)).await.unwrap();
+    let mut sequences: BTreeMap<_, _> = account.lanes.iter().map(|view| (view.lane, view.next_sequence)).collect();
+    let mut transactions = candidates.to_vec();
+    transactions.retain(|transaction| {
+        let next_sequence = sequences.entry(transaction.body().lane).or_default();
+        let is_next = transaction.body().sequence == *next_sequence;
+        *next_sequence += u64::from(is_next);
+        is_next
+    });
+    node.finalize_transactions(&transactions);
+}
+
+/// Each run signs a different subset of the rows and is killed. Any of its transactions arrives at any later time.
+#[tokio::test]
+async fn delayed_transactions_of_killed_runs_pay_no_row_twice() {
+    const ROW_COUNT: u64 = 600;
+    for seed in 0..3 {
+        let (node, mut random, mut signed) = (TestNode::start(), ChaCha8Rng::seed_from_u64(seed), Vec::new());
+        let mut indexes: Vec<_> = (0..ROW_COUNT).collect();
+        for _ in 0..8 {
+            indexes.shuffle(&mut random);
+            let rows = format_rows(indexes[..random.random_range(1..indexes.len())].to_vec());
+            signed.extend(prepare_run(&[&node], &rows).await.unwrap().sign_round().await.unwrap().0);
+            signed.shuffle(&mut random);
+            finalize_executable(&node, &signed[..signed.len() / 10]).await;
+        }
+        let mut run = prepare_run(&[&node], &format_rows(indexes)).await.unwrap();
+        finalize_executable(&node, &signed[..signed.len() / 3]).await;
+        let [paid_count, already_paid_count, _] = settle_run(&node, &mut run).await;
+        assert!(paid_count > 0 && already_paid_count > 0 && paid_count + already_paid_count == ROW_COUNT as usize);
+        finalize_executable(&node, &signed).await;
+        assert_paid_once(&node, ROW_COUNT).await;
+    }
+}
+
+#[tokio::test]
+async fn rerun_after_a_timeout_pays_only_the_added_rows() {
+    let node = TestNode::start();
+    let mut run = prepare_run(&[&node], &format_rows(0..5)).await.unwrap();
+    let options = WaitOptions { timeout: Duration::from_millis(300), max_risk: None };
+    assert!(run.settle_payments(options, |_, _| {}).await.is_err());
+    assert_eq!(run.file().count_payments(PaymentStatus::Pending), 5);
+    pay_rows(&node, &format_rows((0..5).rev())).await;
+    assert_eq!(pay_rows(&node, &format_rows(0..7)).await, [2, 5, 0]);
+    assert_paid_once(&node, 7).await;
+}
+
+#[tokio::test]
+async fn lagging_and_pruned_nodes_hide_no_payment() {
+    let (node, lagging_node) = (TestNode::start(), TestNode::start());
+    let rows = format_rows(0..3);
+    node.finalize_transactions(&prepare_run(&[&node], &rows).await.unwrap().sign_round().await.unwrap().0);
+    finalize_executable(&node, &prepare_run(&[&lagging_node], &rows).await.unwrap().sign_round().await.unwrap().0)
+        .await;
+    assert_paid_once(&node, 3).await;
+    let run = prepare_run(&[&lagging_node, &node], &rows).await.unwrap();
+    assert_eq!(run.file().count_payments(PaymentStatus::AlreadyPaid), 3);
+
+    for _ in 2..EPOCH_LENGTH {
+        node.finalize_mempool();
+    }
+    lagging_node.install_snapshot(&node);
+    assert!(get_error(&lagging_node, &rows).await.contains("cannot read the account's history"));
+}
+
+#[tokio::test]
+async fn edited_rows_are_recognized_or_refused() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    // The long references share one lane, so they need two rounds.
+    let rows: String = (1..300).map(|index| format!("{recipient},USD,1,123456789012345{index:05}\n")).collect();
+    assert_eq!(pay_rows(&node, &format!("{rows}{recipient},USD,1234.50,007\n")).await, [300, 0, 0]);
+    assert_eq!(pay_rows(&node, &format!("{recipient},usd,\"1.234,5\",7\n")).await, [0, 1, 0]);
+    assert!(get_error(&node, &format!("{recipient},USD,1235,007")).await.contains("row 2: reference \"007\" was paid"));
+    assert!(get_error(&node, &format!("{recipient},USD,1,12345678901234500000")).await.contains("last digits"));
+}
+
+#[tokio::test]
+async fn all_invalid_rows_and_shortfalls_are_reported() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    let cases = [
+        ("USD,\"1,234\",b", "ambiguous"),
+        ("USD,1.234,c", "ambiguous"),
+        ("USD,1.2E+5,d", "invalid amount"),
+        ("USD,0,e", "positive"),
+        ("XXX,1,", "expected one of NIL, USD, EUR; reference \"\" is empty"),
+        ("EUR,2,A", "row 2 has the same recipient and reference"),
+    ];
+    let rows: String = cases.iter().map(|(cells, _)| format!("{recipient},{cells}\n")).collect();
+    let error = get_error(&node, &format!("{recipient},USD,1,a\n{rows}")).await;
+    assert_eq!(error.lines().count(), cases.len());
+    for (row_number, (line, (_, expected))) in (3..).zip(error.lines().zip(cases)) {
+        assert!(line.contains(&format!("row {row_number}: ")) && line.contains(expected), "{line}");
+    }
+    let rows = format!("{recipient},USD,184467440737095516.15,a\n{recipient},USD,0.02,b\n");
+    assert!(get_error(&node, &rows).await.contains("need 184467440737095516.17 USD"));
+    let whole_balance = node.genesis().currencies[0].format_amount(OPENING_BALANCE);
+    assert!(get_error(&node, &format!("{recipient},NIL,{whole_balance},a")).await.contains("insufficient funds"));
+}
+
+#[tokio::test]
+async fn rejected_rows_are_paid_by_the_next_run() {
+    let node = TestNode::start();
+    let mut run = prepare_run(&[&node], &format_rows(0..3)).await.unwrap();
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE))]);
+    assert_eq!(settle_run(&node, &mut run).await, [0, 0, 3]);
+    node.finalize_transactions(&[node.sign_transfer(1, 0, create_transfer(0, 300))]);
+    assert_eq!(pay_rows(&node, &format_rows(0..3)).await, [3, 0, 0]);
+    assert_eq!(pay_rows(&node, &format_rows(0..3)).await, [0, 3, 0]);
+}
+
+/// Returns the kind, asset, change and reference of each row, apart from the balance rows.
+fn list_statement_rows(statement: &Statement) -> Vec<String> {
+    let mut bytes = Vec::new();
+    statement.write_csv(&mut bytes, ReferenceFormat::Spreadsheet).unwrap();
+    assert!(bytes.starts_with(format!("\u{feff}{}", Statement::PREFIX).as_bytes()));
+    let rows = csv::Reader::from_reader(&bytes[..]).into_deserialize::<BTreeMap<String, String>>().map(Result::unwrap);
+    let rows = rows.filter(|row| !row["kind"].ends_with("balance"));
+    rows.map(|row| ["kind", "asset", "change", "reference"].map(|column| row[column].as_str()).join(" ")).collect()
+}
+
+#[tokio::test]
+async fn statement_leads_from_the_genesis_to_the_balance() {
+    let (node, address) = (TestNode::start(), derive_address(0));
+    let client = create_client(&[&node]);
+    let request = OfferRequest {
+        taker: derive_address(1),
+        maker_pays: (USD, 110),
+        taker_pays: (EUR, 100),
+        reference: "007".into(),
+        validity: Duration::from_secs(60),
+    };
+    let offer = client.sign_offer(&derive_account_key(0), request).await.unwrap();
+    node.finalize_transactions(&[client.sign_acceptance(&derive_account_key(1), &offer).await.unwrap()]);
+    let transfers = [(0, 0, 1, 5), (0, 1, 1, u64::MAX), (0, 2, 0, 7), (2, 0, 0, (1 << 53) + 1)];
+    node.finalize_transactions(&transfers.map(|(sender, sequence, recipient, amount)| {
+        node.sign_transfer(sender, sequence, Transfer { reference: "=1".into(), ..create_transfer(recipient, amount) })
+    }));
+    let expected = [
+        "exchange_outgoing USD -1.10 '007",
+        "exchange_incoming EUR 1.00 '007",
+        "outgoing USD -0.05 '=1",
+        "fee NIL -0.000010 ",
+        "outgoing USD 0.00 '=1",
+        "fee NIL -0.000010 ",
+        "outgoing USD -0.07 '=1",
+        "incoming USD 0.07 '=1",
+        "fee NIL -0.000010 ",
+        "incoming USD 90071992547409.93 '=1",
+    ];
+    let mut statement = Statement::read(&client, address, 1..=u64::MAX).await.unwrap();
+    let mut balances = [0, USD, EUR].map(|asset| OpeningBalance { account: address, asset, amount: OPENING_BALANCE });
+    statement.reconcile_with_genesis(&balances).unwrap();
+    assert_eq!(list_statement_rows(&statement), expected);
+    assert_eq!(list_statement_rows(&Statement::read(&client, address, 1..=1).await.unwrap()), expected[..2]);
+    assert_eq!(list_statement_rows(&Statement::read(&client, address, 2..=9).await.unwrap()), expected[2..]);
+    balances[1].amount += 1;
+    assert!(statement.reconcile_with_genesis(&balances).unwrap_err().to_string().ends_with("by -0.01 USD"));
+
+    let mut statement = Statement::read(&client, node.genesis().founders[0].key, 1..=u64::MAX).await.unwrap();
+    statement.reconcile_with_genesis(&balances).unwrap();
+    assert_eq!(list_statement_rows(&statement), ["vote_rewards NIL 0.002000 "]);
+}
