@@ -1,0 +1,46 @@
+"""Signs locally, settles through any of several nodes, and verifies receipts offline."""
+
+from .client import Client
+from .errors import (
+    InvalidInputError,
+    NilvaraError,
+    RejectedError,
+    RequestError,
+    UnresolvedError,
+    VerificationError,
+)
+from .exchange import Offer
+from .follower import EventFollower
+from .genesis import Amount, Currency, Genesis
+from .keys import SecretKey
+from .receipt import ReceiptSummary, TrustAnchor, verify_receipt
+from .status import Event, Position, Risk, TransactionStatus
+from .transaction import Leg, Transaction, Transfer
+from .wallet import Wallet
+
+__all__ = [
+    "Amount",
+    "Client",
+    "Currency",
+    "Event",
+    "EventFollower",
+    "Genesis",
+    "InvalidInputError",
+    "Leg",
+    "NilvaraError",
+    "Offer",
+    "Position",
+    "ReceiptSummary",
+    "RejectedError",
+    "RequestError",
+    "Risk",
+    "SecretKey",
+    "Transaction",
+    "TransactionStatus",
+    "Transfer",
+    "TrustAnchor",
+    "UnresolvedError",
+    "VerificationError",
+    "Wallet",
+    "verify_receipt",
+]

@@ -1,0 +1,143 @@
+"""HTTP requests to one node, and failover between several."""
+
+import json
+from collections.abc import Callable, Generator, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, contextmanager, suppress
+from typing import TypeVar
+from urllib.parse import urlencode
+
+import urllib3
+
+from ._encoding import Json
+from .errors import InvalidInputError, RequestError
+from .genesis import Genesis
+
+T = TypeVar("T")
+
+CONNECT_TIMEOUT = 3.0
+# Also three times the keep-alive interval of a stream.
+REQUEST_TIMEOUT = 15.0
+# How long a request to all nodes waits for the slowest one.
+FAN_OUT_TIMEOUT = 2.0
+MAX_IDLE_CONNECTION_COUNT = 32
+
+
+class Node:
+    """A client of one node, without retries."""
+
+    def __init__(self, url: str) -> None:
+        if not url.startswith(("http://", "https://")):
+            raise InvalidInputError(f"node URL is {url!r}, expected http://host:port")
+        self.url = url.rstrip("/")
+        self._network_id: str | None = None
+        self._pool = urllib3.PoolManager(maxsize=MAX_IDLE_CONNECTION_COUNT, retries=False)
+
+    def confirm_network(self, genesis: Genesis, timeout: float = REQUEST_TIMEOUT) -> "Node":
+        """A transaction id does not name its network, so a node of another network could report a false conflict."""
+        expected = genesis.network_id.hex()
+        if self._network_id != expected:
+            self._network_id = self.fetch_json("status", timeout=timeout)["network_id"]
+        if self._network_id != expected:
+            raise RequestError(f"{self.url} serves network {self._network_id}, expected {expected}", None, False)
+        return self
+
+    def fetch_json(
+        self, path: str, query: Json | None = None, body: bytes | Json | None = None, timeout: float = REQUEST_TIMEOUT
+    ) -> Json:
+        """Sends a POST request if there is a `body`, and otherwise a GET request."""
+        with self._convert_transport_errors():
+            return self._read_json(self._send_request(path, query, body, timeout))
+
+    def stream_events(self, query: Json) -> Generator[tuple[str, Json] | None, None, None]:
+        """Yields the name and data of each message, or None for a keep-alive comment. Ends with `RequestError`."""
+        with self._convert_transport_errors(), closing(self._send_request("events", query)) as response:
+            if response.status != 200:
+                self._read_json(response)
+            name = ""
+            for line in response:
+                field, _, value = line.decode().partition(":")
+                if field == "event":
+                    name = value.strip()
+                elif field == "data" and name == "failure":
+                    raise self.convert_refusal(json.loads(value)["error"])
+                elif field == "data":
+                    yield name, json.loads(value)
+                elif not field:
+                    yield None
+        raise RequestError(f"{self.url} closed the stream")
+
+    def convert_refusal(self, error: Json) -> RequestError:
+        return RequestError(f"{self.url} refused the request: {error['message']}", error["code"], error["retryable"])
+
+    def _send_request(
+        self, path: str, query: Json | None, body: bytes | Json | None = None, timeout: float = REQUEST_TIMEOUT
+    ) -> urllib3.BaseHTTPResponse:
+        parameters = urlencode({name: value for name, value in (query or {}).items() if value is not None})
+        return self._pool.request(
+            "GET" if body is None else "POST",
+            f"{self.url}/v1/{path}?{parameters}",
+            body=json.dumps(body) if isinstance(body, dict) else body,
+            headers={"Content-Type": "application/octet-stream" if isinstance(body, bytes) else "application/json"},
+            timeout=urllib3.Timeout(connect=min(CONNECT_TIMEOUT, timeout), read=timeout),
+            preload_content=False,
+            redirect=False,
+        )
+
+    def _read_json(self, response: urllib3.BaseHTTPResponse) -> Json:
+        document: Json = json.loads(response.read())
+        # A submission whose transactions were all refused still has one result for each.
+        if response.status >= 300 and "results" not in document:
+            raise self.convert_refusal(document["error"])
+        return document
+
+    @contextmanager
+    def _convert_transport_errors(self) -> Iterator[None]:
+        try:
+            yield
+        except (urllib3.exceptions.HTTPError, OSError, ValueError, KeyError, TypeError) as error:
+            raise RequestError(f"no valid response from {self.url}: {error.__cause__ or error}") from error
+
+
+class NodePool:
+    """Uses one node at a time, and moves to the next when it fails."""
+
+    def __init__(self, urls: Sequence[str], genesis: Genesis | None, failover_timeout: float) -> None:
+        if not urls:
+            raise InvalidInputError("urls is empty, expected at least one node URL")
+        self.nodes = [Node(url) for url in urls]
+        self.current_node = self.nodes[0]
+        self.failover_timeout = failover_timeout
+        self.genesis = genesis or Genesis(self._call_any_node(lambda node: node.fetch_json("network"))["genesis"])
+
+    def switch_node(self, failed_node: Node) -> None:
+        """Moves on from `failed_node`, unless another thread already has."""
+        if self.current_node is failed_node:
+            self.current_node = self.nodes[(self.nodes.index(failed_node) + 1) % len(self.nodes)]
+
+    def fetch_from_any(self, path: str) -> Json:
+        return self._call_any_node(lambda node: node.confirm_network(self.genesis).fetch_json(path))
+
+    def fetch_from_all(self, path: str) -> list[Json]:
+        """Returns the answers of all nodes that respond promptly, and at least one."""
+
+        def fetch_answer(node: Node) -> Json | None:
+            with suppress(RequestError):
+                return node.confirm_network(self.genesis, FAN_OUT_TIMEOUT).fetch_json(path, timeout=FAN_OUT_TIMEOUT)
+            return None
+
+        with ThreadPoolExecutor(len(self.nodes)) as executor:
+            other_answers = executor.map(fetch_answer, self.nodes[1:])
+            answers = [answer for answer in (fetch_answer(self.nodes[0]), *other_answers) if answer]
+        return answers or [self.fetch_from_any(path)]
+
+    def _call_any_node(self, call: Callable[[Node], T]) -> T:
+        """Tries each node once. If all fail, prefers a node's refusal to other errors."""
+        first_index, errors = self.nodes.index(self.current_node), []
+        for node in self.nodes[first_index:] + self.nodes[:first_index]:
+            try:
+                return call(node)
+            except RequestError as error:
+                errors.append(error)
+                self.switch_node(node)
+        raise min(errors, key=lambda error: error.code is None)

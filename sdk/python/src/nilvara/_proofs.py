@@ -1,0 +1,155 @@
+"""Proofs of finality, of epoch changes, and of a transaction's position in a block."""
+
+import struct
+from dataclasses import dataclass, replace
+from itertools import pairwise
+from typing import Any, NamedTuple, Self
+
+from ._encoding import FORMAT_VERSION, Domain, Reader, compute_hash, encode_list
+from ._signatures import is_valid_signature
+from .errors import verify_condition
+from .genesis import Genesis
+
+COMMIT_PHASE = 1
+# version, height, parent, timestamp_ms, vote_work, leader, body_hash, then the payload's count, root and rejections
+BLOCK_HEADER_LAYOUT = struct.Struct("<BQ32sQQ32s32sI32s32s")
+# epoch, boundary, height, block, phase
+STATEMENT_LAYOUT = struct.Struct("<Q32sQ32sB")
+# signer index, signature
+SIGNATURE_LAYOUT = struct.Struct("<H64s")
+# public key, weight
+SIGNER_LAYOUT = struct.Struct("<32sQ")
+RISK_LAYOUT = struct.Struct("<d")
+# network_id, epoch_length, epoch, boundary
+CHECKPOINT_LAYOUT = struct.Struct("<32sQQ32s")
+
+
+class BlockHeader(NamedTuple):
+    hash: bytes
+    height: int
+    parent: bytes
+    timestamp_ms: int
+    transaction_count: int
+    transactions_root: bytes
+    rejections_hash: bytes
+    next_table_hash: bytes | None
+
+    @classmethod
+    def from_reader(cls, reader: Reader) -> Self:
+        start_offset = reader.offset
+        _, height, parent, timestamp_ms, *_, count, root, rejections_hash = reader.read_fields(BLOCK_HEADER_LAYOUT)
+        _state_root, _chain_state_hash, next_table_hash = (reader.read_optional_hash() for _ in range(3))
+        block_hash = compute_hash(Domain.BLOCK_HEADER, reader.get_bytes_since(start_offset))
+        return cls(block_hash, height, parent, timestamp_ms, count, root, rejections_hash, next_table_hash)
+
+
+class Statement(NamedTuple):
+    epoch: int
+    boundary: bytes
+    height: int
+    block: bytes
+    phase: int
+
+
+class FinalityProof(NamedTuple):
+    """Consecutive headers from the proven block up to the block of a commit certificate."""
+
+    headers: list[BlockHeader]
+    statement: Statement
+    signatures: list[tuple[Any, ...]]
+
+    @classmethod
+    def from_reader(cls, reader: Reader) -> Self:
+        headers = [BlockHeader.from_reader(reader) for _ in range(reader.read_integer(4))]
+        return cls(headers, Statement(*reader.read_fields(STATEMENT_LAYOUT)), reader.read_records(SIGNATURE_LAYOUT))
+
+
+class SignerTable(NamedTuple):
+    signers: list[tuple[Any, ...]]
+    signer_risk: float
+
+    @classmethod
+    def from_reader(cls, reader: Reader) -> Self:
+        return cls(reader.read_records(SIGNER_LAYOUT), *reader.read_fields(RISK_LAYOUT))
+
+    def to_bytes(self) -> bytes:
+        signers = encode_list([SIGNER_LAYOUT.pack(*signer) for signer in self.signers])
+        return signers + RISK_LAYOUT.pack(self.signer_risk)
+
+    def verify_certificate(self, proof: FinalityProof) -> None:
+        indexes = [index for index, _ in proof.signatures]
+        is_ascending = all(left < right for left, right in pairwise([*indexes, len(self.signers)]))
+        verify_condition(is_ascending, "the certificate's signer indexes are unknown or not strictly ascending")
+        weight, total = sum(self.signers[index][1] for index in indexes), sum(signer[1] for signer in self.signers)
+        verify_condition(3 * weight > 2 * total, f"the certificate has weight {weight} of {total}, expected over 2/3")
+        message = compute_hash(Domain.STATEMENT, STATEMENT_LAYOUT.pack(*proof.statement))
+        for index, signature in proof.signatures:
+            is_signed = is_valid_signature(self.signers[index][0], message, signature)
+            verify_condition(is_signed, f"the signature of signer {index} is invalid")
+
+
+@dataclass(frozen=True, slots=True)
+class Checkpoint:
+    """The trusted start of an epoch."""
+
+    network_id: bytes
+    epoch_length: int
+    epoch: int
+    boundary: bytes
+    table: SignerTable
+
+    @classmethod
+    def from_genesis(cls, genesis: Genesis) -> Self:
+        body_hash = compute_hash(Domain.BLOCK_BODY, encode_list([]) * 4)
+        timestamp_ms, vote_work = genesis.document["timestamp_ms"], genesis.parameters["initial_vote_work"]
+        # `struct` pads an empty hash or key with zeros. The three optional hashes are absent.
+        fields = (FORMAT_VERSION, 0, genesis.network_id, timestamp_ms, vote_work, b"", body_hash, 0, b"", b"")
+        boundary = compute_hash(Domain.BLOCK_HEADER, BLOCK_HEADER_LAYOUT.pack(*fields) + bytes(3))
+        table = SignerTable(sorted(genesis.founders), 0.0)
+        return cls(genesis.network_id, genesis.parameters["epoch_length"], 0, boundary, table)
+
+    @classmethod
+    def from_reader(cls, reader: Reader) -> Self:
+        network_id, epoch_length, epoch, boundary = reader.read_fields(CHECKPOINT_LAYOUT)
+        return cls(network_id, epoch_length, epoch, boundary, SignerTable.from_reader(reader))
+
+    def to_bytes(self) -> bytes:
+        fields = CHECKPOINT_LAYOUT.pack(self.network_id, self.epoch_length, self.epoch, self.boundary)
+        return fields + self.table.to_bytes()
+
+    def verify_finality(self, reader: Reader) -> BlockHeader:
+        """Reads a finality proof, and returns the header that it proves final within this epoch."""
+        proof = FinalityProof.from_reader(reader)
+        statement = proof.statement
+        is_commit = (statement.phase, statement.epoch, statement.boundary) == (COMMIT_PHASE, self.epoch, self.boundary)
+        verify_condition(is_commit, f"the certificate is not a commit certificate of epoch {self.epoch}")
+        links = [(header.parent, header.height - 1) for header in proof.headers[1:]]
+        blocks = [(header.hash, header.height) for header in proof.headers]
+        is_chain = blocks == [*links, (statement.block, statement.height)]
+        verify_condition(is_chain, "the headers do not form a chain that ends at the certified block")
+        header = proof.headers[0]
+        is_in_epoch = self.epoch * self.epoch_length < header.height <= (self.epoch + 1) * self.epoch_length
+        verify_condition(is_in_epoch, f"height {header.height} lies outside epoch {self.epoch}")
+        self.table.verify_certificate(proof)
+        return header
+
+    def verify_epoch(self, reader: Reader) -> Self:
+        """Reads an epoch proof, and returns the checkpoint of the next epoch."""
+        header, table = self.verify_finality(reader), SignerTable.from_reader(reader)
+        expected = ((self.epoch + 1) * self.epoch_length, compute_hash(Domain.SIGNER_TABLE, table.to_bytes()))
+        is_boundary = (header.height, header.next_table_hash) == expected
+        verify_condition(is_boundary, f"block {header.height} is not the boundary that commits to the signer table")
+        return replace(self, epoch=self.epoch + 1, boundary=header.hash, table=table)
+
+
+def is_valid_merkle_path(header: BlockHeader, leaf: bytes, index: int, path: list[bytes]) -> bool:
+    node, level_length, siblings = leaf, header.transaction_count, path[::-1]
+    if not 0 <= index < level_length:
+        return False
+    while level_length > 1:
+        if index ^ 1 < level_length:
+            if not siblings:
+                return False
+            node = compute_hash(Domain.MERKLE_NODE, siblings.pop() + node if index & 1 else node + siblings.pop())
+        index, level_length = index // 2, (level_length + 1) // 2
+    return not siblings and node == header.transactions_root

@@ -1,0 +1,146 @@
+"""Drives signed transactions to their outcomes. Resends only the same bytes, so it cannot pay twice."""
+
+import random
+import time
+from collections.abc import Callable, Sequence
+
+from ._encoding import Json
+from ._nodes import REQUEST_TIMEOUT, Node, NodePool
+from .errors import InvalidInputError, RequestError, UnresolvedError
+from .status import TransactionStatus
+from .transaction import Transaction
+
+StatusCallback = Callable[[TransactionStatus], object]
+
+DEFAULT_TIMEOUT = 300.0
+MIN_RISK = 1e-9
+MAX_BATCH_LENGTH = 4096
+MAX_BODY_BYTES = 4 << 20
+# How long one request waits for outcomes. A lost transaction is noticed after at most this time.
+POLL_WAIT = 2.0
+MIN_BACKOFF, MAX_BACKOFF = 0.025, 1.0
+# A request that starts just before the deadline still gets this long.
+MIN_REQUEST_TIMEOUT = 1.0
+# A node with one of these reasons cannot report outcomes now.
+FAILOVER_REASONS = {"delay_exceeded", "history_unavailable", "insufficient_signers", "syncing"}
+
+
+def check_max_risk(max_risk: float) -> None:
+    if not MIN_RISK <= max_risk <= 1:
+        raise InvalidInputError(f"max_risk is {max_risk}, expected {MIN_RISK} to 1")
+
+
+class Settlement:
+    """One wait for the outcomes of `ids`, of which those in `transactions` are sent wherever they are unknown."""
+
+    def __init__(
+        self,
+        pool: NodePool,
+        ids: Sequence[str],
+        transactions: Sequence[Transaction],
+        timeout: float,
+        max_risk: float,
+        on_status: StatusCallback | None,
+    ) -> None:
+        check_max_risk(max_risk)
+        self._pool, self._ids, self._max_risk, self._on_status = pool, ids, max_risk, on_status
+        self._deadline = time.monotonic() + timeout
+        self._transactions = {transaction.id: transaction for transaction in transactions}
+        self._statuses = {id: TransactionStatus(id, "unknown", "not_seen") for id in ids}
+        self._open_ids = list(self._statuses)
+        # The transactions that a node has accepted, or whose submission got no answer.
+        self._delivered_ids: set[str] = set()
+        self._refusing_nodes: set[Node] = set()
+
+    def wait_for_outcomes(self, on_stall: Callable[[], None] | None = None) -> list[TransactionStatus]:
+        """Calls `on_stall` after each round that brings no outcome."""
+        backoff, progress_time = MIN_BACKOFF, time.monotonic()
+        while self._open_ids:
+            node, open_count, last_error = self._pool.current_node, len(self._open_ids), None
+            try:
+                self._run_round(node.confirm_network(self._pool.genesis, self._get_request_timeout()))
+            except RequestError as error:
+                last_error = error
+            self._open_ids = [id for id in self._open_ids if not self._is_complete(id)]
+            if not self._open_ids:
+                break
+            # A lagging node may not see the funds for the fee yet, so one refusal is not enough.
+            if len(self._refusing_nodes) == len(self._pool.nodes):
+                raise self._create_error(self._open_ids[0], str(last_error)) from last_error
+            if not self._get_remaining_time():
+                cause = "the timeout has passed" + (f"; {last_error}" if last_error else "")
+                raise self._create_error(self._open_ids[0], cause) from last_error
+            if len(self._open_ids) < open_count:
+                backoff, progress_time = MIN_BACKOFF, time.monotonic()
+            elif on_stall:
+                on_stall()
+            is_unfit = any(self._statuses[id].reason in FAILOVER_REASONS for id in self._open_ids)
+            if last_error or is_unfit or time.monotonic() - progress_time > self._pool.failover_timeout:
+                self._pool.switch_node(node)
+                time.sleep(min(backoff * random.uniform(0.5, 1), self._get_remaining_time()))
+                backoff, progress_time = min(2 * backoff, MAX_BACKOFF), time.monotonic()
+        return [self._statuses[id] for id in self._ids]
+
+    def _run_round(self, node: Node) -> None:
+        unknown_ids = [id for id in self._open_ids if self._statuses[id].status == "unknown"]
+        refusal = self._submit_transactions(node, [id for id in unknown_ids if id in self._transactions])
+        if not refusal or any(self._statuses[id].status != "unknown" for id in self._open_ids):
+            self._poll_statuses(node)
+        if refusal:
+            raise refusal
+
+    def _submit_transactions(self, node: Node, ids: list[str]) -> RequestError | None:
+        """Returns the first refusal, and sends no further batch after it."""
+        encodings = [self._transactions[id].encoding for id in ids]
+        batch_length = min(MAX_BATCH_LENGTH, MAX_BODY_BYTES // max(map(len, encodings), default=1))
+        for start in range(0, len(ids), batch_length):
+            batch_ids, body = ids[start : start + batch_length], b"".join(encodings[start : start + batch_length])
+            try:
+                views = self._update_statuses(node, batch_ids, "transactions", {}, body)
+            except RequestError:
+                self._delivered_ids.update(batch_ids)
+                raise
+            if refused := next((view for view in views if "error" in view), None):
+                if not refused["error"]["retryable"] and refused["id"] not in self._delivered_ids:
+                    self._refusing_nodes.add(node)
+                return node.convert_refusal(refused["error"])
+        return None
+
+    def _poll_statuses(self, node: Node) -> None:
+        """Only the first request waits."""
+        wait = min(POLL_WAIT, self._get_remaining_time())
+        for start in range(0, len(self._open_ids), MAX_BATCH_LENGTH):
+            ids = self._open_ids[start : start + MAX_BATCH_LENGTH]
+            query = {"wait": f"{0 if start else wait * 1000:.0f}ms", "max_risk": self._max_risk}
+            self._update_statuses(node, ids, "transactions/lookup", query, {"ids": ids})
+
+    def _update_statuses(self, node: Node, ids: list[str], path: str, query: Json, body: bytes | Json) -> list[Json]:
+        views: list[Json] = node.fetch_json(path, query, body, self._get_request_timeout()).get("results", [])
+        if [view["id"] for view in views] != ids:
+            raise RequestError(f"the results from {node.url} do not match the requested transactions")
+        for status in map(TransactionStatus.from_json, views):
+            previous = self._statuses[status.id]
+            # An outcome is permanent, even if the next node lags.
+            if status != previous and (status.is_outcome or not previous.is_outcome):
+                self._statuses[status.id] = status
+                if status.status != "unknown":
+                    self._delivered_ids.add(status.id)
+                if self._on_status:
+                    self._on_status(status)
+        return views
+
+    def _is_complete(self, id: str) -> bool:
+        risk = self._statuses[id].risk
+        if risk and risk.signer_risk > self._max_risk:
+            raise self._create_error(id, f"waiting cannot lower signer_risk to max_risk {self._max_risk}")
+        return risk is not None and risk.risk <= self._max_risk
+
+    def _get_remaining_time(self) -> float:
+        return max(0.0, self._deadline - time.monotonic())
+
+    def _get_request_timeout(self) -> float:
+        return min(REQUEST_TIMEOUT, self._get_remaining_time() + MIN_REQUEST_TIMEOUT)
+
+    def _create_error(self, id: str, cause: str) -> UnresolvedError:
+        message = f"transaction {id} is {self._statuses[id]}: {cause}. Resend it, but do not sign the payment again"
+        return UnresolvedError(message, [self._statuses[id] for id in self._ids], list(self._transactions.values()))

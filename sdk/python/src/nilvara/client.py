@@ -1,0 +1,98 @@
+"""A client of several nodes of one network."""
+
+import re
+from collections.abc import Sequence
+from decimal import Decimal
+
+from ._address import parse_address
+from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
+from ._nodes import NodePool
+from ._proofs import FinalityProof
+from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
+from .errors import InvalidInputError, verify_condition
+from .follower import EventFollower
+from .genesis import Genesis
+from .receipt import TrustAnchor, build_receipt
+from .status import TransactionStatus
+
+TRANSACTION_ID_PATTERN = re.compile("[0-9a-fA-F]{112}")
+
+
+class Client:
+    """Reads the ledger. Trusts what the nodes at `urls` report, so they should be the caller's own. Thread-safe.
+
+    Without `genesis`, takes it from the first node that answers. A node of another network is never used. A node that
+    answers but makes no progress for `failover_timeout` seconds is replaced with the next.
+    """
+
+    def __init__(
+        self, urls: str | Sequence[str], genesis: Genesis | None = None, *, failover_timeout: float = 20.0
+    ) -> None:
+        self.pool = NodePool([urls] if isinstance(urls, str) else urls, genesis, failover_timeout)
+        self.genesis = self.pool.genesis
+
+    def get_balances(self, address: str) -> dict[str, Decimal]:
+        """Returns the final balances in major units, from the node with the highest final height."""
+        parse_address(address)
+        balances = max(self.pool.fetch_from_all(f"accounts/{address}"), key=lambda view: view["height"])["balances"]
+        return {code: self.genesis.get_currency(code).to_major_units(amount) for code, amount in balances.items()}
+
+    def get_transaction(self, transaction_id: str) -> TransactionStatus:
+        """Returns the most advanced status that any node reports, without waiting."""
+        views = self.pool.fetch_from_all(f"transactions/{_normalize_id(transaction_id)}")
+        statuses = map(TransactionStatus.from_json, views)
+        return max(statuses, key=lambda status: (status.is_outcome, status.status != "unknown"))
+
+    def wait_for_outcomes(
+        self,
+        transaction_ids: Sequence[str],
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        max_risk: float = 1.0,
+        on_status: StatusCallback | None = None,
+    ) -> list[TransactionStatus]:
+        """Like `Wallet.settle_transactions`, for transactions that were submitted elsewhere."""
+        ids = list(map(_normalize_id, transaction_ids))
+        return Settlement(self.pool, ids, [], timeout, max_risk, on_status).wait_for_outcomes()
+
+    def get_latest_cursor(self) -> str:
+        """Returns the cursor after the current final block. The cursor of the whole history is `"1-0"`."""
+        return f"{self.pool.fetch_from_any('status')['final_height'] + 1}-0"
+
+    def follow_payments(self, addresses: str | Sequence[str], cursor: str) -> EventFollower:
+        """Follows the settled transactions that pay any of up to 512 addresses, with only those transfers."""
+        return EventFollower(self.pool, addresses, cursor, is_incoming_only=True)
+
+    def follow_events(self, addresses: str | Sequence[str], cursor: str) -> EventFollower:
+        """Follows every outcome that involves the addresses, outgoing and rejected ones too."""
+        return EventFollower(self.pool, addresses, cursor, is_incoming_only=False)
+
+    def get_receipt(self, transaction_id: str, anchor: TrustAnchor | None = None) -> str:
+        """Returns the content of a verified receipt file that starts at `anchor`, or at the genesis."""
+        anchor, transaction_id = anchor or TrustAnchor.from_genesis(self.genesis), _normalize_id(transaction_id)
+        proof = self.pool.fetch_from_any(f"transactions/{transaction_id}/proof")
+        first_epoch, epoch_proofs, byte_count = anchor.checkpoint.epoch, [], 0
+        for epoch in range(first_epoch, decode_hex(proof["finality"], FinalityProof.from_reader).statement.epoch):
+            epoch_proofs.append(self._get_epoch_proof(epoch))
+            byte_count += len(epoch_proofs[-1])
+            verify_condition(byte_count <= MAX_FILE_BYTES * 2 // 3, "the receipt is too large; use a later anchor")
+        receipt = build_receipt(anchor, proof, first_epoch, epoch_proofs)
+        verify_condition(receipt["summary"]["transaction_id"] == transaction_id, "the proof is of another transaction")
+        return format_json(receipt)
+
+    def advance_anchor(self, anchor: TrustAnchor | None = None, epoch: int | None = None) -> TrustAnchor:
+        """Verifies the epochs after `anchor` or the genesis, up to `epoch` or the current one."""
+        anchor = anchor or TrustAnchor.from_genesis(self.genesis)
+        last_epoch = self.pool.fetch_from_any("checkpoint")["epoch"] if epoch is None else epoch
+        for next_epoch in range(anchor.checkpoint.epoch, last_epoch):
+            anchor = TrustAnchor(anchor.genesis, anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)]))
+        return anchor
+
+    def _get_epoch_proof(self, epoch: int) -> str:
+        return str(self.pool.fetch_from_any(f"epochs/{epoch}/proof")["proof"])
+
+
+def _normalize_id(transaction_id: str) -> str:
+    if not TRANSACTION_ID_PATTERN.fullmatch(transaction_id):
+        raise InvalidInputError(f"transaction id is {transaction_id!r:.120}, expected 112 hexadecimal digits")
+    return transaction_id.lower()

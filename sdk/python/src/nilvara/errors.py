@@ -1,0 +1,55 @@
+"""Exceptions."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .status import TransactionStatus
+    from .transaction import Transaction
+
+
+class NilvaraError(Exception):
+    """The base class of this package's exceptions."""
+
+
+class InvalidInputError(NilvaraError, ValueError):
+    """An argument or a file is invalid. Nothing was signed or sent."""
+
+
+class VerificationError(InvalidInputError):
+    """A receipt, checkpoint or offer does not prove what it states."""
+
+
+class RequestError(NilvaraError):
+    """A request failed. `code` is the node's error code, or None if no valid response arrived."""
+
+    def __init__(self, message: str, code: str | None = None, is_retryable: bool = True) -> None:
+        super().__init__(message)
+        self.code = code
+        self.is_retryable = is_retryable
+
+
+class RejectedError(NilvaraError):
+    """The transaction will never move funds, so a new payment is safe."""
+
+    def __init__(self, status: TransactionStatus) -> None:
+        super().__init__(f"transaction {status.id} is {status}")
+        self.status = status
+
+
+class UnresolvedError(NilvaraError):
+    """A transaction has settled or may still settle. Resend `transactions`, but never sign the payment again.
+
+    `statuses` holds the last known status of each transaction, in the order of the call.
+    """
+
+    def __init__(self, message: str, statuses: list[TransactionStatus], transactions: list[Transaction]) -> None:
+        super().__init__(message)
+        self.statuses = statuses
+        self.transactions = transactions
+
+
+def verify_condition(condition: bool, message: str) -> None:
+    if not condition:
+        raise VerificationError(message)

@@ -1,0 +1,92 @@
+"""Follows the outcomes of accounts across disconnections and nodes."""
+
+import math
+import time
+from collections.abc import Generator, Sequence
+from typing import Self
+
+from ._address import format_address, parse_address
+from ._encoding import Json
+from ._nodes import Node, NodePool
+from .errors import InvalidInputError, RequestError
+from .status import Event
+
+RECONNECT_DELAY = 0.2
+
+
+class EventFollower:
+    """An endless iterator that yields each matching event once, in the order of the final history.
+
+    `cursor` resumes after everything yielded so far, on any node.
+    """
+
+    def __init__(self, pool: NodePool, addresses: str | Sequence[str], cursor: str, is_incoming_only: bool) -> None:
+        if not addresses:
+            raise InvalidInputError("addresses is empty, expected at least one address")
+        if not isinstance(cursor, str):
+            raise TypeError(f"cursor is {cursor!r}, expected a str such as '120-0'")
+        addresses = [addresses] if isinstance(addresses, str) else addresses
+        self.cursor = cursor
+        self._addresses = {format_address(parse_address(address)) for address in addresses}
+        self._pool, self._node, self._is_incoming_only = pool, pool.current_node, is_incoming_only
+        self._stream: Generator[tuple[str, Json] | None, None, None] | None = None
+        # Seconds spent waiting since the cursor last advanced, summed over calls.
+        self._stall_duration = 0.0
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Event:
+        return self.receive_event()
+
+    def receive_event(self, timeout: float = math.inf) -> Event:
+        """Raises `TimeoutError` at the first message or connection failure after `timeout` seconds, losing no event.
+
+        Raises `RequestError` only if every node refuses for good, as when none stores the history at the cursor.
+        """
+        deadline, refusing_nodes = time.monotonic() + timeout, set[Node]()
+        while True:
+            try:
+                if event := self._receive_message():
+                    return event
+                refusing_nodes.clear()
+            except RequestError as error:
+                self.close()
+                if not error.is_retryable:
+                    refusing_nodes.add(self._node)
+                if len(refusing_nodes) == len(self._pool.nodes):
+                    raise
+                self._pool.switch_node(self._node)
+                time.sleep(RECONNECT_DELAY)
+            if time.monotonic() >= deadline:
+                raise TimeoutError(f"no event after cursor {self.cursor} within {timeout} s")
+
+    def close(self) -> None:
+        """Closes the connection. The next call reconnects."""
+        if self._stream:
+            self._stream.close()
+        self._stream, self._stall_duration = None, 0.0
+
+    def _receive_message(self) -> Event | None:
+        if not self._stream:
+            self._node = self._pool.current_node
+            query = {"account": ",".join(self._addresses), "cursor": self.cursor}
+            self._stream = self._node.confirm_network(self._pool.genesis).stream_events(query)
+        # An exception such as KeyboardInterrupt ends the generator, so it is kept only after a successful read.
+        stream, self._stream, start_time = self._stream, None, time.monotonic()
+        message, self._stream = next(stream), stream
+        if message is None:
+            self._stall_duration += time.monotonic() - start_time
+            if self._stall_duration > self._pool.failover_timeout:
+                raise RequestError(f"{self._node.url} has finalized no block after cursor {self.cursor}")
+            return None
+        name, view = message
+        event = self._select_transfers(Event.from_json(view, self._pool.genesis)) if name == "outcome" else None
+        self.cursor, self._stall_duration = view["cursor"], 0.0
+        return event
+
+    def _select_transfers(self, event: Event) -> Event | None:
+        if not self._is_incoming_only:
+            return event
+        transfers = [transfer for transfer in event.transfers if transfer.recipient in self._addresses]
+        return event._replace(transfers=transfers) if transfers and event.outcome.is_final else None

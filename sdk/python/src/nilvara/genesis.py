@@ -1,0 +1,124 @@
+"""The definition of a network, and exact conversions of amounts."""
+
+import os
+import re
+import struct
+from dataclasses import dataclass
+from decimal import Decimal
+from pathlib import Path
+from typing import Self
+
+from ._address import parse_address
+from ._encoding import (
+    MAX_U64,
+    Domain,
+    Json,
+    compute_hash,
+    convert_errors,
+    encode_list,
+    encode_string,
+    parse_versioned_json,
+)
+from .errors import InvalidInputError, verify_condition
+
+# Always in major units: 12, "12.00" and Decimal("12") are all twelve dollars.
+Amount = Decimal | str | int
+
+MAX_AMOUNT_DIGITS = 100
+AMOUNT_PATTERN = re.compile(rf"([0-9]{{1,{MAX_AMOUNT_DIGITS}}})(?:\.([0-9]+))?")
+# The `struct` code of each consensus parameter, in the order of the canonical encoding.
+PARAMETER_CODES = {
+    "votes_per_block": "I",
+    "block_interval_ms": "Q",
+    "delay_bound_ms": "Q",
+    "attacker_share": "d",
+    "risk_bound": "d",
+    "start_theta": "d",
+    "margin_theta": "d",
+    "initial_vote_work": "Q",
+    "leader_timeout_ms": "Q",
+    "holdout_ms": "Q",
+    "late_vote_heights": "Q",
+    "stall_heights": "Q",
+    "stall_timeout_ms": "Q",
+    "epoch_length": "Q",
+    "window_epochs": "Q",
+    "snapshot_interval": "Q",
+    "max_payload_bytes": "Q",
+}
+
+
+@dataclass(frozen=True, slots=True)
+class Currency:
+    asset_id: int
+    code: str
+    decimals: int
+
+    def to_minor_units(self, amount: Amount) -> int:
+        """Converts a positive amount. Never rounds, and refuses a float, which may already be rounded."""
+        if isinstance(amount, bool) or not isinstance(amount, Amount):
+            raise TypeError(f"amount is the {type(amount).__name__} {amount!r}, expected a Decimal, str or int")
+        if not isinstance(amount, str):
+            number = Decimal(amount)
+            amount = format(number, "f" if abs(number.adjusted()) < MAX_AMOUNT_DIGITS else "e")
+        match = AMOUNT_PATTERN.fullmatch(amount)
+        if not match:
+            raise InvalidInputError(f"amount is {amount!r:.100}, expected digits with an optional decimal point")
+        fraction = (match[2] or "").rstrip("0")
+        if len(fraction) > self.decimals:
+            raise InvalidInputError(f"amount {amount:.100} has more than the {self.decimals} decimals of {self.code}")
+        minor_units = int(match[1] + fraction.ljust(self.decimals, "0"))
+        if not 0 < minor_units <= MAX_U64:
+            smallest, largest = self.to_major_units(1), self.to_major_units(MAX_U64)
+            raise InvalidInputError(f"amount is {amount:.100}, expected {smallest:f} to {largest:f} {self.code}")
+        return minor_units
+
+    def to_major_units(self, minor_units: int | str) -> Decimal:
+        """Exact under any decimal context."""
+        return Decimal(f"{minor_units}E-{self.decimals}")
+
+
+class Genesis:
+    """The content of a genesis file. `network_id` is computed from it, and every signature covers that id."""
+
+    def __init__(self, document: Json) -> None:
+        self.document = document
+        self.name: str = document["name"]
+        self.parameters: Json = document["parameters"]
+        if unknown_names := self.parameters.keys() - PARAMETER_CODES.keys():
+            raise InvalidInputError(f"this SDK does not know the parameters {sorted(unknown_names)}")
+        self.operation_fee: int = document["operation_fee"]
+        self.currencies = [Currency(index, **fields) for index, fields in enumerate(document["currencies"])]
+        self.founders = [(parse_address(founder["key"]), founder["weight"]) for founder in document["founders"]]
+        self._currencies_by_code = {currency.code.upper(): currency for currency in self.currencies}
+        fields = [
+            struct.pack("<I", document["version"]),
+            encode_string(self.name),
+            struct.pack("<Q", document["timestamp_ms"]),
+            *(struct.pack(f"<{code}", self.parameters[name]) for name, code in PARAMETER_CODES.items()),
+            encode_list([encode_string(currency.code) + bytes([currency.decimals]) for currency in self.currencies]),
+            struct.pack("<QQ", self.operation_fee, document["vote_reward"]),
+            encode_list([struct.pack("<32sQ", *founder) for founder in self.founders]),
+            bytes.fromhex(document["opening_balances_hash"]),
+        ]
+        self.network_id = compute_hash(Domain.GENESIS, b"".join(fields))
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str]) -> Self:
+        with convert_errors(f"genesis file {path}"):
+            return cls(parse_versioned_json(Path(path).read_bytes()))
+
+    def verify_network_id(self, network_id: str) -> None:
+        expected = self.network_id.hex()
+        verify_condition(network_id == expected, f"network_id is {network_id}, expected {expected}")
+
+    def get_currency(self, code: str) -> Currency:
+        """`code` may have any letter case."""
+        if currency := self._currencies_by_code.get(str(code).upper()):
+            return currency
+        raise InvalidInputError(f"asset is {code!r}, expected one of {', '.join(self._currencies_by_code):.200}")
+
+    def get_currency_by_id(self, asset_id: int) -> Currency:
+        if asset_id >= len(self.currencies):
+            raise InvalidInputError(f"asset {asset_id} is not defined in this network")
+        return self.currencies[asset_id]

@@ -1,0 +1,121 @@
+"""Receipts: files that prove offline that a transaction settled."""
+
+import struct
+from dataclasses import dataclass
+from typing import Self
+
+from ._encoding import (
+    FORMAT_VERSION,
+    Domain,
+    Json,
+    compute_hash,
+    convert_errors,
+    decode_hex,
+    format_json,
+    is_same_json,
+    parse_versioned_json,
+)
+from ._proofs import Checkpoint, is_valid_merkle_path
+from .errors import VerificationError, verify_condition
+from .genesis import Genesis
+from .transaction import Leg, read_transaction
+
+PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
+# transaction index, reason
+REJECTION_LAYOUT = struct.Struct("<IB")
+
+
+@dataclass(frozen=True, slots=True)
+class ReceiptSummary:
+    """What a receipt proves. `risk_bound` is the network's bound per block."""
+
+    network_name: str
+    transaction_id: str
+    transfers: list[Leg]
+    height: int
+    block_hash: str
+    timestamp_ms: int
+    risk_bound: float
+    signer_risk: float
+
+
+@dataclass(frozen=True, slots=True)
+class TrustAnchor:
+    """What a verifier trusts: a genesis, and the start of one epoch. Its JSON form is the checkpoint file."""
+
+    genesis: Genesis
+    checkpoint: Checkpoint
+
+    @classmethod
+    def from_genesis(cls, genesis: Genesis) -> Self:
+        return cls(genesis, Checkpoint.from_genesis(genesis))
+
+    @classmethod
+    def from_json(cls, text: str | bytes) -> Self:
+        with convert_errors("checkpoint", VerificationError):
+            document = parse_versioned_json(text)
+            anchor = cls(Genesis(document["genesis"]), decode_hex(document["checkpoint"], Checkpoint.from_reader))
+            anchor.genesis.verify_network_id(anchor.checkpoint.network_id.hex())
+            return anchor
+
+    def to_json(self) -> str:
+        checkpoint = self.checkpoint.to_bytes().hex()
+        return format_json({"version": FORMAT_VERSION, "genesis": self.genesis.document, "checkpoint": checkpoint})
+
+    def verify_epochs(self, first_epoch: int, epoch_proofs: list[str]) -> Checkpoint:
+        """Returns the checkpoint that the proofs lead to. They must start at, or pass through, the trusted one."""
+        trusted = self.checkpoint
+        verify_condition(first_epoch in (0, trusted.epoch), f"it needs the checkpoint of epoch {first_epoch}")
+        checkpoint = trusted if first_epoch == trusted.epoch else Checkpoint.from_genesis(self.genesis)
+        for proof in epoch_proofs:
+            checkpoint = decode_hex(proof, checkpoint.verify_epoch)
+            is_consistent = checkpoint.epoch != trusted.epoch or checkpoint == trusted
+            verify_condition(is_consistent, f"its history differs from the checkpoint of epoch {trusted.epoch}")
+        is_covered = checkpoint.epoch >= trusted.epoch
+        verify_condition(is_covered, f"epoch {checkpoint.epoch} precedes the checkpoint of epoch {trusted.epoch}")
+        return checkpoint
+
+
+def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> ReceiptSummary:
+    """Returns what the content of a receipt file proves, or raises `VerificationError`. Needs no network."""
+    anchor = TrustAnchor.from_genesis(trusted) if isinstance(trusted, Genesis) else trusted
+    with convert_errors("receipt", VerificationError):
+        document = parse_versioned_json(text)
+        anchor.genesis.verify_network_id(document["network_id"])
+        proven = build_receipt(anchor, document["proof"], int(document["first_epoch"]), list(document["epoch_proofs"]))
+        verify_condition(is_same_json(document, proven), "a field is unknown or differs from what the proof shows")
+    transfers = [Leg.from_json(view, anchor.genesis) for view in proven["summary"]["transfers"]]
+    return ReceiptSummary(**proven["summary"] | {"transfers": transfers})
+
+
+def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proofs: list[str]) -> Json:
+    """Verifies the proofs, and returns the canonical receipt that they yield."""
+    genesis, checkpoint = anchor.genesis, anchor.verify_epochs(first_epoch, epoch_proofs)
+    header = decode_hex(proof["finality"], checkpoint.verify_finality)
+    transaction, transfers = decode_hex(proof["transaction"], lambda reader: read_transaction(reader, genesis))
+    index, siblings = int(proof["transaction_index"]), list(proof["merkle_path"])
+    path = [decode_hex(sibling, lambda reader: reader.read_bytes(32)) for sibling in siblings]
+    is_in_block = is_valid_merkle_path(header, transaction.compute_witness_hash(), index, path)
+    verify_condition(is_in_block, "the Merkle path does not lead to the block's transactions_root")
+    rejections = decode_hex(proof["rejections"], lambda reader: reader.read_records(REJECTION_LAYOUT))
+    rejections_hash = compute_hash(Domain.REJECTIONS, bytes.fromhex(proof["rejections"]))
+    verify_condition(rejections_hash == header.rejections_hash, "the rejections do not match the block")
+    is_settled = all(rejected_index != index for rejected_index, _ in rejections)
+    verify_condition(is_settled, "the transaction was rejected and moved no funds")
+    return {
+        "version": FORMAT_VERSION,
+        "network_id": genesis.network_id.hex(),
+        "summary": {
+            "network_name": genesis.name,
+            "transaction_id": transaction.id,
+            "transfers": transfers,
+            "height": header.height,
+            "block_hash": header.hash.hex(),
+            "timestamp_ms": header.timestamp_ms,
+            "risk_bound": genesis.parameters["risk_bound"],
+            "signer_risk": checkpoint.table.signer_risk,
+        },
+        "proof": {name: proof[name] for name in PROOF_FIELDS} | {"transaction_index": index, "merkle_path": siblings},
+        "first_epoch": first_epoch,
+        "epoch_proofs": epoch_proofs,
+    }

@@ -1,0 +1,86 @@
+"""What nodes report about transactions."""
+
+from typing import Literal, NamedTuple, Self
+
+from ._encoding import Json
+from .genesis import Genesis
+from .transaction import Leg
+
+
+class Risk(NamedTuple):
+    """Bounds on the probability that one final block is reversed. `risk` is the larger of the two.
+
+    `vote_risk` assumes `attacker_share` and `delay_bound_seconds`, and falls as votes arrive. `signer_risk` assumes
+    `attacker_share` over the signer window and that no honest key is stolen, and holds under any delay.
+    """
+
+    risk: float
+    vote_risk: float
+    signer_risk: float
+    risk_per_day: float
+    attacker_share: float
+    delay_bound_seconds: float
+
+    @classmethod
+    def from_json(cls, view: Json) -> Self:
+        assumptions = (view["assumptions"]["attacker_share"], view["assumptions"]["delay_bound_seconds"])
+        return cls(view["risk"], view["vote_risk"], view["signer_risk"], view["risk_per_day"], *assumptions)
+
+    def __str__(self) -> str:
+        return (
+            f"risk {self.risk:.1e} per block if attacker share <= {self.attacker_share:g} (votes {self.vote_risk:.1e} "
+            f"if delay <= {self.delay_bound_seconds:g} s; signers {self.signer_risk:.1e} if no key is stolen)"
+        )
+
+
+class Position(NamedTuple):
+    height: int
+    transaction_index: int
+    block_hash: str
+
+    @classmethod
+    def from_json(cls, view: Json) -> Self:
+        return cls(view["height"], view["index"], view["block_hash"])
+
+
+class TransactionStatus(NamedTuple):
+    """`final` and `rejected` are permanent, and have a `position` and a `risk`. All but `final` have a `reason`."""
+
+    id: str
+    status: Literal["unknown", "pending", "final", "rejected"]
+    reason: str | None
+    position: Position | None = None
+    risk: Risk | None = None
+
+    @classmethod
+    def from_json(cls, view: Json) -> Self:
+        fields = (view["id"], view["status"], view["reason"])
+        if view["position"] is None:
+            return cls(*fields)
+        return cls(*fields, Position.from_json(view["position"]), Risk.from_json(view))
+
+    @property
+    def is_final(self) -> bool:
+        return self.status == "final"
+
+    @property
+    def is_outcome(self) -> bool:
+        return self.status in ("final", "rejected")
+
+    def __str__(self) -> str:
+        state = f"{self.status} ({self.reason})" if self.reason else self.status
+        return f"{state} at height {self.position.height}, {self.risk}" if self.position else state
+
+
+class Event(NamedTuple):
+    """One transaction of a final block. `cursor` resumes after it. If `outcome` is rejected, no funds moved."""
+
+    cursor: str
+    outcome: TransactionStatus
+    timestamp_ms: int
+    transfers: list[Leg]
+
+    @classmethod
+    def from_json(cls, view: Json, genesis: Genesis) -> Self:
+        transfers = [Leg.from_json(transfer, genesis) for transfer in view["transfers"]]
+        return cls(view["cursor"], TransactionStatus.from_json(view), view["timestamp_ms"], transfers)

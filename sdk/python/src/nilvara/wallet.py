@@ -1,0 +1,208 @@
+"""Signs for one lane of one account, and keeps that lane free of gaps."""
+
+import math
+import secrets
+import threading
+import time
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from dataclasses import replace
+from itertools import chain, islice, takewhile
+
+from ._address import parse_address
+from ._encoding import MAX_U64
+from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement, StatusCallback, check_max_risk
+from .client import Client
+from .errors import InvalidInputError, RejectedError, RequestError, verify_condition
+from .exchange import EXCHANGE_LANES, Offer, OfferLeg
+from .genesis import Amount
+from .keys import SecretKey
+from .status import TransactionStatus
+from .transaction import NOOP_TAG, Transaction, Transfer, check_operation_count, sign_transaction
+
+# Higher lanes are reserved for `nilvara pay` and for exchanges.
+WALLET_LANES = range(31_744)
+# The largest number of missing sequence numbers that a wallet fills. Each costs one fee.
+MAX_GAP_LENGTH = 1 << 16
+GAP_CHECK_INTERVAL = 2.0
+TIP_CACHE_DURATION = 5.0
+
+
+class Wallet:
+    """Continues `lane` after every transaction that the reachable nodes know, final or pending.
+
+    Threads may share a wallet, but only one wallet at a time may use a lane. A signed transaction can settle for
+    `validity` seconds.
+    """
+
+    def __init__(self, client: Client, key: SecretKey, lane: int = 0, *, validity: float = 3600.0) -> None:
+        if lane not in WALLET_LANES:
+            raise InvalidInputError(f"lane is {lane!r}, expected 0 to {WALLET_LANES[-1]}")
+        self.address, self.lane = key.address, lane
+        self._pool, self._genesis, self._key, self._validity = client.pool, client.genesis, key, validity
+        self._next_sequence, gaps = self._get_lane_state(key.address, lane)
+        if (gap_length := sum(gap.stop - gap.start for gap in gaps)) > MAX_GAP_LENGTH:
+            raise InvalidInputError(f"lane {lane} lacks {gap_length} sequence numbers, the limit is {MAX_GAP_LENGTH}")
+        self._lock = threading.Lock()
+        # The sequence numbers of each running settlement, which resends those itself.
+        self._active_sequences: dict[Settlement, list[int]] = {}
+        self._tip_height, self._tip_time, self._gap_check_time = 0, -math.inf, -math.inf
+
+    def send_transfer(
+        self,
+        transfer: Transfer,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        max_risk: float = 1.0,
+        on_status: StatusCallback | None = None,
+    ) -> TransactionStatus:
+        """Returns once `transfer` is final, or raises `RejectedError` or `UnresolvedError`.
+
+        To survive a crash, call `sign_transfers` instead, store the result, and pass it to `settle_transactions`.
+        """
+        check_max_risk(max_risk)
+        return self._settle_transaction(self.sign_transfers([transfer])[0], timeout, max_risk, on_status)
+
+    def sign_transfers(self, transfers: Iterable[Transfer], transfers_per_transaction: int = 1) -> list[Transaction]:
+        """Signs `transfers` in order, and sends nothing. After an exception, no sequence number is used.
+
+        The 1 to 256 transfers of one transaction settle together or not at all.
+        """
+        check_operation_count("transfers_per_transaction", transfers_per_transaction)
+        operations: list[bytes] = []
+        for transfer in transfers:
+            try:
+                operations.append(transfer.to_operation(self._genesis))
+            except (InvalidInputError, TypeError) as error:
+                raise type(error)(f"transfers[{len(operations)}]: {error}") from None
+        starts = range(0, len(operations), transfers_per_transaction)
+        with self._lock:
+            if time.monotonic() - self._tip_time > min(TIP_CACHE_DURATION, self._validity / 10):
+                self._tip_height, self._tip_time = self._get_tip_height(), time.monotonic()
+            expiry_height = self._tip_height + self._count_heights(self._validity)
+            transactions = [
+                self._sign_operations(sequence, expiry_height, operations[start : start + transfers_per_transaction])
+                for sequence, start in enumerate(starts, self._next_sequence)
+            ]
+            self._next_sequence += len(transactions)
+        return transactions
+
+    def settle_transactions(
+        self,
+        transactions: Iterable[Transaction],
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        max_risk: float = 1.0,
+        on_status: StatusCallback | None = None,
+    ) -> list[TransactionStatus]:
+        """Returns each outcome, `final` or `rejected`, once its risk is at most `max_risk`.
+
+        Resends whatever the current node lacks, and changes node after a failure or a stall. `on_status` receives
+        every change of a status. Raises `UnresolvedError` after `timeout` seconds, or if every node refuses.
+
+        A lower sequence number that no node holds and no other call is settling gets a no-op, which cancels any
+        transaction that was signed for it.
+        """
+        transactions = list(transactions)
+        ids, own_lane = [transaction.id for transaction in transactions], (self._key.public_key, self.lane)
+        settlement = Settlement(self._pool, ids, transactions, timeout, max_risk, on_status)
+        sequences = [signed.sequence for signed in transactions if (signed.sender_key, signed.lane) == own_lane]
+        with self._lock:
+            # Transactions that were restored after a restart may be unknown to every node.
+            self._next_sequence = max(self._next_sequence, max(sequences, default=-1) + 1)
+            self._active_sequences[settlement] = sequences
+        try:
+            return settlement.wait_for_outcomes(self._fill_gaps)
+        finally:
+            with self._lock:
+                del self._active_sequences[settlement]
+
+    def sign_offer(
+        self,
+        taker: str,
+        *,
+        pay: tuple[str, Amount],
+        receive: tuple[str, Amount],
+        reference: str = "",
+        validity: float = 600.0,
+    ) -> Offer:
+        """Offers to swap `pay` for `receive`, each a currency code and an amount. Sends nothing, reserves no funds.
+
+        The offer cannot be withdrawn for `validity` seconds.
+        """
+
+        def create_leg(address: str, asset: str, amount: Amount) -> OfferLeg:
+            currency = self._genesis.get_currency(asset)
+            return OfferLeg(address.lower(), currency.code, currency.to_major_units(currency.to_minor_units(amount)))
+
+        parse_address(taker)
+        legs, lane = (create_leg(self.address, *pay), create_leg(taker, *receive)), secrets.choice(EXCHANGE_LANES)
+        expiry_height = self._get_tip_height() + self._count_heights(validity)
+        offer = Offer(self._genesis, *legs, reference, lane, self._get_lane_state(taker, lane)[0], expiry_height, b"")
+        return replace(offer, maker_signature=self._key.sign_message(offer.compute_signing_hash()))
+
+    def accept_offer(
+        self,
+        offer: Offer,
+        *,
+        timeout: float = DEFAULT_TIMEOUT,
+        max_risk: float = 1.0,
+        on_status: StatusCallback | None = None,
+    ) -> TransactionStatus:
+        """Settles both legs or neither, and ends like `send_transfer`. Accepting again returns the same outcome."""
+        offer = Offer.from_json(offer.to_json(), self._genesis)
+        verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
+        lane, sequence, expiry_height = offer.taker_lane, offer.taker_sequence, offer.expiry_height
+        tip_height, (next_sequence, _) = self._get_tip_height(), self._get_lane_state(self.address, lane)
+        verify_condition(sequence <= next_sequence, f"taker_sequence is {sequence}, expected {next_sequence}")
+        is_acceptable = sequence < next_sequence or tip_height < expiry_height
+        verify_condition(is_acceptable, f"the offer expired at height {expiry_height}; the chain is at {tip_height}")
+        transaction = sign_transaction(self._genesis, self._key, lane, sequence, expiry_height, [offer.to_operation()])
+        return self._settle_transaction(transaction, timeout, max_risk, on_status)
+
+    def _settle_transaction(
+        self, transaction: Transaction, timeout: float, max_risk: float, on_status: StatusCallback | None
+    ) -> TransactionStatus:
+        [outcome] = self.settle_transactions([transaction], timeout=timeout, max_risk=max_risk, on_status=on_status)
+        if not outcome.is_final:
+            raise RejectedError(outcome)
+        return outcome
+
+    def _fill_gaps(self) -> None:
+        with self._lock:
+            if time.monotonic() - self._gap_check_time < GAP_CHECK_INTERVAL:
+                return
+            self._gap_check_time = time.monotonic()
+        # The calling settlement reports failures of the same nodes.
+        with suppress(RequestError):
+            _, gaps = self._get_lane_state(self.address, self.lane)
+            with self._lock:
+                active, next_sequence = set(chain(*self._active_sequences.values())), self._next_sequence
+            missing = takewhile(lambda sequence: sequence < next_sequence, chain(*gaps))
+            abandoned = islice((sequence for sequence in missing if sequence not in active), MAX_BATCH_LENGTH)
+            # A no-op never expires, so every attempt to fill one sequence number has the same id.
+            if noops := [self._sign_operations(sequence, MAX_U64, [NOOP_TAG]).encoding for sequence in abandoned]:
+                self._pool.current_node.fetch_json("transactions", body=b"".join(noops), timeout=GAP_CHECK_INTERVAL)
+
+    def _get_lane_state(self, address: str, lane: int) -> tuple[int, list[range]]:
+        """Returns the next free sequence number, and the lower ones that no reachable node has, final or pending."""
+        accounts = self._pool.fetch_from_all(f"accounts/{address}")
+        views = [view for account in accounts for view in account["lanes"] if view["lane"] == lane]
+        next_sequence, gaps = max((view["next_sequence"] for view in views), default=0), []
+        ranges = [(pending["first"], pending["last"]) for view in views for pending in view["pending_sequences"]]
+        for first, last in sorted(ranges):
+            if first > next_sequence:
+                gaps.append(range(next_sequence, first))
+            next_sequence = max(next_sequence, last + 1)
+        return next_sequence, gaps
+
+    def _get_tip_height(self) -> int:
+        return int(max(status["tip_height"] for status in self._pool.fetch_from_all("status")))
+
+    def _count_heights(self, validity: float) -> int:
+        if not 0 < validity < 2**32:
+            raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds below 2^32")
+        return math.ceil(validity * 1000 / int(self._genesis.parameters["block_interval_ms"]))
+
+    def _sign_operations(self, sequence: int, expiry_height: int, operations: Sequence[bytes]) -> Transaction:
+        return sign_transaction(self._genesis, self._key, self.lane, sequence, expiry_height, operations)

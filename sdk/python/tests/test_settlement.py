@@ -1,0 +1,151 @@
+"""The SDK against a real devnet. Each test uses lanes and recipients of its own."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from decimal import Decimal
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+import urllib3
+
+from devnet import LARGE_AMOUNT, Devnet, create_address, run_command
+from nilvara import (
+    Client,
+    Genesis,
+    InvalidInputError,
+    Offer,
+    RejectedError,
+    RequestError,
+    SecretKey,
+    Transaction,
+    Transfer,
+    UnresolvedError,
+    VerificationError,
+    Wallet,
+    verify_receipt,
+)
+
+
+@contextmanager
+def run_faulty_proxy(node_url: str) -> Iterator[str]:
+    """Forwards each request, but drops the response to a POST request, and ends a stream inside its second event."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            headers = {"Content-Type": self.headers["Content-Type"]}
+            urllib3.request("POST", node_url + self.path, body=body, headers=headers, timeout=60)
+
+        def do_GET(self) -> None:
+            with urllib3.request("GET", node_url + self.path, preload_content=False, timeout=60) as response:
+                self.send_response(response.status)
+                self.end_headers()
+                event_count = 0
+                for line in response:
+                    if event_count == 2:
+                        self.wfile.write(line[:40])
+                        return
+                    self.wfile.write(line)
+                    event_count += line == b"event: outcome\n"
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_example_pays_and_the_cli_verifies_its_receipt(devnet: Devnet, tmp_path: Path) -> None:
+    script, recipient = Path(__file__).parents[1] / "examples/pay_invoice.py", create_address()
+    arguments = [",".join(devnet.urls), devnet.key_files[0], recipient, LARGE_AMOUNT, "invoice 7"]
+    subprocess.run([sys.executable, script, *arguments], cwd=tmp_path, check=True)
+    assert devnet.client.get_balances(recipient)["USD"] == Decimal(LARGE_AMOUNT)
+    [path] = tmp_path.glob("receipt-*.json")
+    output = run_command("receipt", "verify", path, "--genesis", devnet.directory / "genesis.json", "--json")
+    assert json.loads(output)["transfers"][0]["amount"] == str(2**53 + 1)
+
+
+def test_threads_share_a_wallet_and_wait_for_the_smallest_risk(devnet: Devnet) -> None:
+    wallet, transfer, statuses = Wallet(devnet.client, devnet.keys[0], 1), Transfer(create_address(), "USD", 1), []
+    with ThreadPoolExecutor(9) as executor:
+        overdraft = executor.submit(wallet.send_transfer, transfer._replace(amount=10**17))
+        options = {"max_risk": 1e-9, "on_status": statuses.append}
+        outcomes = list(executor.map(lambda _: wallet.send_transfer(transfer, **options), range(8)))
+    assert all(outcome.risk.risk <= 1e-9 and outcome.risk.attacker_share == 0.25 for outcome in outcomes)
+    assert any(status.status == "pending" and status.reason for status in statuses)
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 8
+    with pytest.raises(RejectedError, match="insufficient_funds") as rejection:
+        overdraft.result()
+    with pytest.raises(VerificationError, match="rejected"):
+        devnet.client.get_receipt(rejection.value.status.id)
+
+
+def test_lost_responses_and_broken_streams_repeat_nothing(devnet: Devnet) -> None:
+    recipient, cursor = create_address(), devnet.client.get_latest_cursor()
+    transfers = [Transfer(recipient, "EUR", "0.01", str(index)) for index in range(1000)]
+    with run_faulty_proxy(devnet.urls[0]) as proxy_url:
+        wallet = Wallet(Client([proxy_url, devnet.urls[1]]), devnet.keys[0], 2)
+        overdraft = wallet.sign_transfers([Transfer(recipient, "EUR", 10**17)])
+        outcomes = wallet.settle_transactions(overdraft + wallet.sign_transfers(transfers, 256))
+        assert [outcome.status for outcome in outcomes] == ["rejected"] + ["final"] * 4
+        follower = Client([proxy_url, devnet.urls[2]]).follow_payments(recipient, cursor)
+        events = [follower.receive_event(timeout=180) for _ in range(4)]
+    assert [leg.reference for event in events for leg in event.transfers] == list(map(str, range(1000)))
+    with pytest.raises(TimeoutError):
+        follower.receive_event(timeout=0)
+    assert next(devnet.client.follow_payments(recipient, events[2].cursor)).cursor == events[3].cursor
+    assert devnet.client.get_balances(recipient)["EUR"] == 10
+
+
+def test_restarted_wallet_fills_the_gap_and_resends(devnet: Devnet) -> None:
+    client, transfer = devnet.client, Transfer(create_address(), "USD", 1)
+    lost, stored = Wallet(client, devnet.keys[0], 3).sign_transfers([transfer] * 2)
+    with pytest.raises(UnresolvedError, match="timeout") as failure:
+        Wallet(client, devnet.keys[0], 3).settle_transactions([stored], timeout=0)
+    assert failure.value.transactions == [stored]
+    wallet = Wallet(client, devnet.keys[0], 3)
+    assert wallet.settle_transactions([Transaction.from_hex(stored.to_hex(), client.genesis)])[0].is_final
+    assert [status.reason for status in wallet.settle_transactions([lost, stored])] == ["conflict", None]
+    assert client.get_transaction(stored.id).is_final
+    assert client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_exchange_settles_once_while_the_first_node_is_paused(devnet: Devnet) -> None:
+    client = Client(devnet.urls[::-1])
+    maker, taker = Wallet(client, devnet.keys[1]), Wallet(client, devnet.keys[2])
+    balances, anchor = client.get_balances(maker.address), client.advance_anchor()
+    text = maker.sign_offer(taker.address, pay=("USD", 108), receive=("EUR", 100)).to_json()
+    offer = Offer.from_json(text, client.genesis)
+    with pytest.raises(VerificationError, match="can accept"):
+        maker.accept_offer(offer)
+    os.kill(devnet.nodes[-1]["pid"], signal.SIGSTOP)
+    try:
+        outcome = taker.accept_offer(offer, on_status=lambda _: os.kill(devnet.nodes[-1]["pid"], signal.SIGCONT))
+    finally:
+        os.kill(devnet.nodes[-1]["pid"], signal.SIGCONT)
+    assert taker.accept_offer(offer).position == outcome.position
+    assert client.wait_for_outcomes([offer.compute_transaction_id()])[0].position == outcome.position
+    assert client.get_balances(maker.address) == balances | {"USD": balances["USD"] - 108, "EUR": balances["EUR"] + 100}
+    assert len(verify_receipt(client.get_receipt(outcome.id, anchor), anchor).transfers) == 2
+
+
+def test_invalid_requests_name_the_cause_and_leave_no_gap(devnet: Devnet) -> None:
+    wallet, transfer = Wallet(devnet.client, devnet.keys[0], 4), Transfer(create_address(), "USD", 1)
+    with pytest.raises(InvalidInputError, match=r"transfers\[1\]: reference has 142 bytes"):
+        wallet.sign_transfers([transfer, transfer._replace(reference="é" * 71)])
+    with pytest.raises(InvalidInputError, match="max_risk"):
+        wallet.send_transfer(transfer, max_risk=1e-10)
+    assert wallet.sign_transfers([transfer])[0].sequence == 0
+    with pytest.raises(UnresolvedError, match="fee"):
+        Wallet(devnet.client, SecretKey(os.urandom(32))).send_transfer(transfer)
+    with pytest.raises(RequestError, match="serves network"):
+        Client(devnet.urls, Genesis(devnet.client.genesis.document | {"name": "other"})).get_latest_cursor()

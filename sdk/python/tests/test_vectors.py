@@ -1,0 +1,105 @@
+"""The test vectors that the Rust SDK also checks, and altered copies of them."""
+
+import json
+from collections.abc import Iterator
+from decimal import Decimal
+from typing import Any
+
+import pytest
+
+from devnet import LARGE_AMOUNT
+from generate_vectors import build_transaction_vector
+from nilvara import (
+    Genesis,
+    InvalidInputError,
+    Offer,
+    SecretKey,
+    Transaction,
+    Transfer,
+    TrustAnchor,
+    VerificationError,
+    verify_receipt,
+)
+from nilvara._encoding import decode_hex
+from nilvara._proofs import FinalityProof
+from nilvara._signatures import is_valid_signature, satisfies_cofactored_equation
+
+
+def generate_alterations(value: Any) -> Iterator[Any]:
+    """Yields copies of `value` with one change each: any byte, number, type, list entry or field."""
+    yield from (None, True, [value])
+    if isinstance(value, str):
+        yield from {value + "00", value[:-2], f" {value}", value.upper()} - {value}
+        for index in range(1, len(value), 2):
+            yield value[:index] + ("2" if value[index] == "1" else "1") + value[index + 1 :]
+    elif isinstance(value, list):
+        for index, entry in enumerate(value):
+            for replacement in ([], [entry, entry], *([altered] for altered in generate_alterations(entry))):
+                yield value[:index] + replacement + value[index + 1 :]
+    elif isinstance(value, dict):
+        yield value | {"note": "paid in full"}
+        for name, field in value.items():
+            yield {other: value[other] for other in value if other != name}
+            yield from (value | {name: altered} for altered in generate_alterations(field))
+    else:
+        yield from (value + 1, value - 1, str(value), float(value) if isinstance(value, int) else 1e-12)
+
+
+def test_addresses_and_transactions_match(vectors: Any, genesis: Genesis) -> None:
+    assert genesis.network_id.hex() == vectors["network_id"]
+    assert SecretKey(bytes.fromhex(vectors["seed"])).address == vectors["address"]
+    for address in vectors["invalid_addresses"]:
+        with pytest.raises(InvalidInputError, match="address"):
+            Transfer(address, "USD", 1).to_operation(genesis)
+    for vector in vectors["transactions"]:
+        assert build_transaction_vector(genesis, **vector) == vector
+        assert Transaction.from_hex(vector["encoding"], genesis).id == vector["id"]
+
+
+def test_signature_rules_match(vectors: Any) -> None:
+    for vector in vectors["signatures"]:
+        claim = [bytes.fromhex(vector[name]) for name in ("key", "message", "signature")]
+        assert is_valid_signature(*claim) == satisfies_cofactored_equation(*claim) == vector["is_valid"], vector["name"]
+
+
+def test_offer_matches_and_every_alteration_fails(vectors: Any, genesis: Genesis) -> None:
+    offer = Offer.from_json(json.dumps(vectors["offer"]), genesis)
+    assert offer.compute_transaction_id() == Transaction.from_hex(vectors["acceptance"], genesis).id
+    for altered in generate_alterations(vectors["offer"]):
+        with pytest.raises(VerificationError):
+            Offer.from_json(json.dumps(altered), genesis)
+
+
+def test_receipts_verify_from_the_genesis_or_a_checkpoint(vectors: Any, genesis: Genesis) -> None:
+    anchor = TrustAnchor.from_json(json.dumps(vectors["checkpoint"]))
+    transfer_receipt, exchange_receipt = map(json.dumps, vectors["receipts"])
+    summary = verify_receipt(transfer_receipt, genesis)
+    assert summary.transfers[0].amount == Decimal(LARGE_AMOUNT)
+    assert verify_receipt(transfer_receipt.encode("utf-8-sig"), anchor) == summary
+    assert [leg.asset for leg in verify_receipt(exchange_receipt, anchor).transfers] == ["USD", "EUR"]
+    for text, trusted, expected in [
+        (exchange_receipt, genesis, "needs the checkpoint"),
+        (transfer_receipt, Genesis(vectors["genesis"] | {"name": "other"}), "network_id"),
+        (transfer_receipt.replace('"amount":', '"amount": "1", "amount":'), genesis, "duplicate field"),
+        ("[" * 100_000, genesis, "invalid receipt"),
+    ]:
+        with pytest.raises(VerificationError, match=expected):
+            verify_receipt(text, trusted)
+
+
+def test_every_alteration_of_a_receipt_fails(vectors: Any) -> None:
+    anchor = TrustAnchor.from_json(json.dumps(vectors["checkpoint"]))
+    alterations = [altered for receipt in vectors["receipts"] for altered in generate_alterations(receipt)]
+    assert len(alterations) > 2000
+    for altered in alterations:
+        with pytest.raises(VerificationError):
+            verify_receipt(json.dumps(altered), anchor)
+
+
+def test_certificate_needs_a_quorum_of_distinct_signers(vectors: Any) -> None:
+    table = TrustAnchor.from_json(json.dumps(vectors["checkpoint"])).checkpoint.table
+    proof = decode_hex(vectors["receipts"][0]["proof"]["finality"], FinalityProof.from_reader)
+    table.verify_certificate(proof)
+    for signatures, expected in [(proof.signatures[:2], "weight"), (proof.signatures[:1] * 4, "ascending")]:
+        with pytest.raises(VerificationError, match=expected):
+            table.verify_certificate(proof._replace(signatures=signatures))

@@ -1,0 +1,81 @@
+"""Times the CLI and both SDKs on a new devnet. Arguments: any of cli, python and rust."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Iterator
+from contextlib import chdir, contextmanager
+from pathlib import Path
+
+from devnet import BINARY, Devnet, create_address, run_command, run_devnet, wait_until
+from nilvara import Client, Transfer, Wallet, verify_receipt
+
+LARGE_COUNT = 100_000
+
+
+@contextmanager
+def time_block(name: str) -> Iterator[None]:
+    start_time, start_cpu_time = time.perf_counter(), sum(os.times()[:4])
+    yield
+    print(f"{name}: {time.perf_counter() - start_time:.4f} s, CPU {sum(os.times()[:4]) - start_cpu_time:.2f} s")
+
+
+def time_cli(devnet: Devnet, recipients: list[str]) -> None:
+    def time_command(name: str, arguments: str, key_index: int | None = 0) -> str:
+        key = [] if key_index is None else ["--key", devnet.key_files[key_index]]
+        with time_block(f"cli {name}"):
+            return run_command(*arguments.split(), *key, "--devnet", devnet.directory)
+
+    outcome = json.loads(time_command("transfer", f"transfer --to {recipients[0]} --amount 1 --asset USD --json"))
+    time_command("status", f"status {outcome['id']}", None)
+    time_command("receipt get", f"receipt get {outcome['id']} --output receipt.json", None)
+    with time_block("cli receipt verify"):
+        run_command("receipt", "verify", "receipt.json", "--genesis", devnet.directory / "genesis.json")
+    for file_index, row_count in enumerate([1, LARGE_COUNT, LARGE_COUNT, LARGE_COUNT, 1]):
+        rows = [f"{recipients[index]},USD,12.50,INV-{file_index}-{index}\n" for index in range(row_count)]
+        Path("payments.csv").write_text("recipient,asset,amount,reference\n" + "".join(rows))
+        time_command(f"pay {row_count} dry run", "pay payments.csv --dry-run")
+        assert json.loads(time_command(f"pay {row_count}", "pay payments.csv --json"))["paid_count"] == row_count
+        assert json.loads(time_command(f"pay {row_count} rerun", "pay payments.csv --json"))["paid_count"] == 0
+        time_command("statement", "statement --output statement.csv")
+        time_command("balance", "balance")
+
+
+def time_python(devnet: Devnet, recipients: list[str]) -> None:
+    with time_block("python connect"):
+        client = Client(devnet.urls)
+        wallet = Wallet(client, devnet.keys[1])
+    with time_block("python balances"):
+        client.get_balances(wallet.address)
+    with time_block("python exchange"):
+        offer = wallet.sign_offer(devnet.keys[3].address, pay=("USD", 1), receive=("EUR", 1))
+        Wallet(client, devnet.keys[3]).accept_offer(offer)
+    for transfer_count, batch_length in [(1, 1), (LARGE_COUNT, 256), (LARGE_COUNT, 1)]:
+        size, cursor = f"{transfer_count} by {batch_length}", client.get_latest_cursor()
+        transfers = [Transfer(recipient, "USD", "12.50", "invoice 7") for recipient in recipients[:transfer_count]]
+        with time_block(f"python sign {size}"):
+            transactions = wallet.sign_transfers(transfers, batch_length)
+        with time_block(f"python settle {size}"):
+            assert all(outcome.is_final for outcome in wallet.settle_transactions(transactions))
+        with time_block(f"python follow {size}"):
+            events = zip(transactions, client.follow_events(wallet.address, cursor), strict=False)
+            assert all(transaction.id == event.outcome.id for transaction, event in events)
+        with time_block(f"python get receipt {size}"):
+            receipt = client.get_receipt(transactions[0].id)
+        with time_block(f"python verify receipt {size}"):
+            verify_receipt(receipt, client.genesis)
+
+
+def time_rust(devnet: Devnet, _recipients: list[str]) -> None:
+    subprocess.run([Path(BINARY).parent / "examples/time_client", devnet.urls[0], devnet.key_files[2]], check=True)
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as directory, run_devnet(Path(directory)) as running_devnet, chdir(directory):
+        addresses = [create_address() for _ in range(LARGE_COUNT)]
+        wait_until(lambda: running_devnet.client.get_latest_cursor() != "1-0")
+        for argument in sys.argv[1:]:
+            {"cli": time_cli, "python": time_python, "rust": time_rust}[argument](running_devnet, addresses)
