@@ -28,3 +28,31 @@ uses its own turns.
   follows once over a third of the weight has prepared the block, so a few such signers cannot deadlock the rest.
 
 `cargo test -p nilvara-consensus liveness` covers the last three with scripted level branches.
+
+## A failure: partly prepared rivals
+
+The scripted tests passed, but the simulated `bounce` attack stalled finality for up to 330 s. A tie-break round takes up
+to `2Δ`, and there is a new turn at every height. The attacker delivers the tie-break of a higher rival to a fifth of the
+weight early, and to the rest only after the previous certificate has ended their stall. That fifth may not commit the
+new root, the attacker does not, and the next attempt starts a confirmation time and a stall timeout later.
+
+`nilvara simulate --nodes 8 --blocks 500 --attacker-share 0.25 --attack NAME`, with `--seeds 3` for `bounce` and 6 for
+`balance`. The attacker chooses delays up to 2 s. Each cell is the longest stall / p99 submit-to-final.
+
+| Rule | `bounce` | `balance` |
+|---|---|---|
+| None | 330 s / 301 s | 81 s / 69 s |
+| A: the stall continues while a tie-break names a higher rival of the root | 129 s / 99 s | not run |
+| B: follow tie-breaks for `2Δ` after a stall, even off the root | 78 s / 83 s | 50 s / 46 s |
+| A and B | 90 s / 79 s | not run |
+| A, and C: name no rival of a tie-break followed within `2Δ` | 83 s / 78 s | 37 s / 44 s |
+| A and C, and follow no such rival either | 89 s / 87 s | 45 s / 50 s |
+| **A and C, and relay two tie-breaks per height** | 46 s / 53 s | 42 s / 45 s |
+
+B was rejected because it moves the root between branches: it reverted 31 confirmations under `bounce`, against 6 for A
+and C. The second tie-break matters because an equivocating attacker otherwise shows the rival only to the signers that
+it blocks. An attacker that names three blocks could do that again, which is untested. Reading rivals from prepares
+instead would close that gap, but the attacker could then prolong a stall with its own signature alone.
+
+On 24 new seeds (`--seed 100 --seeds 24`, 12,083 blocks) the longest `bounce` stall was 60 s and p99 was 56 s, with no
+conflict. 109 of 12,120 confirmations were reverted; that count does not separate certificates from votes as the cause.
