@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use harness::{Harness, RECOVERY_TIMEOUT};
+use harness::Harness;
 use nilvara_history::{CheckOptions, Verdict, check_history};
 use scenarios::Scenario;
 use serde::Serialize;
@@ -26,6 +26,8 @@ const HISTORY_FILE: &str = "history.jsonl";
 const SHORT_EPOCH_PARAMETERS: [&str; 3] = ["epoch_length=20", "window_epochs=6", "snapshot_interval=10"];
 /// A scenario stops its load long before this.
 const MAX_LOAD_DURATION: Duration = Duration::from_secs(3 * 3_600);
+/// The backlog must be gone this long after the last submission. Finality that resumes but cannot keep up fails here.
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The kinds of history evidence that every scenario must produce.
 const REQUIRED_EVIDENCE: [&str; 5] =
     ["decided_double_spends", "replayed_rejections", "compared_accounts", "outcomes_from_several_nodes", "resends"];
@@ -104,7 +106,7 @@ fn build_load_options(options: &SuiteOptions, scenario: Scenario, directory: &Pa
         burst_rate: (scenario == Scenario::CatchUp).then_some(3.0 * rate),
         burst_interval: Duration::from_secs(20),
         history_file: Some(directory.join(HISTORY_FILE)),
-        timeout: 2 * RECOVERY_TIMEOUT,
+        timeout: OUTCOME_TIMEOUT,
         ..LoadOptions::new(directory, rate, MAX_LOAD_DURATION)
     }
 }
@@ -124,7 +126,8 @@ async fn run_scenario(
             harness.expect_signing().await?;
             harness.expect_progress(&harness.list_nodes(), Duration::ZERO).await?;
             harness.sleep_randomly(0.0..5.0).await;
-            scenario.inject_faults(&mut harness, options.rate.into()).await
+            scenario.inject_faults(&mut harness, options.rate.into()).await?;
+            harness.expect_progress(&harness.list_nodes(), Duration::ZERO).await
         }
         .await;
         load_options.is_sending_stopped.store(true, Ordering::Relaxed);
