@@ -17,7 +17,6 @@ pub(crate) struct ConfirmationChecker {
     /// The confirmed blocks that are not reverted and have no such child.
     leaf_indexes: Vec<usize>,
     pub confirmed_count: u64,
-    pub reverted_count: u64,
 }
 
 impl ConfirmationChecker {
@@ -27,7 +26,6 @@ impl ConfirmationChecker {
             entries: vec![Entry { is_confirmed: true, ..Entry::default() }],
             leaf_indexes: Vec::new(),
             confirmed_count: 0,
-            reverted_count: 0,
         }
     }
 
@@ -74,14 +72,14 @@ impl ConfirmationChecker {
         left
     }
 
-    /// Counts each confirmed block that conflicts with `tip` as reverted, once.
-    pub fn check_tip(&mut self, tip: &Hash) {
-        let tip_index = self.indexes[tip];
+    /// Marks the confirmed blocks that conflict with `tip` as reverted. Returns how many had not been.
+    pub fn revert_conflicts(&mut self, tip: &Hash) -> u64 {
+        let (tip_index, mut reverted_count) = (self.indexes[tip], 0);
         for position in 0..self.leaf_indexes.len() {
             let ancestor_index = self.find_common_ancestor(self.leaf_indexes[position], tip_index);
             while ancestor_index != tip_index && self.leaf_indexes[position] != ancestor_index {
                 let entry = &mut self.entries[self.leaf_indexes[position]];
-                self.reverted_count += u64::from(!std::mem::replace(&mut entry.is_reverted, true));
+                reverted_count += u64::from(!std::mem::replace(&mut entry.is_reverted, true));
                 self.leaf_indexes[position] = entry.parent_index;
             }
         }
@@ -95,5 +93,6 @@ impl ConfirmationChecker {
                 }
             }
         }
+        reverted_count
     }
 }

@@ -14,13 +14,14 @@ use crate::{
     workload::{BatchCounts, Workload},
 };
 
-/// A node's tip is compared with confirmed blocks from this long after a network fault or its own restart.
+/// A node's tip and confirmations count from this long after a network fault or its own restart.
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Default)]
 struct NodeRecord {
     is_down: bool,
     started_at: Duration,
+    root: Hash,
     tip: Hash,
     confirmed_tip: Hash,
     final_height: u64,
@@ -73,7 +74,7 @@ impl Checker {
         Self {
             report: Report::default(),
             confirmations: ConfirmationChecker::new(hash),
-            nodes: vec![NodeRecord { tip: hash, ..NodeRecord::default() }; honest_keys.len()],
+            nodes: vec![NodeRecord { root: hash, tip: hash, ..NodeRecord::default() }; honest_keys.len()],
             honest_keys,
             final_chain: vec![hash],
             conflicting_blocks: HashSet::default(),
@@ -92,22 +93,29 @@ impl Checker {
         self.vote_works.insert(block.hash(), block.header().vote_work);
     }
 
-    fn check_tip(&mut self, now: Duration, index: usize) {
+    /// Returns whether the delay bound, which the vote bound assumes, holds for node `index`.
+    fn is_synchronous(&self, now: Duration, index: usize) -> bool {
         let disturbed_at = self.healed_at.unwrap_or(now).max(self.nodes[index].started_at);
-        if !self.nodes[index].is_down && (disturbed_at.is_zero() || now >= disturbed_at + SETTLING_TIME) {
-            self.confirmations.check_tip(&self.nodes[index].tip);
+        !self.nodes[index].is_down && (disturbed_at.is_zero() || now >= disturbed_at + SETTLING_TIME)
+    }
+
+    fn check_tip(&mut self, now: Duration, index: usize) {
+        if self.is_synchronous(now, index) {
+            self.report.overruled_confirmation_count += self.confirmations.revert_conflicts(&self.nodes[index].root);
+            self.report.reverted_confirmation_count += self.confirmations.revert_conflicts(&self.nodes[index].tip);
         }
     }
 
-    pub fn record_tip(&mut self, now: Duration, index: usize, tip: Hash) {
-        self.nodes[index].tip = tip;
+    pub fn record_tip(&mut self, now: Duration, index: usize, root: Hash, tip: Hash) {
+        (self.nodes[index].root, self.nodes[index].tip) = (root, tip);
         self.report.extend_transcript(tip, [index as u64, now.as_millis() as u64]);
         self.check_tip(now, index);
     }
 
     /// A node that has no confirmed block names its final block, which does not count.
     pub fn record_confirmation(&mut self, now: Duration, index: usize, hash: Hash, get_final_hash: impl Fn() -> Hash) {
-        if std::mem::replace(&mut self.nodes[index].confirmed_tip, hash) != hash
+        if self.is_synchronous(now, index)
+            && std::mem::replace(&mut self.nodes[index].confirmed_tip, hash) != hash
             && hash != get_final_hash()
             && self.confirmations.record_confirmation(&hash)
         {
@@ -146,7 +154,7 @@ impl Checker {
 
     fn extend_final_chain(&mut self, block: &Block, workload: &Workload) {
         self.final_chain.push(block.hash());
-        self.confirmations.check_tip(&block.hash());
+        self.report.overruled_confirmation_count += self.confirmations.revert_conflicts(&block.hash());
         self.report.attacker_block_share.add_sample(!self.honest_keys.contains(&block.header().leader), 1);
         let body = block.body();
         self.vote_works.extend(body.uncle_headers.iter().map(|header| (header.compute_hash(), header.vote_work)));
@@ -209,6 +217,7 @@ impl Checker {
     pub fn record_start(&mut self, now: Duration, index: usize, final_height: u64) {
         self.nodes[index] = NodeRecord {
             started_at: now,
+            root: self.final_chain[0],
             tip: self.final_chain[0],
             final_height,
             progress_at: now,
@@ -225,12 +234,11 @@ impl Checker {
     }
 
     /// Counts every wait that has not ended as if it ended at `now`.
-    pub fn build_report(&self, now: Duration, workload: &Workload) -> Report {
+    pub fn build_report(&self, now: Duration, workload: &Workload, block_count: u64) -> Report {
         let mut report = Report {
             final_block_count: self.final_chain.len() as u64 - 1,
             conflict_count: self.conflicting_blocks.len() as u64,
             confirmed_block_count: self.confirmations.confirmed_count,
-            reverted_confirmation_count: self.confirmations.reverted_count,
             published_block_count: self.confirmations.count_blocks(),
             simulated_seconds: now.as_secs() as f64,
             ..self.report.clone()
@@ -239,13 +247,16 @@ impl Checker {
             node.report_stall(now, self.healed_at, &mut report);
             node.end_recovery(now, &mut report);
         }
-        // A pending transfer counts as never final once it is older than the slowest final one.
+        // A pending transfer counts as never final once it is older than the slowest final one, unless the run
+        // has reached its block count. It then counts with its age.
+        let is_complete = self.get_slowest_progress().0 >= block_count && report.final_transfer_count > 0;
         let max_seconds = if report.final_transfer_count == 0 { 0.0 } else { report.latencies.compute_quantile(1.0) };
         for (lane, reported_count) in workload.lanes.iter().zip(self.reported_counts) {
             for batch in &lane.batches[reported_count..] {
                 report.pending_transfer_count += u64::from(batch.transfer_count);
                 if to_seconds(now - batch.submitted_at) > max_seconds {
-                    report.latencies.record_latency(Duration::MAX, batch.transfer_count);
+                    let latency = if is_complete { now - batch.submitted_at } else { Duration::MAX };
+                    report.latencies.record_latency(latency, batch.transfer_count);
                 }
             }
         }

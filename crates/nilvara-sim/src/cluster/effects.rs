@@ -17,7 +17,12 @@ impl Cluster {
             Effect::Mine(job) => {
                 self.get_process(index).job = Some(job);
                 if is_honest {
-                    self.checker.record_tip(self.now, index, job.parent);
+                    self.checker.record_tip(
+                        self.now,
+                        index,
+                        self.get_consensus(index).tree().root().hash(),
+                        job.parent,
+                    );
                 }
             }
             Effect::Broadcast { message, source: None } => self.broadcast_message(index, message),

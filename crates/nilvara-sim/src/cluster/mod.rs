@@ -154,7 +154,8 @@ impl Cluster {
     }
 
     pub fn build_report(&self) -> Report {
-        let (seed, report) = (self.options.seed, self.checker.build_report(self.now, &self.workload));
+        let (seed, report) =
+            (self.options.seed, self.checker.build_report(self.now, &self.workload, self.options.block_count));
         let attacker_counters = match self.nodes.last().and_then(|node| node.process.as_ref()) {
             Some(Process { engine: NodeEngine::Attacker(attacker), .. }) => attacker.get_counters(),
             _ => Default::default(),
