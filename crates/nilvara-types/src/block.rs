@@ -82,6 +82,11 @@ impl Block {
         Ok(Self { hash: header.compute_hash(), header, body, signature })
     }
 
+    /// Returns a placeholder with an empty body and no signature, whose encoding does not decode.
+    pub fn from_header(header: BlockHeader) -> Self {
+        Self { hash: header.compute_hash(), header, body: BlockBody::default(), signature: Signature([0; 64]) }
+    }
+
     pub fn header(&self) -> &BlockHeader {
         &self.header
     }

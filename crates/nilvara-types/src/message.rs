@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attestation, Block, Certificate, Heartbeat, TieBreak, Vote, hash::Hash};
+use crate::{Attestation, Block, BlockHeader, Certificate, Heartbeat, TieBreak, Vote, hash::Hash};
 
 /// Names one connected peer within one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,6 +20,8 @@ pub enum ConsensusMessage {
     Heartbeat(Heartbeat),
     /// Sent to one peer, and never gossiped.
     BranchRequest(BranchRequest),
+    /// Links the votes on a block that the sender has not admitted to that block's parent.
+    Header(Box<BlockHeader>),
 }
 
 /// Asks for the lowest ancestors of `target` that lie above every block of `known`. They arrive as `Block` messages,

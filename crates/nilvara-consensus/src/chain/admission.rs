@@ -2,14 +2,15 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use nilvara_types::{Block, ConsensusMessage, Hash, PeerId, Vote};
+use foldhash::HashMap;
+use nilvara_types::{Block, BlockHeader, ConsensusMessage, Hash, Parameters, PeerId, Vote};
 
 use super::{
     BlockError, CertificateLayer, Chain, OwnVote,
     state::{ChainState, group_by_parent},
     validation::{check_certificate_signatures, check_format, check_transition},
 };
-use crate::{Effect, TreeBlock};
+use crate::{BlockTree, Effect, TreeBlock};
 
 /// A recent block admits this many children, and the children of this many leader ranks, without votes on them.
 const FREE_CHILD_COUNT: usize = 8;
@@ -37,6 +38,29 @@ impl BlockSource {
     }
 }
 
+/// Returns the number of votes with which every node admits a block.
+fn count_sufficient_votes(parameters: &Parameters) -> usize {
+    parameters.votes_per_block.div_ceil(4) as usize
+}
+
+/// Returns a time within `Δ` of which every honest node has validated `block`. A node that refuses a block has relayed
+/// the siblings that make it do so. It needs the votes first, and another `Δ` to fetch the block.
+pub(crate) fn find_admission_time(parameters: &Parameters, tree: &BlockTree, block: &TreeBlock) -> Option<Duration> {
+    let (parent, validated_at) = (tree.get_parent(block)?, block.validated_at()?);
+    let (sibling_count, variant_count) = count_siblings(tree, parent, block.block().header());
+    if variant_count < FREE_VARIANT_COUNT && sibling_count < FREE_CHILD_COUNT {
+        return Some(validated_at);
+    }
+    let voted_at = *block.vote_times().get(count_sufficient_votes(parameters) - 1)?;
+    Some(validated_at.max(voted_at) + Duration::from_millis(parameters.delay_bound_ms))
+}
+
+/// Returns the number of admitted children of `parent`, and how many of them have the leader of `header`.
+fn count_siblings(tree: &BlockTree, parent: &TreeBlock, header: &BlockHeader) -> (usize, usize) {
+    let variants = tree.list_children(parent).filter(|child| child.block().header().leader == header.leader);
+    (tree.list_children(parent).count(), variants.count())
+}
+
 impl Chain {
     pub(crate) fn handle_own_vote(&mut self, now: Duration, vote: Vote) {
         if let Some(parent) = self.tree.get_block(&vote.parent()) {
@@ -46,7 +70,8 @@ impl Chain {
     }
 
     pub(crate) fn handle_vote(&mut self, now: Duration, vote: Vote, source: Option<PeerId>) {
-        match self.tree.get_block(&vote.parent()).map(TreeBlock::vote_work) {
+        match self.tree.get_vote_parent(&vote.parent()).map(TreeBlock::vote_work) {
+            None if self.resolve_vote_parent(now, &vote) => self.handle_vote(now, vote, source),
             None => self.insert_orphan_vote(now, vote, source),
             Some(work) if !vote.meets_work(work) => {
                 self.penalize_source(source, BlockError::InsufficientWork { vote: vote.hash(), work });
@@ -54,12 +79,13 @@ impl Chain {
             Some(_) => {
                 if self.tree.insert_votes(&vote.parent(), &[vote], now) > 0 {
                     self.effects.push(Effect::Broadcast { message: ConsensusMessage::Vote(vote), source });
+                    self.request_absent_block(now, vote, source);
                 }
             }
         }
     }
 
-    fn insert_orphan_vote(&mut self, now: Duration, vote: Vote, source: Option<PeerId>) {
+    pub(super) fn insert_orphan_vote(&mut self, now: Duration, vote: Vote, source: Option<PeerId>) {
         if let Some(peer) = source.filter(|_| vote.meets_work(self.tree.tip().vote_work() / ORPHAN_WORK_DIVISOR)) {
             self.orphans.insert_vote(now, vote, peer);
         }
@@ -129,37 +155,46 @@ impl Chain {
             return Ok(None);
         }
         check_format(self.parameters(), &*self.keyring, block)?;
-
-        let parent_state = &self.states[&block.parent()];
-        let state = check_transition(&self.genesis, parent_state, block)?;
-        let (required_count, work) = (self.count_required_votes(parent, block), block.header().vote_work);
-        if peer.is_some()
-            && self.orphans.count_votes(&block.hash(), work) < required_count
+        if let Some(peer) = peer
+            && !self.has_required_votes(parent, block)
             && !layer.list_required_blocks().contains(&block.hash())
         {
-            self.tree.record_absent_child(&block.parent(), required_count as u128 * u128::from(work));
+            if self.tree.get_absent_block(&block.hash()).is_some() {
+                // The requirement has risen since the request, so the retries end.
+                self.orphans.take_votes(&block.hash());
+            }
+            self.handle_header(now, block.header(), peer);
             return Ok(None);
         }
+        let parent_state = &self.states[&block.parent()];
+        let state = check_transition(&self.genesis, parent_state, block)?;
         check_certificate_signatures(parent_state, block, layer)?;
         Ok(Some(state))
     }
 
-    /// Returns how many votes must wait for the block before it is admitted. One quorum lets its miners sign any number
-    /// of blocks at no cost, so the requirement doubles with each sibling beyond the free ones, up to `k / 4`.
-    fn count_required_votes(&self, parent: &TreeBlock, block: &Block) -> usize {
-        let siblings = || self.tree.list_children(parent);
-        let sibling_count = siblings().count();
-        let variant_count = siblings().filter(|child| child.block().header().leader == block.header().leader).count();
-        let is_free = if self.is_far_below_tip(block.height()) {
+    fn has_required_votes(&self, parent: &TreeBlock, block: &Block) -> bool {
+        let absent_count = self.tree.get_absent_block(&block.hash()).map_or(0, |absent| absent.vote_times().len());
+        let vote_count = absent_count.max(self.orphans.count_votes(&block.hash(), block.header().vote_work));
+        vote_count >= self.count_required_votes(block.header(), parent.list_smaller_votes(&block.body().votes[0]).len())
+    }
+
+    /// Returns how many votes must wait for a block before it is admitted, if `rank` votes are smaller than its leader's.
+    /// One quorum lets its miners sign any number of blocks at no cost, so the requirement doubles with each sibling
+    /// beyond the free ones, up to `k / 4`.
+    pub(super) fn count_required_votes(&self, header: &BlockHeader, rank: usize) -> usize {
+        let parent = self.tree.get_block(&header.parent).expect("the tree holds the parent");
+        let (sibling_count, variant_count) = count_siblings(&self.tree, parent, header);
+        let is_free = if self.is_far_below_tip(header.height) {
             sibling_count < FREE_VARIANT_COUNT
         } else {
-            let rank = parent.list_smaller_votes(&block.body().votes[0]).len();
             variant_count < FREE_VARIANT_COUNT && sibling_count.min(rank) < FREE_CHILD_COUNT
         };
         if is_free {
             return 0;
         }
-        2_usize.saturating_pow((sibling_count - FREE_VARIANT_COUNT) as u32).min(self.quorum_size().div_ceil(4))
+        2_usize
+            .saturating_pow((sibling_count - FREE_VARIANT_COUNT) as u32)
+            .min(count_sufficient_votes(self.parameters()))
     }
 
     /// Returns whether a child of the tip can no longer include votes on a block at `height`.
@@ -189,9 +224,18 @@ impl Chain {
     /// The block relays its own votes, so they cause no broadcast.
     fn insert_included_votes(&mut self, now: Duration, block: &Block, source: Option<PeerId>) {
         self.tree.insert_votes(&block.parent(), &block.body().votes, now);
+        let uncles: HashMap<_, _> =
+            block.body().uncle_headers.iter().map(|uncle| (uncle.compute_hash(), uncle)).collect();
         for (parent, votes) in group_by_parent(&block.body().late_votes) {
-            if self.tree.get_block(&parent).is_some() {
-                self.tree.insert_votes(&parent, votes, now);
+            if self.tree.get_vote_parent(&parent).is_some()
+                || uncles
+                    .get(&parent)
+                    .zip(source)
+                    .is_some_and(|(uncle, peer)| self.insert_absent_block(now, uncle, peer))
+            {
+                if self.tree.insert_votes(&parent, votes.iter().copied(), now) > 0 {
+                    self.request_absent_block(now, *votes[0], source);
+                }
             } else {
                 votes.into_iter().for_each(|vote| self.insert_orphan_vote(now, *vote, source));
             }
@@ -204,6 +248,7 @@ impl Chain {
         for (vote, peer) in orphans.votes {
             self.handle_vote(now, vote, Some(peer));
         }
+        self.adopt_pending_headers(now, hash);
         orphans.blocks.into_iter().map(|(block, peer)| (block, BlockSource::Peer(peer))).collect()
     }
 }

@@ -16,19 +16,15 @@ impl Chain {
     pub(super) fn list_vote_parents(&self, parent: &Hash) -> Vec<&TreeBlock> {
         let Some((parent, state)) = self.tree.get_block(parent).zip(self.states.get(parent)) else { return Vec::new() };
         let oldest = self.tree.list_ancestors(parent).take(self.parameters().late_vote_heights as usize).last();
-        let (mut blocks, mut index, mut uncle_count) = (Vec::from_iter(oldest), 0, 0);
+        let (mut blocks, mut index) = (Vec::from_iter(oldest), 0);
         while let Some(&block) = blocks.get(index).filter(|block| block.height() < parent.height()) {
-            for child in self.tree.list_children(block) {
-                if state.has_ancestor(child.height(), &child.hash()) {
-                    blocks.push(child);
-                } else if uncle_count < MAX_UNCLE_COUNT
-                    && !child.vote_times().is_empty()
-                    && state.check_uncle_work(child.block().header(), block.vote_work()).is_ok()
-                {
-                    blocks.push(child);
-                    uncle_count += 1;
-                }
-            }
+            blocks.extend(self.tree.list_children(block).chain(self.tree.list_absent_children(block)).filter(
+                |child| {
+                    state.has_ancestor(child.height(), &child.hash())
+                        || (!child.vote_times().is_empty()
+                            && state.check_uncle_work(child.block().header(), block.vote_work()).is_ok())
+                },
+            ));
             index += 1;
         }
         blocks
@@ -87,7 +83,6 @@ impl Chain {
             votes.truncate(late_vote_limit);
             votes.sort_unstable_by_key(Vote::hash);
         }
-        votes.shrink_to_fit();
 
         let mut referenced: HashSet<Hash> = votes.iter().map(Vote::parent).collect();
         let mut uncle_headers = Vec::new();
@@ -98,6 +93,12 @@ impl Chain {
             }
         }
         uncle_headers.reverse();
+        if uncle_headers.len() > MAX_UNCLE_COUNT {
+            let excess: HashSet<Hash> =
+                uncle_headers.drain(MAX_UNCLE_COUNT..).map(|uncle| uncle.compute_hash()).collect();
+            votes.retain(|vote| !excess.contains(&vote.parent()));
+        }
+        votes.shrink_to_fit();
         Some(BlockBody { votes: quorum, late_votes: votes, uncle_headers, certificates: Vec::new() })
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_types::{ConsensusMessage, Hash, Vote};
 
-use super::{Chain, validation::get_late_vote_limit};
+use super::{Chain, validation::has_late_vote_room};
 use crate::{Effect, Omission, PayloadVerdict, TreeBlock};
 
 /// A block may omit `k` divided by this many overdue votes, so that a few lost messages cause no hold-out.
@@ -30,7 +30,7 @@ impl Chain {
     fn start_holdout(&mut self, now: Duration, hash: Hash) {
         let block = self.tree.get_block(&hash).expect("the tree holds a block that is ready for validation");
         let parent = self.tree.get_parent(block).expect("such a block has a validated parent");
-        let has_room = block.block().body().late_votes.len() < get_late_vote_limit(self.parameters());
+        let has_room = has_late_vote_room(self.parameters(), block.block().body());
         let tolerance = self.quorum_size() / OMISSION_TOLERANCE_DIVISOR;
         let vote_omission = Omission::classify_block(self.parameters(), now, |arrived_by| {
             has_room && self.list_omitted_votes(block, arrived_by).nth(tolerance).is_some()
@@ -67,13 +67,17 @@ impl Chain {
         if vote_count < 2 * self.quorum_size() { self.quorum_size() * 3 / 4 } else { vote_count }
     }
 
-    /// Returns the votes that the block could have included, and that had arrived, on blocks that had been validated,
-    /// by `arrived_by`.
+    /// Returns the votes that the block could have included, and that had arrived by `arrived_by` on blocks that had
+    /// been validated by then, or on their absent children.
     fn list_omitted_votes(&self, block: &TreeBlock, arrived_by: Duration) -> impl Iterator<Item = &Vote> {
         let hash = block.hash();
         self.list_vote_parents(&block.parent())
             .into_iter()
-            .filter(move |parent| parent.validated_at().is_some_and(|time| time <= arrived_by))
+            .filter(move |parent| {
+                let is_absent = self.tree.get_absent_block(&parent.hash()).is_some();
+                let block = if is_absent { self.tree.get_parent(parent) } else { Some(*parent) };
+                block.and_then(TreeBlock::validated_at).is_some_and(|time| time <= arrived_by)
+            })
             .flat_map(move |parent| self.list_votes_outside_chain(&hash, parent, arrived_by))
     }
 }

@@ -1,5 +1,6 @@
 //! Votes and blocks: validation, the tree that holds them, proposing, and fetching what is missing.
 
+mod absent_blocks;
 mod admission;
 mod assembly;
 mod error;
@@ -17,7 +18,8 @@ mod weights;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-pub(crate) use admission::BlockSource;
+use absent_blocks::PendingHeaders;
+pub(crate) use admission::{BlockSource, find_admission_time};
 pub use error::BlockError;
 use foldhash::HashMap;
 use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable};
@@ -45,6 +47,7 @@ pub struct Chain {
     /// The state after each block of `tree`.
     states: HashMap<Hash, ChainState>,
     orphans: OrphanPool,
+    pending_headers: PendingHeaders,
     own_votes: HashMap<Hash, OwnVote>,
     /// The held-out blocks, by the end of their hold-out.
     holdouts: BTreeSet<(Duration, Hash)>,
@@ -72,6 +75,7 @@ impl Chain {
             states: HashMap::from_iter([(block.hash(), state)]),
             tree: BlockTree::new(block, now),
             orphans: OrphanPool::new(Duration::from_millis(genesis.parameters.delay_bound_ms) / 2),
+            pending_headers: PendingHeaders::default(),
             own_votes: HashMap::default(),
             holdouts: BTreeSet::new(),
             peers: HashMap::default(),

@@ -107,6 +107,14 @@ impl OrphanPool {
         })
     }
 
+    /// Removes the votes on `parent`. It is then requested only if blocks wait for it.
+    pub fn take_votes(&mut self, parent: &Hash) -> Vec<(Vote, PeerId)> {
+        match self.by_parent.get_mut(parent).filter(|orphans| !orphans.blocks.is_empty()) {
+            Some(orphans) => std::mem::take(&mut orphans.votes),
+            None => self.remove_orphans(parent).unwrap_or_default().votes,
+        }
+    }
+
     pub fn remove_orphans(&mut self, parent: &Hash) -> Option<Orphans> {
         let orphans = self.by_parent.remove(parent)?;
         for (peer, bytes) in &orphans.charges {

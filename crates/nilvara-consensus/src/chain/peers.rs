@@ -49,6 +49,7 @@ impl Chain {
     pub(crate) fn handle_peer_disconnected(&mut self, peer: PeerId) {
         self.peers.remove(&peer);
         self.orphans.remove_peer(peer);
+        self.pending_headers.remove_peer(peer);
     }
 
     /// Returns the ends of the longest branches that leave the best chain at or above the final block.

@@ -37,7 +37,8 @@ impl Chain {
     }
 
     /// Bounds the memory per height while finality is stalled: frees the votes that no new block can include, and
-    /// evicts small side branches that have lost. `required` blocks and their ancestors stay.
+    /// evicts side blocks without votes, unless they are `required`. Evicting votes would lower the support of their
+    /// ancestors, at a different time on each node.
     pub(super) fn sweep_tree(&mut self, now: Duration, required: &[Hash]) {
         let (tree, late_vote_heights) = (&self.tree, self.parameters().late_vote_heights);
         let is_old = |block: &TreeBlock| block.received_at() + 8 * self.delay_bound() <= now;
@@ -47,13 +48,7 @@ impl Chain {
             if !self.is_far_below_tip(block.height()) {
                 continue;
             }
-            let limit = u128::from(late_vote_heights) * self.quorum_size() as u128 * u128::from(block.vote_work());
-            let support = tree.get_support(block);
-            if !tree.is_on_best_chain(block)
-                && support < limit
-                && support + limit <= tree.get_rival_support(block)
-                && tree.list_subtree(block).all(|block| is_old(block) && !required.contains(&block.hash()))
-            {
+            if tree.get_support(block) == 0 && is_old(block) && !required.contains(&block.hash()) {
                 evicted.push(block.hash());
                 continue;
             }
@@ -66,9 +61,10 @@ impl Chain {
 
         let tip_height = tree.tip().height();
         self.own_votes.retain(|_, vote| vote.parent_height + late_vote_heights > tip_height);
+        self.pending_headers.remove_below(tip_height.saturating_sub(late_vote_heights));
         released.iter().for_each(|hash| self.tree.release_votes(hash));
-        let evicted: Vec<Hash> = evicted.iter().flat_map(|hash| self.tree.evict_subtree(hash)).collect();
         for hash in &evicted {
+            self.tree.evict_leaf(hash);
             self.states.remove(hash);
         }
         if !evicted.is_empty() {

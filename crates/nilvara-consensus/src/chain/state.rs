@@ -60,7 +60,7 @@ impl IncludedVotes<'_> {
 pub(super) struct ChainState {
     /// The block and its recent ancestors, oldest first.
     ancestors: VecDeque<Ancestor>,
-    /// The votes of the last `late_vote_heights` blocks, oldest first.
+    /// The votes of the last `late_vote_heights` blocks, oldest first: late votes by ascending parent, then the quorum.
     vote_groups: VecDeque<Arc<Vec<VoteGroup>>>,
     /// The highest block with an included certificate of either phase.
     prepared: Ancestor,
@@ -173,7 +173,11 @@ impl ChainState {
     }
 
     pub fn find_included_votes(&self, parent: &Hash) -> IncludedVotes<'_> {
-        let groups = self.vote_groups.iter().flat_map(|groups| groups.iter());
+        let groups = self.vote_groups.iter().flat_map(|groups| {
+            let (quorum, late) = groups.split_last().expect("a block has a quorum");
+            let start = late.partition_point(|group| group.parent.get_prefix() < parent.get_prefix());
+            late[start..].iter().take_while(|group| group.parent.get_prefix() == parent.get_prefix()).chain([quorum])
+        });
         IncludedVotes(groups.filter(|group| group.parent == *parent).map(|group| &group.fingerprints[..]).collect())
     }
 

@@ -1,19 +1,27 @@
 //! Block validation in stages, cheapest first. The driver checks the payload afterwards.
 
 use nilvara_types::{
-    BLOCK_VERSION, Block, Certificate, CertificateError, Genesis, Hash, Parameters, SignerTable, Vote,
+    BLOCK_VERSION, Block, BlockBody, Certificate, CertificateError, Genesis, Hash, Parameters, SignerTable, Vote,
 };
 
 use super::{
     error::{BlockError, ensure},
-    state::ChainState,
+    state::{ChainState, group_by_parent},
 };
 use crate::Keyring;
 
-pub(super) const MAX_UNCLE_COUNT: usize = 256;
+/// Enough for a round in which each of 800 nodes, and each vote of the attacker, has its own variant of a block.
+pub(super) const MAX_UNCLE_COUNT: usize = 2_048;
 
 pub(super) fn get_late_vote_limit(parameters: &Parameters) -> usize {
     8 * parameters.votes_per_block as usize
+}
+
+/// Returns whether `body` could hold further late votes. Uncle headers without votes cost nothing, so they do not count.
+pub(super) fn has_late_vote_room(parameters: &Parameters, body: &BlockBody) -> bool {
+    body.late_votes.len() < get_late_vote_limit(parameters)
+        && (body.uncle_headers.len() < MAX_UNCLE_COUNT
+            || group_by_parent(&body.late_votes).len() < MAX_UNCLE_COUNT * 7 / 8)
 }
 
 /// What the chain needs from the certificate layer.

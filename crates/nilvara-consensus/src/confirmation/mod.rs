@@ -1,10 +1,10 @@
 //! Confirmation: whether a block's lead in votes exceeds what the attacker can have hidden.
 //!
-//! A child `B` of `P` on the best chain is confirmed when all of these hold. `docs/protocol.md` has the proof.
+//! A child `B` of `P` on the best chain is confirmed when all of these hold. `docs/protocol-bound.md` has the proof.
 //!
 //! 1. `P` is confirmed, or has been the root or its ancestor for `2Δ`.
 //! 2. The node has been connected since before `P` existed, which the `cutoff` module establishes.
-//! 3. The node validated `B` at least `2Δ` plus its longest hold-out ago.
+//! 3. The node validated `B` at least `2Δ` plus its longest hold-out ago, or earlier if nodes may have refused it.
 //! 4. The support that `B` had `2Δ` ago meets [`MarginRule`] against the opposing votes received until now.
 //! 5. `B` has more support than the attacker's mean output since its validation.
 //!
@@ -20,7 +20,7 @@ use std::{collections::VecDeque, time::Duration};
 use cutoff::Anchors;
 use nilvara_risk::{MIN_VOTE_RISK, MarginRule};
 use nilvara_types::{Hash, Parameters};
-use tracked_block::{Evaluation, ImmatureWork, TrackedBlock};
+use tracked_block::{Evaluation, TrackedBlock};
 use vote_rate::RateMeter;
 
 use crate::{BlockTree, Effect, TreeBlock};
@@ -150,15 +150,15 @@ impl Confirmation {
         let get_block =
             |index: usize| tree.get_best_block(self.base_height + index as u64).expect("the best chain was followed");
 
-        let mut immature_work = ImmatureWork::default();
+        let mut recent_work = 0;
         for index in indexes.clone().rev() {
             let block = get_block(index);
-            immature_work.add_block(&evaluation, block);
+            recent_work += evaluation.sum_recent_work(block);
             let side_children = tree.list_children(block).filter(|child| !tree.is_on_best_chain(child));
             for side_block in side_children.flat_map(|child| tree.list_subtree(child)) {
-                immature_work.add_block(&evaluation, side_block);
+                recent_work += evaluation.sum_recent_work(side_block);
             }
-            self.blocks[index].immature_work = immature_work;
+            self.blocks[index].recent_work = recent_work;
         }
 
         let min_interval = MIN_EVALUATION_INTERVAL.max(MIN_INTERVAL_PER_BLOCK * indexes.len() as u32);

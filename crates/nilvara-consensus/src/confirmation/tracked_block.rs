@@ -6,7 +6,7 @@ use nilvara_risk::{MarginRule, OpposingVotes, compute_attacker_rate};
 use nilvara_types::{Hash, Parameters};
 
 use super::cutoff::Cutoff;
-use crate::{BlockTree, TreeBlock};
+use crate::{BlockTree, TreeBlock, chain::find_admission_time};
 
 /// The inputs that all blocks share in one evaluation.
 pub struct Evaluation<'a> {
@@ -20,26 +20,14 @@ pub struct Evaluation<'a> {
     pub measured_work_rate: f64,
 }
 
-/// The work of the votes in a block's subtree that is not mature support.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct ImmatureWork {
-    /// Support that is younger than `2Δ`.
-    recent: u128,
-    /// Votes on blocks that are not validated.
-    unvalidated: u128,
-}
-
-impl ImmatureWork {
-    /// Adds the votes directly on `block`.
-    pub fn add_block(&mut self, evaluation: &Evaluation, block: &TreeBlock) {
-        let is_mature = |time: &Duration| *time + evaluation.maturity <= evaluation.now;
-        let times = block.vote_times();
-        let (total, mature_count) = match block.validated_at() {
-            Some(time) if is_mature(&time) => (&mut self.recent, times.partition_point(is_mature)),
-            Some(_) => (&mut self.recent, 0),
-            None => (&mut self.unvalidated, 0),
+impl Evaluation<'_> {
+    /// Returns the work that has arrived within the last `2Δ` directly on `block` or on its absent children.
+    pub fn sum_recent_work(&self, block: &TreeBlock) -> u128 {
+        let sum_direct_work = |block: &TreeBlock| {
+            let mature_count = block.vote_times().partition_point(|time| *time + self.maturity <= self.now);
+            (block.vote_times().len() - mature_count) as u128 * u128::from(block.vote_work())
         };
-        *total += (times.len() - mature_count) as u128 * u128::from(block.vote_work());
+        self.tree.list_absent_children(block).chain([block]).map(sum_direct_work).sum()
     }
 }
 
@@ -57,7 +45,8 @@ pub struct TrackedBlock {
     pub cutoff: Option<Cutoff>,
     /// Since when the block has been the root or its ancestor.
     pub rooted_at: Option<Duration>,
-    pub immature_work: ImmatureWork,
+    /// The part of the support that is younger than `2Δ`.
+    pub recent_work: u128,
     tally: Option<Tally>,
     /// Whether every honest vote supported the block between the last two evaluations, both shifted back by `Δ`.
     is_unanimous: bool,
@@ -74,7 +63,7 @@ impl TrackedBlock {
             hash,
             cutoff,
             rooted_at: None,
-            immature_work: ImmatureWork::default(),
+            recent_work: 0,
             tally: None,
             is_unanimous: false,
             required_margin: None,
@@ -98,12 +87,11 @@ impl TrackedBlock {
 
         let vote_work = tree.get_parent(block)?.vote_work() as f64;
         let support_work = tree.get_support(block);
-        let outside_work =
-            tree.get_received_work().saturating_sub(older_work + support_work + self.immature_work.unvalidated);
+        let outside_work = tree.get_received_work().saturating_sub(older_work + support_work);
         let [support, mature_support, rival_support, outside_votes] =
-            [support_work, support_work - self.immature_work.recent, tree.get_rival_support(block), outside_work]
+            [support_work, support_work - self.recent_work, tree.get_rival_support(block), outside_work]
                 .map(|work| work as f64 / vote_work);
-        // The tree bounds the support of siblings that it refused, without receiving their votes.
+        // A block from sync brings no votes into the tree, not even its quorum.
         let outside_votes = outside_votes.max(f64::from(parameters.votes_per_block) + rival_support);
         let attacker_votes = compute_attacker_rate(parameters, 0.0) * now.saturating_sub(validated_at).as_secs_f64();
 
@@ -121,7 +109,8 @@ impl TrackedBlock {
         let required_support = rule.compute_required_support(opposing, attacker_rate);
         self.required_margin = Some((required_support - rival_support).max(0.0));
 
-        let eligible_at = validated_at + block.omission().get_longest_holdout(parameters) + maturity;
+        let eligible_at =
+            find_admission_time(parameters, tree, block)? + block.omission().get_longest_holdout(parameters) + maturity;
         if now < eligible_at {
             return Some(eligible_at);
         }

@@ -126,11 +126,12 @@ impl Consensus {
 
     fn handle_message(&mut self, now: Now, source: PeerId, message: ConsensusMessage) {
         match message {
-            ConsensusMessage::Vote(_) | ConsensusMessage::Block(_) if self.is_paused => {}
+            ConsensusMessage::Vote(_) | ConsensusMessage::Block(_) | ConsensusMessage::Header(_) if self.is_paused => {}
             ConsensusMessage::Vote(vote) => self.chain.handle_vote(now.monotonic, vote, Some(source)),
             ConsensusMessage::Block(block) => {
                 self.chain.handle_block(now.monotonic, block, BlockSource::Peer(source), &mut self.finality);
             }
+            ConsensusMessage::Header(header) => self.chain.handle_header(now.monotonic, &header, source),
             ConsensusMessage::BranchRequest(request) => {
                 self.chain.handle_branch_request(now.monotonic, source, &request)
             }

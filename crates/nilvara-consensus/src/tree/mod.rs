@@ -1,8 +1,8 @@
 //! The block tree, the support of each block, and the fork choice.
 //!
-//! The support of a block is the work of the distinct votes on it or on its validated descendants. The best chain runs
-//! through the root, and from there to the child with the most support, then the smaller leader vote, then the smaller
-//! hash (GHOST).
+//! The support of a block is the work of the distinct votes on it or on its descendants. The best chain runs through the
+//! root, and from there to the validated child with the most support, then the smaller leader vote, then the
+//! smaller hash (GHOST).
 //!
 //! A block of the best chain stores the work *outside* its subtree, so a vote costs time in proportion to its distance
 //! from the tip, not from the final block.
@@ -14,7 +14,7 @@ mod tree_block;
 use std::{cmp::Reverse, collections::VecDeque, iter, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_types::{Block, Hash, Vote};
+use nilvara_types::{Block, BlockHeader, Hash, Vote};
 use tree_block::PayloadState;
 pub use tree_block::{LeadingVote, TreeBlock};
 
@@ -30,6 +30,8 @@ struct BestChainEntry {
 #[derive(Debug)]
 pub struct BlockTree {
     blocks: HashMap<Hash, TreeBlock>,
+    /// Children of `blocks` that have votes, but are known only by their header. They have no children.
+    absent_blocks: HashMap<Hash, TreeBlock>,
     /// From the base, which is the oldest retained final block, to the tip.
     best_chain: VecDeque<BestChainEntry>,
     base_height: u64,
@@ -49,6 +51,7 @@ impl BlockTree {
         (block.payload, block.validated_at) = (PayloadState::Valid(Omission::None), Some(now));
         Self {
             blocks: HashMap::from_iter([(hash, block)]),
+            absent_blocks: HashMap::default(),
             best_chain: VecDeque::from([BestChainEntry { hash, outside_work: 0 }]),
             base_height: height,
             final_height: height,
@@ -61,6 +64,16 @@ impl BlockTree {
 
     pub fn get_block(&self, hash: &Hash) -> Option<&TreeBlock> {
         self.blocks.get(hash)
+    }
+
+    /// Returns a block that has votes, but of which the tree holds only the header.
+    pub fn get_absent_block(&self, hash: &Hash) -> Option<&TreeBlock> {
+        self.absent_blocks.get(hash)
+    }
+
+    /// Returns a block on which votes count, absent or not.
+    pub fn get_vote_parent(&self, hash: &Hash) -> Option<&TreeBlock> {
+        self.get_block(hash).or_else(|| self.get_absent_block(hash))
     }
 
     pub fn get_validated(&self, hash: &Hash) -> Option<&TreeBlock> {
@@ -91,6 +104,10 @@ impl BlockTree {
     /// Returns the children in order of arrival, validated or not.
     pub fn list_children<'a>(&'a self, block: &'a TreeBlock) -> impl Iterator<Item = &'a TreeBlock> {
         block.children.iter().map(|hash| &self.blocks[hash])
+    }
+
+    pub fn list_absent_children<'a>(&'a self, block: &'a TreeBlock) -> impl Iterator<Item = &'a TreeBlock> {
+        block.absent_children.iter().map(|hash| &self.absent_blocks[hash])
     }
 
     /// Returns `block` and its descendants, by ascending height.
@@ -135,7 +152,7 @@ impl BlockTree {
         found.is_some_and(|block| block.hash() == *ancestor)
     }
 
-    /// Returns the block's support in units of work: 0 until it is validated.
+    /// Returns the block's support in units of work.
     pub fn get_support(&self, block: &TreeBlock) -> u128 {
         match self.get_best_entry(block.height()) {
             Some(entry) if entry.hash == block.hash() => self.total_support - entry.outside_work,
@@ -143,7 +160,7 @@ impl BlockTree {
         }
     }
 
-    /// Returns the largest support among the block's siblings, held-out, refused and evicted ones included.
+    /// Returns the largest support among the block's siblings, held-out and absent ones included.
     pub fn get_rival_support(&self, block: &TreeBlock) -> u128 {
         self.get_parent(block).map_or(0, |parent| {
             let siblings = parent.children.iter().filter(|hash| **hash != block.hash());
@@ -160,13 +177,22 @@ impl BlockTree {
         self.blocks.get_mut(hash).expect("the tree holds the block")
     }
 
-    /// Adds a new block whose parent the tree holds.
+    /// Adds a new block whose parent the tree holds. If it was absent, it keeps its votes.
     pub fn insert_block(&mut self, block: Arc<Block>, now: Duration, own_vote_mined_at: Option<Duration>) {
-        let parent = self.get_block_mut(&block.parent());
-        parent.children.push(block.hash());
+        let (hash, parent) = (block.hash(), self.get_block_mut(&block.parent()));
+        parent.children.push(hash);
+        parent.absent_children.retain(|child| *child != hash);
         let extends_final_block = parent.extends_final_block;
+        let entry = self.absent_blocks.remove(&hash).unwrap_or_else(|| TreeBlock::new(block.clone(), now));
         self.blocks
-            .insert(block.hash(), TreeBlock { own_vote_mined_at, extends_final_block, ..TreeBlock::new(block, now) });
+            .insert(hash, TreeBlock { block, received_at: now, own_vote_mined_at, extends_final_block, ..entry });
+    }
+
+    /// Adds the header of a new block whose parent the tree holds.
+    pub fn insert_absent_block(&mut self, header: BlockHeader, now: Duration) {
+        let block = TreeBlock::new(Arc::new(Block::from_header(header)), now);
+        self.get_block_mut(&block.parent()).absent_children.push(block.hash());
+        self.absent_blocks.insert(block.hash(), block);
     }
 
     /// Adds `votes`, which name `parent` and meet its work. Returns how many were new.
@@ -176,29 +202,38 @@ impl BlockTree {
         votes: impl IntoIterator<Item = &'a Vote>,
         now: Duration,
     ) -> usize {
-        let block = self.get_block_mut(parent);
+        let (block, is_absent) = match self.blocks.get_mut(parent) {
+            Some(block) => (block, false),
+            None => (self.absent_blocks.get_mut(parent).expect("the tree holds the block or its header"), true),
+        };
         let old_count = block.votes.len();
         votes.into_iter().for_each(|vote| block.insert_vote(vote, now));
         let new_count = block.votes.len() - old_count;
         let work = new_count as u128 * u128::from(block.vote_work());
-        if new_count > 0 && block.validated_at.is_some() {
-            let height = block.height();
-            self.add_support(*parent, height, work as i128);
+        let height = block.height();
+        if is_absent {
+            block.side_support += work;
+            let (grandparent, support) = (block.parent(), block.side_support);
+            let largest_support = &mut self.get_block_mut(&grandparent).absent_child_support;
+            *largest_support = support.max(*largest_support);
+            self.add_support(grandparent, height - 1, work);
+        } else if new_count > 0 {
+            self.add_support(*parent, height, work);
         }
         self.received_work += work;
         new_count
     }
 
-    fn add_support(&mut self, mut hash: Hash, block_height: u64, work: i128) {
+    fn add_support(&mut self, mut hash: Hash, block_height: u64, work: u128) {
         let mut height = block_height;
         while self.get_best_entry(height).is_none_or(|entry| entry.hash != hash) {
             let block = self.get_block_mut(&hash);
-            block.side_support = block.side_support.strict_add_signed(work);
+            block.side_support += work;
             (hash, height) = (block.parent(), height - 1);
         }
-        self.total_support = self.total_support.strict_add_signed(work);
+        self.total_support += work;
         for entry in self.best_chain.range_mut((height - self.base_height) as usize + 1..) {
-            entry.outside_work = entry.outside_work.strict_add_signed(work);
+            entry.outside_work += work;
         }
         if height < block_height {
             self.mark_stale(height);
@@ -223,13 +258,13 @@ impl BlockTree {
             && self.get_validated(&block.parent()).is_some()
     }
 
-    /// Starts to count the votes on the block, whose parent is validated.
+    /// Enters the block, whose parent is validated, into the fork choice unless `is_held_out`.
     pub fn mark_validated(&mut self, hash: &Hash, now: Duration, omission: Omission, is_held_out: bool) {
         let block = self.get_block_mut(hash);
         (block.payload, block.validated_at, block.is_held_out) =
             (PayloadState::Valid(omission), Some(now), is_held_out);
-        let (height, work) = (block.height(), block.compute_direct_work());
-        self.add_support(*hash, height, work as i128);
+        let parent_height = block.height() - 1;
+        self.mark_stale(parent_height);
     }
 
     pub fn end_holdout(&mut self, hash: &Hash) {
@@ -238,12 +273,6 @@ impl BlockTree {
             let parent_height = block.height() - 1;
             self.mark_stale(parent_height);
         }
-    }
-
-    /// Records that a child of `parent` that the tree lacks may have up to `support`.
-    pub fn record_absent_child(&mut self, parent: &Hash, support: u128) {
-        let parent = self.get_block_mut(parent);
-        parent.absent_child_support = parent.absent_child_support.max(support);
     }
 
     /// Moves the root to the validated block `root`, which equals or extends the final block, and updates the tip.
@@ -307,26 +336,18 @@ impl BlockTree {
             self.base_height += 1;
             while let Some(block) = stack.pop().and_then(|hash| self.blocks.remove(&hash)) {
                 stack.extend(block.children.iter().filter(|child| **child != self.best_chain[0].hash));
+                block.absent_children.iter().for_each(|child| drop(self.absent_blocks.remove(child)));
                 removed.push(block.hash());
             }
         }
         removed
     }
 
-    /// Removes a block that is off the best chain, its descendants, and the support that they gave to its ancestors.
-    /// Returns the removed blocks.
-    pub fn evict_subtree(&mut self, hash: &Hash) -> Vec<Hash> {
-        let block = &self.blocks[hash];
-        let removed: Vec<Hash> = self.list_subtree(block).map(TreeBlock::hash).collect();
-        let (parent, height, support) = (block.parent(), block.height(), block.side_support);
-        self.add_support(*hash, height, -(support as i128));
-        for hash in &removed {
-            self.blocks.remove(hash);
-        }
-        self.get_block_mut(&parent).children.retain(|child| child != hash);
-        self.record_absent_child(&parent, support);
-        self.mark_stale(self.root_height);
-        removed
+    /// Removes a block that is off the best chain, and has neither votes nor children.
+    pub fn evict_leaf(&mut self, hash: &Hash) {
+        let block = self.blocks.remove(hash).expect("the tree holds the block");
+        self.get_block_mut(&block.parent()).children.retain(|child| child != hash);
+        block.absent_children.iter().for_each(|child| drop(self.absent_blocks.remove(child)));
     }
 
     /// Frees the votes on the block. They still count, and their duplicates are still recognized.

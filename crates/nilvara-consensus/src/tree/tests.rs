@@ -16,8 +16,9 @@ fn create_block(parent: Hash, height: u64, nonce: u64) -> Arc<Block> {
 }
 
 fn compute_expected_support(tree: &BlockTree, block: &TreeBlock) -> u128 {
-    let child_support: u128 = tree.list_children(block).map(|child| compute_expected_support(tree, child)).sum();
-    block.validated_at.map_or(0, |_| block.votes.len() as u128 * u128::from(block.vote_work()) + child_support)
+    let children = tree.list_children(block).chain(tree.list_absent_children(block));
+    let child_support: u128 = children.map(|child| compute_expected_support(tree, child)).sum();
+    block.votes.len() as u128 * u128::from(block.vote_work()) + child_support
 }
 
 fn find_expected_tip(tree: &BlockTree, block: &TreeBlock) -> Hash {
@@ -46,7 +47,17 @@ fn support_and_fork_choice_match_their_definitions() {
                 15..50 if block.is_held_out => tree.end_holdout(&hash),
                 50..54 if is_candidate => root = Some(hash),
                 54 if is_candidate && block.height() > tree.final_height => drop(tree.finalize_block(&hash, 1)),
-                55 if !tree.is_on_best_chain(block) && block.validated_at.is_some() => drop(tree.evict_subtree(&hash)),
+                55 if !tree.is_on_best_chain(block) && block.side_support == 0 && block.children.is_empty() => {
+                    tree.evict_leaf(&hash)
+                }
+                56..62 => {
+                    let child = create_block(hash, block.height() + 1, step);
+                    tree.insert_absent_block(child.header().clone(), NOW);
+                    tree.insert_votes(&child.hash(), &[Vote::new(child.hash(), PublicKey::default(), 1, step)], NOW);
+                    if random.random_bool(0.5) {
+                        tree.insert_block(child, NOW, None);
+                    }
+                }
                 _ => {
                     let vote = Vote::new(hash, PublicKey::default(), 1, step);
                     assert_eq!(tree.insert_votes(&hash, &[vote, vote], NOW), 1);
@@ -56,6 +67,7 @@ fn support_and_fork_choice_match_their_definitions() {
             tree.update_fork_choice(&root);
             assert_eq!(tree.tip().hash(), find_expected_tip(&tree, &tree.blocks[&root]), "seed {seed}, step {step}");
             assert_eq!(tree.list_blocks().count(), tree.blocks.len());
+            assert_eq!(tree.list_blocks().flat_map(|block| &block.absent_children).count(), tree.absent_blocks.len());
             for block in tree.list_blocks() {
                 assert_eq!(tree.get_support(block), compute_expected_support(&tree, block));
                 assert_eq!(block.extends_final_block, tree.is_ancestor(&tree.final_block().hash(), &block.hash()));

@@ -38,7 +38,8 @@ pub struct TreeBlock {
     pub(super) own_vote_mined_at: Option<Duration>,
     /// The block's support while it is off the best chain.
     pub(super) side_support: u128,
-    /// Bounds the support of each child that was refused or evicted.
+    pub(super) absent_children: Vec<Hash>,
+    /// The largest support that an absent child has had.
     pub(super) absent_child_support: u128,
     pub(super) votes: Vec<Vote>,
     pub(super) vote_times: Vec<Duration>,
@@ -59,10 +60,11 @@ impl TreeBlock {
             extends_final_block: true,
             own_vote_mined_at: None,
             side_support: 0,
+            absent_children: Vec::new(),
             absent_child_support: 0,
             votes: Vec::with_capacity(capacity),
             vote_times: Vec::with_capacity(capacity),
-            leading_votes: Vec::with_capacity(LEADING_VOTE_COUNT),
+            leading_votes: Vec::with_capacity(capacity.min(LEADING_VOTE_COUNT)),
             fingerprints: HashSet::with_capacity_and_hasher(capacity, Default::default()),
         }
     }
@@ -162,9 +164,5 @@ impl TreeBlock {
             let entry = LeadingVote { vote: *vote, arrival_index: self.vote_times.len() - 1 };
             self.leading_votes.insert(self.list_smaller_votes(vote).len(), entry);
         }
-    }
-
-    pub(super) fn compute_direct_work(&self) -> u128 {
-        self.vote_times.len() as u128 * u128::from(self.vote_work())
     }
 }

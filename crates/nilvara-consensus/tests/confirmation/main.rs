@@ -83,6 +83,19 @@ fn early_rival_votes_delay_confirmation() {
 }
 
 #[test]
+fn a_block_that_other_nodes_may_have_refused_waits_for_their_request() {
+    let [plain, equivocated] = [false, true].map(|is_equivocating| {
+        let (mut observer, block) = create_observer();
+        observer.is_equivocating = is_equivocating;
+        observer.add_votes(block, 1);
+        add_sibling(&mut observer, block);
+        observer.mine_until_confirmed(block).unwrap()
+    });
+    // The first vote takes 0.7 s, `k / 4` votes 0.25 s, the request and the hold-out 2 s each, and maturity 4 s.
+    assert!(plain < 7.5 && (8.9..9.0).contains(&equivocated), "{plain} s and {equivocated} s");
+}
+
+#[test]
 fn public_attacker_votes_on_a_sibling_are_not_counted_twice() {
     let (mut observer, block) = create_observer();
     observer.mine_blocks(1);

@@ -17,6 +17,8 @@ pub struct Observer {
     pub vote_work: Work,
     pub omission: Omission,
     pub is_mining: bool,
+    /// Whether siblings have the same leader.
+    pub is_equivocating: bool,
     pub vote_count: u64,
     own_vote_times: HashMap<Hash, Duration>,
 }
@@ -33,6 +35,7 @@ impl Observer {
             vote_work: parameters.initial_vote_work,
             omission: Omission::None,
             is_mining: true,
+            is_equivocating: false,
             vote_count: 0,
             own_vote_times: HashMap::new(),
             parameters,
@@ -69,6 +72,9 @@ impl Observer {
             height: parent.height() + 1,
             parent: parent.hash(),
             timestamp_ms: self.tree.list_children(parent).count() as u64,
+            leader: PublicKey(
+                [if self.is_equivocating { 0 } else { self.tree.list_children(parent).count() as u8 }; 32],
+            ),
             vote_work: self.vote_work,
             body_hash: body.compute_hash(),
             ..BlockHeader::default()

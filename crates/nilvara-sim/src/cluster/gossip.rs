@@ -21,6 +21,7 @@ enum MessageKey {
     /// An insecure signature contains the key and the hash of the signed message.
     Signature(Signature),
     Certificate(Statement),
+    Header(Hash),
 }
 
 fn get_message_key(message: &ConsensusMessage) -> Option<MessageKey> {
@@ -31,6 +32,7 @@ fn get_message_key(message: &ConsensusMessage) -> Option<MessageKey> {
         ConsensusMessage::TieBreak(tie_break) => MessageKey::Signature(tie_break.signature),
         ConsensusMessage::Heartbeat(heartbeat) => MessageKey::Signature(heartbeat.signature),
         ConsensusMessage::Certificate(certificate) => MessageKey::Certificate(certificate.statement),
+        ConsensusMessage::Header(header) => MessageKey::Header(header.compute_hash()),
         ConsensusMessage::BranchRequest(_) => return None,
     })
 }

@@ -89,7 +89,6 @@ fn further_variants_of_a_block_need_votes_or_signatures() {
     let variants: Vec<_> = (0..50).map(|index| create_variant(&block, index)).collect();
     variants.iter().for_each(|variant| drop(fixture.receive_block(variant)));
     assert_eq!(fixture.chain.tree.list_children(fixture.chain.tree.base()).count(), 2);
-    assert_eq!(fixture.chain.tree.get_rival_support(fixture.chain.tree.tip()), WORK.into());
 
     let votes = fixture.mine_votes(&variants[10], OTHER, 1);
     fixture.receive_votes(&votes);
@@ -97,6 +96,70 @@ fn further_variants_of_a_block_need_votes_or_signatures() {
     variants.iter().for_each(|variant| drop(fixture.receive_block(variant)));
     let admitted: Vec<usize> = (0..50).filter(|index| fixture.find_block(&variants[*index]).is_some()).collect();
     assert_eq!(admitted, [0, 10, 20]);
+}
+
+#[test]
+fn votes_on_refused_variants_are_relayed_counted_and_included() {
+    let (mut fixture, mut distant) = (Fixture::new(), Fixture::new());
+    let blocks = fixture.extend_tip(2);
+    let variants: Vec<_> = (0..40).map(|index| create_variant(&blocks[1], index)).collect();
+    for node in [&mut fixture, &mut distant] {
+        node.layer.required_blocks.extend(variants[..8].iter().map(|variant| variant.hash()));
+        blocks.iter().chain(&variants[..8]).for_each(|block| drop(node.receive_block(block)));
+    }
+    for (index, variant) in variants[8..].iter().enumerate() {
+        assert!(fixture.receive_block(variant).is_empty());
+        let votes = fixture.mine_votes(variant, OTHER, 2);
+        let mut effects = fixture.receive_votes(&votes);
+        // The distant node gets only the relays, with the header at any position.
+        effects.rotate_left(index % 3);
+        for effect in effects {
+            match effect {
+                Effect::Broadcast { message: ConsensusMessage::Vote(vote), .. } => drop(distant.receive_votes(&[vote])),
+                Effect::Broadcast { message: ConsensusMessage::Header(header), .. } => {
+                    distant.chain.handle_header(distant.now, &header, PEER);
+                }
+                other => panic!("unexpected effect {other:?}"),
+            }
+        }
+    }
+    distant.poll_effects();
+    assert!(distant.advance_clock(1_000).is_empty(), "a block below the admission threshold was requested");
+    let tree = &distant.chain.tree;
+    assert_eq!(tree.list_blocks().count(), 11);
+    assert_eq!(
+        tree.get_support(distant.find_block(&blocks[0]).unwrap()),
+        (QUORUM_SIZE as u128 + 64) * u128::from(WORK)
+    );
+    assert_eq!(tree.get_rival_support(tree.tip()), 2 * u128::from(WORK));
+
+    let late_votes = distant.chain.list_includable_votes(&blocks[1].hash());
+    let child = distant.build_block(&blocks[1], &late_votes, Vec::new());
+    assert_eq!((child.body().late_votes.len(), child.body().uncle_headers.len()), (64, 32));
+    fixture.receive_block(&child);
+    assert_eq!(fixture.get_tip(), child);
+
+    let votes = fixture.mine_votes(&variants[9], OTHER, QUORUM_SIZE / 4 - 2);
+    fixture.receive_votes(&votes);
+    assert!(
+        matches!(fixture.advance_clock(1_000)[..], [Effect::RequestBlock { hash, .. }] if hash == variants[9].hash())
+    );
+    fixture.receive_block(&variants[9]);
+    assert_eq!(fixture.find_block(&variants[9]).unwrap().votes().len(), QUORUM_SIZE / 4);
+}
+
+#[test]
+fn a_header_needs_a_vote_and_the_height_and_work_of_a_child() {
+    let mut fixture = Fixture::new();
+    let block = fixture.extend_tip(1).remove(0);
+    fixture.chain.handle_header(fixture.now, create_variant(&block, 0).header(), PEER);
+    assert!(fixture.poll_effects().is_empty());
+    for (height, vote_work) in [(1, WORK / 2), (2, WORK)] {
+        let forged = Block::from_header(BlockHeader { height, vote_work, ..block.header().clone() });
+        fixture.chain.handle_header(fixture.now, forged.header(), PEER);
+        let votes = fixture.mine_votes(&forged, OTHER, 4);
+        assert!(fixture.receive_votes(&votes).is_empty());
+    }
 }
 
 #[test]
@@ -134,15 +197,17 @@ fn branch_requests_are_limited_in_rate_and_size() {
 }
 
 #[test]
-fn a_stall_frees_old_votes_and_small_losing_branches() {
+fn a_stall_frees_old_votes_and_blocks_without_votes_but_keeps_all_support() {
     let mut fixture = Fixture::new();
     let blocks = fixture.extend_tip(20);
-    let [small, required, large] =
-        [(0, 2), (1, 1), (2, 6)].map(|(index, length)| fixture.add_branch(&blocks[index], length));
+    let [losing, required] = [(0, 2), (1, 1)].map(|(index, length)| fixture.add_branch(&blocks[index], length));
     fixture.layer.required_blocks.push(required[0].hash());
+    let get_support = |fixture: &Fixture| fixture.chain.tree.get_support(fixture.find_block(&blocks[0]).unwrap());
+    let support = get_support(&fixture);
     let effects = fixture.advance_clock(20_000);
-    assert!(matches!(&effects[..], [Effect::DiscardBlocks(hashes)] if *hashes == [small[0].hash(), small[1].hash()]));
-    assert!(fixture.find_block(&required[0]).is_some() && fixture.find_block(&large[5]).is_some());
+    assert!(matches!(&effects[..], [Effect::DiscardBlocks(hashes)] if *hashes == [losing[1].hash()]));
+    assert!(fixture.find_block(&required[0]).is_some());
+    assert_eq!(get_support(&fixture), support);
     let winner = fixture.find_block(&blocks[1]).unwrap();
     assert_eq!(fixture.chain.tree.get_rival_support(winner), QUORUM_SIZE as u128 * u128::from(WORK));
     assert!(winner.votes().is_empty());

@@ -30,7 +30,7 @@ fn format_rules_are_enforced() {
     assert_error!(fixture, block, BlockError::LateVoteCount { .. }, |_, body| body.late_votes = body.votes.repeat(9));
     assert_error!(fixture, block, BlockError::UncleCount { .. }, |_, body| body
         .uncle_headers
-        .resize(257, Default::default()));
+        .resize(2_049, Default::default()));
     assert_error!(fixture, block, BlockError::CertificateOrder, |_, body| body.certificates = vec![certificate; 2]);
     assert_error!(fixture, block, BlockError::StateRootPresence, |header, _| header.payload.state_root =
         Some(Hash::ZERO));
