@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_types::{ConsensusMessage, Hash, Vote};
+use nilvara_types::{ConsensusMessage, Hash, Statement, Vote};
 
 use super::{Chain, validation::has_late_vote_room};
 use crate::{Effect, Omission, PayloadVerdict, TreeBlock};
@@ -37,6 +37,9 @@ impl Chain {
         });
         let is_stalled = self.is_child_stalled(&parent.hash());
         let omission = if is_stalled { vote_omission } else { vote_omission.max(block.omission()) };
+        let omission = omission.max(Omission::classify_block(self.parameters(), now, |arrived_by| {
+            self.omits_certificate(block, arrived_by)
+        }));
 
         let end = if omission == Omission::Overdue {
             now + omission.get_longest_holdout(self.parameters())
@@ -57,6 +60,22 @@ impl Chain {
             self.holdouts.insert((end, hash));
         }
         self.tree.mark_validated(&hash, now, omission, end > now);
+    }
+
+    /// Records that a commit certificate over `statement` has made a block final.
+    pub(crate) fn record_commit(&mut self, now: Duration, statement: Statement) {
+        while self.recent_commits.get(1).is_some_and(|(time, _)| *time + 4 * self.delay_bound() <= now) {
+            self.recent_commits.pop_front();
+        }
+        self.recent_commits.push_back((now, statement));
+    }
+
+    /// Returns whether the block could have carried the latest commit certificate that the node had by `arrived_by`,
+    /// and carries neither that nor a higher one. Such blocks stall the chain. See `journal/censorship.md`.
+    fn omits_certificate(&self, block: &TreeBlock, arrived_by: Duration) -> bool {
+        self.recent_commits.iter().rfind(|(time, _)| *time <= arrived_by).is_some_and(|(_, statement)| {
+            [block.parent(), block.hash()].iter().all(|hash| self.states[hash].check_statement(statement).is_ok())
+        })
     }
 
     /// Returns how many of the first arrivals on `parent` can cause the hold-out of a child. Nodes disagree on the

@@ -16,13 +16,17 @@ mod tests;
 mod validation;
 mod weights;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use absent_blocks::PendingHeaders;
 pub(crate) use admission::{BlockSource, find_admission_time};
 pub use error::BlockError;
 use foldhash::HashMap;
-use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable};
+use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable, Statement};
 use orphans::OrphanPool;
 use peers::PeerState;
 use proposer::Proposal;
@@ -51,6 +55,8 @@ pub struct Chain {
     own_votes: HashMap<Hash, OwnVote>,
     /// The held-out blocks, by the end of their hold-out.
     holdouts: BTreeSet<(Duration, Hash)>,
+    /// The commit certificates that finalized blocks in the last `4Δ`, and the one before, with their times.
+    recent_commits: VecDeque<(Duration, Statement)>,
     peers: HashMap<PeerId, PeerState>,
     /// The block whose payload the driver is building.
     proposal: Option<Proposal>,
@@ -78,6 +84,7 @@ impl Chain {
             pending_headers: PendingHeaders::default(),
             own_votes: HashMap::default(),
             holdouts: BTreeSet::new(),
+            recent_commits: VecDeque::new(),
             peers: HashMap::default(),
             proposal: None,
             next_request_id: 0,

@@ -186,6 +186,7 @@ impl Consensus {
             final_blocks.iter().filter_map(|block| self.chain.finalize_block(&block.hash())).collect();
         let next_table = self.chain.get_next_table().cloned();
         self.finality.handle_final_blocks(now, &final_blocks, Some(&proof.certificate), next_table.as_ref());
+        self.chain.record_commit(now.monotonic, proof.certificate.statement);
         self.finalized_at = Some(now.monotonic);
         effects.push(Effect::Finalize(Finalization { blocks, proof, next_table }));
         effects.extend(snapshots.into_iter().map(Effect::Snapshot));

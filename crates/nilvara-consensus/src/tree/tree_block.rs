@@ -112,7 +112,7 @@ impl TreeBlock {
         self.is_held_out
     }
 
-    /// The age class of the oldest vote or transaction that the block omits.
+    /// The age class of the oldest vote, transaction or commit certificate that the block omits.
     pub fn omission(&self) -> Omission {
         match self.payload {
             PayloadState::Valid(omission) => omission,
