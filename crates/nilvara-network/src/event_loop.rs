@@ -1,8 +1,8 @@
 //! The network thread, which connects the protocol to the transport and to the node.
 //!
-//! Neither a packet nor a command wakes the thread. It sleeps for [`POLL_INTERVAL`] and then handles all that has
-//! arrived, so the number of wake-ups does not grow with the traffic. Only during a large transfer does it wait on the
-//! sockets instead.
+//! No packet wakes the thread, and only an urgent command does. It sleeps until the protocol's next poll and then handles
+//! all that has arrived, so the number of wake-ups does not grow with the traffic. Only during a large transfer or a
+//! handshake does it wait on the sockets instead.
 
 use std::{
     sync::Weak,
@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// An iteration that reads this much indicates a large transfer.
-const LARGE_READ_BYTES: u64 = 64 << 10;
+const LARGE_READ_BYTES: u64 = 256 << 10;
 const PEER_LIST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type Responder = oneshot::Sender<Result<Vec<u8>, RequestError>>;
@@ -69,7 +69,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
                     Instruction::Stop => return,
                 }
             }
-            let has_pending_work = self.protocol.poll();
+            self.protocol.poll();
             self.execute_actions(now, &status);
             self.transport.write_sockets(now, &mut self.protocol);
 
@@ -84,11 +84,13 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             }
 
             let mut timeout = Duration::ZERO;
-            if !has_pending_work && !self.transport.has_pending_work() {
-                if statistics.received_bytes - previous_bytes >= LARGE_READ_BYTES || self.transport.is_write_blocked() {
-                    timeout = POLL_INTERVAL;
+            if !self.transport.has_pending_work() {
+                let idle_time = self.protocol.get_poll_time().saturating_sub(start_time.elapsed());
+                if statistics.received_bytes - previous_bytes >= LARGE_READ_BYTES || self.transport.needs_readiness(now)
+                {
+                    timeout = idle_time.min(POLL_INTERVAL);
                 } else {
-                    thread::sleep((now + POLL_INTERVAL).saturating_sub(start_time.elapsed()));
+                    thread::park_timeout(idle_time);
                 }
             }
             self.transport.poll_readiness(timeout);

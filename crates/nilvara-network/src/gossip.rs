@@ -26,6 +26,8 @@ const ANNOUNCEMENT_FANOUT: usize = 4;
 const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
 /// The limit on the missing items that one peer was the first to announce.
 const MAX_PULLS_PER_PEER: usize = 32_768;
+/// A new child gets the announcements of the items up to this age.
+const RECOVERY_AGE: Duration = Duration::from_secs(2);
 /// The node has judged an item of this age.
 const REDELIVERY_AGE: Duration = Duration::from_secs(3);
 /// A batch is sent as soon as it reaches this size.
@@ -122,6 +124,8 @@ pub struct Gossip<T> {
     pub strategy: GossipStrategy,
     own_tree: TreeId,
     trees: TreeTable,
+    /// The peers that have subscribed since the last poll.
+    new_children: HashMap<TreeId, SlotSet>,
     pulls: HashMap<ItemId, Pull>,
     pull_counts: Vec<usize>,
     pull_timers: BinaryHeap<Reverse<(Duration, ItemId)>>,
@@ -144,6 +148,7 @@ impl<T: Item> Gossip<T> {
             strategy,
             own_tree: if strategy == GossipStrategy::Tree { context.rng.random_range(1..=TreeId::MAX) } else { 0 },
             trees: TreeTable::default(),
+            new_children: HashMap::default(),
             pulls: HashMap::default(),
             pull_counts: create_slot_table(),
             pull_timers: BinaryHeap::new(),
@@ -191,7 +196,9 @@ impl<T: Item> Gossip<T> {
             }
         }
         for (tree, is_subscribed) in batch.subscriptions {
-            self.trees.set_subscription(tree, slot, is_subscribed);
+            if self.trees.set_subscription(tree, slot, is_subscribed) {
+                self.new_children.entry(tree).or_default().insert(slot);
+            }
         }
     }
 
@@ -283,6 +290,9 @@ impl<T: Item> Gossip<T> {
 
     /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.
     pub fn poll(&mut self, context: &mut Context, should_flush: bool) {
+        if !self.new_children.is_empty() {
+            self.announce_recent_items(context);
+        }
         if should_flush {
             for id in mem::take(&mut self.unsent_ids) {
                 self.route_item(context, id);
@@ -298,6 +308,19 @@ impl<T: Item> Gossip<T> {
             self.outbox.send_batch(context, slot);
         }
         self.cache.evict_entries(context.now);
+    }
+
+    /// Lets a new child recover the items that its former parent lost, and of which no announcement reached it.
+    fn announce_recent_items(&mut self, context: &mut Context) {
+        let (now, new_children) = (context.now, mem::take(&mut self.new_children));
+        for entry in self.cache.iter_mut_since(0).take_while(|entry| entry.get_age(now) < RECOVERY_AGE) {
+            let Some(children) = new_children.get(&entry.tree).filter(|_| entry.is_published) else { continue };
+            for slot in children.intersection(context.get_slots()).difference(entry.holders).iter() {
+                entry.holders.insert(slot);
+                let batch = self.outbox.reserve_bytes(context, slot, REFERENCE_BYTES);
+                batch.announcements.push((entry.tree, entry.fingerprint as ItemId));
+            }
+        }
     }
 
     fn route_item(&mut self, context: &mut Context, id: ItemId) {

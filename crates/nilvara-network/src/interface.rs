@@ -71,6 +71,19 @@ pub enum Command {
     Penalize { peer: PeerId, reason: String },
 }
 
+impl Command {
+    /// Returns whether the command is worth a poll of its own. The others are frequent, and wait for a flush anyway.
+    pub fn is_urgent(&self) -> bool {
+        matches!(
+            self,
+            Self::Broadcast { message: ConsensusMessage::Block(_), .. }
+                | Self::FetchPayload { .. }
+                | Self::RequestBlock { .. }
+                | Self::Respond { .. }
+        )
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PeerInfo {
     pub id: PeerId,

@@ -16,12 +16,16 @@ pub type TreeId = u32;
 /// How long an item stays in the cache, unless the size limit evicts it.
 pub const RETENTION: Duration = Duration::from_secs(20);
 
-pub trait Item: Clone {
+const RECENT_COUNT: usize = 4096;
+
+pub trait Item: Clone + PartialEq {
     /// How many further retention periods a published item stays while no payload contains it.
     const RENEWAL_COUNT: u8;
 
     /// Returns 128 bits of a cryptographic hash of the item.
     fn compute_fingerprint(&self) -> u128;
+    /// Returns a number that is cheap to get and differs between most items.
+    fn get_probe(&self) -> u64;
     /// Returns the item's size in memory, which is at least its size on the wire.
     fn estimate_bytes(&self) -> usize;
     fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()>;
@@ -38,6 +42,10 @@ impl Item for Transaction {
 
     fn compute_fingerprint(&self) -> u128 {
         truncate_hash(self.witness_hash())
+    }
+
+    fn get_probe(&self) -> u64 {
+        self.compute_fingerprint() as u64
     }
 
     fn estimate_bytes(&self) -> usize {
@@ -105,6 +113,8 @@ pub struct ItemCache<T> {
     entries: VecDeque<Entry<T>>,
     /// The position of an entry counts all entries inserted before it.
     positions: HashMap<ItemId, u64>,
+    /// A direct-mapped table by probe. It finds a recent duplicate without hashing it, and stays in the CPU's cache.
+    recent_positions: Box<[(u32, u32); RECENT_COUNT]>,
     first_position: u64,
     byte_count: usize,
     max_bytes: usize,
@@ -112,7 +122,14 @@ pub struct ItemCache<T> {
 
 impl<T: Item> ItemCache<T> {
     pub fn new(max_bytes: usize) -> Self {
-        Self { entries: VecDeque::new(), positions: HashMap::default(), first_position: 0, byte_count: 0, max_bytes }
+        Self {
+            entries: VecDeque::new(),
+            positions: HashMap::default(),
+            recent_positions: Box::new([(0, 0); RECENT_COUNT]),
+            first_position: 0,
+            byte_count: 0,
+            max_bytes,
+        }
     }
 
     pub fn get(&self, id: ItemId) -> Option<&Entry<T>> {
@@ -125,9 +142,17 @@ impl<T: Item> ItemCache<T> {
 
     /// Returns the entry with the item's id, and whether it is new.
     pub fn get_or_insert(&mut self, now: Duration, item: &T) -> (&mut Entry<T>, bool) {
+        let tag = (item.get_probe().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
+        let recent_index = tag as usize % RECENT_COUNT;
+        let (recent_tag, recent_position) = self.recent_positions[recent_index];
+        let index = recent_position.wrapping_sub(self.first_position as u32) as usize;
+        if recent_tag == tag && self.entries.get(index).is_some_and(|entry| entry.item == *item) {
+            return (&mut self.entries[index], false);
+        }
         let fingerprint = item.compute_fingerprint();
         let end_position = self.get_end_position();
         let position = *self.positions.entry(fingerprint as ItemId).or_insert(end_position);
+        self.recent_positions[recent_index] = (tag, position as u32);
         if position == end_position {
             let byte_count = item.estimate_bytes();
             self.byte_count += byte_count;

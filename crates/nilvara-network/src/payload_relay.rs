@@ -217,6 +217,10 @@ impl PayloadRelay {
         }
     }
 
+    pub fn is_fetching(&self) -> bool {
+        !self.active_blocks.is_empty()
+    }
+
     /// Advances the fetches and serves peers. Returns whether work remains that needs no further input.
     pub fn poll(&mut self, context: &mut Context, gossip: &mut Gossip<Transaction>) -> bool {
         let mut request_counts = [0; MAX_PEERS];

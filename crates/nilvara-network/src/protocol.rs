@@ -10,7 +10,7 @@ use crate::{
     Command, Event, MAX_RESPONSE_BYTES, PeerInfo, RequestId, Statistics,
     block_relay::BlockRelay,
     context::{Action, Context, Link, NodeKey, Receipt, Slot, SlotSet},
-    frame::{ControlFrame, Frame, SyncFrame},
+    frame::{ControlFrame, Frame, PayloadFrame, SyncFrame},
     gossip::Gossip,
     payload_relay::PayloadRelay,
     peer_manager::PeerManager,
@@ -18,7 +18,11 @@ use crate::{
     small_message::SmallMessage,
 };
 
-/// The driver calls [`Protocol::poll`] at least this often.
+/// The longest time between two polls.
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// How long polls stay frequent after a request for a chunk, or a sync frame.
+const TRANSFER_TIME: Duration = Duration::from_millis(50);
+/// The time between two polls during a transfer, and the time that the node gets to answer a batch of messages.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Blocks this far below the final height are still served, to peers that lag too little to need sync.
 const RETAINED_FINAL_HEIGHTS: u64 = 4;
@@ -37,6 +41,8 @@ pub struct Protocol {
     penalized_slots: SlotSet,
     vote_flush_interval: Duration,
     transaction_flush_interval: Duration,
+    poll_time: Duration,
+    transfer_end_time: Duration,
     delivery_time: Duration,
     vote_flush_time: Duration,
     transaction_flush_time: Duration,
@@ -58,6 +64,8 @@ impl Protocol {
             penalized_slots: SlotSet::default(),
             vote_flush_interval: config.vote_flush_interval,
             transaction_flush_interval: config.transaction_flush_interval,
+            poll_time: Duration::ZERO,
+            transfer_end_time: Duration::ZERO,
             delivery_time: Duration::ZERO,
             vote_flush_time: Duration::ZERO,
             transaction_flush_time: Duration::ZERO,
@@ -75,6 +83,9 @@ impl Protocol {
     }
 
     pub fn handle_command(&mut self, command: Command) {
+        if command.is_urgent() {
+            self.poll_time = self.context.now;
+        }
         if let Command::Broadcast { message: ConsensusMessage::Block(block), .. }
         | Command::FetchPayload { block, .. }
         | Command::PublishPayload { block, .. } = &command
@@ -180,6 +191,9 @@ impl Protocol {
             context.statistics.queue_drop_count += 1;
             return;
         }
+        if matches!(frame, Frame::Payload(_, PayloadFrame::GetChunk(_)) | Frame::Sync(_)) {
+            self.transfer_end_time = now + TRANSFER_TIME;
+        }
         match frame {
             Frame::Control(frame) => self.handle_control_frame(slot, frame),
             Frame::Block(frame) => self.blocks.handle_frame(context, &self.messages, slot, frame),
@@ -212,11 +226,11 @@ impl Protocol {
         }
     }
 
-    /// Runs the timers and flushes what is due. Returns whether the driver should poll again without waiting.
+    /// Runs the timers and flushes what is due.
     ///
     /// New votes go to the node once per `vote_flush_interval`, and the first relays after that leave at once. So a
     /// vote waits for one timer per hop, and the node verifies signatures in batches.
-    pub fn poll(&mut self) -> bool {
+    pub fn poll(&mut self) {
         self.peer_manager.poll(&mut self.context);
         self.clear_freed_slots();
         let context = &mut self.context;
@@ -244,11 +258,27 @@ impl Protocol {
         self.requests.poll(context);
 
         let has_block = self.blocks.deliveries.iter().any(|(_, message)| matches!(message, ConsensusMessage::Block(_)));
+        let previous_delivery_time = self.delivery_time;
         if has_block || now >= self.delivery_time {
             self.deliver_messages();
         }
         self.deliver_transactions();
-        has_pending_work
+
+        let is_transferring = now < self.transfer_end_time || self.payloads.is_fetching();
+        self.poll_time = if has_pending_work {
+            now
+        } else if is_transferring || self.delivery_time != previous_delivery_time {
+            now + POLL_INTERVAL
+        } else if self.delivery_time > now {
+            self.delivery_time.min(now + IDLE_POLL_INTERVAL)
+        } else {
+            now + IDLE_POLL_INTERVAL
+        };
+    }
+
+    /// Returns when the driver should next read its sockets and poll.
+    pub fn get_poll_time(&self) -> Duration {
+        self.poll_time
     }
 
     fn deliver_messages(&mut self) {

@@ -47,11 +47,11 @@ pub fn start(setup: NetworkSetup, handle_event: impl FnMut(Event) -> bool + Send
         io::Error::new(error.kind(), format!("cannot bind network.listen_address {}: {error}", config.listen_address))
     })?;
     let (sender, instructions) = crossbeam_channel::bounded(MAX_QUEUED_INSTRUCTIONS);
-    let network = Network { listen_address: transport.get_listen_address()?, sender, status: Arc::default() };
-    let (status, responders) = (Arc::downgrade(&network.status), Default::default());
+    let (listen_address, shared_status) = (transport.get_listen_address()?, Arc::default());
+    let (status, responders) = (Arc::downgrade(&shared_status), Default::default());
     let event_loop = EventLoop { protocol, transport, address_file, instructions, status, handle_event, responders };
-    thread::Builder::new().name("network".into()).spawn(move || event_loop.run())?;
-    Ok(network)
+    let thread = thread::Builder::new().name("network".into()).spawn(move || event_loop.run())?.thread().clone();
+    Ok(Network { listen_address, sender, status: shared_status, thread })
 }
 
 /// Returns a message that names the first invalid field.
@@ -80,6 +80,7 @@ pub fn check_config(config: &NetworkConfig) -> Result<(), String> {
 pub struct Network {
     listen_address: SocketAddr,
     sender: Sender<Instruction>,
+    thread: thread::Thread,
     status: Arc<Mutex<Status>>,
 }
 
@@ -168,7 +169,11 @@ impl Network {
     }
 
     fn submit_instruction(&self, instruction: Instruction) {
+        let can_wait = matches!(&instruction, Instruction::Command(command) if !command.is_urgent());
         // A call after `stop` has no effect.
         self.sender.send(instruction).ok();
+        if !can_wait || self.sender.is_full() {
+            self.thread.unpark();
+        }
     }
 }

@@ -80,6 +80,17 @@ impl Item for SmallMessage {
         })
     }
 
+    fn get_probe(&self) -> u64 {
+        match self {
+            Self::Vote { solution, .. } => {
+                solution.nonce ^ solution.timestamp_ms << 20 ^ u64::from(solution.miner.0[0]) << 12
+            }
+            Self::Attestation(Attestation { signature, .. }) | Self::Heartbeat(Heartbeat { signature, .. }) => {
+                u64::from_le_bytes(*signature.0.first_chunk().expect("a signature has 64 bytes"))
+            }
+        }
+    }
+
     fn estimate_bytes(&self) -> usize {
         size_of::<Entry<Self>>()
     }

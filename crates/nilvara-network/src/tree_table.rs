@@ -47,12 +47,15 @@ impl TreeTable {
         is_allowed
     }
 
-    pub fn set_subscription(&mut self, id: TreeId, slot: Slot, is_subscribed: bool) {
-        match self.trees.get_mut(&id) {
-            Some(tree) if is_subscribed => tree.children.insert(slot),
-            Some(tree) => tree.children.remove(slot),
-            None => {}
+    /// Returns whether `slot` is now a child.
+    pub fn set_subscription(&mut self, id: TreeId, slot: Slot, is_subscribed: bool) -> bool {
+        let Some(tree) = self.trees.get_mut(&id) else { return false };
+        if is_subscribed {
+            tree.children.insert(slot);
+        } else {
+            tree.children.remove(slot);
         }
+        is_subscribed
     }
 
     pub fn remove_peer(&mut self, slot: Slot) {

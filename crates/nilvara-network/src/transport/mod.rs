@@ -37,6 +37,7 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(18);
 const MAX_HANDSHAKES: usize = 256;
 /// The timeout of an inbound handshake while the limit is reached.
 const CONTENDED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+const RECENT_HANDSHAKE_AGE: Duration = Duration::from_millis(250);
 const MAX_LOOKUPS: usize = 32;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// The bulk bytes that one iteration reads, which bounds the time for which decoding delays votes.
@@ -135,9 +136,12 @@ impl Transport {
         self.endpoints.values().any(|endpoint| endpoint.can_read() || endpoint.can_write())
     }
 
-    /// Returns whether a link waits for room in a socket.
-    pub fn is_write_blocked(&self) -> bool {
-        self.endpoints.values().any(|endpoint| endpoint.peer.is_some() && !endpoint.connection.is_writable)
+    /// Returns whether a link waits for room in a socket, or a recent handshake for its next message.
+    pub fn needs_readiness(&self, now: Duration) -> bool {
+        self.endpoints.values().any(|endpoint| match endpoint.peer {
+            Some(_) => !endpoint.connection.is_writable,
+            None => now < endpoint.creation_time + RECENT_HANDSHAKE_AGE,
+        })
     }
 
     pub fn poll_readiness(&mut self, timeout: Duration) {

@@ -113,6 +113,9 @@ impl Node {
     }
 
     fn poll_protocol(&mut self, now: Duration) {
+        if now - self.start_time < self.protocol.get_poll_time() {
+            return;
+        }
         self.protocol.set_time(now - self.start_time);
         while let Some(entry) = self.inbox.first_entry().filter(|entry| entry.key().0 <= now) {
             match entry.remove() {
@@ -125,7 +128,9 @@ impl Node {
         if now >= self.verification_time {
             mem::take(&mut self.unverified_batches).into_iter().for_each(|batch| self.protocol.handle_command(batch));
         }
-        while self.protocol.poll() {}
+        while now - self.start_time >= self.protocol.get_poll_time() {
+            self.protocol.poll();
+        }
     }
 
     fn relay_event(&mut self, now: Duration, event: Event) {
