@@ -14,7 +14,7 @@ use nilvara_types::{Block, BlockBody, Certificate, ConsensusMessage, Hash, Signa
 use rand::{RngExt, seq::IndexedRandom};
 use simulation::{Simulation, parse_node_index};
 
-const NODE_COUNT: usize = 32;
+const NETWORK_SIZE: usize = 32;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// What the nodes did during a run.
@@ -128,25 +128,25 @@ fn discovery_from_one_address_builds_a_connected_graph_of_bounded_degree() {
 
 #[test]
 fn a_long_partition_heals_within_ten_seconds() {
-    for minority_count in [1, 10, NODE_COUNT / 2] {
-        let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+    for minority_count in [1, 10, NETWORK_SIZE / 2] {
+        let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
         simulation.nodes[1..=minority_count].iter_mut().for_each(|node| node.side = 1);
         trace_run(&mut simulation, 120 * SECOND);
         assert_eq!(count_reached_nodes(&mut simulation), minority_count);
         assert!(list_neighbors(&simulation, 0).len() >= NetworkConfig::default().outbound_peer_count);
         simulation.nodes.iter_mut().for_each(|node| node.side = 0);
         trace_run(&mut simulation, 9 * SECOND);
-        assert_eq!(count_reached_nodes(&mut simulation), NODE_COUNT);
+        assert_eq!(count_reached_nodes(&mut simulation), NETWORK_SIZE);
     }
 }
 
 #[test]
 fn restarted_nodes_reconnect_without_the_bootstrap_node() {
-    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
     simulation.nodes[0].side = 1;
-    (1..NODE_COUNT).for_each(|index| simulation.start_node(index));
+    (1..NETWORK_SIZE).for_each(|index| simulation.start_node(index));
     trace_run(&mut simulation, 3 * SECOND);
-    assert_eq!(count_reached_nodes(&mut simulation), NODE_COUNT - 1);
+    assert_eq!(count_reached_nodes(&mut simulation), NETWORK_SIZE - 1);
 }
 
 #[test]
@@ -167,7 +167,7 @@ fn a_failed_address_is_shared_again_once_its_node_connects_inbound() {
 
 #[test]
 fn a_silent_outbound_peer_is_replaced() {
-    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
     let count_dialers = |simulation: &Simulation| {
         simulation.nodes[0].protocol.list_peers().iter().filter(|peer| !peer.is_outbound).count()
     };
@@ -176,7 +176,7 @@ fn a_silent_outbound_peer_is_replaced() {
     for nonce in 0..70 {
         broadcast_message(
             &mut simulation,
-            1 + nonce % (NODE_COUNT - 1),
+            1 + nonce % (NETWORK_SIZE - 1),
             ConsensusMessage::Vote(create_vote(nonce as u64)),
         );
         trace_run(&mut simulation, SECOND);
@@ -198,25 +198,25 @@ fn frames_above_the_rate_limit_are_dropped_without_affecting_votes() {
 fn every_strategy_delivers_each_item_once() {
     for strategy in [GossipStrategy::Flood, GossipStrategy::Tree, GossipStrategy::Pull] {
         let config = NetworkConfig { vote_gossip: strategy, transaction_gossip: strategy, ..NetworkConfig::default() };
-        let mut simulation = connect_nodes(config, NODE_COUNT);
+        let mut simulation = connect_nodes(config, NETWORK_SIZE);
         for round in 0..3 {
             let expected = ConsensusMessage::Attestation(create_attestation(round, 3));
             broadcast_message(&mut simulation, 0, expected.clone());
             submit_transactions(&mut simulation, 0, &create_transactions(round * 10..round * 10 + 10));
             let trace = trace_run(&mut simulation, 2 * SECOND);
-            for index in 1..NODE_COUNT {
+            for index in 1..NETWORK_SIZE {
                 assert_eq!((trace.list_messages(index), trace.count_transactions(index)), (vec![expected.clone()], 10));
             }
         }
-        let copy_count = count_received_transactions(&simulation) as f64 / (30 * (NODE_COUNT - 1)) as f64;
+        let copy_count = count_received_transactions(&simulation) as f64 / (30 * (NETWORK_SIZE - 1)) as f64;
         assert_eq!(copy_count <= 1.3, strategy != GossipStrategy::Flood, "{strategy:?} has {copy_count} copies");
     }
 }
 
 #[test]
 fn a_tree_recovers_when_a_quarter_of_the_nodes_turn_silent() {
-    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
-    let honest_count = NODE_COUNT * 3 / 4;
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    let honest_count = NETWORK_SIZE * 3 / 4;
     for round in 0..4 {
         simulation.nodes[honest_count..].iter_mut().for_each(|node| node.is_silent = round >= 2);
         submit_transactions(&mut simulation, 0, &create_transactions(round * 10..round * 10 + 10));
@@ -227,14 +227,14 @@ fn a_tree_recovers_when_a_quarter_of_the_nodes_turn_silent() {
 
 #[test]
 fn a_republished_transaction_reaches_a_distant_node_that_refused_it() {
-    let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
-    let distant_index = (1..NODE_COUNT).find(|index| !list_neighbors(&simulation, 0).contains(index)).unwrap();
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    let distant_index = (1..NETWORK_SIZE).find(|index| !list_neighbors(&simulation, 0).contains(index)).unwrap();
     simulation.nodes[distant_index].is_silent = true;
     for _ in 0..3 {
         submit_transactions(&mut simulation, 0, &create_transactions(0..1));
         assert_eq!(trace_run(&mut simulation, 5 * SECOND).count_transactions(distant_index), 1);
     }
-    assert_eq!(count_received_transactions(&simulation), NODE_COUNT - 1);
+    assert_eq!(count_received_transactions(&simulation), NETWORK_SIZE - 1);
     assert!(
         !trace_run(&mut simulation, 10 * SECOND).frames.iter().any(|frame| matches!(frame, Frame::Transactions(_)))
     );
@@ -338,10 +338,10 @@ fn corrupt_roots(frame: &mut Frame) -> bool {
 #[test]
 fn payloads_spread_although_a_quarter_of_the_nodes_lie_or_withhold() {
     let transactions = create_transactions(0..2000);
-    let honest_count = NODE_COUNT * 3 / 4;
+    let honest_count = NETWORK_SIZE * 3 / 4;
     for (case, filter_frame) in [withhold_chunks, corrupt_chunks, corrupt_short_ids, corrupt_roots].iter().enumerate() {
         for gossiped_count in [0, 1900] {
-            let mut simulation = connect_nodes(NetworkConfig::default(), NODE_COUNT);
+            let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
             submit_transactions(&mut simulation, 0, &transactions[..gossiped_count]);
             trace_run(&mut simulation, 3 * SECOND);
             simulation.nodes[honest_count..].iter_mut().for_each(|node| node.filter_frame = *filter_frame);
