@@ -213,3 +213,25 @@ pub struct BlockPageQuery {
     /// The largest number of transactions to return. Default 1000, at most 4096.
     pub limit: Option<usize>,
 }
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct LaneQuery {
+    /// One above the first sequence number to return, and at most the lane's `next_sequence`.
+    pub before_sequence: u64,
+    /// The lowest sequence number to return. Default 0.
+    #[serde(default)]
+    pub from_sequence: u64,
+    /// The lowest height to return. The node must store every block from there on. Default: all heights.
+    #[serde(default)]
+    pub from_height: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct LanePage {
+    /// By consecutive, descending sequence number.
+    pub events: Vec<Event>,
+    /// Whether the page ended at its size limit.
+    pub has_more: bool,
+}

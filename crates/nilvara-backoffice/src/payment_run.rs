@@ -8,39 +8,47 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use foldhash::{HashMap, HashSet};
+use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{Account, Cursor, Event, Reason, Status, TransactionStatus, TransferKind};
 use nilvara_client::{Client, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{MAX_OPERATIONS, NATIVE_ASSET, Operation, SecretKey, Transaction, TransactionBody};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::{PaymentFile, PaymentResult, PaymentStatus, reference::PaymentKey};
 
 /// How long a transaction of an interrupted run can still settle.
 const VALIDITY: Duration = Duration::from_secs(600);
+const CONCURRENT_LANE_COUNT: usize = 8;
+
+/// The part of the final history in which a run looks for earlier payments of its rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct HistoryScope {
+    pub from_height: u64,
+    /// Also recognizes a row that was paid by a single transfer. Off because it reads every block that involves the
+    /// account. Turn it on after paying a row by other means. See `journal/bulk-payments.md`.
+    pub includes_other_lanes: bool,
+}
 
 pub struct PaymentRun {
     client: Client,
     key: SecretKey,
     file: PaymentFile,
-    from_height: u64,
-    /// The history has been read up to this cursor, which lies after `account.height`.
-    cursor: Cursor,
-    account: Account,
-    /// The number of the sender's transactions that the history has shown, by lane.
-    transaction_counts: HashMap<u16, u64>,
+    scope: HistoryScope,
+    /// By lane, the sequence number below which every transaction has been read.
+    next_sequences: HashMap<u16, u64>,
 }
 
 impl PaymentRun {
-    /// Marks the payments that the history from `from_height` on contains, and checks the balances. Sends nothing.
-    pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, from_height: u64) -> Result<Self> {
+    /// Marks the payments that the history contains, and checks the balances. Sends nothing.
+    pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, scope: HistoryScope) -> Result<Self> {
         let account = client.get_account(&key.public_key()).await?;
-        let next_height = account.height + 1;
+        let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
-        let cursor = Cursor::from_height(from_height);
-        let mut run = Self { client, key, file, from_height, cursor, account, transaction_counts: HashMap::default() };
-        run.read_history().await?;
-        run.check_balances()?;
+        let mut run = Self { client, key, file, scope, next_sequences: HashMap::default() };
+        run.read_history(&account).await?;
+        run.check_balances(&account)?;
         Ok(run)
     }
 
@@ -72,8 +80,7 @@ impl PaymentRun {
             }
             result?;
             if self.file.count_payments(PaymentStatus::Unpaid) > 0 {
-                self.account = self.client.get_account(&self.account.address).await?;
-                self.read_history().await?;
+                self.read_history(&self.client.get_account(&self.key.public_key()).await?).await?;
             }
         }
         if options.max_risk.is_some() {
@@ -91,34 +98,48 @@ impl PaymentRun {
                 batches.entry(payment.lane).or_default().push(index);
             }
         }
-        let sequences: HashMap<_, _> = self.account.lanes.iter().map(|view| (view.lane, view.next_sequence)).collect();
-        let mut transactions = Vec::new();
+        let (sender, mut transactions) = (self.key.public_key(), Vec::new());
         for (&lane, indexes) in &mut batches {
             indexes.truncate(MAX_OPERATIONS);
-            let sequence = sequences.get(&lane).copied().unwrap_or_default();
-            let read_count = self.transaction_counts.get(&lane).copied().unwrap_or_default();
-            ensure!(
-                read_count >= sequence || self.from_height > 1,
-                "the node's history lists {read_count} transactions of lane {lane}, expected {sequence}"
-            );
+            let sequence = self.next_sequences.get(&lane).copied().unwrap_or_default();
             let transfers = indexes.iter().map(|&index| self.file.payments[index].transfer.clone());
             let operations = transfers.map(Operation::Transfer).collect();
             let fee = self.client.genesis().operation_fee.saturating_mul(indexes.len() as u64);
-            let body = TransactionBody { sender: self.account.address, lane, sequence, expiry_height, fee, operations };
+            let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations };
             transactions.push(body.sign(self.client.network_id(), &self.key)?);
         }
         Ok((transactions, batches.into_values().collect()))
     }
 
-    async fn read_history(&mut self) -> Result<()> {
-        let (client, address, mut errors) = (self.client.clone(), self.account.address, BTreeMap::new());
-        let scan = client.scan_history(&address, self.cursor, self.account.height, |event| {
-            if event.sender == address {
-                self.record_event(&event, &mut errors);
+    /// Reads the unread transactions of each lane that has unpaid payments.
+    async fn read_history(&mut self, account: &Account) -> Result<()> {
+        const FAILURE: &str = "cannot read the account's history, which shows the rows that are paid";
+        let unpaid = self.file.payments.iter().filter(|payment| payment.result.status == PaymentStatus::Unpaid);
+        let (lanes, mut ranges): (HashSet<_>, _) = (unpaid.map(|payment| payment.lane).collect(), Vec::new());
+        for view in account.lanes.iter().filter(|view| lanes.contains(&view.lane)) {
+            let first_sequence = self.next_sequences.get(&view.lane).copied().unwrap_or_default();
+            ranges.push((view.lane, first_sequence..view.next_sequence.max(first_sequence)));
+        }
+        let (client, address, scope) = (self.client.clone(), &account.address, self.scope);
+        let state = Mutex::new((&mut *self, BTreeMap::new()));
+        let visit_event = |event: Event| {
+            let (run, errors) = &mut *state.lock();
+            if event.sender == *address {
+                run.record_event(&event, errors);
             }
-            anyhow::Ok(())
-        });
-        self.cursor = scan.await.context("cannot read the account's history, which shows the rows that are paid")?;
+        };
+        let scan_lane = |(lane, sequences)| client.scan_lane(address, lane, sequences, scope.from_height, visit_event);
+        let scans = stream::iter(ranges.clone()).map(Ok).try_for_each_concurrent(CONCURRENT_LANE_COUNT, scan_lane);
+        scans.await.context(FAILURE)?;
+        if scope.includes_other_lanes {
+            let scan = client.scan_history(address, Cursor::from_height(scope.from_height), account.height, |event| {
+                visit_event(event);
+                anyhow::Ok(())
+            });
+            scan.await.context(FAILURE)?;
+        }
+        let (_, errors) = state.into_inner();
+        self.next_sequences.extend(ranges.into_iter().map(|(lane, sequences)| (lane, sequences.end)));
         let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
         let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
         ensure!(errors.is_empty(), "earlier payments contradict {} of the rows:{lines}", errors.len());
@@ -127,7 +148,6 @@ impl PaymentRun {
 
     /// `errors` collects, by row number, the payments that resemble a transfer of `event` without being equal to it.
     fn record_event(&mut self, event: &Event, errors: &mut BTreeMap<usize, String>) {
-        *self.transaction_counts.entry(event.lane).or_default() += 1;
         let (genesis, height) = (self.client.genesis(), event.position.height);
         let transfers = event.transfers.iter().filter(|transfer| transfer.kind == TransferKind::Transfer);
         for transfer in transfers.filter(|_| event.status == Status::Final) {
@@ -167,14 +187,14 @@ impl PaymentRun {
         }
     }
 
-    fn check_balances(&self) -> Result<()> {
+    fn check_balances(&self, account: &Account) -> Result<()> {
         let genesis = self.client.genesis();
         let mut totals = self.file.sum_amounts(genesis, PaymentStatus::Unpaid);
         totals[usize::from(NATIVE_ASSET)] +=
             i128::from(genesis.operation_fee) * self.file.count_payments(PaymentStatus::Unpaid) as i128;
         let mut shortfalls = Vec::new();
         for (currency, total) in genesis.currencies.iter().zip(totals) {
-            let balance = self.account.balances.get(&currency.code).copied().unwrap_or_default();
+            let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
             if total > balance.into() {
                 let (total, balance) = (currency.format_total(total), currency.format_amount(balance));
                 shortfalls.push(format!("{total} {}, but the balance is {balance}", currency.code));

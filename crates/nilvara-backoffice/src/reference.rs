@@ -51,6 +51,8 @@ pub(crate) fn check_reference(reference: &str) -> Result<(), String> {
         format!("has {} bytes, the limit is {MAX_REFERENCE_BYTES}", reference.len())
     } else if reference.contains(char::is_control) {
         "contains a line break or another control character".into()
+    } else if is_encoding_damaged(reference) {
+        "has a question mark or other signs of a wrong text encoding; restore it and save the file as UTF-8".into()
     } else if is_decimal(reference) && reference.contains(['e', 'E']) {
         "is in scientific notation; restore the original digits and format the column as text".into()
     } else if !is_digits(reference) && (is_decimal(reference) || is_date(reference)) {
@@ -76,6 +78,14 @@ impl ReferenceFormat {
             && !["true", "false"].iter().any(|word| reference.trim().eq_ignore_ascii_case(word));
         if is_text || matches!(self, Self::Raw) { reference.into() } else { format!("'{reference}").into() }
     }
+}
+
+/// Matches replaced characters, and UTF-8 that was decoded as Windows-1252.
+fn is_encoding_damaged(text: &str) -> bool {
+    let (bytes, _, is_unmappable) = encoding_rs::WINDOWS_1252.encode(text);
+    // A final `à` becomes `Ã` and a no-break space, which the table reader trims.
+    let is_utf8 = str::from_utf8(bytes.strip_suffix(b"\xc3").unwrap_or(&bytes)).is_ok();
+    text.contains(['?', char::REPLACEMENT_CHARACTER]) || (!text.is_ascii() && !is_unmappable && is_utf8)
 }
 
 fn is_digits(text: &str) -> bool {
@@ -128,6 +138,11 @@ mod tests {
     fn references_that_a_spreadsheet_rewrites_are_refused() {
         for reference in ["", "1.23457E+19", "1,2E+11", "2027-01-05", "1/5", "May-27", "12345.10", "10:30", "a\nb"] {
             assert!(check_reference(reference).is_err(), "{reference}");
+        }
+        for (original, saved) in
+            [("Zürich", "ZÃ¼rich"), ("città", "cittÃ"), ("счёт 7", "???? 7"), ("café", "caf\u{fffd}")]
+        {
+            assert!(check_reference(original).is_ok() && check_reference(saved).is_err(), "{original}");
         }
         for reference in ["007", "12345678901234567890", "INV-2027-01", "2027-000123", "May", "rent May 2027", "nan"] {
             assert_eq!(check_reference(reference), Ok(()));

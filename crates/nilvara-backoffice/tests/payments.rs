@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
-use nilvara_backoffice::{PaymentFile, PaymentRun, PaymentStatus, ReferenceFormat, Statement};
+use nilvara_backoffice::{HistoryScope, PaymentFile, PaymentRun, PaymentStatus, ReferenceFormat, Statement};
 use nilvara_client::{Client, OfferRequest, WaitOptions};
 use nilvara_http::test_node::*;
 use nilvara_types::{OpeningBalance, Transaction, Transfer};
@@ -24,10 +24,14 @@ fn format_rows(indexes: impl IntoIterator<Item = u64>) -> String {
 }
 
 async fn prepare_run(nodes: &[&TestNode], rows: &str) -> Result<PaymentRun> {
+    prepare_scoped_run(nodes, rows, HistoryScope::default()).await
+}
+
+async fn prepare_scoped_run(nodes: &[&TestNode], rows: &str, scope: HistoryScope) -> Result<PaymentRun> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, format!("recipient,asset,amount,reference\n{rows}"))?;
     let payments = PaymentFile::read(file.path(), nodes[0].genesis())?;
-    PaymentRun::prepare(create_client(nodes), derive_account_key(0), payments, 1).await
+    PaymentRun::prepare(create_client(nodes), derive_account_key(0), payments, scope).await
 }
 
 async fn get_error(node: &TestNode, rows: &str) -> String {
@@ -127,14 +131,31 @@ async fn lagging_and_pruned_nodes_hide_no_payment() {
     }
     lagging_node.install_snapshot(&node);
     assert!(get_error(&lagging_node, &rows).await.contains("cannot read the account's history"));
+    assert_eq!(pay_rows(&lagging_node, &format_rows(3..4)).await, [1, 0, 0]);
+    let scope = HistoryScope { from_height: EPOCH_LENGTH + 1, includes_other_lanes: false };
+    for node in [&node, &lagging_node] {
+        let run = prepare_scoped_run(&[node, &lagging_node], &format_rows(0..4), scope).await.unwrap();
+        assert_eq!(run.file().count_payments(PaymentStatus::AlreadyPaid), 1);
+    }
+}
+
+#[tokio::test]
+async fn wider_scope_recognizes_a_single_transfer() {
+    let node = TestNode::start();
+    let transfer = Transfer { reference: "INV-0".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
+    let scope = HistoryScope { from_height: 1, includes_other_lanes: true };
+    let mut run = prepare_scoped_run(&[&node], &format_rows(0..2), scope).await.unwrap();
+    assert_eq!(settle_run(&node, &mut run).await, [1, 1, 0]);
 }
 
 #[tokio::test]
 async fn edited_rows_are_recognized_or_refused() {
     let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
-    // The long references share one lane, so they need two rounds.
-    let rows: String = (1..300).map(|index| format!("{recipient},USD,1,123456789012345{index:05}\n")).collect();
-    assert_eq!(pay_rows(&node, &format!("{rows}{recipient},USD,1234.50,007\n")).await, [300, 0, 0]);
+    // The long references share one lane, so they need several rounds and pages.
+    let rows: String = (1..1_500).map(|index| format!("{recipient},USD,1,123456789012345{index:05}\n")).collect();
+    assert_eq!(pay_rows(&node, &format!("{rows}{recipient},USD,1234.50,007\n")).await, [1_500, 0, 0]);
+    assert_eq!(pay_rows(&node, &rows).await, [0, 1_499, 0]);
     assert_eq!(pay_rows(&node, &format!("{recipient},usd,\"1.234,5\",7\n")).await, [0, 1, 0]);
     assert!(get_error(&node, &format!("{recipient},USD,1235,007")).await.contains("row 2: reference \"007\" was paid"));
     assert!(get_error(&node, &format!("{recipient},USD,1,12345678901234500000")).await.contains("last digits"));

@@ -140,6 +140,12 @@ impl Client {
         let call = &call;
         let call_node = |index| timeout(FAN_OUT_TIMEOUT, async move { call(self.get_node(index).await?).await });
         let results = join_all((0..self.count_nodes()).map(call_node)).await;
+        // Otherwise the next request would wait for the full request timeout of a node that has just been silent.
+        for index in (0..results.len()).cycle().skip(self.get_current_index()).take(results.len()) {
+            if results[index].is_err() {
+                self.switch_node(index);
+            }
+        }
         let values: Vec<T> = results.into_iter().flatten().flatten().collect();
         if values.is_empty() { Ok(vec![self.call_any_node(call).await?]) } else { Ok(values) }
     }

@@ -6,8 +6,8 @@ use futures::{StreamExt, future, stream::BoxStream};
 use nilvara_api::{
     Account, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, BlockPageQuery, BlockView, CURSOR_MESSAGE, CheckpointQuery,
     CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event, EventPage, EventsQuery,
-    FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HistoryQuery, LookupRequest, NetworkInfo, NodeStatus,
-    OUTCOME_MESSAGE, Progress, StatusList, TransactionProof, TransactionStatus, WaitQuery,
+    FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HistoryQuery, LanePage, LaneQuery, LookupRequest, NetworkInfo,
+    NodeStatus, OUTCOME_MESSAGE, Progress, StatusList, TransactionProof, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{EpochProof, ExecutedBlock, PublicKey, Transaction, TransactionId};
 use reqwest::{RequestBuilder, Response, Url, header::CONTENT_TYPE};
@@ -156,6 +156,10 @@ impl NodeClient {
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
         self.fetch_json(self.build_get(&format!("accounts/{address}/history")).query(&query)).await
+    }
+
+    pub async fn get_lane_history(&self, address: &PublicKey, lane: u16, query: LaneQuery) -> Result<LanePage> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}/lanes/{lane}")).query(&query)).await
     }
 
     /// Streams every final block from `from_height` on, or from the next one. Ends with the connection.

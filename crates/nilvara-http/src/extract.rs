@@ -20,16 +20,16 @@ use crate::{
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
 const DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 
-/// The single parameter in a route's path.
-pub struct Path<T>(pub T);
+/// The parameter at `INDEX` in a route's path.
+pub struct Path<T, const INDEX: usize = 0>(pub T);
 
-impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for Path<T> {
+impl<S: Send + Sync, T: FromStr<Err: Display>, const INDEX: usize> FromRequestParts<S> for Path<T, INDEX> {
     type Rejection = HttpError;
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
         let parameters = axum::extract::RawPathParams::from_request_parts(parts, state).await;
         let parameters = parameters.map_err(HttpError::from_malformed)?;
-        let (name, text) = parameters.iter().next().expect("the route has a path parameter");
+        let (name, text) = parameters.iter().nth(INDEX).expect("the route has this path parameter");
         text.parse().map(Self).map_err(|error| HttpError::from_malformed(format!("path parameter {name}: {error}")))
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use nilvara_api::{Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Status, list_legs};
-use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey};
+use nilvara_api::{Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Risk, Status, list_legs};
+use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey, RejectionReason, Transaction};
 
 use crate::{
     context::{Context, Pool},
@@ -33,6 +33,37 @@ impl AccountFilter {
 
     fn includes_leg(&self, leg: &Leg) -> bool {
         self.includes_account(&leg.recipient) || self.includes_account(&leg.sender)
+    }
+
+    /// Returns `None` if `transaction` involves none of the accounts.
+    pub fn build_event(
+        &self,
+        context: &Context,
+        transaction: &Transaction,
+        rejection: Option<RejectionReason>,
+        position: Position,
+        timestamp_ms: u64,
+        risk: &Risk,
+    ) -> Option<Event> {
+        let body = transaction.body();
+        let transfers: Vec<_> = list_legs(body)
+            .filter(|leg| self.includes_leg(leg))
+            .map(|leg| leg.to_view(context.backend.genesis()).expect("a final block names only defined assets"))
+            .collect();
+        (!transfers.is_empty() || self.includes_account(&body.sender)).then(|| Event {
+            cursor: Cursor { height: position.height, index: position.index + 1 },
+            id: *transaction.id(),
+            status: Status::from_rejection(rejection),
+            reason: rejection.map(Reason::from),
+            position,
+            timestamp_ms,
+            sender: body.sender,
+            lane: body.lane,
+            sequence: body.sequence,
+            fee: body.fee,
+            transfers,
+            risk: risk.clone(),
+        })
     }
 }
 
@@ -114,31 +145,15 @@ impl PageBuilder {
             if self.is_full() {
                 return self;
             }
-            let (index, body) = (self.cursor.index, transaction.body());
+            let position = Position { height, index: self.cursor.index, block_hash: block.hash() };
+            let (rejection, timestamp_ms) =
+                (executed.rejections.find_reason(position.index), block.header().timestamp_ms);
             self.cursor.index += 1;
-            let transfers: Vec<_> = list_legs(body)
-                .filter(|leg| self.filter.includes_leg(leg))
-                .map(|leg| leg.to_view(context.backend.genesis()).expect("a final block names only defined assets"))
-                .collect();
-            if transfers.is_empty() && !self.filter.includes_account(&body.sender) {
-                continue;
+            if let Some(event) = self.filter.build_event(context, transaction, rejection, position, timestamp_ms, &risk)
+            {
+                self.transfer_count += event.transfers.len();
+                self.events.push(event);
             }
-            let rejection = executed.rejections.find_reason(index);
-            self.transfer_count += transfers.len();
-            self.events.push(Event {
-                cursor: self.cursor,
-                id: *transaction.id(),
-                status: Status::from_rejection(rejection),
-                reason: rejection.map(Reason::from),
-                position: Position { height, index, block_hash: block.hash() },
-                timestamp_ms: block.header().timestamp_ms,
-                sender: body.sender,
-                lane: body.lane,
-                sequence: body.sequence,
-                fee: body.fee,
-                transfers,
-                risk: risk.clone(),
-            });
         }
         self.cursor = Cursor::from_height(height + 1);
         self

@@ -100,7 +100,9 @@ impl FromStr for PublicKey {
     type Err = ParseError;
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
-        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| ParseError::new("address", error))?;
+        let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| {
+            ParseError::new("address", format!("{error}, expected nv1 followed by 58 bech32m characters"))
+        })?;
         if checked.hrp() != ADDRESS_PREFIX {
             return Err(ParseError::new("address", format!("prefix is {}, expected {ADDRESS_PREFIX}", checked.hrp())));
         }

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -42,6 +43,9 @@ def time_cli(devnet: Devnet, recipients: list[str]) -> None:
         assert json.loads(time_command(f"pay {row_count} rerun", "pay payments.csv --json"))["paid_count"] == 0
         time_command("statement", "statement --output statement.csv")
         time_command("balance", "balance")
+    os.kill(devnet.nodes[0]["pid"], signal.SIGSTOP)
+    time_command("transfer, first node paused", f"transfer --to {recipients[0]} --amount 1 --asset USD")
+    os.kill(devnet.nodes[0]["pid"], signal.SIGCONT)
 
 
 def time_python(devnet: Devnet, recipients: list[str]) -> None:

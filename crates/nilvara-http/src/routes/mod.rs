@@ -2,6 +2,7 @@
 
 mod accounts;
 mod blocks;
+mod lanes;
 mod node;
 mod proofs;
 mod streams;
@@ -37,6 +38,7 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(transactions::get_transactions))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_history))
+        .routes(routes!(lanes::get_lane_history))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))
         .routes(routes!(blocks::get_block_bytes))

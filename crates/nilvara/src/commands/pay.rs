@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use nilvara_backoffice::{PaymentFile, PaymentRun, PaymentStatus};
+use nilvara_backoffice::{HistoryScope, PaymentFile, PaymentRun, PaymentStatus};
 use nilvara_config::read_key_file;
 use nilvara_types::Genesis;
 use serde_json::json;
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Ignores the history below this height, as a pruned node requires. A row that was paid below it is paid again.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
+    /// Also skips rows that `transfer` or an SDK has paid. Reads every block that involves the account.
+    #[arg(long)]
+    match_all_transfers: bool,
     #[command(flatten)]
     references: ReferenceArguments,
     #[command(flatten)]
@@ -61,7 +64,9 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         .with_message("reading the history")
         .with_finish(ProgressFinish::AndClear);
     progress_bar.enable_steady_tick(Duration::from_millis(200));
-    let preparation = PaymentRun::prepare(client.clone(), key, file, arguments.from_height);
+    let scope =
+        HistoryScope { from_height: arguments.from_height, includes_other_lanes: arguments.match_all_transfers };
+    let preparation = PaymentRun::prepare(client.clone(), key, file, scope);
     let mut run = preparation.await.context("nothing was sent")?;
     let report_progress = |accepted_count, outcome_count| {
         progress_bar.set_message(format!("{accepted_count} accepted"));

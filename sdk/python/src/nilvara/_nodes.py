@@ -128,13 +128,21 @@ class NodePool:
 
         with ThreadPoolExecutor(len(self.nodes)) as executor:
             other_answers = executor.map(fetch_answer, self.nodes[1:])
-            answers = [answer for answer in (fetch_answer(self.nodes[0]), *other_answers) if answer]
-        return answers or [self.fetch_from_any(path)]
+            answers = dict(zip(self.nodes, (fetch_answer(self.nodes[0]), *other_answers), strict=True))
+        # Otherwise the next request would wait for the full request timeout of a node that has just been silent.
+        for node in self._list_nodes_from_current():
+            if not answers[node]:
+                self.switch_node(node)
+        return [answer for answer in answers.values() if answer] or [self.fetch_from_any(path)]
+
+    def _list_nodes_from_current(self) -> list[Node]:
+        first_index = self.nodes.index(self.current_node)
+        return self.nodes[first_index:] + self.nodes[:first_index]
 
     def _call_any_node(self, call: Callable[[Node], T]) -> T:
         """Tries each node once. If all fail, prefers a node's refusal to other errors."""
-        first_index, errors = self.nodes.index(self.current_node), []
-        for node in self.nodes[first_index:] + self.nodes[:first_index]:
+        errors = []
+        for node in self._list_nodes_from_current():
             try:
                 return call(node)
             except RequestError as error:
