@@ -25,6 +25,15 @@ pub enum DelayMode {
     Maximal,
 }
 
+/// Which blocks the checker treats as confirmed. Nodes always sign by the vote margin.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum ConfirmationRule {
+    /// The node's own rule.
+    Margin,
+    /// The published A_k rule, as a baseline: a block of the best chain is decided once it has k votes.
+    Ak,
+}
+
 #[derive(Clone)]
 pub struct AttackerOptions {
     /// The attacker's share of the puzzle rate and of the founding weight.
@@ -68,6 +77,9 @@ pub struct SimulationOptions {
     /// Nodes receive their inputs in batches, at multiples of this time.
     pub tick: Duration,
     pub sign_without_margin: bool,
+    pub rule: ConfirmationRule,
+    /// Without certificates, the network drops every attestation, so nothing becomes final and only votes decide.
+    pub has_certificates: bool,
 }
 
 impl SimulationOptions {
@@ -89,6 +101,8 @@ impl SimulationOptions {
             fault_period: None,
             tick: Duration::from_millis(25),
             sign_without_margin: false,
+            rule: ConfirmationRule::Margin,
+            has_certificates: true,
         }
     }
 

@@ -118,8 +118,12 @@ impl Cluster {
     }
 
     fn transmit_message(&mut self, sender: usize, recipients: std::ops::Range<usize>, message: ConsensusMessage) {
-        if let ConsensusMessage::Block(block) = &message {
-            self.workload.bind_block(block);
+        match &message {
+            ConsensusMessage::Block(block) => self.workload.bind_block(block),
+            ConsensusMessage::Attestation(_) | ConsensusMessage::Certificate(_) if !self.options.has_certificates => {
+                return;
+            }
+            _ => {}
         }
         let limit = self.compute_delay_limit(&message);
         // Rounding down after a uniform offset is unbiased, and adds jitter of up to one tick.

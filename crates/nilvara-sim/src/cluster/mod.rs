@@ -19,8 +19,8 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::{
-    Conditions, Report, ScheduledFault, SimulationOptions, checker::Checker, disk::Disk, message_queue::MessageQueue,
-    topology::Topology, workload::Workload,
+    Conditions, ConfirmationRule, Report, ScheduledFault, SimulationOptions, checker::Checker, disk::Disk,
+    message_queue::MessageQueue, topology::Topology, vote_bound::find_ak_decision, workload::Workload,
 };
 
 const TOTAL_FOUNDING_WEIGHT: f64 = 1e9;
@@ -278,9 +278,12 @@ impl Cluster {
             process.poll_at = process.engine.as_engine().poll_effects(now, &mut effects);
             effects.drain(..).for_each(|effect| self.apply_effect(index, effect));
             if let Some(consensus) = self.nodes[index].get_consensus() {
-                self.checker.record_confirmation(self.now, index, consensus.get_confirmed_tip(), || {
-                    consensus.tree().final_block().hash()
-                });
+                let confirmed_tip = match self.options.rule {
+                    ConfirmationRule::Margin => consensus.get_confirmed_tip(),
+                    ConfirmationRule::Ak => find_ak_decision(consensus.tree(), &self.options.parameters),
+                };
+                self.checker
+                    .record_confirmation(self.now, index, confirmed_tip, || consensus.tree().final_block().hash());
             }
         }
         self.effects = effects;

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use anyhow::Result;
 use humantime::parse_duration;
-use nilvara_sim::{AttackerOptions, DelayMode, ScheduledFault, SimulationOptions, attack::AttackKind, run_seeds};
+use nilvara_sim::{
+    AttackerOptions, ConfirmationRule, DelayMode, ScheduledFault, SimulationOptions, attack::AttackKind, run_seeds,
+};
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::Profile;
 
@@ -70,6 +72,12 @@ pub struct Arguments {
     /// Runs every node with the setting `consensus.sign_without_margin`.
     #[arg(long)]
     sign_without_margin: bool,
+    /// The rule whose confirmations are counted and checked.
+    #[arg(long, value_enum, default_value = "margin")]
+    rule: ConfirmationRule,
+    /// Drops all attestations, to test the vote bound by itself. Nothing becomes final.
+    #[arg(long, requires = "duration")]
+    no_certificates: bool,
     #[command(flatten)]
     output: Output,
 }
@@ -96,6 +104,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         fault_period: arguments.fault_period,
         tick: arguments.tick,
         sign_without_margin: arguments.sign_without_margin,
+        rule: arguments.rule,
+        has_certificates: !arguments.no_certificates,
         ..defaults
     };
     let report = run_seeds(&options, arguments.seeds, arguments.jobs.into())?;
