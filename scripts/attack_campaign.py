@@ -23,13 +23,13 @@ Run = dict[str, Any]
 ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block"
 # The short epochs change the signer table, and the vote work enables retargeting.
 COMMON_OPTIONS = (
-    "--nodes 13 --blocks 500 --attacker-share 0.25 --parameter epoch_length=240 "
+    "--nodes 9 --blocks 500 --attacker-share 0.25 --parameter epoch_length=240 "
     "--parameter window_epochs=2 --parameter initial_vote_work=16 --json"
 )
 SPIKES = "--fault '30s load 12000' --fault '35s load 4000' --fault-period 60s"
 PARTITIONS = (
-    "--fault '60s partition 0-5' --fault '120s heal' "
-    "--fault '300s partition 0-3' --fault '340s heal' --fault-period 480s"
+    "--fault '60s partition 0-3' --fault '120s heal' "
+    "--fault '300s partition 0-1' --fault '340s heal' --fault-period 480s"
 )
 SCENARIOS = {
     "ordinary": f"--delays ordinary {SPIKES}",
@@ -43,6 +43,7 @@ SUMMED_COLUMNS = {
     "Conflicts": "conflict_count",
     "Confirmed": "confirmed_block_count",
     "Outweighed": "reverted_confirmation_count",
+    "Overruled": "overruled_confirmation_count",
 }
 MAXIMUM_COLUMNS = {
     "Stall (s)": "longest_stall_outside_faults_seconds",
@@ -135,9 +136,7 @@ def print_table(arguments: argparse.Namespace) -> None:
 
 
 def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
     run = commands.add_parser("run", help="a seed has 2,500 final blocks per attack")
     run.set_defaults(run_command=run_campaign)

@@ -62,6 +62,23 @@ impl Chain {
         self.tree.mark_validated(&hash, now, omission, end > now);
     }
 
+    /// Ends the expired hold-outs. That of an overdue block lasts until it has the support of its other siblings
+    /// combined, because an attacker that sets delays can split the honest votes among many. See
+    /// `journal/censorship.md`.
+    pub(super) fn end_holdouts(&mut self, now: Duration) {
+        let is_overdue = |block: &&TreeBlock| block.omission() == Omission::Overdue;
+        let is_outvoted = |block: &TreeBlock| {
+            let rivals = self.tree.list_siblings(block).filter(|sibling| !is_overdue(sibling));
+            block.extends_final_block()
+                && self.tree.get_support(block) < rivals.map(|rival| self.tree.get_support(rival)).sum()
+        };
+        let expired = ..=(now, Hash([u8::MAX; 32]));
+        let can_end = |(_, hash): &(_, Hash)| !self.tree.get_block(hash).filter(is_overdue).is_some_and(is_outvoted);
+        for (_, hash) in Vec::from_iter(self.holdouts.extract_if(expired, can_end)) {
+            self.tree.end_holdout(&hash);
+        }
+    }
+
     /// Records that a commit certificate over `statement` has made a block final.
     pub(crate) fn record_commit(&mut self, now: Duration, statement: Statement) {
         while self.recent_commits.get(1).is_some_and(|(time, _)| *time + 4 * self.delay_bound() <= now) {

@@ -155,10 +155,7 @@ impl Chain {
 
     /// Ends expired hold-outs, moves the root to the validated block `root`, and updates the tip.
     pub(crate) fn update_fork_choice(&mut self, now: Duration, root: &Hash) {
-        while let Some(&(_, hash)) = self.holdouts.first().filter(|(end, _)| *end <= now) {
-            self.holdouts.pop_first();
-            self.tree.end_holdout(&hash);
-        }
+        self.end_holdouts(now);
         self.tree.update_fork_choice(root);
     }
 
@@ -173,7 +170,7 @@ impl Chain {
             self.next_sweep_at = now + 4 * self.delay_bound();
             self.sweep_tree(now, &layer.list_required_blocks());
         }
-        let holdout_end = self.holdouts.first().map_or(Duration::MAX, |(end, _)| *end);
+        let holdout_end = self.holdouts.iter().map(|(end, _)| *end).find(|end| *end > now).unwrap_or(Duration::MAX);
         proposal_at.min(holdout_end).min(self.orphans.next_request_at()).min(self.next_sweep_at)
     }
 }

@@ -160,8 +160,18 @@ impl BlockTree {
         }
     }
 
-    /// Returns the largest support among the block's siblings, held-out and absent ones included.
+    /// Returns the other children of the block's parent, held-out and absent ones included.
+    pub fn list_siblings<'a>(&'a self, block: &'a TreeBlock) -> impl Iterator<Item = &'a TreeBlock> {
+        let list_all_children = |parent| self.list_children(parent).chain(self.list_absent_children(parent));
+        self.get_parent(block).into_iter().flat_map(list_all_children).filter(|child| child.hash() != block.hash())
+    }
+
+    /// Returns the support that the block must exceed to win at every honest node: that of its largest sibling, or that
+    /// of all its siblings if a node may find it overdue.
     pub fn get_rival_support(&self, block: &TreeBlock) -> u128 {
+        if block.omission() != Omission::None {
+            return self.list_siblings(block).map(|sibling| self.get_support(sibling)).sum();
+        }
         self.get_parent(block).map_or(0, |parent| {
             let siblings = parent.children.iter().filter(|hash| **hash != block.hash());
             siblings.map(|hash| self.get_support(&self.blocks[hash])).fold(parent.absent_child_support, u128::max)

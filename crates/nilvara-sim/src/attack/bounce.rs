@@ -27,6 +27,8 @@ pub struct Bounce {
     tallies: BTreeMap<Statement, Tally>,
     /// The highest released statement. No lower one can move the root.
     released: Option<Statement>,
+    /// The block that the last honest tie-break has named.
+    named_block: Option<(u64, Hash)>,
     /// The root, and since when.
     root: (Hash, Duration),
 }
@@ -37,8 +39,22 @@ impl Bounce {
         // Two thirds of the honest nodes form a quorum with the attacker's signature, and not without it.
         let peers: Vec<PeerId> = participant.peer_tips.keys().copied().collect();
         let (minority, majority) = peers.split_at(peers.len() / 3);
-        participant.publish_tie_break(height, blocks[0], Audience::Peers(minority));
-        participant.publish_tie_break(height, blocks[1], Audience::Peers(majority));
+        let open_heights = participant.tree().root().height() + 1..height;
+        let prepared_block = self.tallies.iter().max_by_key(|(_, tally)| tally.weight);
+        let pending_block = (self.named_block.into_iter())
+            .chain(prepared_block.map(|(statement, _)| (statement.height, statement.block)))
+            .find(|(height, _)| open_heights.contains(height));
+        let Some((_, pending_block)) = pending_block else {
+            participant.publish_tie_break(height, blocks[0], Audience::Peers(minority));
+            return participant.publish_tie_break(height, blocks[1], Audience::Peers(majority));
+        };
+        // Two names of no block fill the majority's limit for this height, so that it never learns of the rival.
+        let rival = blocks[usize::from(participant.tree().is_ancestor(&pending_block, &blocks[0]))];
+        participant.publish_tie_break(height, rival, Audience::Peers(minority));
+        [0, 1]
+            .into_iter()
+            .for_each(|byte| participant.publish_tie_break(height, Hash([byte; 32]), Audience::Peers(majority)));
+        participant.add_count("hidden_rivals", 1);
     }
 
     fn release_signatures(&mut self, participant: &mut Participant) -> Option<()> {
@@ -85,6 +101,11 @@ impl Bounce {
 impl Strategy for Bounce {
     fn observe_message(&mut self, participant: &Participant, source: PeerId, message: &ConsensusMessage) {
         self.balancer.observe_message(source, message);
+        if let ConsensusMessage::TieBreak(tie_break) = message
+            && !participant.has_tie_break_turn(tie_break.height)
+        {
+            self.named_block = Some((tie_break.height, tie_break.block));
+        }
         let checkpoint = participant.consensus.checkpoint();
         if let ConsensusMessage::Attestation(attestation) = message
             && (attestation.statement.phase, attestation.statement.boundary) == (Phase::Prepare, checkpoint.boundary)

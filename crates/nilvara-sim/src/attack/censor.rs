@@ -44,7 +44,7 @@ fn is_competitive(participant: &Participant, block: &Hash) -> bool {
     };
     tree.list_ancestors(block).take_while(|block| !tree.is_on_best_chain(block)).all(|block| {
         let tolerance = participant.quorum_size() as u128 / 2 * u128::from(block.vote_work());
-        tree.get_support(block) + tolerance >= tree.get_rival_support(block)
+        tree.list_siblings(block).all(|sibling| tree.get_support(block) + tolerance >= tree.get_support(sibling))
     })
 }
 
@@ -73,6 +73,10 @@ impl Strategy for Censor {
             let is_stalled = participant.consensus.chain().is_child_stalled(&block.parent());
             participant.add_count("stalled_blocks", is_stalled.into());
             participant.release_all_votes();
+            // A tie-break certificate would move the root to the block in spite of its hold-out.
+            if participant.has_tie_break_turn(block.height()) {
+                participant.publish_tie_break(block.height(), block.hash(), Audience::All);
+            }
             (self.draft, self.own_tip) = (None, Some(block.hash()));
         }
         let tree = participant.tree();

@@ -6,20 +6,22 @@ use nilvara_types::{ConsensusMessage, Hash, PeerId, Statement};
 
 use super::{
     Delivery, Strategy,
-    balance::Balancer,
-    participant::{Audience, Participant},
+    participant::{Audience, DraftId, Participant},
     payloads::PayloadSource,
-    private_fork::DoubleSpend,
+    private_fork::request_double_spend,
 };
 
 /// The limit on the remembered pairs of a statement and a peer.
 const MAX_ANSWERED_COUNT: usize = 1 << 14;
+const MAX_VARIANT_COUNT: usize = 32;
 /// How long the attacker mines for one side before it turns to the next.
 const MINING_SLICE_MS: u128 = 100;
 
 pub struct Equivocate {
     payloads: PayloadSource,
-    drafts: Option<DoubleSpend>,
+    drafts: Option<Vec<DraftId>>,
+    /// The number of blocks in the last equivocation. Peer `i` got block `i % variant_count`.
+    variant_count: u64,
     unanswered: Vec<(Statement, PeerId)>,
     answered: BTreeSet<(Statement, PeerId)>,
     /// The last block that a tie-break has named to each peer.
@@ -29,25 +31,30 @@ pub struct Equivocate {
 impl Equivocate {
     pub fn new(payloads: PayloadSource) -> Self {
         let (unanswered, answered, named_blocks) = Default::default();
-        Self { payloads, drafts: None, unanswered, answered, named_blocks }
+        Self { payloads, drafts: None, variant_count: 2, unanswered, answered, named_blocks }
     }
 
+    /// Signs two blocks at an even height, and one for each peer at an odd height.
     fn propose_rivals(&mut self, participant: &mut Participant) {
-        self.drafts.take_if(|drafts| participant.is_obsolete(drafts.0[0]));
-        match self.drafts {
-            // A block would show one side's branch to the other.
-            None if participant.triggers.is_partitioned => {}
-            None => self.drafts = DoubleSpend::request_blocks(participant, &self.payloads),
-            Some(drafts) => {
-                let Some(blocks) = drafts.find_blocks(participant) else { return };
-                for (side, block) in blocks.iter().enumerate() {
-                    participant.release_block(drafts.0[side], Audience::Side(side));
-                    participant.prepare_and_commit(block, Audience::Side(side));
-                }
-                participant.add_count("equivocated_heights", 1);
-                self.drafts = None;
+        self.drafts.take_if(|drafts| participant.is_obsolete(drafts[0]));
+        // In a partition, a block would show one side's branch to the other.
+        if self.drafts.is_none() && !participant.triggers.is_partitioned {
+            let is_even = (participant.tree().tip().height() + 1).is_multiple_of(2);
+            let count = if is_even { 2 } else { participant.peer_tips.len().clamp(2, MAX_VARIANT_COUNT) };
+            self.drafts = request_double_spend(participant, &self.payloads, count);
+        }
+        let is_built = |drafts: &mut Vec<DraftId>| drafts.iter().all(|id| participant.find_block(*id).is_some());
+        let Some(drafts) = self.drafts.take_if(is_built) else { return };
+        self.variant_count = drafts.len() as u64;
+        for (index, id) in (0..).zip(drafts) {
+            let peers = Vec::from_iter(
+                participant.peer_tips.keys().copied().filter(|peer| peer.0 % self.variant_count == index),
+            );
+            if let Some(block) = participant.release_block(id, Audience::Peers(&peers)) {
+                participant.prepare_and_commit(&block, Audience::Peers(&peers));
             }
         }
+        participant.add_count("equivocated_heights", 1);
     }
 
     /// Names each peer's own tip to it.
@@ -107,7 +114,8 @@ impl Strategy for Equivocate {
     }
 
     fn is_delayed(&self, delivery: Delivery) -> bool {
-        Balancer::is_delayed(delivery)
+        delivery.sender.0 % self.variant_count != delivery.recipient.0 % self.variant_count
+            || !matches!(delivery.message, ConsensusMessage::Vote(_) | ConsensusMessage::Block(_))
     }
 
     fn sends_heartbeats(&self) -> bool {

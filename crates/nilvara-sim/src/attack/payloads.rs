@@ -1,6 +1,7 @@
 //! The attacker's own transfers, which no honest node sees before the block that holds them.
 
 use std::{
+    iter,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU16, Ordering},
@@ -32,9 +33,14 @@ impl AttackerAccount {
         Self { key, recipient, network_id, fee, next_lane: first_lane.into() }
     }
 
-    fn sign_transfer(&self, lane: u16, sequence: u64, recipient: PublicKey) -> Transaction {
-        let body =
-            TransactionBody { sender: self.key.public_key(), lane, sequence, fee: self.fee, ..build_body(recipient) };
+    fn sign_transfer(&self, lane: u16, sequence: u64, recipient: PublicKey, amount: Amount) -> Transaction {
+        let body = TransactionBody {
+            sender: self.key.public_key(),
+            lane,
+            sequence,
+            fee: self.fee,
+            ..build_body(recipient, amount)
+        };
         body.sign(&self.network_id, &self.key).expect("one transfer of a positive amount is well-formed")
     }
 
@@ -44,18 +50,20 @@ impl AttackerAccount {
 
     fn sign_cold_payload(&self) -> Payload {
         let lane = self.reserve_lane();
-        Arc::new((0..COLD_TRANSFER_COUNT as u64).map(|index| self.sign_transfer(lane, index, self.recipient)).collect())
+        Arc::new(
+            (0..COLD_TRANSFER_COUNT as u64).map(|index| self.sign_transfer(lane, index, self.recipient, 1)).collect(),
+        )
     }
 }
 
-fn build_body(recipient: PublicKey) -> TransactionBody {
-    let transfer = Transfer { recipient, asset: NATIVE_ASSET, amount: 1, reference: "attacker".into() };
+fn build_body(recipient: PublicKey, amount: Amount) -> TransactionBody {
+    let transfer = Transfer { recipient, asset: NATIVE_ASSET, amount, reference: "attacker".into() };
     let operations = vec![Operation::Transfer(transfer)];
     TransactionBody { sender: PublicKey::default(), lane: 0, sequence: 0, expiry_height: u64::MAX, fee: 0, operations }
 }
 
 fn build_placeholder(transaction_count: usize) -> Payload {
-    let transaction = Transaction::new(build_body(PublicKey::default()), Signature([0; 64]));
+    let transaction = Transaction::new(build_body(PublicKey::default(), 1), Signature([0; 64]));
     Arc::new(vec![transaction.expect("one transfer of a positive amount is well-formed"); transaction_count])
 }
 
@@ -69,11 +77,14 @@ impl PayloadSource {
         Self { account, cold_payloads: None }
     }
 
-    /// Returns a payment, and a transfer back to the sender with the same lane and sequence number.
-    pub fn sign_double_spend(&self) -> [Payload; 2] {
-        let Some(account) = &self.account else { return [1, 2].map(build_placeholder) };
+    /// Returns `count` payloads that spend one sequence number: a payment, and then transfers back to the sender.
+    pub fn sign_double_spend(&self, count: usize) -> Vec<Payload> {
+        let Some(account) = &self.account else { return vec![build_placeholder(1); count] };
         let lane = account.reserve_lane();
-        [account.recipient, account.key.public_key()].map(|to| Arc::new(vec![account.sign_transfer(lane, 0, to)]))
+        let recipients = iter::once(account.recipient).chain(iter::repeat(account.key.public_key()));
+        let transfers =
+            recipients.zip(1..).map(|(recipient, amount)| account.sign_transfer(lane, 0, recipient, amount));
+        transfers.take(count).map(|transfer| Arc::new(vec![transfer])).collect()
     }
 
     /// Returns [`COLD_TRANSFER_COUNT`] transfers, or `None` while a background thread signs them.

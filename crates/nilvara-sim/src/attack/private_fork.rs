@@ -11,23 +11,16 @@ use super::{
     payloads::PayloadSource,
 };
 
-/// Two sibling blocks with one quorum and conflicting transfers.
-#[derive(Clone, Copy)]
-pub struct DoubleSpend(pub [DraftId; 2]);
-
-impl DoubleSpend {
-    /// Requests the blocks if the attacker is the rightful leader on the tip.
-    pub fn request_blocks(participant: &mut Participant, payloads: &PayloadSource) -> Option<Self> {
-        let tip = participant.tree().tip();
-        let parent = (participant.can_extend(tip) && participant.is_leader(tip)).then(|| tip.hash())?;
-        let plans = payloads.sign_double_spend().map(|payload| BlockPlan::new(PayloadContent::Given(payload)));
-        let [payment, rival] = plans.map(|plan| participant.request_block(parent, plan));
-        Some(Self([payment?, rival?]))
-    }
-
-    pub fn find_blocks(self, participant: &Participant) -> Option<[Arc<Block>; 2]> {
-        Some([participant.find_block(self.0[0])?, participant.find_block(self.0[1])?])
-    }
+/// Requests `count` sibling blocks with one quorum and conflicting transfers, if the attacker leads on the tip.
+pub fn request_double_spend(
+    participant: &mut Participant,
+    payloads: &PayloadSource,
+    count: usize,
+) -> Option<Vec<DraftId>> {
+    let tip = participant.tree().tip();
+    let parent = (participant.can_extend(tip) && participant.is_leader(tip)).then(|| tip.hash())?;
+    let contents = payloads.sign_double_spend(count).into_iter().map(PayloadContent::Given);
+    contents.map(|content| participant.request_block(parent, BlockPlan::new(content))).collect()
 }
 
 struct Race {
@@ -38,7 +31,7 @@ struct Race {
 
 pub struct PrivateFork {
     payloads: PayloadSource,
-    drafts: Option<DoubleSpend>,
+    drafts: Option<Vec<DraftId>>,
     race: Option<Race>,
 }
 
@@ -77,17 +70,18 @@ impl Race {
 
 impl Strategy for PrivateFork {
     fn run_step(&mut self, participant: &mut Participant) {
-        let Some(drafts @ DoubleSpend([payment_id, rival_id])) = self.drafts else {
+        let Some(&[payment_id, rival_id]) = self.drafts.as_deref() else {
             participant.mine_on(participant.tree().tip().hash());
             participant.release_all_votes();
-            self.drafts = DoubleSpend::request_blocks(participant, &self.payloads);
+            self.drafts = request_double_spend(participant, &self.payloads, 2);
             return;
         };
         if let Some(race) = &mut self.race {
             if race.run_step(participant, rival_id) {
                 (self.drafts, self.race) = (None, None);
             }
-        } else if let Some([payment, rival]) = drafts.find_blocks(participant) {
+        } else if let Some((payment, rival)) = participant.find_block(payment_id).zip(participant.find_block(rival_id))
+        {
             participant.release_block(payment_id, Audience::All);
             participant.mine_on(rival.hash());
             self.race = Some(Race { payment: payment.hash(), rival, confirmed_at: None });
