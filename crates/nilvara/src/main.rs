@@ -34,6 +34,10 @@ use clap::{Parser, Subcommand};
 
 use crate::outcome::UnresolvedOutcome;
 
+/// Transactions are allocated and freed on different threads. See `journal/node-cpu.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A permissionless settlement ledger on parallel proof-of-work.
 #[derive(Parser)]
 #[command(version)]
