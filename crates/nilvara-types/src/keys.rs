@@ -79,7 +79,21 @@ impl SignatureClaim {
 }
 
 /// Returns whether every claim is valid. Agrees with [`SignatureClaim::is_valid`] on every input.
+///
+/// Only the portable verifier rejects a batch, so a defect in the vector verifier cannot make a node refuse a valid block.
 pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
+    #[cfg(target_arch = "x86_64")]
+    if claims.len() >= nilvara_batch_verify::MIN_BATCH_SIZE
+        && let Some(verifier) = nilvara_batch_verify::VectorVerifier::detect_support()
+        && verifier.verify_claims(claims.iter().map(|claim| (&claim.key.0, &claim.signature.0, &claim.message.0[..])))
+    {
+        return true;
+    }
+    verify_batch_portably(claims)
+}
+
+/// [`verify_batch`] as it runs on a processor without AVX-512 IFMA.
+pub fn verify_batch_portably(claims: &[SignatureClaim]) -> bool {
     if claims.len() < 2 {
         return claims.iter().all(SignatureClaim::is_valid);
     }

@@ -15,13 +15,22 @@ fn create_valid_claim(index: u64) -> SignatureClaim {
     SignatureClaim { key: key.public_key(), message: MESSAGE, signature: key.sign(&MESSAGE) }
 }
 
-/// Checks each claim alone, repeated, and among enough valid claims for each of the two multiscalar algorithms.
+fn assert_batch_verdict(claims: &[SignatureClaim], expected: bool) {
+    assert_eq!([verify_batch(claims), verify_batch_portably(claims)], [expected; 2], "{claims:?}");
+    #[cfg(target_arch = "x86_64")]
+    if let Some(verifier) = nilvara_batch_verify::VectorVerifier::detect_support() {
+        let parts = claims.iter().map(|claim| (&claim.key.0, &claim.signature.0, &claim.message.0[..]));
+        assert_eq!(verifier.verify_claims(parts), expected, "{claims:?}");
+    }
+}
+
+/// Checks each claim alone, repeated, and among enough valid claims for each multiscalar algorithm of both verifiers.
 fn assert_verdicts(claims: impl IntoIterator<Item = SignatureClaim>, expected: bool) {
     let valid_claims: Vec<_> = (0..100).map(create_valid_claim).collect();
     for claim in claims {
         assert_eq!(claim.is_valid(), expected, "{claim:?}");
         for others in [&[], &[claim][..], &valid_claims[..3], &valid_claims] {
-            assert_eq!(verify_batch(&[others, &[claim]].concat()), expected, "{claim:?} with {} others", others.len());
+            assert_batch_verdict(&[others, &[claim]].concat(), expected);
         }
     }
 }
@@ -83,7 +92,19 @@ fn unreduced_scalars_invalid_points_and_altered_fields_are_invalid() {
     assert_verdicts(claims, false);
 
     let shift_scalar = |shift: Scalar| create_claim(key, r, (Scalar::from_bytes_mod_order(s) + shift).to_bytes());
-    assert!(!verify_batch(&[Scalar::ONE, -Scalar::ONE].map(shift_scalar)), "two errors must not cancel");
+    // Two errors must not cancel.
+    assert_batch_verdict(&[Scalar::ONE, -Scalar::ONE].map(shift_scalar), false);
+}
+
+#[test]
+fn flipping_any_bit_of_a_signature_invalidates_its_batch() {
+    let claims: Vec<_> = (0..19).map(|index| create_valid_claim(index % 11)).collect();
+    assert_batch_verdict(&claims, true);
+    for bit_index in 0..512 {
+        let mut altered = claims.clone();
+        altered[bit_index % claims.len()].signature.0[bit_index / 8] ^= 1 << (bit_index % 8);
+        assert_batch_verdict(&altered, false);
+    }
 }
 
 #[test]

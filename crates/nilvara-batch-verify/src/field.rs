@@ -1,0 +1,214 @@
+//! Arithmetic modulo p = 2^255 - 19 on eight independent values.
+
+use std::arch::x86_64::*;
+
+pub const LANE_COUNT: usize = 8;
+const LIMB_MASK: i64 = (1 << 51) - 1;
+
+/// One little-endian 256-bit integer per lane.
+pub type LaneBytes = [[u8; 32]; LANE_COUNT];
+
+/// Five limbs in radix 2^51. Every limb is below 2^51 + 2^18, so it fits the multiplier's 52-bit inputs.
+#[derive(Clone, Copy)]
+pub struct FieldVector(pub [__m512i; 5]);
+
+/// Returns the four 64-bit words of each lane, least significant first.
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub fn load_words(bytes: &LaneBytes) -> [__m512i; 4] {
+    let mut words = [_mm512_setzero_si512(); 4];
+    for index in 0..4 {
+        let [a, b, c, d, e, f, g, h] = bytes.each_ref().map(|lane| i64::from_le_bytes(lane.as_chunks().0[index]));
+        words[index] = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
+    }
+    words
+}
+
+impl FieldVector {
+    /// Ignores bit 255.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn from_words(words: [__m512i; 4]) -> Self {
+        let mut limbs = [
+            words[0],
+            _mm512_or_si512(_mm512_srli_epi64::<51>(words[0]), _mm512_slli_epi64::<13>(words[1])),
+            _mm512_or_si512(_mm512_srli_epi64::<38>(words[1]), _mm512_slli_epi64::<26>(words[2])),
+            _mm512_or_si512(_mm512_srli_epi64::<25>(words[2]), _mm512_slli_epi64::<39>(words[3])),
+            _mm512_srli_epi64::<12>(words[3]),
+        ];
+        for limb in &mut limbs {
+            *limb = _mm512_and_si512(*limb, _mm512_set1_epi64(LIMB_MASK));
+        }
+        Self(limbs)
+    }
+
+    /// Puts the same value in every lane.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn from_constant(words: [u64; 4]) -> Self {
+        let broadcast_word = |index: usize| _mm512_set1_epi64(words[index] as i64);
+        Self::from_words([broadcast_word(0), broadcast_word(1), broadcast_word(2), broadcast_word(3)])
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn from_integer(value: u64) -> Self {
+        Self::from_constant([value, 0, 0, 0])
+    }
+
+    /// Accepts any 64-bit limbs: each carry is below 2^13, and the highest one wraps around as 2^255 = 19.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn from_wide_limbs(wide_limbs: [__m512i; 5]) -> Self {
+        let mut limbs = wide_limbs;
+        for index in 0..5 {
+            let remainder = _mm512_and_si512(wide_limbs[index], _mm512_set1_epi64(LIMB_MASK));
+            let carry = _mm512_srli_epi64::<51>(wide_limbs[(index + 4) % 5]);
+            limbs[index] = match index {
+                0 => _mm512_madd52lo_epu64(remainder, carry, _mm512_set1_epi64(19)),
+                _ => _mm512_add_epi64(remainder, carry),
+            };
+        }
+        Self(limbs)
+    }
+
+    /// Reduces the ten columns of a product. Each is below 2^56, so `low + 19 * high` is below 2^61.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    fn from_columns(columns: [__m512i; 10]) -> Self {
+        let mut limbs = [_mm512_setzero_si512(); 5];
+        for index in 0..5 {
+            let (low, high) = (columns[index], columns[index + 5]);
+            let high_times_18 = _mm512_add_epi64(_mm512_slli_epi64::<4>(high), _mm512_slli_epi64::<1>(high));
+            limbs[index] = _mm512_add_epi64(_mm512_add_epi64(low, high), high_times_18);
+        }
+        Self::from_wide_limbs(limbs)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn add(&self, other: &Self) -> Self {
+        let mut limbs = self.0;
+        for index in 0..5 {
+            limbs[index] = _mm512_add_epi64(limbs[index], other.0[index]);
+        }
+        Self::from_wide_limbs(limbs)
+    }
+
+    /// Adds 2p first, whose limbs exceed those of `other`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn sub(&self, other: &Self) -> Self {
+        let mut limbs = self.0;
+        for index in 0..5 {
+            let offset = _mm512_set1_epi64(2 * if index == 0 { LIMB_MASK - 18 } else { LIMB_MASK });
+            limbs[index] = _mm512_sub_epi64(_mm512_add_epi64(limbs[index], offset), other.0[index]);
+        }
+        Self::from_wide_limbs(limbs)
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn neg(&self) -> Self {
+        Self::from_integer(0).sub(self)
+    }
+
+    /// The high half of a limb product has weight 2^52, so it counts twice in the next column.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn mul(&self, other: &Self) -> Self {
+        let [mut low, mut high] = [[_mm512_setzero_si512(); 10]; 2];
+        for i in 0..5 {
+            for j in 0..5 {
+                low[i + j] = _mm512_madd52lo_epu64(low[i + j], self.0[i], other.0[j]);
+                high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], self.0[i], other.0[j]);
+            }
+        }
+        for index in 0..10 {
+            low[index] = _mm512_add_epi64(low[index], _mm512_slli_epi64::<1>(high[index]));
+        }
+        Self::from_columns(low)
+    }
+
+    /// Returns `self^(2^count)`. Each product of two different limbs is computed once and counts twice.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn square_repeatedly(&self, count: usize) -> Self {
+        let mut limbs = self.0;
+        for _ in 0..count {
+            let [mut single, mut double, mut quadruple] = [[_mm512_setzero_si512(); 10]; 3];
+            for i in 0..5 {
+                single[2 * i] = _mm512_madd52lo_epu64(single[2 * i], limbs[i], limbs[i]);
+                double[2 * i + 1] = _mm512_madd52hi_epu64(double[2 * i + 1], limbs[i], limbs[i]);
+                for distance in 1..3 {
+                    let j = (i + distance) % 5;
+                    double[i + j] = _mm512_madd52lo_epu64(double[i + j], limbs[i], limbs[j]);
+                    quadruple[i + j + 1] = _mm512_madd52hi_epu64(quadruple[i + j + 1], limbs[i], limbs[j]);
+                }
+            }
+            for index in 0..10 {
+                let sum = _mm512_add_epi64(single[index], _mm512_slli_epi64::<2>(quadruple[index]));
+                single[index] = _mm512_add_epi64(sum, _mm512_slli_epi64::<1>(double[index]));
+            }
+            limbs = Self::from_columns(single).0;
+        }
+        Self(limbs)
+    }
+
+    /// Returns `self^((p - 5) / 8)`, whose exponent is 2^252 - 3. `ones_n` has the exponent 2^n - 1.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn compute_root_power(&self) -> Self {
+        let ones_2 = self.square_repeatedly(1).mul(self);
+        let ones_4 = ones_2.square_repeatedly(2).mul(&ones_2);
+        let ones_5 = ones_4.square_repeatedly(1).mul(self);
+        let ones_10 = ones_5.square_repeatedly(5).mul(&ones_5);
+        let ones_20 = ones_10.square_repeatedly(10).mul(&ones_10);
+        let ones_40 = ones_20.square_repeatedly(20).mul(&ones_20);
+        let ones_50 = ones_40.square_repeatedly(10).mul(&ones_10);
+        let ones_100 = ones_50.square_repeatedly(50).mul(&ones_50);
+        let ones_200 = ones_100.square_repeatedly(100).mul(&ones_100);
+        let ones_250 = ones_200.square_repeatedly(50).mul(&ones_50);
+        ones_250.square_repeatedly(2).mul(self)
+    }
+
+    /// Takes the lanes in `mask` from `other`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn blend_lanes(&self, mask: __mmask8, other: &Self) -> Self {
+        let mut limbs = self.0;
+        for index in 0..5 {
+            limbs[index] = _mm512_mask_blend_epi64(mask, limbs[index], other.0[index]);
+        }
+        Self(limbs)
+    }
+
+    /// Returns the 51-bit limbs of the representative below p. The value is below 2p, so p is subtracted at most once:
+    /// exactly if adding 19 carries into bit 255.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn to_canonical_limbs(self) -> [__m512i; 5] {
+        let (mut limbs, mut carry) = (self.0, _mm512_set1_epi64(19));
+        for limb in limbs {
+            carry = _mm512_srli_epi64::<51>(_mm512_add_epi64(limb, carry));
+        }
+        carry = _mm512_mul_epu32(carry, _mm512_set1_epi64(19));
+        for limb in &mut limbs {
+            let sum = _mm512_add_epi64(*limb, carry);
+            (*limb, carry) = (_mm512_and_si512(sum, _mm512_set1_epi64(LIMB_MASK)), _mm512_srli_epi64::<51>(sum));
+        }
+        limbs
+    }
+
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn find_zero_lanes(&self) -> __mmask8 {
+        let mut mask = __mmask8::MAX;
+        for limb in self.to_canonical_limbs() {
+            mask &= _mm512_testn_epi64_mask(limb, limb);
+        }
+        mask
+    }
+
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn find_odd_lanes(&self) -> __mmask8 {
+        _mm512_test_epi64_mask(self.to_canonical_limbs()[0], _mm512_set1_epi64(1))
+    }
+}
