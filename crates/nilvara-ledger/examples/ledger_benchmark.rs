@@ -20,6 +20,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const OPENING_AMOUNT: Amount = 1 << 40;
+const OVERDUE_AGE: Duration = Duration::from_secs(4);
 const TENTATIVE_BLOCK_COUNT: usize = 8;
 
 #[derive(Parser)]
@@ -35,6 +36,9 @@ struct Arguments {
     /// Eight accounts send half of the transactions, and this many send the rest. Default: all accounts.
     #[arg(long)]
     senders: Option<usize>,
+    /// Rival blocks per height, each with the transactions of the winning block.
+    #[arg(long, default_value_t = 0)]
+    rivals: u64,
 }
 
 fn derive_key(index: usize) -> PublicKey {
@@ -148,7 +152,17 @@ fn main() {
             let built = timings
                 .measure_stage("build (leader only)", || ledger.build_payload(tip.hash(), height, &[], selection));
             tip = create_child(&tip, built.unwrap().commitment());
-            timings.measure_stage("check", || ledger.check_payload(&tip, Arc::new(transactions), now)).unwrap();
+            let create_rival = |timestamp_ms| {
+                Block::new(BlockHeader { timestamp_ms, ..*tip.header() }, BlockBody::default(), tip.signature())
+                    .unwrap()
+            };
+            let payload = Arc::new(transactions);
+            timings.measure_stage("check", || {
+                for block in (1..=arguments.rivals).map(create_rival).chain([tip.clone()]) {
+                    ledger.check_payload(&block, payload.clone(), now).unwrap();
+                    assert!(!ledger.omits_overdue(&block.hash(), now.saturating_sub(OVERDUE_AGE)));
+                }
+            });
             tentative_blocks.push_back(tip.hash());
             if tentative_blocks.len() > TENTATIVE_BLOCK_COUNT {
                 let hash = tentative_blocks.pop_front().unwrap();

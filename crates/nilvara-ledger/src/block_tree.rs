@@ -1,13 +1,14 @@
 //! The validated descendants of the last final block, and the branch whose deltas are applied to the state.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use nilvara_types::{Hash, Payload, Rejections, Transaction};
 
 use crate::{
     PayloadError, SnapshotManifest,
     state::{Delta, State},
+    tables::Field,
 };
 
 /// The transactions of a validated block, and their results.
@@ -27,6 +28,14 @@ pub struct TentativeBlock {
     pub manifest: Option<SnapshotManifest>,
 }
 
+/// What lets a search for candidates skip a rival block without reading its transactions.
+struct RivalFilter {
+    /// The arrival time of the block's oldest transaction.
+    first_arrival: Duration,
+    /// A block in whose state every slot of this block is consumed.
+    superseded_by: Option<Hash>,
+}
+
 #[derive(Default)]
 pub struct BlockTree {
     pub final_hash: Hash,
@@ -34,7 +43,7 @@ pub struct BlockTree {
     blocks: HashMap<Hash, TentativeBlock>,
     children: HashMap<Hash, Vec<Hash>>,
     /// The blocks that have transactions. A stall adds thousands of blocks that have none.
-    nonempty_blocks: HashSet<Hash>,
+    nonempty_blocks: HashMap<Hash, RivalFilter>,
     /// By ascending height, starting at a child of the final block.
     active_branch: VecDeque<Hash>,
 }
@@ -76,19 +85,19 @@ impl BlockTree {
         Ok(())
     }
 
-    /// Adds a block whose delta is not applied.
-    pub fn insert_block(&mut self, block: TentativeBlock) {
+    /// Adds a block whose delta is not applied. None of its transactions arrived before `first_arrival`.
+    pub fn insert_block(&mut self, block: TentativeBlock, first_arrival: Duration) {
         self.children.entry(block.parent).or_default().push(block.hash);
         if !block.payload.transactions.is_empty() {
-            self.nonempty_blocks.insert(block.hash);
+            self.nonempty_blocks.insert(block.hash, RivalFilter { first_arrival, superseded_by: None });
         }
         self.blocks.insert(block.hash, block);
     }
 
     /// Adds a child of the tip whose delta is applied.
-    pub fn push_tip(&mut self, block: TentativeBlock) {
+    pub fn push_tip(&mut self, block: TentativeBlock, first_arrival: Duration) {
         self.active_branch.push_back(block.hash);
-        self.insert_block(block);
+        self.insert_block(block, first_arrival);
     }
 
     /// Finalizes a child of the final block. Returns it and the removed blocks that conflict with it.
@@ -123,10 +132,36 @@ impl BlockTree {
         self.remove_subtrees(vec![*hash])
     }
 
-    /// Returns the transactions of the blocks that are not on the active branch.
-    pub fn list_rival_transactions(&self) -> impl Iterator<Item = &Transaction> {
-        let blocks = self.nonempty_blocks.iter().map(|hash| &self.blocks[hash]).filter(|block| !self.is_active(block));
-        blocks.flat_map(|block| block.payload.transactions.iter())
+    /// Returns transactions of the blocks that are not on the active branch: at least those that arrived by
+    /// `arrived_by` and whose slots that branch has not consumed.
+    pub fn list_rival_transactions(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
+        self.list_open_rivals(arrived_by).flat_map(|block| block.payload.transactions.iter())
+    }
+
+    fn list_open_rivals(&self, arrived_by: Duration) -> impl Iterator<Item = &TentativeBlock> {
+        let is_active = |hash| self.blocks.get(&hash).is_some_and(|block| self.is_active(block));
+        let rivals = self.nonempty_blocks.iter().filter(move |&(&hash, filter)| {
+            filter.first_arrival <= arrived_by && !is_active(hash) && !filter.superseded_by.is_some_and(is_active)
+        });
+        rivals.map(|(hash, _)| &self.blocks[hash])
+    }
+
+    /// Records the rival blocks whose slots are all consumed at the tip, so that its descendants skip them.
+    pub fn mark_superseded_rivals(&mut self, state: &State) {
+        let tables = state.tables.read();
+        let is_consumed = |transaction: &Transaction| {
+            let body = transaction.body();
+            body.sequence < state.overlay.get_value(&tables, &body.sender, Field::Sequence(body.lane))
+        };
+        // The newest transaction is the likeliest to end the search.
+        let is_superseded = |block: &&TentativeBlock| block.payload.transactions.iter().rev().all(is_consumed);
+        let hashes: Vec<_> =
+            self.list_open_rivals(Duration::MAX).filter(is_superseded).map(|block| block.hash).collect();
+        for hash in hashes {
+            self.nonempty_blocks
+                .entry(hash)
+                .and_modify(|filter| filter.superseded_by = self.active_branch.back().copied());
+        }
     }
 
     pub fn into_blocks(self) -> impl Iterator<Item = TentativeBlock> {

@@ -164,10 +164,11 @@ impl Ledger {
     ) -> Result<BuiltPayload, PayloadError> {
         self.tree.check_parent(&parent, height)?;
         self.tree.activate_branch(&mut self.state, &parent)?;
+        self.tree.mark_superseded_rivals(&self.state);
         let mempool = self.mempool.read();
         let candidates = match selection {
             Selection::Mempool { arrived_by } => {
-                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(), false)
+                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(arrived_by), false)
             }
             Selection::Given(transactions) => transactions.iter().collect(),
         };
@@ -206,8 +207,8 @@ impl Ledger {
         }
         self.tree.check_parent(&header.parent, header.height)?;
         let tentative = TentativeBlock { hash: block.hash(), ..built.block };
-        let payload = self.record_inclusions(&tentative, now);
-        self.tree.insert_block(tentative);
+        let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
+        self.tree.insert_block(tentative, first_arrival);
         Ok(payload)
     }
 
@@ -223,8 +224,8 @@ impl Ledger {
             return Ok(payload);
         }
         let tentative = self.execute_block(block, transactions)?;
-        let payload = self.record_inclusions(&tentative, now);
-        self.tree.push_tip(tentative);
+        let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
+        self.tree.push_tip(tentative, first_arrival);
         Ok(payload)
     }
 
@@ -239,7 +240,7 @@ impl Ledger {
         let Some(payload) = self.get_executed(block) else { return false };
         self.tree.activate_branch(&mut self.state, block).expect("the block is in the tree");
         let mempool = self.mempool.read();
-        let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(), true);
+        let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(arrived_by), true);
         omits_candidate(&self.state, &payload, &candidates, self.genesis.parameters.max_payload_bytes)
     }
 
@@ -261,7 +262,7 @@ impl Ledger {
         }
         if self.tree.get_block(&block.hash()).is_err() {
             let tentative = self.execute_block(block, transactions)?;
-            self.tree.push_tip(tentative);
+            self.tree.push_tip(tentative, Duration::ZERO);
         }
         self.finalize(&block.hash())
     }
@@ -303,6 +304,7 @@ impl Ledger {
         }
 
         self.tree.activate_branch(&mut self.state, &parent)?;
+        self.tree.mark_superseded_rivals(&self.state);
         let mut executor = Executor::new(&self.genesis, &mut self.state, height, &block.body().list_rewarded_miners());
         let result = executor.execute_transactions(&transactions);
         let (delta, rejections) = executor.into_results();
@@ -335,12 +337,13 @@ impl Ledger {
         self.genesis.parameters.is_snapshot_height(height).then(|| self.manifest_builder.build_manifest(&self.state))
     }
 
-    fn record_inclusions(&self, block: &TentativeBlock, now: Duration) -> ExecutedPayload {
-        let reference = Arc::new((block.height, block.hash));
+    /// Returns the arrival time of the block's oldest transaction.
+    fn record_inclusions(&self, block: &TentativeBlock, now: Duration) -> Duration {
+        let (reference, mut first_arrival) = (Arc::new((block.height, block.hash)), Duration::MAX);
         self.update_mempool(&block.payload.transactions, |mempool, transaction| {
-            mempool.add_inclusion(transaction, &reference, now);
+            first_arrival = first_arrival.min(mempool.add_inclusion(transaction, &reference, now));
         });
-        block.payload.clone()
+        first_arrival
     }
 
     fn release_blocks(&self, blocks: impl IntoIterator<Item = TentativeBlock>) {

@@ -69,6 +69,10 @@ impl Arrival {
         Self { time_us: time.as_micros().try_into().unwrap_or(u64::MAX), serial_number }
     }
 
+    fn to_time(self) -> Duration {
+        Duration::from_micros(self.time_us)
+    }
+
     fn last_at(time: Duration) -> Self {
         Self::new(time, u64::MAX)
     }
@@ -79,7 +83,7 @@ struct Entry {
     arrival: Arrival,
     /// `None` for a transaction that is known from blocks only.
     origin: Option<Origin>,
-    blocks: SmallVec<[BlockReference; 1]>,
+    blocks: SmallVec<[BlockReference; 3]>,
 }
 
 type SlotEntries = SmallVec<[Entry; 1]>;
@@ -245,15 +249,16 @@ impl Mempool {
         Ok(Admission::Admitted)
     }
 
-    /// Records that the validated `block` contains `transaction`.
-    pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) {
+    /// Records that the validated `block` contains `transaction`, and returns the transaction's arrival time.
+    pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) -> Duration {
         let Some(entry) = self.slots.find_entry_mut(transaction.id()) else {
-            return self.insert_entry(transaction, None, Some(block.clone()), now);
+            return self.insert_entry(transaction, None, Some(block.clone()), now).to_time();
         };
         if entry.blocks.is_empty() {
             self.indexes.remove_waiting(entry);
         }
         entry.blocks.push(block.clone());
+        entry.arrival.to_time()
     }
 
     /// Records that `block` was discarded. An admitted transaction waits again, even if that exceeds the limit.
@@ -366,12 +371,13 @@ impl Mempool {
         origin: Option<Origin>,
         block: Option<BlockReference>,
         now: Duration,
-    ) {
+    ) -> Arrival {
         self.arrival_count += 1;
         let arrival = Arrival::new(now, self.arrival_count);
         let entry = Entry { transaction: transaction.clone(), arrival, origin, blocks: block.into_iter().collect() };
         self.indexes.add_entry(&entry);
         let slot = get_slot(transaction.id());
         self.slots.get_shard_mut(slot).entry(slot).or_default().push(entry);
+        arrival
     }
 }

@@ -128,6 +128,23 @@ fn selection_takes_the_transactions_of_a_rival_block_without_requiring_them() {
 }
 
 #[test]
+fn rival_that_one_branch_has_superseded_still_counts_on_another() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let transactions = [0, 1].map(|sequence| create_noop(0, sequence));
+    chain.ledger.admit(&transactions, Origin::Peer, SECOND);
+    // Each sibling supersedes the other.
+    for sibling in [1, 2].map(|miner| {
+        let parent = chain.final_block.clone();
+        chain.propose_on(&parent, &[derive_key(miner)], WHOLE_MEMPOOL).0
+    }) {
+        assert!(chain.propose_on(&sibling, &[], WHOLE_MEMPOOL).1.transactions.is_empty());
+    }
+    let (empty_block, _) = chain.propose_block(Selection::Given(&[]));
+    assert!(chain.ledger.omits_overdue(&empty_block.hash(), SECOND));
+    assert_eq!(*chain.propose_on(&empty_block, &[], WHOLE_MEMPOOL).1.transactions, transactions);
+}
+
+#[test]
 fn eviction_removes_only_old_transactions_that_cannot_execute() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let timeout = MempoolLimits::default().stale_timeout;
