@@ -19,7 +19,6 @@ use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, sum_native_payments},
     sequence_runs::SequenceRuns,
-    state::Overlay,
     tables::{Field, Tables},
 };
 
@@ -311,11 +310,11 @@ impl Mempool {
     }
 
     /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or an unpayable fee.
-    pub fn list_stale(&self, tables: &Tables, overlay: &Overlay, arrived_by: Duration) -> Vec<Transaction> {
+    pub fn list_stale(&self, tables: &Tables, arrived_by: Duration) -> Vec<Transaction> {
         let senders: HashSet<_> = self.list_waiting(arrived_by).map(|transaction| &transaction.body().sender).collect();
         let mut stale_transactions = Vec::new();
         for sender in senders {
-            let fee_budget = overlay.get_fee_budget(tables, sender);
+            let fee_budget = tables.get_fee_budget(sender);
             for (lane, sequences) in self.list_pending_sequences(sender) {
                 let lane_key = LaneKey::new(sender, lane);
                 let mut is_reachable = *sequences.start() == tables.get_final_value(sender, Field::Sequence(lane));

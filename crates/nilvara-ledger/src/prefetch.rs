@@ -7,7 +7,7 @@ use std::{borrow::Borrow, hint::black_box};
 
 use nilvara_types::{PublicKey, Transaction};
 
-use crate::{execution::list_credits, state::Overlay, tables::Tables};
+use crate::{execution::list_credits, tables::Tables};
 
 /// Small enough for the rows of a batch to stay in the L2 cache until they are used.
 const BATCH_OPERATION_COUNT: usize = 128;
@@ -28,19 +28,19 @@ pub fn split_batches<T: Borrow<Transaction>>(mut transactions: &[T]) -> impl Ite
     })
 }
 
-/// Loads the rows and overlay entries of the senders of `batch`.
-pub fn prefetch_senders<T: Borrow<Transaction>>(tables: &Tables, overlay: &Overlay, batch: &[T]) {
-    prefetch_accounts(tables, overlay, &batch.iter().map(|entry| &entry.borrow().body().sender).collect::<Vec<_>>());
+/// Loads the rows of the senders of `batch`.
+pub fn prefetch_senders<T: Borrow<Transaction>>(tables: &Tables, batch: &[T]) {
+    prefetch_accounts(tables, &batch.iter().map(|entry| &entry.borrow().body().sender).collect::<Vec<_>>());
 }
 
-/// Loads the rows and overlay entries of the recipients of `batch`.
-pub fn prefetch_recipients<T: Borrow<Transaction>>(tables: &Tables, overlay: &Overlay, batch: &[T]) {
+/// Loads the rows of the recipients of `batch`.
+pub fn prefetch_recipients<T: Borrow<Transaction>>(tables: &Tables, batch: &[T]) {
     let mut keys = Vec::with_capacity(BATCH_OPERATION_COUNT);
     batch.iter().flat_map(|entry| list_credits(entry.borrow().body())).for_each(|credit| keys.push(credit.0));
-    prefetch_accounts(tables, overlay, &keys);
+    prefetch_accounts(tables, &keys);
 }
 
-fn prefetch_accounts(tables: &Tables, overlay: &Overlay, keys: &[&PublicKey]) {
+fn prefetch_accounts(tables: &Tables, keys: &[&PublicKey]) {
     let accounts: Vec<_> = keys.iter().filter_map(|key| tables.guess_account(key)).collect();
     let cells: Vec<_> = accounts
         .iter()
@@ -50,12 +50,10 @@ fn prefetch_accounts(tables: &Tables, overlay: &Overlay, keys: &[&PublicKey]) {
             account.inline_cells
         })
         .collect();
-    // Clamping the padding, instead of skipping it, keeps unpredictable branches out of the loops.
+    // Clamping the padding, instead of skipping it, keeps unpredictable branches out of the loop.
     let last_cell = tables.cells.len().saturating_sub(1);
     for &cell in cells.as_flattened() {
-        black_box(tables.cells[last_cell.min(cell as usize)].final_value);
-    }
-    for cell in cells.as_flattened() {
-        black_box(overlay.0.contains_key(cell));
+        let cell = &tables.cells[last_cell.min(cell as usize)];
+        black_box((cell.key.field, cell.get_tip_value()));
     }
 }

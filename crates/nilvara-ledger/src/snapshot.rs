@@ -56,11 +56,12 @@ fn decode_cell_key(bytes: [u8; 8]) -> Option<CellKey> {
     Some(CellKey { account: word as u32, field: create_field((word >> 32) as u16) })
 }
 
+fn encode_column<Row, const N: usize>(rows: &[Row], encode_row: impl Fn(&Row) -> [u8; N]) -> Vec<u8> {
+    rows.iter().map(encode_row).collect::<Vec<_>>().into_flattened()
+}
+
 /// Encodes a chunk. Cell values are the final ones.
 fn encode_rows(tables: &Tables, (column, rows): ChunkRange) -> Vec<u8> {
-    fn encode_column<Row, const N: usize>(rows: &[Row], encode_row: impl Fn(&Row) -> [u8; N]) -> Vec<u8> {
-        rows.iter().map(encode_row).collect::<Vec<_>>().into_flattened()
-    }
     match column {
         Column::AccountKeys => encode_column(&tables.accounts[rows], |account| account.key.0),
         Column::CellKeys => encode_column(&tables.cells[rows], |cell| encode_cell_key(cell.key)),
@@ -106,10 +107,6 @@ impl ManifestBuilder {
     pub fn build_manifest(&mut self, state: &State) -> SnapshotManifest {
         let tables = state.tables.read();
         let counts = tables.count_rows();
-        let mut differences_by_chunk = vec![Vec::new(); counts.cells.div_ceil(CELLS_PER_CHUNK)];
-        for (&cell, &difference) in &state.overlay.0 {
-            differences_by_chunk[cell as usize / CELLS_PER_CHUNK].push((cell as usize % CELLS_PER_CHUNK, difference));
-        }
         let chunk_hashes = list_chunk_ranges(counts).map(|range| {
             let (column, rows) = &range;
             let is_immutable = match column {
@@ -118,14 +115,12 @@ impl ManifestBuilder {
                 Column::CellValues => false,
             };
             let compute_hash = || {
-                let mut bytes = encode_rows(&tables, range.clone());
-                if *column == Column::CellValues {
-                    let values = bytes.as_chunks_mut().0;
-                    for &(index, difference) in &differences_by_chunk[rows.start / CELLS_PER_CHUNK] {
-                        values[index] = u64::from_le_bytes(values[index]).wrapping_add(difference).to_le_bytes();
+                hash_chunk(&match column {
+                    Column::CellValues => {
+                        encode_column(&tables.cells[rows.clone()], |cell| cell.get_tip_value().to_le_bytes())
                     }
-                }
-                hash_chunk(&bytes)
+                    Column::AccountKeys | Column::CellKeys => encode_rows(&tables, range.clone()),
+                })
             };
             if is_immutable {
                 *self.immutable_hashes.entry(range.clone()).or_insert_with(compute_hash)
@@ -255,7 +250,7 @@ fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) ->
         }
         Column::CellValues => {
             for (cell, &value) in tables.cells[rows].iter_mut().zip(bytes.as_chunks().0) {
-                cell.final_value = u64::from_le_bytes(value);
+                cell.set_initial_value(u64::from_le_bytes(value));
             }
         }
     }

@@ -1,11 +1,10 @@
-//! The state at the tip of the active branch, held as one overlay on the final values.
+//! The state at the tip of the active branch. Each cell stores its value at that tip beside its final value.
 //!
-//! A block's [`Delta`] lists differences modulo 2^64. Differences commute, so the overlay is the sum of the active
-//! branch's deltas: a delta joins or leaves it at either end, and a read costs one look-up at any branch length.
+//! A block's [`Delta`] lists differences modulo 2^64. Extending the branch adds them to the tip values, leaving it
+//! subtracts them, and finalizing adds them to the final values. A read costs one look-up at any branch length.
 
-use std::{borrow::Borrow, collections::hash_map::Entry, sync::Arc};
+use std::{borrow::Borrow, sync::Arc};
 
-use foldhash::HashMap;
 use nilvara_types::{
     Amount, AssetId, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, compute_opening_balances_hash,
 };
@@ -29,49 +28,14 @@ pub struct Delta {
     supply_difference: u64,
 }
 
-/// The nonzero differences between the tip's values and the final values.
-#[derive(Default)]
-pub struct Overlay(pub HashMap<CellIndex, u64>);
-
-impl Overlay {
-    fn add_difference(&mut self, cell: CellIndex, difference: u64) {
-        match self.0.entry(cell) {
-            Entry::Occupied(mut entry) => match entry.get().wrapping_add(difference) {
-                0 => {
-                    entry.remove();
-                }
-                sum => *entry.get_mut() = sum,
-            },
-            Entry::Vacant(entry) => {
-                entry.insert(difference);
-            }
-        }
-    }
-
-    fn subtract_differences(&mut self, differences: &[(CellIndex, u64)]) {
-        for &(cell, difference) in differences {
-            self.add_difference(cell, difference.wrapping_neg());
-        }
-    }
-
-    fn get_cell_value(&self, tables: &Tables, cell: CellIndex) -> u64 {
-        tables.cells[cell as usize].final_value.wrapping_add(self.0.get(&cell).copied().unwrap_or(0))
-    }
-
-    pub fn get_value(&self, tables: &Tables, key: &PublicKey, field: Field) -> u64 {
-        tables.find_field(key, field).map_or(0, |cell| self.get_cell_value(tables, cell))
-    }
-
-    /// Returns the larger of the final and the tip's native balance of `key`.
-    pub fn get_fee_budget(&self, tables: &Tables, key: &PublicKey) -> Amount {
-        let cell = tables.find_field(key, Field::Balance(NATIVE_ASSET));
-        cell.map_or(0, |cell| self.get_cell_value(tables, cell).max(tables.cells[cell as usize].final_value))
+fn revert_differences(tables: &Tables, differences: &[(CellIndex, u64)]) {
+    for &(cell, difference) in differences {
+        tables.cells[cell as usize].add_to_tip_value(difference.wrapping_neg());
     }
 }
 
 pub struct State {
     pub tables: Arc<RwLock<Tables>>,
-    pub overlay: Overlay,
     /// The sum of the native balances at the tip.
     native_supply: Amount,
 }
@@ -88,14 +52,16 @@ impl InitialState {
             return Err(GenesisError::BalancesHash);
         }
         let mut supplies: Vec<Amount> = vec![0; genesis.currencies.len()];
-        let mut tables = Tables::default();
+        let accounts = balances.chunk_by(|left, right| left.account == right.account).count();
+        let mut tables = Tables::with_capacity(RowCounts { accounts, cells: balances.len() });
         for &OpeningBalance { account, asset, amount } in balances {
             let supply = supplies.get_mut(usize::from(asset)).ok_or(GenesisError::UnknownAsset(asset))?;
             *supply = supply.checked_add(amount).ok_or(GenesisError::SupplyOverflow(asset))?;
             let account = tables.find_account(&account).unwrap_or_else(|| tables.push_account(account));
             let key = CellKey { account, field: Field::Balance(asset) };
             let cell = tables.find_cell(key).unwrap_or_else(|| tables.push_cell(key));
-            tables.cells[cell as usize].final_value += amount;
+            let cell = &mut tables.cells[cell as usize];
+            cell.set_initial_value(cell.final_value + amount);
         }
         tables.final_counts = tables.count_rows();
         Ok(Self { tables, native_supply: supplies.first().copied().unwrap_or(0) })
@@ -105,13 +71,12 @@ impl InitialState {
 impl State {
     pub fn new(initial: InitialState) -> Self {
         let InitialState { tables, native_supply } = initial;
-        Self { tables: Arc::new(RwLock::new(tables)), overlay: Overlay::default(), native_supply }
+        Self { tables: Arc::new(RwLock::new(tables)), native_supply }
     }
 
     /// Replaces the whole state. Existing readers see the new state.
     pub fn replace_state(&mut self, initial: InitialState) {
         let _old_tables = std::mem::replace(&mut *self.tables.write(), initial.tables);
-        self.overlay = Overlay::default();
         self.native_supply = initial.native_supply;
     }
 
@@ -122,7 +87,6 @@ impl State {
             parent_counts: tables.count_rows(),
             parent_supply: self.native_supply,
             tables,
-            overlay: &mut self.overlay,
             native_supply: &mut self.native_supply,
             differences: Vec::new(),
         }
@@ -142,22 +106,22 @@ impl State {
                 tables.push_cell(key);
             }
         }
+        let tables = self.tables.read();
         for &(cell, difference) in &delta.differences {
-            self.overlay.add_difference(cell, difference);
+            tables.cells[cell as usize].add_to_tip_value(difference);
         }
         self.native_supply = self.native_supply.wrapping_add(delta.supply_difference);
     }
 
     /// Moves the tip, which `delta` belongs to, to its parent.
     pub fn revert_delta(&mut self, delta: &Delta) {
-        self.overlay.subtract_differences(&delta.differences);
+        revert_differences(&self.tables.read(), &delta.differences);
         self.tables.write().truncate_rows(delta.parent_counts);
         self.native_supply = self.native_supply.wrapping_sub(delta.supply_difference);
     }
 
-    /// Moves the lowest delta of the active branch from the overlay into the final values, atomically for readers.
+    /// Adds the lowest delta of the active branch to the final values, atomically for readers.
     pub fn finalize_delta(&mut self, delta: &Delta) {
-        self.overlay.subtract_differences(&delta.differences);
         let tables = &mut *self.tables.write();
         for &(cell, difference) in &delta.differences {
             let value = &mut tables.cells[cell as usize].final_value;
@@ -178,7 +142,6 @@ pub struct Savepoint {
 /// Changes the tip's state and records the changes. Excludes readers only while it appends or removes rows.
 pub struct DeltaWriter<'a> {
     tables: RwLockUpgradableReadGuard<'a, Tables>,
-    overlay: &'a mut Overlay,
     native_supply: &'a mut Amount,
     parent_counts: RowCounts,
     parent_supply: Amount,
@@ -187,8 +150,8 @@ pub struct DeltaWriter<'a> {
 
 impl DeltaWriter<'_> {
     pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
-        prefetch_senders(&self.tables, self.overlay, batch);
-        prefetch_recipients(&self.tables, self.overlay, batch);
+        prefetch_senders(&self.tables, batch);
+        prefetch_recipients(&self.tables, batch);
     }
 
     pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
@@ -196,14 +159,14 @@ impl DeltaWriter<'_> {
     }
 
     pub fn get_value(&self, key: CellKey) -> u64 {
-        self.tables.find_cell(key).map_or(0, |cell| self.overlay.get_cell_value(&self.tables, cell))
+        self.tables.find_cell(key).map_or(0, |cell| self.tables.cells[cell as usize].get_tip_value())
     }
 
     /// Adds `increment` to a cell, which it creates if necessary.
     pub fn increase_value(&mut self, key: CellKey, increment: u64) {
         let cell = self.tables.find_cell(key);
         let cell = cell.unwrap_or_else(|| self.tables.with_upgraded(|tables| tables.push_cell(key)));
-        let sum = self.overlay.get_cell_value(&self.tables, cell).checked_add(increment);
+        let sum = self.tables.cells[cell as usize].get_tip_value().checked_add(increment);
         assert!(sum.is_some(), "{key:?} overflows although the supply of every asset fits in 64 bits");
         self.record_difference(cell, increment);
     }
@@ -220,7 +183,7 @@ impl DeltaWriter<'_> {
         let Some(cell) = self.tables.find_cell(CellKey { account, field: Field::Balance(asset) }) else {
             return amount == 0;
         };
-        let is_covered = self.overlay.get_cell_value(&self.tables, cell) >= amount;
+        let is_covered = self.tables.cells[cell as usize].get_tip_value() >= amount;
         if is_covered {
             self.record_difference(cell, amount.wrapping_neg());
         }
@@ -250,7 +213,7 @@ impl DeltaWriter<'_> {
 
     /// Undoes the credits and debits since `savepoint`, and removes the rows that they created.
     pub fn roll_back(&mut self, savepoint: Savepoint) {
-        self.overlay.subtract_differences(&self.differences[savepoint.difference_count..]);
+        revert_differences(&self.tables, &self.differences[savepoint.difference_count..]);
         self.differences.truncate(savepoint.difference_count);
         if self.tables.count_rows() != savepoint.counts {
             self.tables.with_upgraded(|tables| tables.truncate_rows(savepoint.counts));
@@ -271,7 +234,7 @@ impl DeltaWriter<'_> {
 
     fn record_difference(&mut self, cell: CellIndex, difference: u64) {
         if difference != 0 {
-            self.overlay.add_difference(cell, difference);
+            self.tables.cells[cell as usize].add_to_tip_value(difference);
             self.differences.push((cell, difference));
         }
     }

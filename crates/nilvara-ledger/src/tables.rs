@@ -3,11 +3,15 @@
 //! Execution appends rows in a deterministic order, so a row has the same index on every node. The rows of the final
 //! state are a prefix; the rows after it belong to the active tentative branch and have a `final_value` of 0.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{
+    collections::BTreeMap,
+    hash::BuildHasher,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use nilvara_types::{AssetId, LaneKey, PublicKey};
+use nilvara_types::{Amount, AssetId, LaneKey, NATIVE_ASSET, PublicKey};
 
 pub type AccountIndex = u32;
 pub type CellIndex = u32;
@@ -32,6 +36,22 @@ pub struct CellKey {
 pub struct Cell {
     pub key: CellKey,
     pub final_value: u64,
+    /// Only the ledger's thread uses it. Atomic, so that this thread can change it without excluding readers.
+    tip_value: AtomicU64,
+}
+
+impl Cell {
+    pub fn set_initial_value(&mut self, value: u64) {
+        (self.final_value, self.tip_value) = (value, value.into());
+    }
+
+    pub fn get_tip_value(&self) -> u64 {
+        self.tip_value.load(Relaxed)
+    }
+
+    pub fn add_to_tip_value(&self, difference: u64) {
+        self.tip_value.store(self.get_tip_value().wrapping_add(difference), Relaxed);
+    }
 }
 
 pub struct Account {
@@ -75,10 +95,11 @@ fn widen_hash(short_hash: u32) -> u64 {
 }
 
 impl Tables {
+    /// Reserves twice the rows, because growth copies a whole table. Unused capacity is not resident.
     pub fn with_capacity(counts: RowCounts) -> Self {
         Self {
-            accounts: Vec::with_capacity(counts.accounts),
-            cells: Vec::with_capacity(counts.cells),
+            accounts: Vec::with_capacity(2 * counts.accounts),
+            cells: Vec::with_capacity(2 * counts.cells),
             account_indexes: HashTable::with_capacity(counts.accounts),
             ..Self::default()
         }
@@ -113,6 +134,16 @@ impl Tables {
         self.find_field(key, field).map_or(0, |cell| self.cells[cell as usize].final_value)
     }
 
+    pub fn get_tip_value(&self, key: &PublicKey, field: Field) -> u64 {
+        self.find_field(key, field).map_or(0, |cell| self.cells[cell as usize].get_tip_value())
+    }
+
+    /// Returns the larger of the final and the tip's native balance of `key`.
+    pub fn get_fee_budget(&self, key: &PublicKey) -> Amount {
+        let cell = self.find_field(key, Field::Balance(NATIVE_ASSET)).map(|cell| &self.cells[cell as usize]);
+        cell.map_or(0, |cell| cell.get_tip_value().max(cell.final_value))
+    }
+
     pub fn get_final_sequence(&self, lane_key: &LaneKey) -> u64 {
         let short_hash = self.hasher.hash_one(lane_key) as u32;
         let entry = self.lane_cells.find(widen_hash(short_hash), |&(other_hash, cell)| {
@@ -136,10 +167,10 @@ impl Tables {
         index
     }
 
-    /// Appends a cell whose final value is 0. `key` must be absent.
+    /// Appends a cell whose values are 0. `key` must be absent.
     pub fn push_cell(&mut self, key: CellKey) -> CellIndex {
         let index = convert_row_index(self.cells.len());
-        self.cells.push(Cell { key, final_value: 0 });
+        self.cells.push(Cell { key, final_value: 0, tip_value: 0.into() });
         if !self.replace_inline_cell(key.account, NO_CELL, index) {
             self.overflow_cells.insert(key, index);
         }
