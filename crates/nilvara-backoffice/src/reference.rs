@@ -101,7 +101,9 @@ fn is_date(text: &str) -> bool {
     let is_month =
         |part: &str| part.len() >= 3 && MONTH_NAMES.split(' ').any(|name| starts_with_ignoring_case(name, part));
     let mut parts = text.split(|character: char| !character.is_alphanumeric()).filter(|part| !part.is_empty());
+    let is_serial_number = text.split(['-', '/']).filter(|part| part.len() > 2 && is_digits(part)).count() > 1;
     !text.starts_with(['\'', '#', '=', '@'])
+        && !is_serial_number
         && parts.clone().any(is_digits)
         && parts.all(|part| if is_digits(part) { part.len() <= 4 } else { is_month(part) })
 }
@@ -144,7 +146,7 @@ mod tests {
         {
             assert!(check_reference(original).is_ok() && check_reference(saved).is_err(), "{original}");
         }
-        for reference in ["007", "12345678901234567890", "INV-2027-01", "2027-000123", "May", "rent May 2027", "nan"] {
+        for reference in ["007", "12345678901234567890", "INV-2027-01", "2027-0001", "May", "rent May 2027", "nan"] {
             assert_eq!(check_reference(reference), Ok(()));
         }
     }

@@ -1,0 +1,68 @@
+# Paying each row at most once
+
+## Problem
+
+A rerun of `nilvara pay` must never pay a row twice: after SIGKILL, concurrently, on another node, with an edited file
+and with no local state. The hard case is a signed transaction that the rerun cannot see, on a partitioned node or in a
+socket buffer. It can settle after the rerun has read the history.
+
+## Options
+
+The first five were rejected on paper. Their costs are computed from a finality time of 7 s.
+
+| Option | Result |
+|---|---|
+| A local journal of signed bytes | Fails when the journal is lost, or on a second machine |
+| Skip the rows in the history, send the rest | Misses the unseen transaction |
+| The same, in one reserved lane | The first guess, and wrong. Sequence numbers do not chain: run B wins number 0 with row X, then run A's delayed number 1, which also holds X, settles. With one transaction at a time it is safe, but 100,000 rows take 391 rounds, 46 minutes |
+| A lease transaction that declares the run's sequence numbers | Safe, but one more finality round per run, and another after a crash |
+| A window of 512 sequence numbers per run, a row's position fixed by its hash | Safe, one round, but a file of one row pays for 511 no-ops |
+| **1,024 lanes, a row's lane fixed by its hash, one open transaction per lane** | Chosen. No no-ops, no lock, no state |
+
+A run signs sequence number `s` of a lane only after it has read numbers 0 to `s - 1` as final, and omits the rows that
+they settled. Suppose that a row settles at `s` and at `t > s`. The signer of `t` had read `s`, so it omitted the row.
+The argument uses no clock, expiry or mempool state. A lagging node only yields a consumed number, and so a conflict.
+
+100,000 rows put 98 rows in the average lane, against a limit of 256 per transaction, so they take one round. 300,000
+rows take two (21 s, measured). The costs: row order is lost, a small file pays one signature per row, and an account
+gains up to 1,024 lane cells.
+
+`delayed_transactions_of_killed_runs_pay_no_row_twice` delivers the transactions of eight killed runs in random order.
+With the lane made to depend on the row's index, it fails with a row paid twice.
+
+## The identity of a row
+
+A file hash or a row number does not survive editing. Row content with an occurrence count cannot tell a rerun from next
+month's equal payment, and pays again after a corrected amount. So a reference is required, and identifies the payment
+with the recipient. The amount is compared, and a difference is an error.
+
+That makes the reference the weak point, because a spreadsheet rewrites it. Each rewrite must keep the key or be refused:
+
+| Rewrite | Handling |
+|---|---|
+| `00123` to `123`, `true` to `TRUE` | Normalized |
+| Digits after the 15th become zeros | The lane depends on the first 15 digits only, and a match is an error. Long serial numbers for one recipient therefore share a lane, at 256 rows per round |
+| Dates, decimals, scientific notation, encoding damage | Refused by form |
+
+These rules come from the known behavior of spreadsheets, and were not tested against one. Month names are English only.
+
+## Which history to read
+
+The first version scanned the account's whole history, which also recognized rows paid with `nilvara transfer`. Its time
+grew with all traffic of the account, and it could not work on a node that joined from a snapshot. The proof needs only
+the rows' lanes, which the store indexes, so `GET /v1/accounts/{address}/lanes/{lane}` now serves those.
+`journal/client-timing.md` has the figures. The full scan remains behind `--match-all-transfers`.
+
+A large file still reads all earlier bulk payments of the account, at about 4 µs each. `--from-height` bounds that. A
+local cache of the lanes would remove it, and was not built.
+
+## Amounts
+
+Trying `1,234` as a user showed that the error proposed "1.234 or 12340", ten times the amount. The parser also read
+`1.250` as a decimal in a currency with three decimals, which is a guess. Both are fixed.
+
+## Statements
+
+Nodes store no past balances, so the opening balance is derived backward from the current one, and adds up by
+construction. `--genesis` is the independent check. `="00123"` hides its marker in a spreadsheet, unlike an apostrophe,
+but it is itself a formula, so the apostrophe was chosen.

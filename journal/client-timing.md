@@ -1,0 +1,52 @@
+# Timing the SDKs and the CLI
+
+Real processes: a devnet of four nodes on loopback with the `fast` profile, release builds, Python 3.11. The machine has
+32 AMD EPYC cores and was shared, at a load average of 100 to 280, so short times are noisy.
+
+```sh
+cargo build --release -p nilvara -p nilvara-client --bins --example time_client
+NILVARA_BINARY=$PWD/target/release/nilvara python sdk/python/tests/time_clients.py cli python rust
+```
+
+## Figures
+
+One run. Finality itself takes 6 to 7 s here.
+
+| CLI | Small | Large |
+|---|---|---|
+| `transfer` | 7.1 s | |
+| `status`, `balance`, `receipt get`, `receipt verify` | 10 to 45 ms | `balance` with 1,024 lanes: 12 ms |
+| `pay`: 1 row; three successive files of 100,000 rows | 6.8 s | 8.5, 9.0 and 8.8 s |
+| `pay --dry-run` | 35 ms | 0.6, 1.2 and 1.3 s |
+| `pay` again, with nothing left to pay | 21 ms | 1.7, 1.8 and 2.1 s |
+| `statement`: 2 transfers; 100,000, 200,000 and 300,000 | 15 ms | 0.8, 1.9 and 2.7 s |
+
+An earlier run, before the two changes below, paid the large files in 9.9, 8.3 and 8.4 s.
+
+| SDK step, Rust / Python | 1 transfer | 100,000 at 256 per signature | 100,000 singly signed |
+|---|---|---|---|
+| Sign | 0.2 / 13 ms | 0.05 / 1.0 s | 2.8 / 4.9 s |
+| Settle | 6.5 / 7.1 s | 6.7 / 6.4 s | 9.3 / 12.3 s |
+| Follow from a cursor | 7 / 6 ms | 0.5 / 0.4 s | 0.8 / 2.4 s |
+| Get a receipt | 3 / 8 ms | 5 / 22 ms | 13 / 20 ms |
+| Verify it | 0.9 / 2 ms | 3 / 17 ms | 0.9 / 3 ms |
+
+The columns are not like for like: Python used four nodes and parsed 100,000 distinct addresses, Rust one node and one
+recipient. The earlier run signed singly in 3.0 / 5.5 s. An exchange took 6.4 s in Python. Not measured: exchanges in
+Rust and the CLI, and receipts with hundreds of signers or epochs.
+
+## The two worst gaps
+
+Old and new binaries ran alternately, three times each, on an account with 300,000 bulk payments and 1 million other
+transfers.
+
+| Path | Before | After |
+|---|---|---|
+| `pay --dry-run`, 1 row | 7.4, 6.1, 5.9 s | 16, 27, 12 ms |
+| `pay --dry-run`, the 300,000 paid rows | 7.9, 6.8, 6.8 s | 2.3, 2.5, 2.2 s |
+| `transfer` with the first node under SIGSTOP | 26.7, 26.0, 26.2 s | 11.1, 11.1, 10.9 s |
+
+1. `pay` read the account's whole history. It now reads only its rows' lanes (`journal/bulk-payments.md`).
+2. A client saw a node stay silent in a request to all nodes, and still sent it the submission, which cost the 15 s
+   request timeout. It showed as a Python test that took 29 s. Both SDKs now leave such a node at once. The remaining
+   4 s are two requests to all nodes, of 2 s each.
