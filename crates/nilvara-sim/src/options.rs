@@ -56,6 +56,8 @@ pub struct SimulationOptions {
     pub parameters: Parameters,
     /// Includes the attacker, which has the last index.
     pub node_count: usize,
+    /// Further vertices of the gossip graph, which only forward messages.
+    pub relay_count: u16,
     /// This many honest nodes, from index 0, have no founding weight.
     pub newcomer_count: usize,
     /// The run ends once every running honest node has this many final blocks.
@@ -88,6 +90,7 @@ impl SimulationOptions {
         Self {
             parameters: Parameters { initial_vote_work: 1, ..profile.to_parameters() },
             node_count,
+            relay_count: 0,
             newcomer_count: 0,
             block_count,
             max_duration: Duration::MAX,

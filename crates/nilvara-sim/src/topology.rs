@@ -37,6 +37,21 @@ pub(crate) struct Topology {
     bandwidth: u32,
 }
 
+/// Each node dials its successor, which makes the graph connected, and random others.
+fn build_graph(node_count: usize, random: &mut impl Rng) -> Vec<Vec<usize>> {
+    let mut peers = vec![Vec::new(); node_count];
+    for node in 0..node_count {
+        let others = index::sample(random, node_count, (OUTBOUND_PEER_COUNT - 1).min(node_count));
+        for peer in others.into_iter().chain([(node + 1) % node_count]) {
+            if peer != node && !peers[node].contains(&peer) {
+                peers[node].push(peer);
+                peers[peer].push(node);
+            }
+        }
+    }
+    peers
+}
+
 /// Runs Dijkstra's algorithm from `sender`. A node's region is its index modulo 4.
 fn compute_routes(peers: &[Vec<usize>], sender: usize) -> Vec<Route> {
     let mut routes = vec![Route { delay_ms: u16::MAX, hop_count: 0 }; peers.len()];
@@ -61,19 +76,12 @@ fn estimate_compact_size(block: &Block) -> usize {
 }
 
 impl Topology {
-    /// Each node dials its successor, which makes the graph connected, and random others.
-    pub fn new(node_count: usize, bandwidth: u32, random: &mut impl Rng) -> Self {
-        let mut peers = vec![Vec::new(); node_count];
-        for node in 0..node_count {
-            let others = index::sample(random, node_count, (OUTBOUND_PEER_COUNT - 1).min(node_count));
-            for peer in others.into_iter().chain([(node + 1) % node_count]) {
-                if peer != node && !peers[node].contains(&peer) {
-                    peers[node].push(peer);
-                    peers[peer].push(node);
-                }
-            }
-        }
-        Self { routes: (0..node_count).map(|sender| compute_routes(&peers, sender)).collect(), peers, bandwidth }
+    /// Relays lengthen the routes, but are no node's peers in requests or sync.
+    pub fn new(node_count: usize, relay_count: usize, bandwidth: u32, random: &mut impl Rng) -> Self {
+        let peers = build_graph(node_count, random);
+        let graph = if relay_count == 0 { &peers } else { &build_graph(node_count + relay_count, random) };
+        let routes = (0..node_count).map(|sender| compute_routes(graph, sender)[..node_count].to_vec()).collect();
+        Self { routes, peers, bandwidth }
     }
 
     pub fn list_peers(&self, node: usize) -> &[usize] {

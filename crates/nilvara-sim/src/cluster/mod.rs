@@ -117,7 +117,7 @@ impl Cluster {
         pending_faults.sort_by_key(|fault| fault.time);
         let mut cluster = Self {
             checker: Checker::new(&genesis, nodes[..honest_count].iter().map(|node| node.key).collect()),
-            topology: Topology::new(nodes.len(), options.bandwidth, &mut random),
+            topology: Topology::new(nodes.len(), options.relay_count.into(), options.bandwidth, &mut random),
             queue: MessageQueue::new(nodes.len()),
             workload: Workload::new(parameters, honest_count, options.transfer_rate),
             genesis: Arc::new(genesis),

@@ -17,6 +17,9 @@ pub struct Arguments {
     /// The number of nodes, including the attacker.
     #[arg(long, value_name = "N", default_value_t = 16)]
     nodes: usize,
+    /// Adds this many nodes that only forward messages, to get the delays of a larger network at no cost.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    relays: u16,
     /// Ends a run once every honest node has this many final blocks. Without it and --duration, 100.
     #[arg(long, value_name = "B")]
     blocks: Option<u64>,
@@ -91,6 +94,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let options = SimulationOptions {
         parameters: override_parameters(defaults.parameters.clone(), &overrides)?,
+        relay_count: arguments.relays,
         max_duration: arguments.duration.unwrap_or(Duration::MAX),
         stall_timeout: arguments.stall_timeout,
         attacker: arguments
