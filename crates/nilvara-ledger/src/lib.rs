@@ -4,6 +4,7 @@
 //! signatures of every transaction that it passes to the ledger. Times are readings of the caller's monotonic clock.
 //! `docs/ledger.md` states the rules.
 
+mod account_index;
 mod admission;
 mod block_tree;
 mod error;

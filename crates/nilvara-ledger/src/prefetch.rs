@@ -41,7 +41,10 @@ pub fn prefetch_recipients<T: Borrow<Transaction>>(tables: &Tables, batch: &[T])
 }
 
 fn prefetch_accounts(tables: &Tables, keys: &[&PublicKey]) {
-    let accounts: Vec<_> = keys.iter().filter_map(|key| tables.guess_account(key)).collect();
+    let hashes: Vec<_> = keys.iter().map(|key| tables.hash_key(key)).collect();
+    hashes.iter().for_each(|&hash| tables.account_indexes.prefetch_entry(hash));
+    let accounts: Vec<_> =
+        hashes.into_iter().filter_map(|hash| tables.account_indexes.find_account(hash, |_| true)).collect();
     let cells: Vec<_> = accounts
         .iter()
         .map(|&index| {

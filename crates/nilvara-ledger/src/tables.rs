@@ -9,9 +9,11 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use foldhash::fast::RandomState;
+use foldhash::quality::RandomState;
 use hashbrown::HashTable;
-use nilvara_types::{Amount, AssetId, LaneKey, NATIVE_ASSET, PublicKey};
+use nilvara_types::{Amount, AssetId, Hash, LaneKey, NATIVE_ASSET, PublicKey};
+
+use crate::account_index::AccountHashTable;
 
 pub type AccountIndex = u32;
 pub type CellIndex = u32;
@@ -78,7 +80,7 @@ pub struct Tables {
     pub cells: Vec<Cell>,
     pub final_height: u64,
     pub final_counts: RowCounts,
-    account_indexes: HashTable<AccountIndex>,
+    pub account_indexes: AccountHashTable,
     /// The (short hash of the lane key, cell) of each lane. With the hash stored, growth needs no SHA-256.
     lane_cells: HashTable<(u32, CellIndex)>,
     hasher: RandomState,
@@ -100,7 +102,7 @@ impl Tables {
         Self {
             accounts: Vec::with_capacity(2 * counts.accounts),
             cells: Vec::with_capacity(2 * counts.cells),
-            account_indexes: HashTable::with_capacity(counts.accounts),
+            account_indexes: AccountHashTable::with_capacity(counts.accounts),
             ..Self::default()
         }
     }
@@ -109,15 +111,12 @@ impl Tables {
         RowCounts { accounts: self.accounts.len(), cells: self.cells.len() }
     }
 
-    pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
-        self.account_indexes
-            .find(self.hasher.hash_one(key), |&index| self.accounts[index as usize].key == *key)
-            .copied()
+    pub fn hash_key(&self, key: &PublicKey) -> u32 {
+        self.hasher.hash_one(Hash(key.0)) as u32
     }
 
-    /// Returns the likely index of `key` without reading any row. For prefetching only.
-    pub fn guess_account(&self, key: &PublicKey) -> Option<AccountIndex> {
-        self.account_indexes.find(self.hasher.hash_one(key), |_| true).copied()
+    pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
+        self.account_indexes.find_account(self.hash_key(key), |index| self.accounts[index as usize].key == *key)
     }
 
     pub fn find_cell(&self, key: CellKey) -> Option<CellIndex> {
@@ -162,8 +161,7 @@ impl Tables {
     pub fn push_account(&mut self, key: PublicKey) -> AccountIndex {
         let index = convert_row_index(self.accounts.len());
         self.accounts.push(Account { key, inline_cells: [NO_CELL; INLINE_CELL_COUNT] });
-        let hash_account = |&index: &AccountIndex| self.hasher.hash_one(self.accounts[index as usize].key);
-        self.account_indexes.insert_unique(hash_account(&index), index, hash_account);
+        self.account_indexes.push_account(self.hash_key(&key));
         index
     }
 
@@ -193,10 +191,10 @@ impl Tables {
             }
         }
         self.cells.truncate(counts.cells);
-        for (account, index) in self.accounts.drain(counts.accounts..).zip(counts.accounts as AccountIndex..) {
-            let entry = self.account_indexes.find_entry(self.hasher.hash_one(account.key), |&other| other == index);
-            entry.expect("every account is indexed").remove();
+        for account in self.accounts[counts.accounts..].iter().rev() {
+            self.account_indexes.pop_account(self.hash_key(&account.key));
         }
+        self.accounts.truncate(counts.accounts);
     }
 
     fn compute_lane_key(&self, key: CellKey) -> Option<LaneKey> {

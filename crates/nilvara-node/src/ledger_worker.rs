@@ -1,6 +1,9 @@
 //! The thread that owns the ledger. Work on blocks goes before admission to the mempool.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Context as _;
 use crossbeam_channel::{Receiver, select_biased};
@@ -151,8 +154,11 @@ impl LedgerWorker {
                 arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age),
             },
         };
+        let start_time = Instant::now();
         match self.ledger.build_payload(request.parent, request.height, &request.rewarded_miners, selection) {
             Ok(built) => {
+                let transaction_count = built.transactions().len();
+                tracing::debug!(height = request.height, transaction_count, duration = ?start_time.elapsed(), "built payload");
                 self.context.send_to_consensus(ConsensusTask::PayloadBuilt {
                     request_id: request.request_id,
                     built: built.into(),
@@ -181,9 +187,10 @@ impl LedgerWorker {
             .collect();
         candidates.sort_unstable_by_key(|(block, _)| block.height());
         for (block, payload) in candidates {
-            let hash = block.hash();
+            let (hash, start_time) = (block.hash(), Instant::now());
             let verdict = match self.ledger.check_payload(&block, payload, self.get_time()) {
                 Ok(_) => {
+                    tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), "executed payload");
                     let now = self.context.read_clocks();
                     self.context.histograms.observe_block(now, &block);
                     self.context.tentative_blocks.write().insert(hash, block);
