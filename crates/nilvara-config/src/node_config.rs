@@ -80,7 +80,7 @@ pub struct LedgerConfig {
 impl Default for LedgerConfig {
     fn default() -> Self {
         Self {
-            max_mempool_bytes: 128 << 20,
+            max_mempool_bytes: 256 << 20,
             verifier_thread_count: None,
             verification_delay: Duration::from_millis(25),
             min_transaction_age: Duration::ZERO,

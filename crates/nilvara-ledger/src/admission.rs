@@ -26,7 +26,7 @@ pub struct MempoolLimits {
 
 impl Default for MempoolLimits {
     fn default() -> Self {
-        Self { max_bytes: 128 << 20, stale_timeout: Duration::from_secs(300) }
+        Self { max_bytes: 256 << 20, stale_timeout: Duration::from_secs(300) }
     }
 }
 

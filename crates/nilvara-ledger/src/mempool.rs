@@ -28,6 +28,9 @@ const SENDER_SHARE_FACTOR: usize = 4;
 const GAP_SHARE_FACTOR: usize = 64;
 /// A transaction that may never execute may never pay, so it cannot use the last 1/4 of the mempool.
 const EXECUTABLE_RESERVE_DIVISOR: usize = 4;
+/// Once executable transactions fill 1/2 of the mempool, a client's sender may hold only 1/4096 of it.
+const CONGESTION_DIVISOR: usize = 2;
+const CONGESTED_SHARE_DIVISOR: usize = 4096;
 const SHARD_COUNT: usize = 32;
 
 /// One sequence number of one lane.
@@ -82,6 +85,8 @@ struct Entry {
     arrival: Arrival,
     /// `None` for a transaction that is known from blocks only.
     origin: Option<Origin>,
+    /// Whether, on arrival, it followed no gap and its fee was covered.
+    was_executable: bool,
     blocks: SmallVec<[BlockReference; 3]>,
 }
 
@@ -125,6 +130,8 @@ struct Indexes {
     senders: HashMap<PublicKey, Sender>,
     waiting: BTreeMap<Arrival, Transaction>,
     waiting_bytes: usize,
+    /// The part of `waiting_bytes` whose entries have `was_executable`.
+    executable_bytes: usize,
     entry_count: usize,
 }
 
@@ -162,6 +169,7 @@ impl Indexes {
         let byte_count = estimate_memory(&entry.transaction);
         self.waiting.insert(entry.arrival, entry.transaction.clone());
         self.waiting_bytes += byte_count;
+        self.executable_bytes += byte_count * usize::from(entry.was_executable);
         self.get_sender(entry).waiting_bytes += byte_count;
     }
 
@@ -169,6 +177,7 @@ impl Indexes {
         let byte_count = estimate_memory(&entry.transaction);
         self.waiting.remove(&entry.arrival);
         self.waiting_bytes -= byte_count;
+        self.executable_bytes -= byte_count * usize::from(entry.was_executable);
         self.get_sender(entry).waiting_bytes -= byte_count;
     }
 
@@ -200,8 +209,20 @@ impl Mempool {
         }
     }
 
-    /// Checks that there is room for a transaction that is not pending.
-    pub fn check_capacity(&self, transaction: &Transaction, state: SenderState) -> Result<(), AdmissionError> {
+    /// Refuses the clients of busy senders while there is still room for what other nodes have accepted. A refused
+    /// gossip transaction would leave a gap, behind which the rest of its lane could not execute.
+    pub fn check_congestion(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
+        let body = transaction.body();
+        let is_throttled = self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
+            && self.indexes.senders.get(&body.sender).is_some_and(|sender| {
+                sender.waiting_bytes > self.limits.max_bytes / CONGESTED_SHARE_DIVISOR
+                    && !sender.sequences.contains_at_or_after(body.lane, body.sequence)
+            });
+        if is_throttled { Err(AdmissionError::SenderLimit) } else { Ok(()) }
+    }
+
+    /// Checks that there is room for a transaction that is not pending. Returns whether it is executable.
+    pub fn check_capacity(&self, transaction: &Transaction, state: SenderState) -> Result<bool, AdmissionError> {
         let (body, new_sender) = (transaction.body(), Sender::default());
         let sender = self.indexes.senders.get(&body.sender).unwrap_or(&new_sender);
         if self.slots.get_entries(get_slot(transaction.id())).len() >= MAX_SLOT_CANDIDATES {
@@ -219,7 +240,7 @@ impl Mempool {
         let fits_share = |factor| sender.waiting_bytes + byte_count <= free_bytes.saturating_mul(factor);
         let fills_gap = || sender.sequences.contains_at_or_after(body.lane, body.sequence);
         if fits_share(SENDER_SHARE_FACTOR) || (fits_share(GAP_SHARE_FACTOR) && fills_gap()) {
-            Ok(())
+            Ok(is_executable)
         } else {
             Err(AdmissionError::SenderLimit)
         }
@@ -243,15 +264,15 @@ impl Mempool {
         if required > u128::from(state.native_balance) || state.native_balance == 0 {
             return Err(AdmissionError::CannotPayFee { balance: state.native_balance, required });
         }
-        self.check_capacity(transaction, state)?;
-        self.insert_entry(transaction, Some(origin), None, now);
+        let is_executable = self.check_capacity(transaction, state)?;
+        self.insert_entry(transaction, Some(origin), None, is_executable, now);
         Ok(Admission::Admitted)
     }
 
     /// Records that the validated `block` contains `transaction`, and returns the transaction's arrival time.
     pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) -> Duration {
         let Some(entry) = self.slots.find_entry_mut(transaction.id()) else {
-            return self.insert_entry(transaction, None, Some(block.clone()), now).to_time();
+            return self.insert_entry(transaction, None, Some(block.clone()), true, now).to_time();
         };
         if entry.blocks.is_empty() {
             self.indexes.remove_waiting(entry);
@@ -369,11 +390,18 @@ impl Mempool {
         transaction: &Transaction,
         origin: Option<Origin>,
         block: Option<BlockReference>,
+        was_executable: bool,
         now: Duration,
     ) -> Arrival {
         self.arrival_count += 1;
         let arrival = Arrival::new(now, self.arrival_count);
-        let entry = Entry { transaction: transaction.clone(), arrival, origin, blocks: block.into_iter().collect() };
+        let entry = Entry {
+            transaction: transaction.clone(),
+            arrival,
+            origin,
+            was_executable,
+            blocks: block.into_iter().collect(),
+        };
         self.indexes.add_entry(&entry);
         let slot = get_slot(transaction.id());
         self.slots.get_shard_mut(slot).entry(slot).or_default().push(entry);

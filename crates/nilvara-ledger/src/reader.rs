@@ -65,7 +65,7 @@ impl LedgerReader {
     }
 
     /// Predicts [`Ledger::admit`](crate::Ledger::admit) for a client's transaction, before the cost of verifying its
-    /// signatures. Counts only final funds toward the fee.
+    /// signatures. Counts only final funds toward the fee, and refuses a busy sender earlier if the mempool is congested.
     ///
     /// Returns [`Admission::Duplicate`] only if a client has already submitted this id here, so that admitting it again
     /// would have no effect.
@@ -86,6 +86,7 @@ impl LedgerReader {
             if fee > balance {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
+            mempool.check_congestion(transaction)?;
             mempool.check_capacity(transaction, SenderState { next_sequence, native_balance: balance })?;
         }
         Ok(Admission::Admitted)

@@ -77,6 +77,21 @@ fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
 }
 
 #[test]
+fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
+    let mut setup = Setup::with_two_accounts();
+    setup.limits.max_bytes = 130_000;
+    for (first_sequence, expected) in [(0, Err(AdmissionError::SenderLimit)), (1, Ok(Admitted))] {
+        let mut ledger = setup.create_ledger().unwrap();
+        let transactions: Vec<_> = (first_sequence..100).map(|sequence| create_noop(0, sequence)).collect();
+        ledger.admit(&transactions, Origin::Peer, START);
+        assert_eq!(ledger.reader().precheck(&create_noop(0, 100)), expected);
+        assert_eq!(ledger.reader().precheck(&create_noop(1, 0)), Ok(Admitted));
+        assert_eq!(ledger.admit(&[create_noop(0, 101)], Origin::Peer, START), [Ok(Admitted)]);
+        assert_eq!(ledger.reader().precheck(&create_noop(0, 100)), Ok(Admitted));
+    }
+}
+
+#[test]
 fn lane_of_100_000_transactions_arrives_in_reverse_and_settles_in_one_block() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let transactions: Vec<_> = (0..100_000).rev().map(|sequence| create_noop(0, sequence)).collect();
