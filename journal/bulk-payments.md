@@ -58,7 +58,7 @@ local cache of the lanes would remove it, and was not built.
 
 ## Amounts
 
-Trying `1,234` as a user showed that the error proposed "1.234 or 12340", ten times the amount. The parser also read
+The error for `1,234` proposed "1.234 or 12340", ten times the amount. The parser also read
 `1.250` as a decimal in a currency with three decimals, which is a guess. Both are fixed.
 
 ## Statements
