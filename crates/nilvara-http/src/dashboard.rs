@@ -1,7 +1,20 @@
-//! The page at `/`.
+//! The dashboard at `/`. Its files are compiled in, and its URLs are relative so that it works under a path prefix.
 
-use axum::{Router, response::Html, routing::get};
+use axum::{Router, http::header::CONTENT_TYPE, routing::get};
+
+/// The path, media type and content of each file.
+const FILES: [(&str, &str, &str); 7] = [
+    ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
+    ("/dashboard/icon.svg", "image/svg+xml", include_str!("../dashboard/icon.svg")),
+    ("/dashboard/style.css", "text/css", include_str!("../dashboard/style.css")),
+    ("/dashboard/common.js", "text/javascript", include_str!("../dashboard/common.js")),
+    ("/dashboard/consensus.js", "text/javascript", include_str!("../dashboard/consensus.js")),
+    ("/dashboard/lookup.js", "text/javascript", include_str!("../dashboard/lookup.js")),
+    ("/dashboard/main.js", "text/javascript", include_str!("../dashboard/main.js")),
+];
 
 pub fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    Router::new().route("/", get(Html(include_str!("../dashboard/index.html"))))
+    FILES.into_iter().fold(Router::new(), |router, (path, media_type, content)| {
+        router.route(path, get(([(CONTENT_TYPE, media_type)], content)))
+    })
 }
