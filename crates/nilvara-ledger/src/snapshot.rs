@@ -215,6 +215,10 @@ impl SnapshotImporter {
             return Err(SnapshotError::MissingChunk(index));
         }
         let counts = self.manifest.count_rows();
+        let count_bytes = |(column, rows): ChunkRange| rows.len() * if column == Column::AccountKeys { 32 } else { 8 };
+        if !list_chunk_ranges(counts).map(count_bytes).eq(self.list_chunks().map(Vec::len)) {
+            return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
+        }
         let mut tables = Tables::with_capacity(counts);
         for (range, bytes) in list_chunk_ranges(counts).zip(self.chunks.into_iter().flatten()) {
             decode_rows(&mut tables, range, &bytes)?;
@@ -233,9 +237,6 @@ impl SnapshotImporter {
 
 /// Adds a chunk to `tables`, which must hold all earlier chunks.
 fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) -> Result<(), SnapshotError> {
-    if bytes.len() != rows.len() * if column == Column::AccountKeys { 32 } else { 8 } {
-        return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
-    }
     match column {
         Column::AccountKeys => {
             for &key in bytes.as_chunks().0 {

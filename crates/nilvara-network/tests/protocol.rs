@@ -9,9 +9,9 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use fixtures::{create_attestation, create_block, create_transaction, create_vote};
 use nilvara_config::{GossipStrategy, NetworkConfig, PayloadEncoding};
+use nilvara_fuzz::{Format, Mutator, fuzz_decoder, get_iteration_count};
 use nilvara_network::{Action, Availability, BlockFrame, Command, Event, Frame, PayloadFrame, TransactionKeys};
 use nilvara_types::{Block, BlockBody, Certificate, ConsensusMessage, Hash, Signature, Transaction, encode};
-use rand::{RngExt, seq::IndexedRandom};
 use simulation::{Simulation, parse_node_index};
 
 const NETWORK_SIZE: usize = 32;
@@ -384,12 +384,18 @@ fn mutated_frames_cause_no_panic_and_no_wrong_payload() {
         broadcast_message(&mut simulation, 0, ConsensusMessage::Attestation(attestation));
         broadcast_message(&mut simulation, 0, ConsensusMessage::Block(create_block(2, body.clone(), &[])));
         samples.extend(spread_block(&mut simulation, &transactions, SECOND).frames);
+        fuzz_decoder("frame", Format::Binary, &Vec::from_iter(samples.iter().map(encode)), |bytes| {
+            let Ok(encoding) = borsh::from_slice::<Frame>(bytes).map(|frame| encode(&frame)) else { return false };
+            assert_eq!(encode(&borsh::from_slice::<Frame>(&encoding).unwrap()), encoding);
+            true
+        });
 
-        let Simulation { nodes, rng, now, .. } = &mut simulation;
+        let (mut mutator, round_count) = (Mutator::new(0), get_iteration_count());
+        let Simulation { nodes, now, .. } = &mut simulation;
         let protocol = &mut nodes[1].protocol;
         let block = create_block(1, BlockBody::default(), &transactions);
         let mut completion_count = 0;
-        for round in 0..4000 {
+        for round in 0..round_count {
             // Each round starts with empty caches, full rate limits and a new fetch.
             *now += 60 * SECOND;
             protocol.set_time(*now);
@@ -398,9 +404,8 @@ fn mutated_frames_cause_no_panic_and_no_wrong_payload() {
             let peer = protocol.list_peers()[0].id;
             for sample in &samples {
                 let mut bytes = encode(sample);
-                while rng.random_bool(0.4) {
-                    let index = rng.random_range(..bytes.len());
-                    bytes[index] = *[0, 1, 0x7f, 0xff, rng.random()].choose(rng).unwrap();
+                if mutator.choose_index(5) < 2 {
+                    bytes = mutator.mutate_input(Format::Binary, &bytes);
                 }
                 if let Ok(frame) = borsh::from_slice(&bytes) {
                     protocol.handle_frame(peer, frame);
@@ -414,6 +419,6 @@ fn mutated_frames_cause_no_panic_and_no_wrong_payload() {
                 }
             }
         }
-        assert!((1..4000).contains(&completion_count));
+        assert!((1..round_count).contains(&completion_count));
     }
 }

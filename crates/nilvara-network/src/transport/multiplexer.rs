@@ -143,6 +143,16 @@ mod tests {
     }
 
     #[test]
+    fn mutated_records_cause_no_panic() {
+        let (mut multiplexer, mut buffer) = (Multiplexer::default(), vec![0; MAX_RECORD_BYTES]);
+        assert!(multiplexer.push_frame(&create_response(9)) && multiplexer.push_frame(&create_response(0)));
+        let length = multiplexer.pop_record(&mut buffer);
+        nilvara_fuzz::fuzz_decoder("record", nilvara_fuzz::Format::Binary, &[&buffer[..length]], |record| {
+            Demultiplexer::default().push_record(Channel::Bulk, record, &mut Vec::new()).is_ok()
+        });
+    }
+
+    #[test]
     fn invalid_framing_is_fatal_and_an_invalid_frame_is_not() {
         let push_record = |record: &[u8]| {
             let mut frames = Vec::new();

@@ -3,6 +3,7 @@
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
 use futures::StreamExt;
+use nilvara_fuzz::{Format, decode_canonical, fuzz_decoder};
 use nilvara_ledger::{Ledger, MempoolLimits, Selection};
 use nilvara_storage::{SnapshotMetadata, Store, StoreOptions, StoreReader};
 use nilvara_types::*;
@@ -215,4 +216,20 @@ fn requests_outside_the_history_are_answered_with_none() {
             assert_eq!(answer_request(&fixture.store, EPOCH_LENGTH, request).unwrap(), [0], "{request:?}");
         }
     }
+}
+
+#[test]
+fn every_decodable_request_gets_a_response() {
+    let fixture = create_fixture();
+    let samples = [
+        Request::Status,
+        Request::Proof { height: 1 },
+        Request::BlockPiece { height: 1, offset: 9 },
+        Request::EpochProof { epoch: 0 },
+        Request::Snapshot { height: SNAPSHOT_HEIGHT },
+        Request::SnapshotChunk { height: SNAPSHOT_HEIGHT, index: 1 },
+    ];
+    fuzz_decoder("sync request", Format::Binary, &samples.map(|request| encode(&request)), |bytes| {
+        decode_canonical(bytes).map(|request| answer_request(&fixture.store, EPOCH_LENGTH, request).unwrap()).is_some()
+    });
 }

@@ -1,0 +1,101 @@
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_client::Receipt;
+use nilvara_consensus::finality::SigningRecord;
+use nilvara_fuzz::{Format, decode_canonical, fuzz_decoder};
+use nilvara_ledger::{Ledger, MempoolLimits, Origin, Selection, SnapshotImporter, SnapshotManifest};
+use nilvara_network::{Preamble, parse_preamble};
+use nilvara_types::*;
+use serde_json::Value;
+
+use crate::{read_genesis_vector, read_vector};
+
+fn fuzz_type<T: BorshSerialize + BorshDeserialize>(samples: &[T], mut check_value: impl FnMut(T) -> bool) {
+    let samples: Vec<_> = samples.iter().map(encode).collect();
+    let name = std::any::type_name::<T>();
+    fuzz_decoder(name, Format::Binary, &samples, |bytes| decode_canonical(bytes).is_some_and(&mut check_value));
+}
+
+fn list_transactions() -> Vec<Transaction> {
+    let texts = read_vector::<Vec<Value>>("/transactions").into_iter().map(|vector| vector["encoding"].clone());
+    let decode_text = |text: Value| decode_canonical(&hex::decode(text.as_str().unwrap()).unwrap()).unwrap();
+    texts.chain([read_vector("/acceptance")]).map(decode_text).collect()
+}
+
+/// Returns a ledger in which each sender of `transactions` holds every asset.
+fn create_ledger(mut genesis: Genesis, transactions: &[Transaction]) -> Ledger {
+    let list_balances = |account| (0..3).map(move |asset| OpeningBalance { account, asset, amount: 1 << 56 });
+    let balances: Vec<_> = transactions.iter().flat_map(|sample| list_balances(sample.body().sender)).collect();
+    genesis.opening_balances_hash = compute_opening_balances_hash(&balances);
+    Ledger::from_genesis(genesis.into(), &balances, MempoolLimits::default()).unwrap()
+}
+
+#[test]
+fn mutated_transactions_never_verify_and_execute_without_panic() {
+    let (genesis, samples) = (read_genesis_vector(), list_transactions());
+    fuzz_type(&samples, |transaction| {
+        let is_valid = verify_transactions(&genesis.compute_network_id(), std::slice::from_ref(&transaction));
+        assert_eq!(is_valid, samples.contains(&transaction));
+        // The ledger verifies no signature, so this is what a sender can do with its own key.
+        let (mut ledger, transactions) = (create_ledger(genesis.clone(), &samples), [transaction]);
+        ledger.admit(&transactions, Origin::Local, Default::default());
+        let selections = [Selection::Given(&transactions), Selection::Mempool { arrived_by: Default::default() }];
+        for selection in selections {
+            ledger.build_payload(ledger.final_hash(), 1, &[], selection).unwrap();
+        }
+        true
+    });
+}
+
+#[test]
+fn mutated_epoch_proofs_never_verify() {
+    let receipts: Vec<Receipt> = read_vector("/receipts");
+    let sample = receipts.into_iter().flat_map(|receipt| receipt.epoch_proofs).next().unwrap().0;
+    let checkpoint = Checkpoint::from_genesis(&read_genesis_vector());
+    fuzz_type(&[(checkpoint.clone(), sample.clone())], |(other_checkpoint, proof)| {
+        assert_eq!(checkpoint.verify_epoch(&proof).is_ok(), proof == sample);
+        other_checkpoint.verify_epoch(&proof).is_ok()
+    });
+}
+
+#[test]
+fn executed_blocks_have_one_encoding() {
+    let block = Arc::new(read_genesis_vector().build_block());
+    let rejections = Rejections(vec![(1, RejectionReason::Expired)]);
+    fuzz_type(&[ExecutedBlock { block, payload: list_transactions().into(), rejections }], |_| true);
+}
+
+#[test]
+fn signing_records_and_preambles_have_one_encoding() {
+    let certificate = Some(read_vector::<Receipt>("/receipts/0").proof.finality.0.certificate);
+    let sample = SigningRecord { certificate, ..SigningRecord::default() }.encode();
+    fuzz_decoder("signing record", Format::Binary, &[sample], |bytes| {
+        SigningRecord::decode(bytes).map(|record| assert!(bytes.is_empty() || record.encode() == bytes)).is_ok()
+    });
+    let sample = Preamble { network_id: Hash::ZERO, advertised_address: Some("peer.invalid:7421".into()) }.to_bytes();
+    fuzz_decoder("preamble", Format::Binary, &[sample], |bytes| {
+        let parsed = parse_preamble(bytes).ok().flatten();
+        parsed.map(|(preamble, length)| assert_eq!(preamble.to_bytes(), bytes[..length])).is_some()
+    });
+}
+
+/// The hashes are recomputed after each mutation, which would otherwise never reach the decoder.
+#[test]
+fn mutated_ledger_snapshots_are_refused_or_usable() {
+    let (genesis, transactions) = (Arc::new(read_genesis_vector()), list_transactions());
+    let export = create_ledger((*genesis).clone(), &transactions).export_snapshot();
+    let manifest = SnapshotManifest { chunk_hashes: Vec::new(), ..*export.manifest() };
+    fuzz_type(&[(manifest, export.into_chunks().collect::<Vec<_>>())], |(mut manifest, chunks)| {
+        manifest.chunk_hashes = chunks.iter().map(|chunk| Hash::compute_raw(Domain::LedgerChunk, chunk)).collect();
+        let mut header = BlockHeader::default();
+        header.payload.state_root = Some(manifest.compute_root());
+        let Ok(mut importer) = SnapshotImporter::new(&header, manifest.clone()) else { return false };
+        chunks.iter().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, chunk).unwrap());
+        let Ok(mut ledger) = Ledger::from_snapshot(genesis.clone(), importer, MempoolLimits::default()) else {
+            return false;
+        };
+        assert!(ledger.export_snapshot().into_chunks().eq(chunks));
+        ledger.build_payload(ledger.final_hash(), 1, &[], Selection::Given(&transactions)).is_ok()
+    });
+}
