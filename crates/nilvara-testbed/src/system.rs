@@ -1,4 +1,4 @@
-//! Durable file replacement, resource limits and the wall clock.
+//! Durable file replacement, the core count and the wall clock.
 
 use std::{
     fs::{self, File},
@@ -7,7 +7,6 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 /// Replaces `path` so that a reader, also after a power loss, finds either the old or the new content.
 pub(crate) fn write_atomically(path: &Path, content: impl AsRef<[u8]>) -> Result<()> {
@@ -23,14 +22,6 @@ pub(crate) fn rename_durably(source: &Path, destination: &Path) -> Result<()> {
         File::open(destination.with_file_name("."))?.sync_all()
     };
     rename().with_context(|| format!("cannot write {}", destination.display()))
-}
-
-/// Raises the open file limit to its maximum: the usual 1,024 is too low for the sockets of 50 nodes.
-pub(crate) fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        eprintln!("warning: cannot raise the open file limit: {error}");
-    }
 }
 
 pub(crate) fn get_unix_time() -> Duration {

@@ -38,6 +38,11 @@ use crate::outcome::UnresolvedOutcome;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// The usual limit of 1,024 is below a node's connection limit, and below the sockets of a devnet with 50 nodes.
+const OPEN_FILE_LIMIT: u64 = 1 << 20;
+/// What a shell reports for a process that SIGPIPE has ended.
+const CLOSED_PIPE_EXIT_CODE: i32 = 141;
+
 /// A permissionless settlement ledger on parallel proof-of-work.
 #[derive(Parser)]
 #[command(version)]
@@ -90,6 +95,7 @@ enum Command {
 }
 
 fn run_command(command: Command) -> anyhow::Result<()> {
+    rlimit::increase_nofile_limit(OPEN_FILE_LIMIT)?;
     match command {
         Command::Node(arguments) => commands::node::run(arguments, Box::new(nilvara_node::create_honest_engine)),
         Command::Attacker(arguments) => commands::attacker::run(arguments),
@@ -113,7 +119,21 @@ fn run_command(command: Command) -> anyhow::Result<()> {
     }
 }
 
+/// Turns the panic of `print!` or `eprint!` on a closed pipe into a quiet exit. Restoring the default action of SIGPIPE
+/// would also let a closed socket end the process.
+fn install_closed_pipe_hook() {
+    let default_hook = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |info| {
+        let message = info.payload_as_str().unwrap_or_default();
+        if message.starts_with("failed printing to") && message.contains("Broken pipe") {
+            std::process::exit(CLOSED_PIPE_EXIT_CODE);
+        }
+        default_hook(info);
+    }));
+}
+
 fn main() -> ExitCode {
+    install_closed_pipe_hook();
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

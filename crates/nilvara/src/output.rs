@@ -1,7 +1,5 @@
 //! The results of commands, as text or as one line of JSON.
 
-use std::io::Write;
-
 use anyhow::Result;
 use nilvara_api::TransactionStatus;
 use nilvara_types::{Amount, Genesis};
@@ -17,7 +15,8 @@ pub struct Output {
 impl Output {
     pub fn print_result(self, value: &impl Serialize, text: &str) -> Result<()> {
         let line = if self.json { &serde_json::to_string(value)? } else { text };
-        Ok(writeln!(std::io::stdout(), "{line}")?)
+        println!("{line}");
+        Ok(())
     }
 }
 

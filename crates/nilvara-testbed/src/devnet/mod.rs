@@ -26,7 +26,6 @@ use crate::{
     Fault, Manifest, NetworkState,
     manifest::{FAULT_LOG_FILE, GENESIS_FILE, LOCK_FILE, MANIFEST_FILE, MANIFEST_VERSION},
     proxy::{Proxy, Route},
-    system::raise_open_file_limit,
 };
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
@@ -63,7 +62,6 @@ impl Devnet {
     fn prepare(binary: &Path, options: &DevnetOptions) -> Result<Self> {
         options.check_ranges()?;
         options::apply_assignments(NodeConfig::default(), &options.config_overrides)?;
-        raise_open_file_limit();
         let directory = fs::create_dir_all(&options.directory)
             .and_then(|()| options.directory.canonicalize())
             .with_context(|| format!("cannot create the directory {}", options.directory.display()))?;

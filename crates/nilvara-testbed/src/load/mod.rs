@@ -42,7 +42,7 @@ use tokio::{
 };
 use tracker::Tracker;
 
-use crate::{Manifest, system::raise_open_file_limit};
+use crate::Manifest;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RESEND_SCAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -105,7 +105,6 @@ impl Run {
 /// Sends the load and waits for its outcomes. If `interruption` completes first, reports what has happened so far.
 pub async fn run_load(options: &LoadOptions, interruption: impl Future<Output = ()>) -> Result<LoadReport> {
     options.check_ranges()?;
-    raise_open_file_limit();
     let manifest = Manifest::read(&options.directory)?;
     let (mut interruption, mut tasks) = (pin!(interruption), JoinSet::new());
     let (run, workload) = tokio::select! {

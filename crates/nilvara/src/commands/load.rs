@@ -1,8 +1,6 @@
 //! `nilvara load`.
 
-use std::io::Write;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use nilvara_testbed::{LoadOptions, run_load};
 
 use crate::shutdown::listen_for_shutdown;
@@ -20,7 +18,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let report = run_load(&arguments.options, listen_for_shutdown()?).await?;
     let text = if arguments.json { serde_json::to_string(&report)? + "\n" } else { report.to_string() };
-    std::io::stdout().write_all(text.as_bytes()).context("cannot print the report")?;
+    print!("{text}");
     let conflict_count = report.conflicting_block_count;
     ensure!(conflict_count == 0, "honest nodes reported {conflict_count} conflicting final blocks");
     Ok(())

@@ -20,8 +20,8 @@ pub fn run(arguments: Arguments, create_engine: EngineFactory) -> anyhow::Result
         .with_max_level(arguments.log_level)
         .with_writer(std::io::stderr)
         .with_ansi(std::io::stderr().is_terminal())
+        // A log that cannot be written must not stop the node.
+        .log_internal_errors(false)
         .init();
-    // The default limit of 1,024 descriptors is below the API's connection limit.
-    rlimit::increase_nofile_limit(1 << 16)?;
     nilvara_node::run_node(NodeConfig::read(&arguments.config)?, create_engine)
 }

@@ -47,6 +47,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let format = arguments.references.to_format();
     match output_file {
         Some(file) => file.replace_content(|output| statement.write_csv(output, format)),
-        None => statement.write_csv(std::io::stdout().lock(), format),
+        None => {
+            let mut bytes = Vec::new();
+            statement.write_csv(&mut bytes, format)?;
+            print!("{}", str::from_utf8(&bytes)?);
+            Ok(())
+        }
     }
 }

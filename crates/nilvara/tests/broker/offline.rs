@@ -58,3 +58,17 @@ async fn genesis_reads_a_spreadsheet_export_like_a_clean_file_and_names_errors()
     }
     assert!(!directory.path().join("genesis.json").exists());
 }
+
+#[test]
+fn a_closed_pipe_ends_a_command_quietly() {
+    let directory = tempfile::tempdir().unwrap();
+    for arguments in ["risk --rule margin", "key generate new.key"] {
+        let (reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        // Unlike closing, this also takes effect while another test's child process holds a copy of `reader`.
+        reader.shutdown(std::net::Shutdown::Both).unwrap();
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_nilvara"));
+        command.args(arguments.split(' ')).current_dir(&directory).stdout(std::os::fd::OwnedFd::from(writer));
+        let output = command.output().unwrap();
+        assert_eq!((output.status.code(), str::from_utf8(&output.stderr)), (Some(141), Ok("")), "{arguments}");
+    }
+}
