@@ -72,6 +72,7 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
     let (signing, traffic, mempool) = (&status.signing, network.get_statistics(), context.ledger.get_mempool_usage());
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let rival_count = status.blocks.iter().filter(|block| !block.is_on_best_chain).count();
+    let file_system = rustix::fs::statvfs(&context.config.data_directory);
     let gauges = [
         (
             "process_resident_memory_bytes",
@@ -94,6 +95,17 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
             signing.participating_weight_share,
         ),
         ("nilvara_late_weight_ratio", "Share of the weight beyond the delay bound", signing.late_weight_share),
+        (
+            "nilvara_measured_delay_seconds",
+            "Delay within which two thirds of the weight arrive, or NaN if they do not",
+            signing.measured_delay.map_or(f64::NAN, |delay| delay.as_secs_f64()),
+        ),
+        ("nilvara_delay_bound_seconds", "The delay bound", context.genesis.parameters.delay_bound_ms as f64 / 1000.0),
+        (
+            "nilvara_disk_available_bytes",
+            "Free space in the file system of the data directory",
+            file_system.map_or(f64::NAN, |usage| usage.f_bavail as f64 * usage.f_frsize as f64),
+        ),
         ("nilvara_pending_transactions", "Admitted transactions that are not final", mempool.pending_count as f64),
         ("nilvara_waiting_transactions", "Admitted transactions that no block contains", mempool.waiting_count as f64),
         (

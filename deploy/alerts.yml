@@ -1,0 +1,53 @@
+# Prometheus alert rules for a scrape job named `nilvara`. docs/operations.md gives the action for each.
+groups:
+  - name: nilvara
+    rules:
+      - alert: NilvaraHalted
+        expr: nilvara_halted == 1
+        labels: {severity: critical}
+        annotations: {summary: "Two commit certificates conflict; stop acting on outcomes"}
+      - alert: NilvaraNodeDown
+        expr: up{job="nilvara"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The node does not answer"}
+      - alert: NilvaraFinalityWithheld
+        expr: max without (reason) (nilvara_finality_withheld) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Transfers stay pending; /v1/ready gives the reason"}
+      - alert: NilvaraLowParticipation
+        expr: nilvara_participating_weight_ratio < 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Over a fifth of the signer weight is absent; finality stops at a third"}
+      - alert: NilvaraLateSigners
+        expr: nilvara_late_weight_ratio > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Signers exceed the delay bound; check the clock and the network"}
+      - alert: NilvaraNotSigning
+        expr: nilvara_signing == 0 and nilvara_own_weight_ratio > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node has signer weight and does not sign"}
+      - alert: NilvaraSlowBlocks
+        expr: histogram_quantile(0.9, rate(nilvara_block_delay_seconds_bucket[5m])) > nilvara_delay_bound_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Blocks take longer than the delay bound, on which vote_risk rests"}
+      - alert: NilvaraFewPeers
+        expr: nilvara_peers < 2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The node has fewer than two peers"}
+      - alert: NilvaraMempoolNearlyFull
+        expr: nilvara_mempool_usage_ratio > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Clients are about to get HTTP 429"}
+      - alert: NilvaraLowDiskSpace
+        expr: nilvara_disk_available_bytes < 50e9
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Under 50 GB is free; an index merge needs up to 35 GB"}
