@@ -2,7 +2,9 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use nilvara_types::{Amount, AssetId, Genesis, LaneKey, NATIVE_ASSET, PublicKey, Transaction, TransactionId};
+use nilvara_types::{
+    Amount, AssetId, Genesis, LaneKey, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, TransactionId,
+};
 use parking_lot::RwLock;
 
 use crate::{
@@ -45,6 +47,21 @@ impl LedgerReader {
         account.balances.sort_unstable();
         account.next_sequences.sort_unstable();
         account
+    }
+
+    /// Returns every positive final balance, by ascending account and asset. Blocks the ledger while it copies them.
+    pub fn list_balances(&self) -> Vec<OpeningBalance> {
+        let tables = self.tables.read();
+        let mut balances = Vec::new();
+        for cell in tables.cells.iter().filter(|cell| cell.final_value > 0) {
+            if let Field::Balance(asset) = cell.key.field {
+                let account = tables.accounts[cell.key.account as usize].key;
+                balances.push(OpeningBalance { account, asset, amount: cell.final_value });
+            }
+        }
+        drop(tables);
+        balances.sort_unstable_by_key(|balance| (balance.account, balance.asset));
+        balances
     }
 
     /// Returns the lowest sequence of a lane that no final block has consumed.

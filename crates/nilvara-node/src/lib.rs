@@ -10,11 +10,13 @@ mod recovery;
 mod runtime;
 mod snapshots;
 mod storage_worker;
+mod successor;
 mod sync;
 mod verifier;
 
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use runtime::run_node;
+pub use successor::{RetirementReport, StoppedNode, Successor};
 
 /// Creates the consensus participant, at start-up and again after the node has installed a snapshot.
 pub type EngineFactory = Box<dyn Fn(EngineSetup, Now) -> anyhow::Result<Box<dyn Engine>> + Send>;

@@ -29,6 +29,7 @@ use crate::{
     ledger_worker::LedgerWorker,
     recovery::recover_state,
     storage_worker::{StorageTask, StorageWorker},
+    successor::RETIRED_EPOCH,
     sync::{self, IncomingRequest},
     verifier::{Submission, Submitter, VerifierQueue, run_verifier},
 };
@@ -80,7 +81,10 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
     let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), StoreOptions::default())?;
-    recovered.signing_state.as_deref().map(SigningRecord::decode).transpose()?;
+    let signing_record = recovered.signing_state.as_deref().map(SigningRecord::decode).transpose()?;
+    if signing_record.is_some_and(|record| record.state.epoch == RETIRED_EPOCH) {
+        tracing::warn!("the key has retired from this network; the node serves its history and signs no block");
+    }
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let (final_height, final_hash) = (state.ledger.final_height(), state.ledger.final_hash());
     drop(recovered.tentative_blocks);
@@ -115,6 +119,9 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
         config,
     });
     let config = &context.config;
+    if context.lacks_checkpoint.load(Ordering::Relaxed) {
+        tracing::warn!("syncing until a peer has an epoch whose boundary hash equals consensus.checkpoint");
+    }
     state.inputs.into_iter().for_each(|input| context.send_input(input));
 
     let network_setup = NetworkSetup {

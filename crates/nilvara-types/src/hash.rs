@@ -36,6 +36,7 @@ pub enum Domain {
     Checkpoint = 22,
     LedgerChunk = 23,
     Heartbeat = 30,
+    RetirementReport = 31,
     BulkPaymentLane = 40,
 }
 

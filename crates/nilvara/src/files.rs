@@ -19,16 +19,20 @@ pub fn read_versioned_file<T: VersionedFile>(path: &Path) -> Result<T> {
     read_file().with_context(|| path.display().to_string())
 }
 
-/// Creates `path` atomically and durably. Never replaces a file, which could be a key or a signed offer.
 pub fn create_versioned_file(path: &Path, content: &impl VersionedFile) -> Result<()> {
-    let create_file = || -> Result<()> {
+    create_file(path, content.to_json().as_bytes())
+}
+
+/// Creates `path` atomically and durably. Never replaces a file, which could be a key or a signed offer.
+pub fn create_file(path: &Path, content: &[u8]) -> Result<()> {
+    let write_file = || -> Result<()> {
         let path = std::path::absolute(path)?;
         let directory = path.parent().context("the path has no parent directory")?;
         let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?;
-        file.write_all(content.to_json().as_bytes())?;
+        file.write_all(content)?;
         file.as_file().sync_all()?;
         file.persist_noclobber(&path).map_err(|failure| failure.error)?;
         Ok(File::open(directory)?.sync_all()?)
     };
-    create_file().with_context(|| format!("cannot create {}", path.display()))
+    write_file().with_context(|| format!("cannot create {}", path.display()))
 }

@@ -20,6 +20,7 @@ mod commands {
     pub mod simulate;
     pub mod statement;
     pub mod status;
+    pub mod successor;
     pub mod transfer;
 }
 mod csv_output;
@@ -64,6 +65,8 @@ enum Command {
     Key(commands::key::Arguments),
     /// Creates the genesis file of a new network.
     Genesis(commands::genesis::Arguments),
+    /// Replaces a network that has permanently lost a third of its signer weight.
+    Successor(commands::successor::Arguments),
     /// Sends one transfer, and waits until it is final.
     Transfer(commands::transfer::Arguments),
     /// Pays the rows of a CSV file, each at most once.
@@ -102,6 +105,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Key(arguments) => commands::key::run(arguments),
         Command::Genesis(arguments) => commands::genesis::run(arguments),
+        Command::Successor(arguments) => commands::successor::run(arguments),
         Command::Transfer(arguments) => commands::transfer::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),

@@ -30,7 +30,7 @@ const SYNCING_HEIGHT_COUNT: usize = 12;
 const MAX_FAILED_REPLAYS: u32 = 5;
 
 /// Returns the checkpoint of `epoch`, whose predecessor the store has closed.
-fn read_checkpoint(genesis: &Genesis, store: &StoreReader, epoch: u64) -> anyhow::Result<Checkpoint> {
+pub fn read_checkpoint(genesis: &Genesis, store: &StoreReader, epoch: u64) -> anyhow::Result<Checkpoint> {
     let first_checkpoint = Checkpoint::from_genesis(genesis);
     let Some(closed_epoch) = epoch.checked_sub(1) else { return Ok(first_checkpoint) };
     let proof = store

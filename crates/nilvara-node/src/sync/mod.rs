@@ -13,6 +13,6 @@ mod snapshot;
 mod tests;
 
 pub use blocks::FinalBatch;
-pub use follower::{follow_peers, lacks_checkpoint};
+pub use follower::{follow_peers, lacks_checkpoint, read_checkpoint};
 pub use server::{IncomingRequest, serve_requests};
 pub use snapshot::VerifiedSnapshot;

@@ -2,6 +2,7 @@
 
 mod offline;
 mod on_devnet;
+mod successor;
 
 use std::path::Path;
 

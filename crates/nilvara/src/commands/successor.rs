@@ -1,0 +1,145 @@
+//! `nilvara successor`.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use nilvara_api::{Reason, Status};
+use nilvara_config::{NodeConfig, write_genesis};
+use nilvara_node::{RetirementReport, StoppedNode, Successor};
+use nilvara_storage::initialize_signing_state;
+use nilvara_types::ExecutedBlock;
+use serde_json::json;
+
+use crate::{
+    files::create_file,
+    output::{Output, format_fields},
+};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Permanently ends a stopped node's signing on the old network, and writes its report for the other survivors.
+    Retire {
+        /// The node's configuration file.
+        #[arg(long)]
+        config: PathBuf,
+        /// The report file to create.
+        #[arg(long = "output", value_name = "FILE")]
+        report_file: PathBuf,
+    },
+    /// Derives the successor network from a stopped node's state and the survivors' reports.
+    Create(CreateArguments),
+}
+
+#[derive(clap::Args)]
+struct CreateArguments {
+    /// The node's configuration file.
+    #[arg(long)]
+    config: PathBuf,
+    /// The directory to create, with the new genesis, configuration and data directory.
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    /// Accepts reports with under a third of the weight. Off because transfers that a lost node reported final may then
+    /// be missing. Use it only if no further report can be had. See journal/successor-network.md.
+    #[arg(long)]
+    allow_lost_finality: bool,
+    /// The report of every survivor. Their keys become the founders.
+    #[arg(required = true, value_name = "REPORT")]
+    report_files: Vec<PathBuf>,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    match arguments.command {
+        Command::Retire { config, report_file } => retire_node(&config, &report_file, arguments.output),
+        Command::Create(create_arguments) => create_successor(&create_arguments, arguments.output),
+    }
+}
+
+fn retire_node(config_file: &Path, report_file: &Path, output: Output) -> Result<()> {
+    let mut node = StoppedNode::open(NodeConfig::read(config_file)?)?;
+    let report = node.retire_key()?;
+    create_file(report_file, &report.encode_signed(&node.key))?;
+    let RetirementReport { signer, final_height, .. } = report;
+    let certified_height = final_height + report.blocks.len() as u64;
+    output.print_result(
+        &json!({ "signer": signer, "final_height": final_height, "certified_height": certified_height }),
+        &format_fields(&[
+            ("Retired signer", signer.to_string()),
+            ("Final height", final_height.to_string()),
+            ("Certified height", certified_height.to_string()),
+        ]),
+    )
+}
+
+fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
+    let read_report = |path: &PathBuf| RetirementReport::decode_signed(&fs::read(path)?);
+    let reports: Vec<_> = (arguments.report_files.iter())
+        .map(|path| read_report(path).with_context(|| path.display().to_string()))
+        .collect::<Result<_>>()?;
+    let node = StoppedNode::open(NodeConfig::read(&arguments.config)?)?;
+    let successor = node.derive_successor(&reports)?;
+    let Successor { genesis, last_header, weight_share, .. } = &successor;
+    let share_text = format!("{:.1}% of the signer weight", weight_share * 100.0);
+    ensure!(
+        weight_share * 3.0 >= 1.0 || arguments.allow_lost_finality,
+        "the reports have {share_text}, expected at least a third; add reports, or see --allow-lost-finality"
+    );
+    let directory = &arguments.output_directory;
+    write_successor(directory, &node, &successor).with_context(|| format!("cannot create {}", directory.display()))?;
+
+    let (network_id, last_hash) = (genesis.compute_network_id(), last_header.compute_hash());
+    let outcome_count: usize = successor.adopted_blocks.iter().map(|executed| executed.payload.len()).sum();
+    let result = json!({
+        "network_id": network_id,
+        "last_height": last_header.height,
+        "last_hash": last_hash,
+        "founder_count": genesis.founders.len(),
+        "weight_share": weight_share,
+        "outcome_count": outcome_count,
+    });
+    let text = format_fields(&[
+        ("New network id", network_id.to_string()),
+        ("Last old block", format!("height {} ({last_hash})", last_header.height)),
+        ("Founders", format!("{}, with {share_text}", genesis.founders.len())),
+        ("Rows in outcomes.csv", outcome_count.to_string()),
+    ]);
+    output.print_result(&result, &text)
+}
+
+fn write_successor(directory: &Path, node: &StoppedNode, successor: &Successor) -> Result<()> {
+    let mut config = NodeConfig {
+        genesis_file: "genesis.json".into(),
+        key_file: node.config.key_file.canonicalize()?,
+        data_directory: "data".into(),
+        ..node.config.clone()
+    };
+    config.consensus.checkpoint = None;
+    fs::create_dir(directory)?;
+    write_genesis(&directory.join(&config.genesis_file), &successor.genesis, &successor.balances)?;
+    create_file(&directory.join("outcomes.csv"), format_outcomes(&successor.adopted_blocks).as_bytes())?;
+    initialize_signing_state(&directory.join(&config.data_directory), &node.key.public_key())?;
+    Ok(config.write(&directory.join("node.toml"))?)
+}
+
+fn format_outcomes(blocks: &[ExecutedBlock]) -> String {
+    let mut text = String::from("id,height,index,status,reason\n");
+    for ExecutedBlock { block, payload, rejections } in blocks {
+        for (index, transaction) in (0..).zip(payload.iter()) {
+            let rejection = rejections.find_reason(index);
+            let status = Status::from_rejection(rejection);
+            let reason = rejection.map(|reason| Reason::from(reason).to_string()).unwrap_or_default();
+            text += &format!("{},{},{index},{status},{reason}\n", transaction.id(), block.height());
+        }
+    }
+    text
+}

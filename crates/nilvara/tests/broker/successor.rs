@@ -1,0 +1,144 @@
+//! Half of the signers are lost just after they have reported a block final that no survivor has finalized.
+
+use std::{fs, path::Path, time::Duration};
+
+use nilvara_api::Status;
+use nilvara_client::{Client, NodeClient};
+use nilvara_config::NodeConfig;
+use nilvara_testbed::{AccountSet, Devnet, DevnetOptions, Fault, LoadOptions, run_load};
+use serde_json::Value;
+use tokio::{process::Command, time::sleep};
+
+use crate::run_command;
+
+const SURVIVORS: [usize; 2] = [0, 1];
+/// Widens the interval between a block's prepare certificate and its commit certificate.
+const LINK_DELAY: Duration = Duration::from_millis(500);
+const TEST_TIMEOUT: Duration = Duration::from_secs(400);
+
+/// Copies a node's data directory to `name`, and writes `name.toml`. The copy of a paused node is what a crash leaves.
+async fn copy_node(directory: &Path, devnet: &Devnet, index: usize, name: &str) {
+    let mut config = NodeConfig::read(&devnet.manifest().nodes[index].config_file).unwrap();
+    let source = std::mem::replace(&mut config.data_directory, directory.join(name));
+    assert!(Command::new("cp").arg("-R").args([&source, &config.data_directory]).status().await.unwrap().success());
+    config.write(&directory.join(format!("{name}.toml"))).unwrap();
+}
+
+/// Retires a copy of each paused survivor, and returns the (final height, certified height) of each.
+async fn retire_copies(directory: &Path, devnet: &Devnet) -> Vec<(u64, u64)> {
+    let mut heights = Vec::new();
+    for index in SURVIVORS {
+        copy_node(directory, devnet, index, &index.to_string()).await;
+        let arguments = format!("successor retire --config {index}.toml --output {index}.report --json");
+        let result = run_command(directory, &arguments).await.parse_json(0);
+        heights.push((result["final_height"].as_u64().unwrap(), result["certified_height"].as_u64().unwrap()));
+    }
+    heights
+}
+
+/// Pauses the survivors after they have sent a commit and before they have received one. Returns the directory of
+/// their retired copies, and their final height.
+async fn pause_before_finalization(devnet: &Devnet, lost_node: &NodeClient) -> (tempfile::TempDir, u64) {
+    let survivor = devnet.create_client(0).unwrap();
+    loop {
+        let view = survivor.get_consensus().await.unwrap();
+        sleep(LINK_DELAY / 10).await;
+        if view.root_height <= view.status.final_height {
+            continue;
+        }
+        SURVIVORS.iter().for_each(|&index| devnet.pause_node(index).unwrap());
+        sleep(2 * LINK_DELAY).await;
+        let directory = tempfile::tempdir().unwrap();
+        let heights = retire_copies(directory.path(), devnet).await;
+        let (final_height, lost_height) = (heights[0].0, lost_node.get_status().await.unwrap().final_height);
+        let has_transactions = !lost_node.get_executed_block(lost_height).await.unwrap().payload.is_empty();
+        if final_height < lost_height && heights == [(final_height, lost_height); 2] && has_transactions {
+            return (directory, final_height);
+        }
+        SURVIVORS.iter().for_each(|&index| devnet.resume_node(index).unwrap());
+    }
+}
+
+async fn send_transfer(directory: &Path, accounts: &AccountSet) -> Value {
+    let arguments = "transfer --devnet devnet --key devnet/account-keys/0.key --amount 5 --asset NIL --json";
+    let arguments = format!("{arguments} --timeout 5m --to {}", accounts.accounts[1].address);
+    run_command(directory, &arguments).await.parse_json(0)
+}
+
+async fn check_recovery(directory: &Path) {
+    let options = DevnetOptions { account_count: 8, ..DevnetOptions::new(directory.join("devnet"), 4) };
+    let mut devnet = Devnet::start(Path::new(env!("CARGO_BIN_EXE_nilvara")), &options).await.unwrap();
+    let (accounts, lost_node) = (AccountSet::read(devnet.directory()).unwrap(), devnet.create_client(2).unwrap());
+    devnet.pause_node(0).unwrap();
+    copy_node(directory, &devnet, 0, "lagging").await;
+    devnet.resume_node(0).unwrap();
+    let old_outcome = send_transfer(directory, &accounts).await;
+    let old_id = old_outcome["id"].as_str().unwrap();
+    let arguments = format!("receipt get {old_id} --devnet devnet --output receipt.json --json");
+    let receipt_summary = run_command(directory, &arguments).await.parse_json(0);
+
+    devnet.apply_fault(&Fault::Delay { duration: LINK_DELAY }).unwrap();
+    let load_options = LoadOptions::new(devnet.directory(), 20.0, TEST_TIMEOUT);
+    let (copies, final_height) = tokio::select! {
+        result = pause_before_finalization(&devnet, &lost_node) => result,
+        result = run_load(&load_options, std::future::pending()) => panic!("the load ended: {:?}", result.err()),
+    };
+    let lost_status = lost_node.get_status().await.unwrap();
+    let read_balances = async |client: &NodeClient| {
+        let queries =
+            accounts.accounts.iter().map(async |entry| client.get_account(&entry.address).await.unwrap().balances);
+        futures::future::join_all(queries).await
+    };
+    let expected_balances = read_balances(&lost_node).await;
+    let last_payload = lost_node.get_executed_block(lost_status.final_height).await.unwrap().payload;
+    let old_block = lost_node.get_executed_block(old_outcome["position"]["height"].as_u64().unwrap()).await.unwrap();
+    (0..4).for_each(|index| devnet.kill_node(index).unwrap());
+    devnet.apply_fault(&Fault::Heal).unwrap();
+
+    let create_successor = async |config: &str, output: &str, reports: &str| {
+        let arguments = format!("successor create --config {config} --output-directory {output} {reports} --json");
+        run_command(copies.path(), &arguments).await
+    };
+    let mut altered_report = fs::read(copies.path().join("1.report")).unwrap();
+    altered_report[1] ^= 1;
+    fs::write(copies.path().join("altered.report"), altered_report).unwrap();
+    fs::copy(directory.join("lagging.toml"), copies.path().join("lagging.toml")).unwrap();
+    for (config, reports, expected) in [
+        ("0.toml", "0.report 0.report", "25.0% of the signer weight"),
+        ("0.toml", "0.report altered.report", "the signature is invalid"),
+        ("lagging.toml", "0.report 1.report", &format!("its final height is {final_height}")),
+    ] {
+        create_successor(config, "refused", reports).await.assert_failure(expected);
+    }
+    let result = create_successor("0.toml", "next-0", "0.report 1.report").await.parse_json(0);
+    assert_eq!(create_successor("1.toml", "next-1", "1.report 0.report").await.parse_json(0), result);
+    assert_eq!(result["last_hash"], lost_status.final_hash.to_string());
+    let outcomes = fs::read_to_string(copies.path().join("next-0/outcomes.csv")).unwrap();
+    assert!(outcomes.contains(&format!("{},{},0,final,\n", last_payload[0].id(), lost_status.final_height)));
+
+    let _processes = SURVIVORS.map(|index| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_nilvara"));
+        command.args(["node", "--config", &format!("next-{index}/node.toml")]);
+        command.current_dir(copies.path()).kill_on_drop(true).spawn().unwrap()
+    });
+    let node = devnet.create_client(0).unwrap();
+    while !node.get_status().await.is_ok_and(|status| status.final_height > 0) {
+        sleep(LINK_DELAY).await;
+    }
+    assert_eq!(result["network_id"], node.get_status().await.unwrap().network_id.to_string());
+    assert_eq!(read_balances(&node).await, expected_balances);
+    let client = Client::connect([&devnet.manifest().nodes[0].api_url]).await.unwrap();
+    let replay_error = client.submit_transactions(&old_block.payload, TEST_TIMEOUT).await.unwrap_err();
+    assert!(replay_error.to_string().contains("signature"), "{replay_error}");
+    fs::rename(directory.join("devnet/genesis.json"), directory.join("old-genesis.json")).unwrap();
+    fs::copy(copies.path().join("next-0/genesis.json"), directory.join("devnet/genesis.json")).unwrap();
+    assert_eq!(send_transfer(directory, &accounts).await["status"], Status::Final.to_string());
+    let verification = run_command(directory, "receipt verify receipt.json --genesis old-genesis.json --json").await;
+    assert_eq!(verification.parse_json(0), receipt_summary);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_successor_keeps_a_block_that_only_lost_nodes_reported_final() {
+    let directory = tempfile::tempdir().unwrap();
+    tokio::time::timeout(TEST_TIMEOUT, check_recovery(directory.path())).await.unwrap();
+}
