@@ -29,7 +29,7 @@ mod outcome;
 mod output;
 mod shutdown;
 
-use std::process::ExitCode;
+use std::{io, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 
@@ -42,7 +42,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 /// The usual limit of 1,024 is below a node's connection limit, and below the sockets of a devnet with 50 nodes.
 const OPEN_FILE_LIMIT: u64 = 1 << 20;
 /// What a shell reports for a process that SIGPIPE has ended.
-const CLOSED_PIPE_EXIT_CODE: i32 = 141;
+const CLOSED_PIPE_EXIT_CODE: u8 = 141;
 
 /// A permissionless settlement ledger on parallel proof-of-work.
 #[derive(Parser)]
@@ -130,7 +130,7 @@ fn install_closed_pipe_hook() {
     std::panic::set_hook(Box::new(move |info| {
         let message = info.payload_as_str().unwrap_or_default();
         if message.starts_with("failed printing to") && message.contains("Broken pipe") {
-            std::process::exit(CLOSED_PIPE_EXIT_CODE);
+            std::process::exit(CLOSED_PIPE_EXIT_CODE.into());
         }
         default_hook(info);
     }));
@@ -140,6 +140,9 @@ fn main() -> ExitCode {
     install_closed_pipe_hook();
     match run_command(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => {
+            CLOSED_PIPE_EXIT_CODE.into()
+        }
         Err(error) => {
             eprintln!("error: {error:#}");
             if error.is::<UnresolvedOutcome>() { UnresolvedOutcome::EXIT_CODE.into() } else { ExitCode::FAILURE }

@@ -1,5 +1,7 @@
 //! The results of commands, as text or as one line of JSON.
 
+use std::io::Write;
+
 use anyhow::Result;
 use nilvara_api::TransactionStatus;
 use nilvara_types::{Amount, Genesis};
@@ -15,8 +17,7 @@ pub struct Output {
 impl Output {
     pub fn print_result(self, value: &impl Serialize, text: &str) -> Result<()> {
         let line = if self.json { &serde_json::to_string(value)? } else { text };
-        println!("{line}");
-        Ok(())
+        Ok(writeln!(std::io::stdout(), "{line}")?)
     }
 }
 
