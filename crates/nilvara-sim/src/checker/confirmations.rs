@@ -16,7 +16,11 @@ pub(crate) struct ConfirmationChecker {
     entries: Vec<Entry>,
     /// The confirmed blocks that are not reverted and have no such child.
     leaf_indexes: Vec<usize>,
+    /// The blocks from this index on were first seen after the last network fault.
+    first_covered_index: usize,
     pub confirmed_count: u64,
+    /// Reverted at a fork whose parent is older than a network fault, and so outside the assumptions of the bound.
+    pub uncovered_count: u64,
 }
 
 impl ConfirmationChecker {
@@ -25,13 +29,19 @@ impl ConfirmationChecker {
             indexes: HashMap::from_iter([(genesis, 0)]),
             entries: vec![Entry { is_confirmed: true, ..Entry::default() }],
             leaf_indexes: Vec::new(),
+            first_covered_index: 0,
             confirmed_count: 0,
+            uncovered_count: 0,
         }
     }
 
     /// Excludes the genesis block.
     pub fn count_blocks(&self) -> u64 {
         self.entries.len() as u64 - 1
+    }
+
+    pub fn record_network_fault(&mut self) {
+        self.first_covered_index = self.entries.len();
     }
 
     /// `parent` must have been recorded.
@@ -72,14 +82,16 @@ impl ConfirmationChecker {
         left
     }
 
-    /// Marks the confirmed blocks that conflict with `tip` as reverted. Returns how many had not been.
+    /// Marks the confirmed blocks that conflict with `tip` as reverted. Returns how many are new and covered.
     pub fn revert_conflicts(&mut self, tip: &Hash) -> u64 {
         let (tip_index, mut reverted_count) = (self.indexes[tip], 0);
         for position in 0..self.leaf_indexes.len() {
             let ancestor_index = self.find_common_ancestor(self.leaf_indexes[position], tip_index);
             while ancestor_index != tip_index && self.leaf_indexes[position] != ancestor_index {
                 let entry = &mut self.entries[self.leaf_indexes[position]];
-                reverted_count += u64::from(!std::mem::replace(&mut entry.is_reverted, true));
+                let is_covered = ancestor_index >= self.first_covered_index;
+                let count = if is_covered { &mut reverted_count } else { &mut self.uncovered_count };
+                *count += u64::from(!std::mem::replace(&mut entry.is_reverted, true));
                 self.leaf_indexes[position] = entry.parent_index;
             }
         }

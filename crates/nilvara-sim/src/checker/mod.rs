@@ -50,6 +50,10 @@ pub(crate) struct Checker {
     healed_at: Option<Duration>,
 }
 
+fn has_settled(now: Duration, disturbed_at: Duration) -> bool {
+    disturbed_at.is_zero() || now >= disturbed_at + SETTLING_TIME
+}
+
 fn raise_maximum(maximum_seconds: &mut f64, duration: Duration) {
     *maximum_seconds = maximum_seconds.max(to_seconds(duration));
 }
@@ -88,15 +92,18 @@ impl Checker {
     }
 
     /// Records a block that an honest node has accepted.
-    pub fn record_block(&mut self, block: &Block) {
+    pub fn record_block(&mut self, now: Duration, block: &Block) {
         self.confirmations.record_block(block.hash(), block.parent());
+        if !has_settled(now, self.healed_at.unwrap_or(now)) {
+            self.confirmations.record_network_fault();
+        }
         self.vote_works.insert(block.hash(), block.header().vote_work);
     }
 
     /// Returns whether the delay bound, which the vote bound assumes, holds for node `index`.
     fn is_synchronous(&self, now: Duration, index: usize) -> bool {
         let disturbed_at = self.healed_at.unwrap_or(now).max(self.nodes[index].started_at);
-        !self.nodes[index].is_down && (disturbed_at.is_zero() || now >= disturbed_at + SETTLING_TIME)
+        !self.nodes[index].is_down && has_settled(now, disturbed_at)
     }
 
     fn check_tip(&mut self, now: Duration, index: usize) {
@@ -204,6 +211,7 @@ impl Checker {
                 node.recovering_since = (!is_faulty && !node.is_down).then_some(now);
             }
             self.healed_at = (!is_faulty).then_some(now);
+            self.confirmations.record_network_fault();
         }
     }
 
@@ -239,6 +247,7 @@ impl Checker {
             final_block_count: self.final_chain.len() as u64 - 1,
             conflict_count: self.conflicting_blocks.len() as u64,
             confirmed_block_count: self.confirmations.confirmed_count,
+            uncovered_confirmation_count: self.confirmations.uncovered_count,
             published_block_count: self.confirmations.count_blocks(),
             simulated_seconds: now.as_secs() as f64,
             ..self.report.clone()

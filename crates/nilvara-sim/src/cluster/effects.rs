@@ -33,7 +33,7 @@ impl Cluster {
             Effect::BlockProposed { block, .. } => self.publish_payload(index, &block),
             Effect::CheckPayload { block, .. } => {
                 if is_honest {
-                    self.checker.record_block(&block);
+                    self.checker.record_block(self.now, &block);
                 }
                 self.fetch_payload(index, block.hash());
             }
@@ -68,7 +68,7 @@ impl Cluster {
 
     fn publish_payload(&mut self, index: usize, block: &Block) {
         if self.is_honest(index) {
-            self.checker.record_block(block);
+            self.checker.record_block(self.now, block);
         }
         self.workload.bind_block(block);
         self.publication_times.entry(block.hash()).or_insert(self.now);
