@@ -12,7 +12,7 @@ use nilvara_types::{
 };
 
 use crate::{
-    BlockTree, Chain, ConsensusStatus, Effect, Engine, EngineSetup, Finalization, Input, Now, TreeBlock,
+    BlockTree, Chain, ConsensusStatus, Effect, Engine, EngineSetup, Finalization, Input, Now, Omission, TreeBlock,
     chain::{BlockSource, CertificateLayer},
     confirmation::Confirmation,
     finality::{ChainView, Finality},
@@ -55,6 +55,11 @@ impl ChainView for View<'_> {
 
     fn contains_block(&self, hash: &Hash) -> bool {
         self.0.contains_block(hash)
+    }
+
+    fn is_overdue_rival(&self, hash: &Hash) -> bool {
+        let tree = self.0.tree();
+        tree.get_block(hash).is_some_and(|block| block.omission() == Omission::Overdue && !tree.is_on_best_chain(block))
     }
 
     fn get_tip(&self) -> Hash {

@@ -31,6 +31,10 @@ pub trait ChainView {
     fn find_validated_block(&self, hash: &Hash) -> Option<&Arc<Block>>;
     /// Returns whether the node has received the block, validated or not.
     fn contains_block(&self, hash: &Hash) -> bool;
+    /// Returns whether the block is off the best chain, and omits an overdue vote, transaction or certificate.
+    fn is_overdue_rival(&self, _hash: &Hash) -> bool {
+        false
+    }
     fn get_tip(&self) -> Hash;
     /// Returns the highest block that is confirmed now, or the final block if no higher block is.
     fn get_confirmed_tip(&self) -> Hash;

@@ -37,7 +37,7 @@ use self::{
     pool::AttestationPool,
     repair::RepairState,
     restart::OwnVotes,
-    signing::Progress,
+    signing::Stall,
     tie_break::TieBreaks,
     verification::{Inbox, Received, SignedMessage, is_in_epoch},
 };
@@ -47,7 +47,7 @@ struct Timeouts {
     delay_bound: Duration,
     /// Without a new final block for this long, the node resends signatures and reports why it withholds finality.
     overdue: Duration,
-    /// Without a higher root or confirmed block for this long, the tie-break starts.
+    /// Without a new final block for this long, the tie-break starts.
     stall: Duration,
     /// Without a new final block for this long, a restarted key resumes from its stored state.
     restart: Duration,
@@ -82,7 +82,7 @@ pub struct Finality {
     tie_breaks: TieBreaks,
     /// The greatest height for which the tie-break signer was drawn.
     drawn_height: Option<u64>,
-    progress: Progress,
+    stall: Option<Stall>,
 
     history: FinalHistory,
     /// The latest commit certificate that finalized a block.
@@ -128,7 +128,7 @@ impl Finality {
             previous_checkpoint: None,
             tie_breaks: TieBreaks::default(),
             drawn_height: None,
-            progress: Progress::new(now),
+            stall: None,
             history: FinalHistory::new(final_block),
             final_certificate: None,
             advanced_at: now.monotonic,
@@ -280,7 +280,6 @@ impl Finality {
         self.pool = AttestationPool::new(table, self.history.get_height());
         self.tie_breaks = TieBreaks::default();
         self.drawn_height = None;
-        self.progress.start_epoch(now, self.history.get_height(), self.timeouts.stall);
         self.restore_relied_certificate();
         self.inbox.release_deferred();
     }

@@ -68,10 +68,35 @@ enum Mode {
     Resumed,
 }
 
+/// How many abandoned branches a process remembers. A stall abandons at most one per height.
+const MAX_BRANCH_END_COUNT: usize = 8;
+
+/// What this process knows of the prepares at or below `fork_height`. Without it, a prepare on each of two descendants
+/// of a block would forbid that block's commit. It is not stored, so a restart makes the rules stricter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct AbandonedBranches {
+    /// Every prepared block above this height is `prepared`, one of `ends`, or an ancestor of one of them.
+    unknown_height: u64,
+    /// The highest prepare of each branch, by descending height. Unused entries have height 0.
+    ends: [BlockId; MAX_BRANCH_END_COUNT],
+}
+
+impl AbandonedBranches {
+    fn from_state(state: &SigningState) -> Self {
+        Self { unknown_height: state.fork_height, ..Self::default() }
+    }
+
+    fn record_end(&mut self, end: BlockId) {
+        self.ends.rotate_right(1);
+        self.unknown_height = self.unknown_height.max(std::mem::replace(&mut self.ends[0], end).height);
+    }
+}
+
 /// The signing state of one key in one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SafetyRules {
     state: SigningState,
+    abandoned: AbandonedBranches,
     mode: Mode,
 }
 
@@ -79,7 +104,8 @@ impl SafetyRules {
     /// `stored_state` is `None` on an empty disk. The key signs nothing until one of the `resume` methods succeeds.
     pub fn new(stored_state: Option<SigningState>) -> Self {
         let mode = if stored_state.is_some() { Mode::StartedFromStoredState } else { Mode::StartedFromEmptyDisk };
-        Self { state: stored_state.unwrap_or_default(), mode }
+        let state = stored_state.unwrap_or_default();
+        Self { state, abandoned: AbandonedBranches::from_state(&state), mode }
     }
 
     pub fn get_state(&self) -> SigningState {
@@ -116,6 +142,9 @@ impl SafetyRules {
             Phase::Prepare => {}
             Phase::Commit => state.commit_height = state.commit_height.max(block.height),
         }
+        if (state.epoch, state.prepared) != (self.state.epoch, self.state.prepared) {
+            self.abandoned = AbandonedBranches::from_state(&state);
+        }
         self.state = state;
     }
 
@@ -133,17 +162,19 @@ impl SafetyRules {
         if block.height <= final_block.height || !view.is_descendant(block, final_block) {
             return Err(Refusal::NotAboveFinal);
         }
+        let mut abandoned = if state.epoch == self.state.epoch { self.abandoned } else { Default::default() };
         let certified_block = match statement.phase {
-            Phase::Prepare => record_prepare(&mut state, block, view)?,
-            Phase::Commit => record_commit(&mut state, block, view)?,
+            Phase::Prepare => record_prepare(&mut state, &mut abandoned, block, view)?,
+            Phase::Commit => record_commit(&mut state, &abandoned, block, view)?,
         };
-        self.state = state;
+        (self.state, self.abandoned) = (state, abandoned);
         Ok(certified_block)
     }
 }
 
 fn record_prepare(
     state: &mut SigningState,
+    abandoned: &mut AbandonedBranches,
     block: BlockId,
     view: &impl SafetyView,
 ) -> Result<Option<BlockId>, Refusal> {
@@ -159,17 +190,23 @@ fn record_prepare(
     }
     if !view.is_descendant(block, state.prepared) {
         state.fork_height = state.prepared.height;
+        abandoned.record_end(state.prepared);
     }
     state.prepared = block;
     Ok(justification)
 }
 
-fn record_commit(state: &mut SigningState, block: BlockId, view: &impl SafetyView) -> Result<Option<BlockId>, Refusal> {
+fn record_commit(
+    state: &mut SigningState,
+    abandoned: &AbandonedBranches,
+    block: BlockId,
+    view: &impl SafetyView,
+) -> Result<Option<BlockId>, Refusal> {
     if !view.list_certified_blocks().any(|certified| certified == block) {
         return Err(Refusal::NotCertified);
     }
-    let has_higher_prepare = state.prepared.height > block.height;
-    if state.fork_height > block.height || (has_higher_prepare && !view.is_descendant(state.prepared, block)) {
+    let is_rival = |end: &BlockId| end.height > block.height && !view.is_descendant(*end, block);
+    if abandoned.unknown_height > block.height || abandoned.ends.iter().chain([&state.prepared]).any(is_rival) {
         return Err(Refusal::ConflictingPrepare);
     }
     state.commit_height = state.commit_height.max(block.height);

@@ -44,39 +44,13 @@ impl<C: ChainView> SafetyView for EpochView<'_, C> {
     }
 }
 
-/// The highest root and confirmed block of the epoch so far, and when either last rose.
-pub(super) struct Progress {
-    heights: (u64, u64),
-    /// `None` if the previous epoch ended in a stall, and nothing has risen since.
-    advanced_at: Option<Duration>,
-    stalled_at: Option<Duration>,
+/// A period in which every height has a tie-break.
+#[derive(Clone, Copy)]
+pub(super) struct Stall {
+    /// The tip's height at the start.
+    end_height: u64,
     /// The last tie-break that this signer followed, and when its certificate is overdue.
     followed_tie_break: Option<(BlockId, Duration)>,
-}
-
-impl Progress {
-    pub fn new(now: Now) -> Self {
-        Self { heights: (0, 0), advanced_at: Some(now.monotonic), stalled_at: None, followed_tie_break: None }
-    }
-
-    /// A stall within the last `timeout` continues, because the new epoch discards the root that ended it.
-    pub fn start_epoch(&mut self, now: Now, boundary_height: u64, timeout: Duration) {
-        self.heights = (boundary_height, boundary_height);
-        self.advanced_at = self.stalled_at.is_none_or(|time| time + timeout < now.monotonic).then_some(now.monotonic);
-    }
-
-    /// Records the current heights, and returns whether neither has risen for `timeout`.
-    fn detect_stall(&mut self, now: Now, root_height: u64, confirmed_height: u64, timeout: Duration) -> bool {
-        let heights = (self.heights.0.max(root_height), self.heights.1.max(confirmed_height));
-        if heights != self.heights {
-            (self.heights, self.advanced_at) = (heights, Some(now.monotonic));
-        }
-        let is_stalled = self.advanced_at.is_none_or(|time| time + timeout <= now.monotonic);
-        if is_stalled {
-            self.stalled_at = Some(now.monotonic);
-        }
-        is_stalled
-    }
 }
 
 impl Finality {
@@ -95,24 +69,24 @@ impl Finality {
         (rules.is_resumed() && self.own_index.is_some() && !self.is_syncing && !self.is_halted).then_some(rules)
     }
 
-    /// Returns whether a stall of the last 2Δ continues, because a tie-break names a higher rival of the root. Signers
-    /// that have prepared the rival can commit nothing until the root passes its height. See `journal/tie-break.md`.
-    fn extend_stall(&mut self, now: Now, chain: &impl ChainView, root: BlockId) -> bool {
-        let is_recent = |time| now.monotonic <= time + 2 * self.timeouts.delay_bound;
-        let mut higher_blocks = self.tie_breaks.list_blocks().take_while(|block| block.height > root.height);
-        let is_stalled = self.progress.stalled_at.is_some_and(is_recent)
-            && higher_blocks.any(|block| is_validated(chain, block) && !is_descendant(chain, block, root));
-        if is_stalled {
-            self.progress.stalled_at = Some(now.monotonic);
+    /// Starts a stall once finality is overdue by the stall timeout, and ends it once the tip's height of that moment is
+    /// final. Returns whether the node is stalled. Finality reaches all nodes within Δ, so they agree on that, which
+    /// they do not on confirmations. See `journal/tie-break.md`.
+    fn update_stall(&mut self, now: Now, tip_height: u64) -> bool {
+        let final_height = self.history.get_height();
+        if now.monotonic >= self.advanced_at + self.timeouts.stall {
+            self.stall.get_or_insert(Stall { end_height: tip_height, followed_tie_break: None });
+        } else if !final_height.is_multiple_of(self.checkpoint.epoch_length) {
+            // A boundary ends no stall, because the new epoch discards the root.
+            self.stall.take_if(|stall| final_height >= stall.end_height);
         }
-        is_stalled
+        self.stall.is_some()
     }
 
     pub(super) fn sign_blocks(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         let [root, confirmed, tip] =
             [self.find_root(chain), chain.get_confirmed_tip(), chain.get_tip()].map(|hash| resolve_block(chain, hash));
-        let is_stalled = self.progress.detect_stall(now, root.height, confirmed.height, self.timeouts.stall)
-            || self.extend_stall(now, chain, root);
+        let is_stalled = self.update_stall(now, tip.height);
         let is_timely = self.monitor.find_suspension_reason().is_none();
         let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else { return };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
@@ -120,7 +94,9 @@ impl Finality {
         let contradicts_tip = |(block, overdue_at)| {
             now.monotonic <= overdue_at && is_descendant(chain, block, root) && !is_descendant(chain, tip, block)
         };
-        if is_stalled && tip.height > root.height && !self.progress.followed_tie_break.is_some_and(contradicts_tip) {
+        if tip.height > root.height
+            && self.stall.is_some_and(|stall| !stall.followed_tie_break.is_some_and(contradicts_tip))
+        {
             self.name_tie_break(now, tip, effects);
         }
 
@@ -134,10 +110,11 @@ impl Finality {
             is_stalled
                 && block.height + self.max_tie_break_lag >= tip.height
                 && is_descendant(chain, block, root)
+                && !chain.is_overdue_rival(&block.hash)
                 && (is_descendant(chain, block, confirmed) || is_descendant(chain, confirmed, block))
         });
-        if let Some(block) = tie_break_block {
-            self.progress.followed_tie_break = Some((block, now.monotonic + 2 * self.timeouts.delay_bound));
+        if let Some((stall, block)) = self.stall.as_mut().zip(tie_break_block) {
+            stall.followed_tie_break = Some((block, now.monotonic + 2 * self.timeouts.delay_bound));
         }
         let prepares = (supported_blocks.filter(|&block| is_validated(chain, block)).take(MAX_SIGNED_AT_ONCE))
             .chain(confirmed_blocks.take(MAX_SIGNED_AT_ONCE))

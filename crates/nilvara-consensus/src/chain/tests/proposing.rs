@@ -115,3 +115,36 @@ fn omitted_transactions_cause_the_long_holdout_unless_the_block_is_stalled() {
         assert_eq!(measure_holdout(&mut fixture, &block), expected_ms);
     }
 }
+
+#[test]
+fn an_omitted_commit_certificate_causes_the_long_holdout_once_it_is_overdue() {
+    for (age_ms, is_carried, expected_ms) in [(7_900, false, 0), (8_000, false, 6_000), (8_000, true, 0)] {
+        let mut fixture = Fixture::new();
+        let parent = fixture.extend_tip(1).remove(0);
+        let certificate = fixture.create_certificate(&parent, Phase::Commit);
+        fixture.chain.record_commit(fixture.now, certificate.statement);
+        fixture.advance_clock(age_ms);
+        let block = fixture.build_block(&parent, &[], Vec::from_iter(is_carried.then_some(certificate)));
+        fixture.receive_block(&block);
+        assert_eq!(measure_holdout(&mut fixture, &block), expected_ms);
+    }
+}
+
+#[test]
+fn an_overdue_block_is_held_out_until_it_has_the_support_of_its_siblings_combined() {
+    let mut fixture = Fixture::new();
+    let parent = fixture.get_tip();
+    let blocks = [Omission::Overdue, Omission::None, Omission::None].map(|omission| {
+        let block = fixture.build_block(&parent, &[], Vec::new());
+        let votes = fixture.mine_votes(&block, OTHER, if omission == Omission::Overdue { 5 } else { 3 });
+        fixture.receive_votes(&votes);
+        fixture.receive_block_with_verdict(&block, PayloadVerdict::Valid { omission });
+        block
+    });
+    assert_eq!(measure_holdout(&mut fixture, &blocks[0]), 60_000);
+    let rival_support = fixture.chain.tree.get_rival_support(fixture.find_block(&blocks[0]).unwrap());
+    assert_eq!(rival_support, 6 * u128::from(WORK));
+    let votes = fixture.mine_votes(&blocks[0], OTHER, 1);
+    fixture.receive_votes(&votes);
+    assert_eq!(fixture.get_tip(), blocks[0]);
+}

@@ -1,0 +1,158 @@
+//! Each attack fails at the tolerated share, and succeeds above it or without its defence.
+
+use std::time::Duration;
+
+use nilvara_sim::{
+    AttackerOptions, Cluster, DelayMode, Report, SimulationOptions,
+    attack::AttackKind::{self, *},
+    run_simulation,
+};
+use nilvara_types::Profile;
+
+/// Six honest nodes and the attacker.
+fn create_options(attack: AttackKind, share: f64, delay_mode: DelayMode, seconds: u64) -> SimulationOptions {
+    SimulationOptions {
+        attacker: Some(AttackerOptions::new(attack, share)),
+        delay_mode,
+        max_duration: Duration::from_secs(seconds),
+        ..SimulationOptions::new(Profile::Fast, 7, u64::MAX, 1)
+    }
+}
+
+fn add_faults(options: SimulationOptions, faults: &[&str]) -> SimulationOptions {
+    SimulationOptions { faults: faults.iter().map(|text| text.parse().unwrap()).collect(), ..options }
+}
+
+/// Asserts that the attacker has taken each of `actions`, and has broken no promise.
+fn assert_attack_fails(options: &SimulationOptions, actions: &[&str]) -> Report {
+    let report = run_simulation(options).unwrap();
+    for action in actions {
+        assert!(report.attacker_counters.get(action) > Some(&0), "{action} is 0 in {:?}", report.attacker_counters);
+    }
+    assert_eq!((report.conflict_count, report.halt_count, report.honest_penalty_count), (0, 0, 0));
+    if options.faults.is_empty() {
+        assert_eq!(report.reverted_confirmation_count, 0);
+    }
+    for (name, value, limit) in [
+        ("stall", report.longest_stall_outside_faults_seconds, 60.0),
+        ("censorship", report.longest_censorship_seconds, 60.0),
+        ("recovery", report.longest_recovery_seconds, 60.0),
+        ("weight share", report.attacker_weight_share.to_ratio(), 0.27),
+    ] {
+        assert!(value <= limit, "{name} is {value}, the limit is {limit}");
+    }
+    report
+}
+
+#[test]
+fn silent_attacker_delays_no_transfer_beyond_15_seconds() {
+    let report = assert_attack_fails(&create_options(Silent, 0.25, DelayMode::Ordinary, 90), &["mined_votes"]);
+    assert!(report.latencies.compute_quantile(0.99) <= 15.0);
+    assert_eq!(report.attacker_weight_share.part, 0);
+}
+
+#[test]
+fn silent_attacker_above_a_third_stops_finality() {
+    let report = run_simulation(&create_options(Silent, 0.35, DelayMode::Ordinary, 60)).unwrap();
+    assert_eq!(report.final_block_count, 0);
+    assert!(report.withheld_reasons["insufficient_signers"] > 50);
+}
+
+#[test]
+fn delay_monitor_withholds_finality_only_above_the_delay_bound() {
+    let options = create_options(Silent, 0.25, DelayMode::Maximal, 90);
+    assert_eq!(assert_attack_fails(&options, &[]).withheld_reasons.get("delay_exceeded"), None);
+    let report = run_simulation(&add_faults(options, &["0s delay 200ms"])).unwrap();
+    assert_eq!(report.final_block_count, 0);
+    assert!(report.withheld_reasons["delay_exceeded"] > 75);
+}
+
+#[test]
+fn private_fork_outweighs_a_confirmed_payment_only_with_a_majority() {
+    let options = create_options(PrivateFork, 0.25, DelayMode::Chosen, 120);
+    assert_attack_fails(&options, &["double_spends_after_confirmation"]);
+    let report = run_simulation(&create_options(PrivateFork, 0.55, DelayMode::Ordinary, 120)).unwrap();
+    assert!(report.attacker_counters["outweighed_confirmed_payments"] > 0 && report.reverted_confirmation_count > 0);
+}
+
+#[test]
+fn withheld_votes_are_released_at_a_load_spike_a_partition_and_its_healing() {
+    let faults = ["30s load 12000", "35s load 4000", "60s partition 0-2", "90s heal"];
+    let options = add_faults(create_options(Withhold, 0.25, DelayMode::Ordinary, 160), &faults);
+    assert_attack_fails(&options, &["releases_at_load_spike", "releases_at_partition", "releases_at_healing"]);
+}
+
+#[test]
+fn burst_of_withheld_votes_only_delays_finality() {
+    let report = assert_attack_fails(&create_options(Withhold, 0.25, DelayMode::Ordinary, 100), &["vote_bursts"]);
+    assert!(report.longest_stall_seconds > 12.0, "the longest stall is {} s", report.longest_stall_seconds);
+}
+
+#[test]
+fn balanced_branches_stop_finality_only_without_the_tie_break() {
+    let mut options = create_options(Balance, 0.25, DelayMode::Chosen, 150);
+    assert_attack_fails(&options, &["balanced_forks", "levelling_votes", "tie_breaks"]);
+    options.parameters.stall_timeout_ms = 1_000_000;
+    assert!(run_simulation(&options).unwrap().longest_stall_seconds > 120.0);
+}
+
+#[test]
+fn equivocation_finalizes_both_sides_of_a_partition_only_above_a_third() {
+    let create_partition =
+        |share, faults| add_faults(create_options(Equivocate, share, DelayMode::Ordinary, 150), faults);
+    let options = create_partition(0.25, &["20s partition 0-2", "80s heal"]);
+    assert_attack_fails(&options, &["equivocated_heights", "votes_to_one_side", "attestations"]);
+    assert!(run_simulation(&create_partition(0.4, &["20s partition 0-2"])).unwrap().conflict_count > 0);
+}
+
+#[test]
+fn equivocation_with_chosen_delays_stalls_finality_only_briefly() {
+    assert_attack_fails(
+        &create_options(Equivocate, 0.25, DelayMode::Chosen, 200),
+        &["equivocated_heights", "tie_breaks"],
+    );
+}
+
+#[test]
+fn hidden_certificates_and_own_tie_break_turns_stall_finality_only_briefly() {
+    let options = create_options(Bounce, 0.25, DelayMode::Chosen, 400);
+    assert_attack_fails(&options, &["released_certificates", "hidden_rivals", "tie_breaks"]);
+}
+
+#[test]
+fn censor_that_sets_delays_leads_many_blocks_but_excludes_nothing() {
+    let report = assert_attack_fails(&create_options(Censor, 0.25, DelayMode::Chosen, 400), &["tie_breaks"]);
+    assert!(report.attacker_block_share.to_ratio() > 0.4);
+    assert_eq!(report.attacker_counters["stalled_blocks"], 0);
+}
+
+#[test]
+fn cold_and_withheld_payloads_only_delay_finality() {
+    let options = create_options(ColdBlock, 0.25, DelayMode::Ordinary, 120);
+    let report = assert_attack_fails(&options, &["cold_blocks", "withheld_payloads"]);
+    assert!((1..=report.attacker_counters["cold_blocks"]).contains(&report.attacker_block_share.part));
+}
+
+#[test]
+fn stalled_blocks_keep_a_long_partition_from_raising_the_attacker_weight() {
+    let mut options = create_options(Equivocate, 0.25, DelayMode::Ordinary, 0);
+    (options.parameters.stall_heights, options.parameters.late_vote_heights) = (24, 16);
+    let mut cluster = Cluster::new(add_faults(options, &["20s partition 0-2", "220s heal"])).unwrap();
+    let count_tip_transactions = |cluster: &Cluster| {
+        let tree = cluster.get_consensus(0).tree();
+        tree.list_ancestors(tree.tip())
+            .take(8)
+            .map(|block| block.block().header().payload.transaction_count)
+            .sum::<u32>()
+    };
+    cluster.run_for(Duration::from_secs(220));
+    assert_eq!(count_tip_transactions(&cluster), 0);
+    let stalled_count = cluster.get_status(0).tip_height - cluster.get_status(0).final_height - 24;
+    cluster.run_for(Duration::from_secs(60));
+    assert!(count_tip_transactions(&cluster) > 0);
+    let report = cluster.build_report();
+    assert!(stalled_count > 40 && report.longest_recovery_seconds < 60.0);
+    // All miners find 512 votes per second. Those of the first 20 s, of 24 heights and of the last 60 s can count.
+    assert!(report.attacker_weight_share.total < 512 * (20 + 2 * 24 + 60));
+    assert!(report.attacker_weight_share.to_ratio() <= 0.27);
+}
