@@ -212,3 +212,56 @@ fn record_commit(
     state.commit_height = state.commit_height.max(block.height);
     Ok(Some(block))
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::Hash;
+
+    use super::*;
+
+    const CERTIFIED: BlockId = BlockId { height: 1, hash: Hash::ZERO };
+    const RIVAL_HASH: Hash = Hash([1; 32]);
+
+    /// Every block without `RIVAL_HASH` extends `CERTIFIED`, and no other two blocks lie on one branch.
+    struct StarView;
+
+    impl SafetyView for StarView {
+        fn get_epoch(&self) -> u64 {
+            0
+        }
+
+        fn get_final_block(&self) -> BlockId {
+            BlockId::default()
+        }
+
+        fn is_descendant(&self, block: BlockId, ancestor: BlockId) -> bool {
+            ancestor.height == 0 || (ancestor == CERTIFIED && block.hash != RIVAL_HASH)
+        }
+
+        fn list_certified_blocks(&self) -> impl Iterator<Item = BlockId> {
+            [CERTIFIED].into_iter()
+        }
+    }
+
+    #[test]
+    fn prepares_on_several_branches_forbid_a_commit_only_if_one_is_a_rival_or_forgotten() {
+        let build_statement = |height, block, phase| Statement { epoch: 0, boundary: Hash::ZERO, height, block, phase };
+        // The columns are the highest prepare, the height of the rival, whether the node restarts, and the result.
+        for (last_height, rival_height, restarts, is_allowed) in
+            [(10, 0, false, true), (10, 2, false, false), (11, 2, false, false), (3, 0, true, false)]
+        {
+            let mut rules = SafetyRules::new(Some(SigningState::default()));
+            rules.resume_from_stored_state();
+            for height in 2..=last_height {
+                let hash = if height == rival_height { RIVAL_HASH } else { Hash::ZERO };
+                rules.authorize(&build_statement(height, hash, Phase::Prepare), &StarView).unwrap();
+            }
+            if restarts {
+                rules = SafetyRules::new(Some(rules.get_state()));
+                rules.resume_from_stored_state();
+            }
+            let result = rules.authorize(&build_statement(1, Hash::ZERO, Phase::Commit), &StarView);
+            assert_eq!(result, if is_allowed { Ok(Some(CERTIFIED)) } else { Err(Refusal::ConflictingPrepare) });
+        }
+    }
+}

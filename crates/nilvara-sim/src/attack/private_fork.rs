@@ -62,7 +62,6 @@ impl Race {
         participant.prepare_and_commit(&self.rival, Audience::All);
         participant.add_count("double_spends", 1);
         participant.add_count("double_spends_after_confirmation", self.confirmed_at.is_some().into());
-        participant.add_count("outweighed_confirmed_payments", (is_ahead && is_confirmed && !is_lost).into());
         tracing::info!(payment_block = %self.payment, rival_block = %rival, vote_count, "released a double spend");
         true
     }

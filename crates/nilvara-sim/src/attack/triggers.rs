@@ -50,7 +50,9 @@ impl TriggerMonitor {
     }
 
     pub fn update(&mut self, now: Duration, delay_bound: Duration, tree: &BlockTree) {
-        self.trigger = self.detect_spike(tree).then_some(Trigger::LoadSpike);
+        // The other side's backlog shows a healing before the votes reunite.
+        let spike = if self.is_partitioned { Trigger::Healing } else { Trigger::LoadSpike };
+        self.trigger = self.detect_spike(tree).then_some(spike);
         let vote_count: usize = self.vote_counts.values().sum();
         if now < self.next_sample_at || vote_count < MIN_SAMPLE_VOTE_COUNT {
             return;

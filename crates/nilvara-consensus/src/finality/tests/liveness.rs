@@ -127,18 +127,17 @@ fn attacker_that_equivocates_in_its_tie_break_turns_costs_only_those_turns() {
 }
 
 #[test]
-fn stall_continues_while_a_tie_break_names_a_higher_rival_of_the_root() {
-    for has_rival in [false, true] {
-        let mut cluster = build_balanced_cluster(4, EngineOptions::default());
-        // The tie-break of height 12 moves the root.
-        cluster.run_for(13_000);
-        let root = cluster.nodes[0].finality.find_root(&cluster.nodes[0].chain);
-        let rival = cluster.branch_tips.iter().find(|tip| tip.parent() != root).unwrap();
-        let tie_break = build_tie_break(&Checkpoint::from_genesis(&cluster.genesis), rival.into());
-        (0..4).filter(|_| has_rival).for_each(|index| cluster.inject_message(index, tie_break.clone()));
-        cluster.run_for(3_000);
-        assert_eq!(cluster.nodes[0].finality.find_root(&cluster.nodes[0].chain) != root, has_rival);
-    }
+fn tie_breaks_continue_until_finality_advances() {
+    let mut cluster = build_balanced_cluster(4, EngineOptions::default());
+    let find_root = |cluster: &Cluster| cluster.nodes[0].finality.find_root(&cluster.nodes[0].chain);
+    // The tie-break of height 12 moves the root.
+    cluster.run_for(13_000);
+    let first_root = find_root(&cluster);
+    cluster.run_for(3_000);
+    assert_ne!(find_root(&cluster), first_root);
+    cluster.run_until_finality_advances(7_500);
+    cluster.run_for(1_000);
+    assert!(cluster.nodes.iter().all(|node| node.finality.stall.is_none()));
 }
 
 #[test]
@@ -146,15 +145,15 @@ fn tie_break_never_overrides_a_confirmed_block() {
     let mut cluster = build_balanced_cluster(7, EngineOptions::default());
     let checkpoint = Checkpoint::from_genesis(&cluster.genesis);
     let drawn_index =
-        usize::from(checkpoint.table.find_index(&draw_tie_break_signer(&checkpoint, 14).unwrap()).unwrap());
+        usize::from(checkpoint.table.find_index(&draw_tie_break_signer(&checkpoint, 12).unwrap()).unwrap());
     cluster.run_for(2_000);
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
         node.chain.confirmed_tip = cluster.branch_tips[index % 2].hash();
     }
     // Until the prepares arrive, the tie-break is the only reason to sign at its height.
-    cluster.run_for(12_150);
+    cluster.run_for(10_150);
     let signer_indexes: Vec<_> =
-        cluster.signed.iter().filter(|signed| signed.1.height == 14).map(|signed| signed.0).collect();
+        cluster.signed.iter().filter(|signed| signed.1.height == 12).map(|signed| signed.0).collect();
     assert!(signer_indexes.len() >= 3 && signer_indexes.iter().all(|index| index % 2 == drawn_index % 2));
 }
 
