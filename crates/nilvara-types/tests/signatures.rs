@@ -2,6 +2,8 @@
 
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use nilvara_types::*;
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
 use sha2::{Digest, Sha512};
 
 const MESSAGE: Hash = Hash([7; 32]);
@@ -105,6 +107,56 @@ fn flipping_any_bit_of_a_signature_invalidates_its_batch() {
         altered[bit_index % claims.len()].signature.0[bit_index / 8] ^= 1 << (bit_index % 8);
         assert_batch_verdict(&altered, false);
     }
+}
+
+/// Returns a scalar and an encoding of its multiple of the base point: plain, with torsion, or of small order.
+fn draw_point(rng: &mut ChaCha8Rng, small_order_encodings: &[[u8; 32]]) -> (Scalar, [u8; 32]) {
+    let scalar = *[Scalar::from_bytes_mod_order(rng.random()), Scalar::ONE, -Scalar::ONE].choose(rng).unwrap();
+    match rng.random_range(0..3) {
+        0 => (scalar, EdwardsPoint::mul_base(&scalar).compress().0),
+        1 => (scalar, (EdwardsPoint::mul_base(&scalar) + EIGHT_TORSION.choose(rng).unwrap()).compress().0),
+        _ => (Scalar::ZERO, *small_order_encodings.choose(rng).unwrap()),
+    }
+}
+
+/// Alters the key, the nonce or the response. The result may still be valid.
+fn alter_claim(rng: &mut ChaCha8Rng, claim: SignatureClaim) -> SignatureClaim {
+    let mut parts = [claim.key.0, claim.signature.0.as_chunks().0[0], claim.signature.0.as_chunks().0[1]];
+    let part = &mut parts[rng.random_range(0..3)];
+    match rng.random_range(0..4) {
+        0 => part[31] ^= 0x80,
+        1 => part[rng.random_range(0..32)] ^= 1 << rng.random_range(0..8),
+        2 => *part = rng.random(),
+        _ => part[1..].fill(*[0, 0xff].choose(rng).unwrap()),
+    }
+    create_claim(parts[0], parts[1], parts[2])
+}
+
+/// `SIGNATURE_TEST_SEEDS` raises the number of seeds. Each checks 100 batches.
+#[test]
+fn random_batches_of_edge_cases_agree_with_single_verification() {
+    let encodings = list_small_order_encodings();
+    let mut verdict_counts = [0; 2];
+    for seed in 0..std::env::var("SIGNATURE_TEST_SEEDS").map_or(20, |text| text.parse().unwrap()) {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let valid_claims = [(); 50].map(|()| {
+            let [(secret, key), (nonce, r)] = [(); 2].map(|()| draw_point(rng, &encodings));
+            let challenge = Scalar::from_hash(Sha512::new_with_prefix([r, key, MESSAGE.0].concat()));
+            create_claim(key, r, (nonce + challenge * secret).to_bytes())
+        });
+        assert!(valid_claims.iter().all(SignatureClaim::is_valid));
+        for _ in 0..100 {
+            let mut claims: Vec<_> = (0..rng.random_range(1..26)).map(|_| *valid_claims.choose(rng).unwrap()).collect();
+            let index = rng.random_range(0..claims.len());
+            if rng.random() {
+                claims[index] = alter_claim(rng, claims[index]);
+            }
+            let expected = claims[index].is_valid();
+            assert_batch_verdict(&claims, expected);
+            verdict_counts[usize::from(expected)] += 1;
+        }
+    }
+    assert!(verdict_counts.iter().all(|&count| count > 20), "{verdict_counts:?}");
 }
 
 #[test]
