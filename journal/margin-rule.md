@@ -87,7 +87,8 @@ Of the 7.32 s, 4.0 are the two delay bounds, 1.2 the attacker's mining during an
 0.15 the attacker's part of the quorum, and about 0.5 variance and the budgets above. Only the last is open to a better
 inequality.
 
-`tests/private_fork.rs` simulates one fork with the worst delays, 4,000 trials per row:
+A first test of the formula alone, since replaced by `docs/vote-bound-test.md`, simulated one fork with the worst delays,
+4,000 trials per row:
 
 | Rule | Bound | Successful attacks |
 |---|---|---|

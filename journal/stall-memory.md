@@ -47,4 +47,5 @@ Requesting one missing parent at a time costs a round trip per block: over two m
 
 One quorum lets its leader sign any number of blocks. Evicting the weakest sibling would lose rival votes that
 confirmation needs, and a fixed cap would let an attacker fill it before the honest block arrives. So the price of a
-further sibling doubles, in votes, and a refused sibling counts as a rival with that many votes.
+further sibling doubles, in votes, and a refused sibling counts as a rival with that many votes. That and the eviction
+of side branches both turned out to lose votes; `bound-review.md` has the fixes.

@@ -220,6 +220,8 @@ impl Checker {
         node.report_stall(now, self.healed_at, &mut self.report);
         node.end_recovery(now, &mut self.report);
         node.is_down = true;
+        // Votes are not stored, so a crash loses them as a partition does.
+        self.confirmations.record_network_fault();
     }
 
     pub fn record_start(&mut self, now: Duration, index: usize, final_height: u64) {
