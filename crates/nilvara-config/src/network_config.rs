@@ -49,7 +49,7 @@ impl Default for NetworkConfig {
             max_inbound_peer_count: 18,
             vote_flush_interval: Duration::from_millis(40),
             transaction_flush_interval: Duration::from_millis(70),
-            transaction_cache_bytes: 160 << 20,
+            transaction_cache_bytes: 256 << 20,
             vote_gossip: GossipStrategy::Flood,
             transaction_gossip: GossipStrategy::Tree,
             payload_encoding: PayloadEncoding::ShortIds,

@@ -28,7 +28,7 @@ const SENDER_SHARE_FACTOR: usize = 4;
 const GAP_SHARE_FACTOR: usize = 64;
 /// A transaction that may never execute may never pay, so it cannot use the last 1/4 of the mempool.
 const EXECUTABLE_RESERVE_DIVISOR: usize = 4;
-/// Once executable transactions fill 1/2 of the mempool, a client's sender may hold only 1/4096 of it.
+/// Once executable transactions fill a block or 1/2 of the mempool, a client's sender may hold only 1/4096 of it.
 const CONGESTION_DIVISOR: usize = 2;
 const CONGESTED_SHARE_DIVISOR: usize = 4096;
 const SHARD_COUNT: usize = 32;
@@ -132,6 +132,8 @@ struct Indexes {
     waiting_bytes: usize,
     /// The part of `waiting_bytes` whose entries have `was_executable`.
     executable_bytes: usize,
+    /// The encoded length of the same entries.
+    executable_payload_bytes: usize,
     entry_count: usize,
 }
 
@@ -169,7 +171,10 @@ impl Indexes {
         let byte_count = estimate_memory(&entry.transaction);
         self.waiting.insert(entry.arrival, entry.transaction.clone());
         self.waiting_bytes += byte_count;
-        self.executable_bytes += byte_count * usize::from(entry.was_executable);
+        if entry.was_executable {
+            self.executable_bytes += byte_count;
+            self.executable_payload_bytes += entry.transaction.encoded_length();
+        }
         self.get_sender(entry).waiting_bytes += byte_count;
     }
 
@@ -177,7 +182,10 @@ impl Indexes {
         let byte_count = estimate_memory(&entry.transaction);
         self.waiting.remove(&entry.arrival);
         self.waiting_bytes -= byte_count;
-        self.executable_bytes -= byte_count * usize::from(entry.was_executable);
+        if entry.was_executable {
+            self.executable_bytes -= byte_count;
+            self.executable_payload_bytes -= entry.transaction.encoded_length();
+        }
         self.get_sender(entry).waiting_bytes -= byte_count;
     }
 
@@ -211,9 +219,11 @@ impl Mempool {
 
     /// Refuses the clients of busy senders while there is still room for what other nodes have accepted. A refused
     /// gossip transaction would leave a gap, behind which the rest of its lane could not execute.
-    pub fn check_congestion(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
+    pub fn check_congestion(&self, transaction: &Transaction, max_payload_bytes: u64) -> Result<(), AdmissionError> {
         let body = transaction.body();
-        let is_throttled = self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
+        let is_congested = self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
+            || self.indexes.executable_payload_bytes as u64 > max_payload_bytes;
+        let is_throttled = is_congested
             && self.indexes.senders.get(&body.sender).is_some_and(|sender| {
                 sender.waiting_bytes > self.limits.max_bytes / CONGESTED_SHARE_DIVISOR
                     && !sender.sequences.contains_at_or_after(body.lane, body.sequence)

@@ -103,7 +103,7 @@ impl LedgerReader {
             if fee > balance {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
-            mempool.check_congestion(transaction)?;
+            mempool.check_congestion(transaction, self.genesis.parameters.max_payload_bytes)?;
             mempool.check_capacity(transaction, SenderState { next_sequence, native_balance: balance })?;
         }
         Ok(Admission::Admitted)

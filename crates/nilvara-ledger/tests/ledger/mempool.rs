@@ -79,8 +79,13 @@ fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
 #[test]
 fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
     let mut setup = Setup::with_two_accounts();
-    setup.limits.max_bytes = 130_000;
-    for (first_sequence, expected) in [(0, Err(AdmissionError::SenderLimit)), (1, Ok(Admitted))] {
+    for (max_bytes, max_payload_bytes, first_sequence, expected) in [
+        (130_000, 1 << 20, 0, Err(AdmissionError::SenderLimit)),
+        (1 << 20, 10_000, 0, Err(AdmissionError::SenderLimit)),
+        (1 << 20, 1 << 20, 0, Ok(Admitted)),
+        (130_000, 10_000, 1, Ok(Admitted)),
+    ] {
+        (setup.limits.max_bytes, setup.genesis.parameters.max_payload_bytes) = (max_bytes, max_payload_bytes);
         let mut ledger = setup.create_ledger().unwrap();
         let transactions: Vec<_> = (first_sequence..100).map(|sequence| create_noop(0, sequence)).collect();
         ledger.admit(&transactions, Origin::Peer, START);
