@@ -41,15 +41,18 @@ change needed four more:
 - A block that others may have refused confirms about 2.3 s later, because they start its hold-out only after a request.
 - A refused block skips the state transition, and is not requested again until it has another vote.
 
-Still open: a node cannot move to a refused block. An attacker that fills all sibling slots with blocks whose payload it
-withholds should keep each node on its own variant until a tie-break. That costs time, not safety, and is not measured.
+A node still cannot move to a refused block. So the attacker can also fill the sibling slots with eight blocks whose
+payload it withholds, to keep each node on its own variant. That costs time: in one run each of 100 nodes and 150 s, p99
+was 21.5 s with ordinary delays and 42 s with 2 s delays, the longest stall 27 s, and its weight share at most 25.4%. It
+is not measured at 800 nodes.
 
 ## Eviction lowered support
 
 A losing branch far below the tip was evicted together with the support that it gave its ancestors, at a different time
 on each node. So `R` could be too small, and another node could have less than `S`. This was found by reading, and needs
 a block that stays uncertified for 32 heights. Now only blocks without votes are evicted. The pause in
-`stall-memory.md` bounds the memory.
+`stall-memory.md` bounds the memory. The cost: after a long even partition each side keeps the votes on its own losing
+blocks and sees itself ahead, so only the tie-break reunites them. That took at most 31 s in 20 runs.
 
 ## Making the test attacker tight
 

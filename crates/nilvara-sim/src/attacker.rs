@@ -1,8 +1,8 @@
 //! What the simulator offers an attacker strategy beyond [`Engine`].
 //!
 //! The attacker is the last node, and `PeerId(i)` is node `i`. It is a peer of every honest node on every side of a
-//! partition. Unless the delays are `ordinary`, it receives each honest message in the tick of its creation, and its own
-//! messages take one tick.
+//! partition. Unless the delays are `ordinary`, it receives each honest message in the tick of its creation, and its
+//! own messages take one tick.
 //!
 //! - `Effect::Send` reaches one node, whose relay then spreads the message like an honest one.
 //! - `Effect::Broadcast` reaches all nodes if `source` is `None`, and is ignored otherwise.

@@ -178,7 +178,7 @@ impl Chain {
         vote_count >= self.count_required_votes(block.header(), parent.list_smaller_votes(&block.body().votes[0]).len())
     }
 
-    /// Returns how many votes must wait for a block before it is admitted, if `rank` votes are smaller than its leader's.
+    /// Returns how many votes must wait for a block before it is admitted, if its leader vote has `rank`.
     /// One quorum lets its miners sign any number of blocks at no cost, so the requirement doubles with each sibling
     /// beyond the free ones, up to `k / 4`.
     pub(super) fn count_required_votes(&self, header: &BlockHeader, rank: usize) -> usize {

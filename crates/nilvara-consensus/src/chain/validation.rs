@@ -17,7 +17,7 @@ pub(super) fn get_late_vote_limit(parameters: &Parameters) -> usize {
     8 * parameters.votes_per_block as usize
 }
 
-/// Returns whether `body` could hold further late votes. Uncle headers without votes cost nothing, so they do not count.
+/// Returns whether `body` could hold further late votes. Uncle headers without votes are free, and do not count.
 pub(super) fn has_late_vote_room(parameters: &Parameters, body: &BlockBody) -> bool {
     body.late_votes.len() < get_late_vote_limit(parameters)
         && (body.uncle_headers.len() < MAX_UNCLE_COUNT

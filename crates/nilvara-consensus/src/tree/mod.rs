@@ -1,7 +1,7 @@
 //! The block tree, the support of each block, and the fork choice.
 //!
-//! The support of a block is the work of the distinct votes on it or on its descendants. The best chain runs through the
-//! root, and from there to the validated child with the most support, then the smaller leader vote, then the
+//! The support of a block is the work of the distinct votes on it or on its descendants. The best chain runs through
+//! the root, and from there to the validated child with the most support, then the smaller leader vote, then the
 //! smaller hash (GHOST).
 //!
 //! A block of the best chain stores the work *outside* its subtree, so a vote costs time in proportion to its distance
