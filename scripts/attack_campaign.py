@@ -44,6 +44,7 @@ SUMMED_COLUMNS = {
     "Confirmed": "confirmed_block_count",
     "Outweighed": "reverted_confirmation_count",
     "Overruled": "overruled_confirmation_count",
+    "Uncovered": "uncovered_confirmation_count",
 }
 MAXIMUM_COLUMNS = {
     "Stall (s)": "longest_stall_outside_faults_seconds",

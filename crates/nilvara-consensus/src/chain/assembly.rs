@@ -114,7 +114,7 @@ impl Chain {
             return Err(BlockError::QuorumSize { count: body.votes.len(), expected: self.quorum_size() });
         }
         let timestamp_ms = compute_median_timestamp(&body.votes);
-        let state = parent_state.apply_body(&self.genesis, timestamp_ms, &body)?;
+        let state = parent_state.apply_body(&self.genesis, &body)?;
         let header = BlockHeader {
             version: BLOCK_VERSION,
             height: state.height(),

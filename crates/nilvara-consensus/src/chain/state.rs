@@ -11,12 +11,12 @@ use nilvara_types::{
 
 use super::{
     error::{BlockError, ensure},
-    retarget::{Retarget, SAMPLE_BLOCK_COUNT, WorkSample},
+    retarget::{Retarget, WINDOW_BLOCK_COUNT, WorkSample, compute_timestamp_quantiles},
     weights::{MinedWork, WeightWindow},
 };
 use crate::{ChainSnapshot, SetupError};
 
-const CHAIN_STATE_VERSION: u8 = 1;
+const CHAIN_STATE_VERSION: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Ancestor {
@@ -74,7 +74,7 @@ pub(super) struct ChainState {
 impl ChainState {
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let (hash, vote_work) = (genesis.build_block().hash(), genesis.parameters.initial_vote_work);
-        let sample = WorkSample { timestamp_ms: genesis.timestamp_ms, height: 0, cumulative_work: 0 };
+        let sample = WorkSample::default();
         let block = Ancestor { hash, vote_work, sample, weighted_work: 0 };
         Self {
             ancestors: VecDeque::from([block]),
@@ -264,7 +264,7 @@ impl ChainState {
     }
 
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].
-    pub fn apply_body(&self, genesis: &Genesis, timestamp_ms: u64, body: &BlockBody) -> Result<Self, BlockError> {
+    pub fn apply_body(&self, genesis: &Genesis, body: &BlockBody) -> Result<Self, BlockError> {
         let parameters = &genesis.parameters;
         let (groups, mined) = self.check_votes(parameters, body)?;
         let mut state = self.clone();
@@ -277,7 +277,11 @@ impl ChainState {
         let mut child = Ancestor {
             hash: Hash::ZERO,
             vote_work: self.get_child_vote_work(),
-            sample: WorkSample { timestamp_ms, height, cumulative_work: self.block().sample.cumulative_work + work },
+            sample: WorkSample {
+                timestamp_quantiles: compute_timestamp_quantiles(body),
+                height,
+                cumulative_work: self.block().sample.cumulative_work + work,
+            },
             weighted_work: self.block().weighted_work,
         };
         if !self.is_child_stalled(parameters) {
@@ -285,7 +289,7 @@ impl ChainState {
             mined.iter().enumerate().for_each(|(epoch_age, mined)| state.weights.add_work(epoch_age, mined));
         }
         let ancestor_limit = parameters.stall_heights.max(parameters.late_vote_heights);
-        push_bounded(&mut state.ancestors, child, ancestor_limit.saturating_add(SAMPLE_BLOCK_COUNT as u64));
+        push_bounded(&mut state.ancestors, child, ancestor_limit.saturating_add(WINDOW_BLOCK_COUNT as u64));
         push_bounded(&mut state.vote_groups, Arc::new(groups), parameters.late_vote_heights);
         if parameters.is_epoch_boundary(height) {
             state.start_epoch(genesis);
@@ -302,9 +306,9 @@ impl ChainState {
             let index = self.find_ancestor_index(statement.height).expect("a checked statement names an ancestor");
             self.weights.add_contested_work(self.compute_contested_work(parameters, &self.ancestors[index]));
             self.prepared = self.ancestors[index];
-            if index >= SAMPLE_BLOCK_COUNT {
-                let blocks = array::from_fn(|offset| self.ancestors[index - offset].sample);
-                self.retarget.record_blocks(parameters, self.height() + 1, blocks);
+            if index >= WINDOW_BLOCK_COUNT {
+                let samples = array::from_fn(|offset| self.ancestors[index - WINDOW_BLOCK_COUNT + offset].sample);
+                self.retarget.record_blocks(parameters, self.height() + 1, &samples);
             }
         }
     }

@@ -80,7 +80,7 @@ pub(super) fn check_transition(
     let count = header.payload.transaction_count;
     ensure!(count == 0 || !parent.is_child_stalled(parameters), BlockError::StalledPayload(count));
 
-    let mut state = parent.apply_body(genesis, header.timestamp_ms, block.body())?;
+    let mut state = parent.apply_body(genesis, block.body())?;
     ensure!(header.next_table_hash == state.compute_next_table_hash(parameters), BlockError::NextTableHash);
     ensure!(header.chain_state_hash == state.compute_snapshot_hash(parameters), BlockError::ChainStateHash);
     state.set_block_hash(parameters, block.hash());

@@ -8,6 +8,8 @@ mod equivocate;
 mod participant;
 mod payloads;
 mod private_fork;
+#[cfg(test)]
+mod tests;
 mod triggers;
 mod withhold;
 

@@ -54,7 +54,10 @@ impl Race {
         let is_ahead = participant.count_hidden_votes(&rival) > participant.count_support(&self.payment);
         let expiry_height = self.rival.height() + participant.parameters().late_vote_heights * 3 / 4;
         let is_lost = participant.is_obsolete(rival_id) || participant.tree().tip().height() >= expiry_height;
-        if !(is_lost || if is_ahead { is_confirmed } else { participant.take_trigger().is_some() }) {
+        if !(is_lost
+            || (is_ahead && is_confirmed)
+            || (self.confirmed_at.is_some() && participant.take_trigger().is_some()))
+        {
             return false;
         }
         participant.release_block(rival_id, Audience::All);

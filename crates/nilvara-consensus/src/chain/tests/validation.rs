@@ -139,7 +139,7 @@ fn blocks_are_stalled_until_an_ancestor_carries_a_recent_commit_certificate() {
 fn only_certified_blocks_change_the_vote_work() {
     let (mut certified, mut uncertified) = (Fixture::new(), Fixture::new());
     certified.extend_tip(1);
-    for _ in 0..50 {
+    for _ in 0..70 {
         certified.extend_with_certificate(Phase::Prepare);
         uncertified.extend_tip(1);
     }
