@@ -16,6 +16,7 @@ pub struct BlockView {
     /// `final`, or `pending` for a block of the node's best chain that may still be replaced.
     pub status: Status,
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
+    #[schema(value_type = crate::risk::OptionalRisk)]
     pub risk: Option<Risk>,
     pub timestamp_ms: u64,
     #[schema(value_type = String)]

@@ -209,6 +209,7 @@ pub struct HistoryQuery {
 #[into_params(parameter_in = Query)]
 pub struct BlockPageQuery {
     /// The index of the first transaction. Default 0.
+    #[param(format = Int64, maximum = 4294967295_u32)]
     pub from_index: u32,
     /// The largest number of transactions to return. Default 1000, at most 4096.
     pub limit: Option<usize>,

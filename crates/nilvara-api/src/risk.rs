@@ -3,7 +3,10 @@
 use nilvara_risk::compute_daily_risk;
 use nilvara_types::{BlockRisk, Parameters};
 use serde::{Deserialize, Serialize, Serializer};
-use utoipa::ToSchema;
+use utoipa::{
+    PartialSchema, ToSchema,
+    openapi::{Object, OneOf, RefOr, Schema, Type},
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
@@ -53,3 +56,15 @@ pub(crate) fn serialize_optional_risk<S: Serializer>(risk: &Option<Risk>, serial
         None => serializer.collect_map([("risk", None::<f64>)]),
     }
 }
+
+/// The schema of what [`serialize_optional_risk`] writes.
+pub(crate) struct OptionalRisk;
+
+impl PartialSchema for OptionalRisk {
+    fn schema() -> RefOr<Schema> {
+        let absent_risk = Object::builder().property("risk", Object::with_type(Type::Null)).required("risk");
+        OneOf::builder().item(Risk::schema()).item(absent_risk).into()
+    }
+}
+
+impl ToSchema for OptionalRisk {}

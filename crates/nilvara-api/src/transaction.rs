@@ -107,6 +107,7 @@ pub struct TransactionStatus {
     pub position: Option<Position>,
     /// Set for an outcome.
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
+    #[schema(value_type = crate::risk::OptionalRisk)]
     pub risk: Option<Risk>,
     /// Present if the request had `max_risk`: whether this is an outcome whose `risk` is at most that.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -13,7 +13,7 @@ use nilvara_consensus::{ConsensusStatus, EngineOptions, EngineSetup, Input, fina
 use nilvara_http::FinalityState;
 use nilvara_network::{Event, Network, NetworkSetup};
 use nilvara_storage::{Store, StoreOptions};
-use nilvara_types::PendingReason;
+use nilvara_types::{PendingReason, SecretKey};
 use parking_lot::RwLock;
 use tokio::{
     net::TcpListener,
@@ -79,11 +79,13 @@ fn route_event(context: &Context, sync_requests: &mpsc::Sender<IncomingRequest>,
 pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Result<()> {
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
-    let key = read_key_file(&config.key_file)?;
+    let mut key = read_key_file(&config.key_file)?;
     let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), StoreOptions::default())?;
     let signing_record = recovered.signing_state.as_deref().map(SigningRecord::decode).transpose()?;
     if signing_record.is_some_and(|record| record.state.epoch == RETIRED_EPOCH) {
         tracing::warn!("the key has retired from this network; the node serves its history and signs no block");
+        // A key without weight sends no heartbeat, so peers count the retired key as absent.
+        key = SecretKey::generate();
     }
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let (final_height, final_hash) = (state.ledger.final_height(), state.ledger.final_hash());

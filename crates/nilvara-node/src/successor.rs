@@ -205,3 +205,64 @@ fn build_genesis(
     genesis.parameters.initial_vote_work = (last_header.vote_work as f64 * weight_share).ceil() as u64;
     genesis
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_config::{write_genesis, write_key_file};
+    use nilvara_fuzz::{Format, fuzz_decoder};
+    use nilvara_types::{Phase, Statement};
+
+    use super::*;
+    use crate::sync::tests::{Fixture, create_fixture};
+
+    /// Opens an empty node with the key of the fixture's only signer.
+    fn open_empty_node(fixture: &Fixture, directory: &std::path::Path) -> StoppedNode {
+        let (genesis_file, key_file) = (directory.join("genesis.json"), directory.join("node.key"));
+        let key = SecretKey::derive_insecure("sync", 0);
+        let balances = [OpeningBalance { account: key.public_key(), asset: 0, amount: 1_000 }];
+        write_genesis(&genesis_file, &fixture.genesis, &balances).unwrap();
+        write_key_file(&key_file, &key).unwrap();
+        let config = NodeConfig { genesis_file, key_file, data_directory: directory.into(), ..NodeConfig::default() };
+        StoppedNode::open(config).unwrap()
+    }
+
+    fn create_report(fixture: &Fixture, key: &SecretKey, height: u64) -> RetirementReport {
+        let Checkpoint { network_id, boundary, .. } = Checkpoint::from_genesis(&fixture.genesis);
+        let blocks = fixture.blocks[..height as usize].to_vec();
+        let block = blocks.last().unwrap().block.hash();
+        let statement = Statement { epoch: 0, boundary, height, block, phase: Phase::Prepare };
+        let signatures = vec![(0, key.sign(&statement.compute_signing_hash()))].into();
+        let (signer, certificate) = (key.public_key(), Some(Certificate { statement, signatures }));
+        RetirementReport { network_id, signer, final_height: 0, final_hash: boundary, certificate, blocks }
+    }
+
+    #[test]
+    fn the_highest_certificate_applies_up_to_the_end_of_its_epoch() {
+        let (fixture, directory) = (create_fixture(), tempfile::tempdir().unwrap());
+        let mut node = open_empty_node(&fixture, directory.path());
+        for (heights, expected_height) in [([1, 2], 2), ([2, 1], 2), ([1, 4], 3)] {
+            let reports = heights.map(|height| create_report(&fixture, &node.key, height));
+            assert_eq!(node.derive_successor(&reports).unwrap().adopted_blocks, fixture.blocks[..expected_height]);
+        }
+        assert!(node.retire_key().unwrap_err().to_string().contains("no signing state"));
+    }
+
+    #[test]
+    fn a_mutated_and_signed_report_cannot_change_the_successor() {
+        let (fixture, directory) = (create_fixture(), tempfile::tempdir().unwrap());
+        let node = open_empty_node(&fixture, directory.path());
+        let honest_report = create_report(&fixture, &node.key, 3);
+        let expected = node.derive_successor(std::slice::from_ref(&honest_report)).unwrap();
+        fuzz_decoder("retirement report", Format::Binary, &[encode(&honest_report)], |bytes| {
+            let Some(report) = nilvara_fuzz::decode_canonical(bytes) else { return false };
+            let Ok(successor) = node.derive_successor(&[honest_report.clone(), report]) else { return false };
+            let list_outcomes = |successor: &Successor| {
+                Vec::from_iter(
+                    successor.adopted_blocks.iter().map(|block| encode(&(&block.payload, &block.rejections))),
+                )
+            };
+            assert_eq!((&successor.genesis, list_outcomes(&successor)), (&expected.genesis, list_outcomes(&expected)));
+            true
+        });
+    }
+}

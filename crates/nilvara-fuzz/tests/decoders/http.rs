@@ -15,7 +15,8 @@ fn mutated_requests_get_a_result_or_a_client_error_with_a_cause() {
     for _ in 0..EPOCH_LENGTH {
         node.finalize_mempool();
     }
-    let build_url = |path: &str| format!("{}/v1/{path}", node.url());
+    // The client refuses to send a URL of over 64 KiB.
+    let build_url = |path: &str| format!("{}/v1/{path:.5000}", node.url());
     let send_request = |request: reqwest::RequestBuilder| {
         let response = runtime.block_on(request.send()).unwrap();
         let (status, body) = (response.status(), runtime.block_on(response.bytes()).unwrap());

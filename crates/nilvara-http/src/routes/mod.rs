@@ -10,9 +10,14 @@ mod transactions;
 
 use std::sync::Arc;
 
-use axum::{Json, Router, extract::State, http::Method, routing::get};
+use axum::{
+    Json, Router,
+    extract::State,
+    http::{Method, StatusCode},
+    routing::get,
+};
 use nilvara_api::{ErrorCode, Progress};
-use utoipa::OpenApi;
+use utoipa::{OpenApi, openapi::RefOr};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{context::Context, dashboard, error::HttpError};
@@ -49,6 +54,7 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(proofs::get_checkpoint))
         .split_for_parts();
     schema.info.license = None;
+    describe_responses(&mut schema);
     router
         .route("/openapi.json", get(Json(Arc::new(schema))))
         .merge(dashboard::build_router())
@@ -57,4 +63,17 @@ pub fn build_router(context: Arc<Context>) -> Router {
             HttpError::new(ErrorCode::MethodNotAllowed, format!("this route does not accept {method}"))
         })
         .with_state(context)
+}
+
+/// OpenAPI requires a description of each response.
+fn describe_responses(schema: &mut utoipa::openapi::OpenApi) {
+    let operations = schema.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post));
+    for (status, response) in operations.flat_map(|operation| &mut operation.responses.responses) {
+        if let RefOr::T(response) = response
+            && response.description.is_empty()
+        {
+            let reason = status.parse::<StatusCode>().ok().and_then(|status| status.canonical_reason());
+            response.description = reason.unwrap_or("Error").into();
+        }
+    }
 }

@@ -10,7 +10,7 @@ mod protocol;
 mod server;
 mod snapshot;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub use blocks::FinalBatch;
 pub use follower::{follow_peers, lacks_checkpoint, read_checkpoint};

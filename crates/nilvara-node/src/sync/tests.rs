@@ -23,14 +23,14 @@ const FAULTY_PEER: PeerId = PeerId(0);
 const HONEST_PEER: PeerId = PeerId(1);
 
 /// A store with one signer, one transfer per block, one closed epoch and a snapshot.
-struct Fixture {
-    genesis: Arc<Genesis>,
+pub struct Fixture {
+    pub genesis: Arc<Genesis>,
     store: StoreReader,
-    blocks: Vec<ExecutedBlock>,
+    pub blocks: Vec<ExecutedBlock>,
     _directory: tempfile::TempDir,
 }
 
-fn create_fixture() -> Fixture {
+pub fn create_fixture() -> Fixture {
     let key = SecretKey::derive_insecure("sync", 0);
     let sender = key.public_key();
     let balances = [OpeningBalance { account: sender, asset: 0, amount: 1_000 }];
@@ -58,6 +58,7 @@ fn create_fixture() -> Fixture {
         let header = BlockHeader {
             height,
             parent: ledger.final_hash(),
+            vote_work: 1,
             leader: sender,
             body_hash: BlockBody::default().compute_hash(),
             payload: built.commitment(),

@@ -8,10 +8,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use nilvara_config::{get_balances_path, read_balances_table, read_founders_table, write_genesis};
-use nilvara_risk::{check_genesis, check_parameter_ranges, tune_thetas};
-use nilvara_testbed::{Assignment, apply_assignments};
+use nilvara_risk::check_genesis;
+use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::{
-    Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Parameters, Profile, Signer, compute_opening_balances_hash,
+    Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Profile, Signer, compute_opening_balances_hash,
 };
 use serde_json::json;
 
@@ -98,7 +98,7 @@ fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)
     }
     founders.sort_unstable_by_key(|founder| founder.key);
     let timestamp_ms = arguments.timestamp.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH)?.as_millis();
-    let parameters = build_parameters(arguments.profile, &arguments.parameter_overrides)?;
+    let parameters = override_parameters(arguments.profile.to_parameters(), &arguments.parameter_overrides)?;
     let mut genesis =
         Genesis::new(&arguments.name, timestamp_ms.try_into()?, parameters, &arguments.currencies, founders, &[]);
     genesis.operation_fee = arguments.operation_fee.unwrap_or(genesis.operation_fee);
@@ -108,16 +108,6 @@ fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)
     let balances = balances.transpose()?.unwrap_or_default();
     genesis.opening_balances_hash = compute_opening_balances_hash(&balances);
     Ok((genesis, balances))
-}
-
-/// Tunes the thetas to the overridden parameters, except for a theta that is itself overridden.
-fn build_parameters(profile: Profile, overrides: &[Assignment]) -> Result<Parameters> {
-    let mut parameters = apply_assignments(profile.to_parameters(), overrides)?;
-    if !overrides.is_empty() {
-        check_parameter_ranges(&parameters)?;
-        tune_thetas(&mut parameters);
-    }
-    apply_assignments(parameters, overrides)
 }
 
 fn count_accounts_without_fee(balances: &[OpeningBalance]) -> usize {

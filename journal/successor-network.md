@@ -1,0 +1,51 @@
+# Recovering from the permanent loss of a third of the signers
+
+## Problem
+
+Without two thirds of the weight no epoch ends, so the signer table never drops the lost keys. A timeout cannot fix
+that: both sides of a long partition would each remove the other, and finalize two histories.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A setting that replaces the signer table at some height | Keeps the network id and pending transactions. But the chain of epoch proofs gets a link that nobody signed, so sync and both SDKs' receipt verifiers need an exception, and returning signers can still certify a rival under the same id. Not built |
+| A new genesis from the survivors' highest **final** block | The first design. It is wrong, see below |
+| A new genesis from the survivors' highest **certified** block | Built |
+
+## Why the highest final block is not enough
+
+A node finalizes when *it* has received a commit quorum. If the lost nodes received the survivors' commits, and their own
+never left, they have told clients "final" about a block that no survivor has finalized. The second rehearsal ended with
+final height 13 and certified height 14 after a plain `kill -9`, so the survivors could not exclude that case.
+
+The safety rules already keep what is needed. A commit quorum has over two thirds, so any honest third contains one of
+its signers. That signer synced a prepare certificate at or above the block, and the block itself, before it signed.
+Every certified block at or above a committed one extends it. So the highest certificate among the reports extends
+everything that was ever final. It may also add a block that was not final, which is harmless if brokers learn of it:
+hence `outcomes.csv`.
+
+`crates/nilvara/tests/broker/successor.rs` builds the case with real processes. It delays the links by 500 ms, and pauses
+two of four nodes between sending and receiving commits, until the other two report a block with transfers that the
+paused disks lack.
+
+## Details
+
+- A report carries the certificate and its blocks, because only some survivors hold them. One with a block without
+  transfers has 44 kB. Deriving the genesis took 0.02 to 0.6 s with a handful of accounts (development build).
+- A report does not carry final blocks. A lagging node is refused, and catches up through ordinary sync.
+- Writing a report retires the key, by storing a signing state of the last possible epoch. Otherwise the lost signers
+  could return, and the old network could finalize spends of funds that the successor also holds. In the rehearsal, all
+  four founders restarted the old network afterwards, and its final height did not move.
+- At first a retired node still sent heartbeats that claimed to sign, so nodes reported `awaiting_votes` instead of
+  `insufficient_signers`. It now runs under a temporary key without weight.
+- The last block's hash goes into the network's name. A new genesis field would have changed every network id and both
+  SDKs.
+
+## Not solved
+
+- Old nodes call the adopted blocks' transfers pending for ever, and there is no receipt for them.
+- `nilvara pay` recognizes paid rows by the ledger's history, which the successor lacks.
+- The reporters' share is computed in their own epoch. If the last block is that epoch's boundary, they also need a
+  third of the next table, which the command does not check.
+- Retirement belongs to the data directory. An operator who restores a backup undoes it.
