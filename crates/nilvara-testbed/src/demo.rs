@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{AccountSet, Devnet, DevnetOptions};
 
-const NODE_COUNT: usize = 4;
+const MINER_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const DEMO_TIMEOUT: Duration = Duration::from_secs(240);
 
@@ -39,8 +39,8 @@ const PAYMENTS: [Payment; 4] = [
 /// Runs the demo with nodes of `binary`, prints its progress, and returns the outcomes.
 pub async fn run_demo(binary: &Path) -> Result<Vec<TransactionStatus>> {
     let directory = tempfile::Builder::new().prefix("nilvara-demo-").tempdir()?;
-    println!("Starting {NODE_COUNT} mining nodes in {}", directory.path().display());
-    let options = DevnetOptions { account_count: NODE_COUNT, ..DevnetOptions::new(directory.path(), NODE_COUNT) };
+    println!("Starting {MINER_COUNT} mining nodes in {}", directory.path().display());
+    let options = DevnetOptions { account_count: MINER_COUNT, ..DevnetOptions::new(directory.path(), MINER_COUNT) };
     let devnet = Devnet::start(binary, &options).await?;
     let outcomes = timeout(DEMO_TIMEOUT, settle_payments(&devnet)).await;
     devnet.stop();
@@ -72,7 +72,7 @@ async fn settle_payments(devnet: &Devnet) -> Result<Vec<TransactionStatus>> {
     ensure!(is_final[0] && is_final[1] && is_final[2] != is_final[3], "unexpected outcomes: {outcomes:?}");
 
     let query = WaitQuery { wait: Some(nilvara_api::MAX_WAIT), ..WaitQuery::default() };
-    for node_index in 0..NODE_COUNT {
+    for node_index in 0..MINER_COUNT {
         let client = devnet.create_client(node_index)?;
         for outcome in &outcomes {
             let answer = client.get_transaction(&outcome.id, query).await?;
@@ -80,7 +80,7 @@ async fn settle_payments(devnet: &Devnet) -> Result<Vec<TransactionStatus>> {
             ensure!(is_same, "node {node_index} answers {answer:?}, expected {outcome:?}");
         }
     }
-    println!("\nAll {NODE_COUNT} nodes report the same outcomes at the same positions.");
+    println!("\nAll {MINER_COUNT} nodes report the same outcomes at the same positions.");
     println!(
         "The risk bounds the probability of a reversal, given an attacker with at most {}% of the hash rate and a \
          network delay of at most {:?}.",
