@@ -24,7 +24,9 @@ pub enum Fault {
     Partition(Vec<Vec<usize>>),
     /// Adds to the delay between any two honest nodes.
     Delay(Duration),
-    /// Ends the partition and the delay.
+    /// Adds between half of this time and all of it to each later payload check of an honest node, as CPU overload does.
+    PayloadDelay(Duration),
+    /// Ends the partition and [`Fault::Delay`].
     Heal,
     /// Sets the transfers per second.
     Load(u32),
@@ -42,13 +44,13 @@ impl Fault {
         let mut indexes = match self {
             Self::Partition(sides) => sides.concat(),
             Self::Crash(nodes) | Self::Backup(nodes) | Self::Restart(nodes, _) | Self::Clock(nodes, _) => nodes.clone(),
-            Self::Delay(delay) if *delay > MAX_EXTRA_DELAY => {
+            Self::Delay(delay) | Self::PayloadDelay(delay) if *delay > MAX_EXTRA_DELAY => {
                 bail!("delay is {delay:?}, the limit is {MAX_EXTRA_DELAY:?}")
             }
             Self::Load(rate) if *rate > MAX_TRANSFER_RATE => {
                 bail!("the transfer rate is {rate}, the limit is {MAX_TRANSFER_RATE}")
             }
-            Self::Delay(_) | Self::Load(_) | Self::Heal => Vec::new(),
+            Self::Delay(_) | Self::PayloadDelay(_) | Self::Load(_) | Self::Heal => Vec::new(),
         };
         indexes.sort_unstable();
         if let Some(pair) = indexes.windows(2).find(|pair| pair[0] == pair[1]) {
@@ -99,6 +101,7 @@ impl FromStr for ScheduledFault {
                 Fault::Partition(sides.iter().map(|side| parse_nodes(side)).collect::<Result<_>>()?)
             }
             ["delay", delay] => Fault::Delay(parse_duration(delay)?),
+            ["payload-delay", delay] => Fault::PayloadDelay(parse_duration(delay)?),
             ["heal"] => Fault::Heal,
             ["load", rate] => Fault::Load(rate.parse().with_context(|| format!("{rate:?} is not a transfer rate"))?),
             ["crash", nodes] => Fault::Crash(parse_nodes(nodes)?),
@@ -110,8 +113,8 @@ impl FromStr for ScheduledFault {
             ["restart", nodes, "empty"] => Fault::Restart(parse_nodes(nodes)?, DiskState::Empty),
             ["clock", nodes, step] => Fault::Clock(parse_nodes(nodes)?, parse_clock_step(step)?),
             _ => bail!(
-                "expected a time and one of: partition NODES..., delay DURATION, heal, load RATE, crash NODES, \
-                 backup NODES, restart NODES [current|old|empty], clock NODES [-]DURATION"
+                "expected a time and one of: partition NODES..., delay DURATION, payload-delay DURATION, heal, \
+                 load RATE, crash NODES, backup NODES, restart NODES [current|old|empty], clock NODES [-]DURATION"
             ),
         };
         Ok(Self { time, fault })

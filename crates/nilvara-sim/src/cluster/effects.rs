@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use nilvara_consensus::{Effect, Input, LOCAL_PEER, Omission, PayloadRequest, PayloadVerdict};
 use nilvara_types::{Block, Certificate, Hash};
+use rand::RngExt;
 
 use super::{Cluster, LocalEvent};
 
@@ -89,6 +90,10 @@ impl Cluster {
             self.topology.compute_payload_delay(payload.builder, index, payload.transaction_count, payload.cold_count);
         let has_instant_link =
             !self.is_honest(index.max(payload.builder)) && self.options.delay_mode != crate::DelayMode::Ordinary;
+        let extra_delay = match self.is_honest(index) && !self.payload_delay.is_zero() {
+            true => self.payload_delay.mul_f64(self.random.random_range(0.5..1.0)),
+            false => Duration::ZERO,
+        };
         let process = self.get_process(index);
         let checked_at = if payload.cold_count > 0 {
             process.verifier_idle_at = process.verifier_idle_at.max(now + download_time) + payload.compute_check_time();
@@ -98,7 +103,7 @@ impl Cluster {
         } else {
             now.max(published_at + download_time) + payload.compute_check_time()
         };
-        process.schedule_event(checked_at, LocalEvent::PayloadChecked(hash));
+        process.schedule_event(checked_at + extra_delay, LocalEvent::PayloadChecked(hash));
     }
 
     pub(super) fn store_final_blocks(&mut self, index: usize, blocks: &[Arc<Block>], certificate: Option<Certificate>) {

@@ -22,6 +22,7 @@ impl Cluster {
                 self.set_sides((0..self.honest_count).map(find_side).collect());
             }
             Fault::Delay(delay) => self.conditions.extra_delay = *delay,
+            Fault::PayloadDelay(delay) => self.payload_delay = *delay,
             Fault::Heal => {
                 self.conditions.extra_delay = Duration::ZERO;
                 self.set_sides(Vec::new());

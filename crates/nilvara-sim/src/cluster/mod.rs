@@ -38,6 +38,7 @@ pub struct Cluster {
     queue: MessageQueue,
     direct_messages: DirectMessages,
     conditions: Conditions,
+    payload_delay: Duration,
     /// By ascending time.
     pending_faults: VecDeque<ScheduledFault>,
     workload: Workload,
@@ -125,6 +126,7 @@ impl Cluster {
             now: Duration::ZERO,
             direct_messages: DirectMessages::default(),
             conditions: Conditions::default(),
+            payload_delay: Duration::ZERO,
             publication_times: HashMap::default(),
             awaited_payloads: HashMap::default(),
             next_sample_at: POLL_INTERVAL,
