@@ -256,7 +256,10 @@ impl Engine for Consensus {
         let chain_deadline = self.chain.poll_timers(now.monotonic, &self.finality);
         self.chain.drain_effects(effects);
         let confirmation_deadline = self.confirmation.update(now.monotonic, self.chain.tree());
-        self.confirmation.poll_lowered_risks(effects);
+        // Without the margin, later votes follow the certificates, so their number bounds nothing.
+        if !self.sign_without_margin {
+            self.confirmation.poll_lowered_risks(effects);
+        }
         let signing_deadline = self.finality.poll_signing(now, &View(&self.chain, &self.confirmation), effects);
         chain_deadline.min(confirmation_deadline).min(signing_deadline)
     }
