@@ -11,9 +11,11 @@ use anyhow::{Context, Result};
 use super::DevnetOptions;
 use crate::{Manifest, proxy::Route};
 
-const FIRST_PORT: u16 = 16_384;
+const FIRST_PORT: u16 = 12_000;
+/// Some Linux virtual machines start the ephemeral range here, instead of at 32,768.
+const END_PORT: u16 = 16_384;
 const PORTS_PER_NODE: u16 = 3;
-const SLOT_COUNT: u16 = (32_768 - FIRST_PORT) / PORTS_PER_NODE;
+const SLOT_COUNT: u16 = (END_PORT - FIRST_PORT) / PORTS_PER_NODE;
 
 pub(super) struct NodeAddresses {
     pub advertised: String,
