@@ -1,0 +1,59 @@
+# The simulator: real engines on computed delays
+
+The simulator has to run 800,000 attacked blocks, and also 800 nodes. At 512 votes per second, both are bounded by how
+often a vote is handled.
+
+## One delivery per message and node
+
+Simulating each link delivers about ten copies of every vote. The network crate's `propagation` example does that. Here a
+broadcast goes from its origin to each node once, with the delay of the fastest path in the same kind of graph. That also
+gives the attacker what the proof gives it: one choice of delay per message and recipient.
+
+Relays cannot all be ignored, or an attacker could feed one node in private for good. A message that was sent to single
+nodes is broadcast when the first node on each side of a partition relays it.
+
+## Calibration
+
+The only free constant for votes is the wait per hop. Median time until a vote has reached 99% of the nodes, in ms:
+
+| Nodes | `propagation` example | 20 ms per hop | **25 ms** | 30 ms |
+|---|---|---|---|---|
+| 16 | 155 | 165 | 175 | 185 |
+| 50 | 190 | 190 | 205 | 220 |
+| 200 | 245 | 225 | 245 | 265 |
+| 800 | 250 | 260 | 280 | 300 |
+
+In the example, transactions took 1.35 to 1.7 times as long as votes, and payloads 440 to 530 ms at every size. The model
+uses 1.5, and 170 ms on top for a payload.
+
+The first run of 800 real processes had a p50 of 10.0 s and a p99 near 10.5 s, against about 9.1 s and 10.1 s here. Those
+machines were close to CPU saturation, with votes at 0.6 s, which the model does not cover.
+
+## Speed
+
+The aim was 600 blocks per second at 8 nodes. It is 250 without an attacker and 27 under 2 s delays. There a height
+lasts 5.3 s and has three rival blocks, so each node handles 2,700 votes once from gossip and three times in blocks. Over
+80% of the time is inside `Consensus`, at about 100 ns per vote and step, and no function has over 13%.
+
+| Tried, `withhold` with chosen delays, one run each on a loaded machine | CPU seconds for 200 blocks |
+|---|---|
+| 8 nodes | 9.8 |
+| Transparent huge pages | 10.8 |
+| A tick of 100 ms instead of 25 ms | 9.0 |
+| That tick and 5 nodes | 5.3 |
+
+Sharing one validation of a block among all nodes would save at most 15% by the profile, and would put a simulator hook
+into the node. So campaigns use few nodes and many seeds in parallel. That has a cost: the worst bug found needs over ten
+nodes (`bound-review.md`).
+
+## Size
+
+At 800 nodes an engine needs about 190 kB per retained block, and the per-miner weights in it grow with the node count.
+So 5,000 engines need about 90 GB. `--relays` instead puts 50 engines into a larger graph. It matches the full runs within
+0.2 s up to 2,000 nodes (`docs/simulator.md`).
+
+## What counts as a reverted confirmation
+
+The first checker counted every confirmed block that a node later left. It reported failures that the bound does not
+claim to prevent: blocks confirmed during a partition, blocks replaced by a tie-break certificate, and blocks whose votes
+were lost when all nodes restarted. The last two now have their own counters, so they stay visible.
