@@ -57,9 +57,8 @@ impl ChainView for View<'_> {
         self.0.contains_block(hash)
     }
 
-    fn is_overdue_rival(&self, hash: &Hash) -> bool {
-        let tree = self.0.tree();
-        tree.get_block(hash).is_some_and(|block| block.omission() == Omission::Overdue && !tree.is_on_best_chain(block))
+    fn is_overdue(&self, hash: &Hash) -> bool {
+        self.0.tree().get_block(hash).is_some_and(|block| block.omission() == Omission::Overdue)
     }
 
     fn get_tip(&self) -> Hash {

@@ -31,8 +31,8 @@ pub trait ChainView {
     fn find_validated_block(&self, hash: &Hash) -> Option<&Arc<Block>>;
     /// Returns whether the node has received the block, validated or not.
     fn contains_block(&self, hash: &Hash) -> bool;
-    /// Returns whether the block is off the best chain, and omits an overdue vote, transaction or certificate.
-    fn is_overdue_rival(&self, _hash: &Hash) -> bool {
+    /// Returns whether the block omits an overdue vote, transaction or certificate.
+    fn is_overdue(&self, _hash: &Hash) -> bool {
         false
     }
     fn get_tip(&self) -> Hash;

@@ -18,6 +18,9 @@ use crate::{Effect, LOCAL_PEER, Now};
 /// When many blocks qualify at once, only this many of the highest are signed per rule.
 const MAX_SIGNED_AT_ONCE: usize = 4;
 
+/// This many overdue blocks directly below the tip start a stall.
+const CENSORED_BLOCK_COUNT: usize = 2;
+
 const UNSIGNED: Signature = Signature([0; 64]);
 
 struct EpochView<'a, C> {
@@ -69,13 +72,19 @@ impl Finality {
         (rules.is_resumed() && self.own_index.is_some() && !self.is_syncing && !self.is_halted).then_some(rules)
     }
 
-    /// Starts a stall once finality is overdue by the stall timeout, and ends it once the tip's height of that moment is
-    /// final. Returns whether the node is stalled. Finality reaches all nodes within Δ, so they agree on that, which
-    /// they do not on confirmations. See `journal/tie-break.md`.
-    fn update_stall(&mut self, now: Now, tip_height: u64) -> bool {
+    fn has_stall_timed_out(&self, now: Now) -> bool {
+        now.monotonic >= self.advanced_at + self.timeouts.stall
+    }
+
+    /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once the tip's height of that moment is
+    /// final. Returns whether the node is stalled. See `journal/tie-break.md`.
+    fn update_stall(&mut self, now: Now, chain: &impl ChainView, tip: BlockId) -> bool {
+        // A censor with a lead of two blocks outlasts every hold-out. See `journal/censorship.md`.
+        let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
+        let is_censored = ancestors.filter(|block| chain.is_overdue(&block.hash())).count() == CENSORED_BLOCK_COUNT;
         let final_height = self.history.get_height();
-        if now.monotonic >= self.advanced_at + self.timeouts.stall {
-            self.stall.get_or_insert(Stall { end_height: tip_height, followed_tie_break: None });
+        if is_censored || self.has_stall_timed_out(now) {
+            self.stall.get_or_insert(Stall { end_height: tip.height, followed_tie_break: None });
         } else if !final_height.is_multiple_of(self.checkpoint.epoch_length) {
             // A boundary ends no stall, because the new epoch discards the root.
             self.stall.take_if(|stall| final_height >= stall.end_height);
@@ -86,7 +95,7 @@ impl Finality {
     pub(super) fn sign_blocks(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         let [root, confirmed, tip] =
             [self.find_root(chain), chain.get_confirmed_tip(), chain.get_tip()].map(|hash| resolve_block(chain, hash));
-        let is_stalled = self.update_stall(now, tip.height);
+        let is_stalled = self.update_stall(now, chain, tip);
         let is_timely = self.monitor.find_suspension_reason().is_none();
         let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else { return };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
@@ -95,6 +104,7 @@ impl Finality {
             now.monotonic <= overdue_at && is_descendant(chain, block, root) && !is_descendant(chain, tip, block)
         };
         if tip.height > root.height
+            && (!chain.is_overdue(&tip.hash) || self.has_stall_timed_out(now))
             && self.stall.is_some_and(|stall| !stall.followed_tie_break.is_some_and(contradicts_tip))
         {
             self.name_tie_break(now, tip, effects);
@@ -110,7 +120,7 @@ impl Finality {
             is_stalled
                 && block.height + self.max_tie_break_lag >= tip.height
                 && is_descendant(chain, block, root)
-                && !chain.is_overdue_rival(&block.hash)
+                && (!chain.is_overdue(&block.hash) || is_descendant(chain, tip, block))
                 && (is_descendant(chain, block, confirmed) || is_descendant(chain, confirmed, block))
         });
         if let Some((stall, block)) = self.stall.as_mut().zip(tie_break_block) {

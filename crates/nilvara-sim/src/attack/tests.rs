@@ -10,7 +10,7 @@ use super::{
 use crate::{AttackerFactory, AttackerOptions, Cluster, Fault, SimulationOptions};
 
 const INITIAL_WORK: Work = 32;
-const NODE_COUNT: usize = 7;
+const PARTICIPANT_COUNT: usize = 7;
 
 /// Fills over half of the quorum with own votes in two of three blocks, and so chooses their timestamps. The third
 /// block includes the honest votes before they are overdue.
@@ -47,13 +47,13 @@ fn leader_with_false_timestamps_cannot_keep_moving_the_vote_work() {
             let participant = Participant::new(setup, now).unwrap();
             Box::new(AttackEngine { participant, strategy: Box::<TimestampForger>::default() })
         });
-        let mut options = SimulationOptions::new(Profile::Fast, NODE_COUNT, 1, 1);
+        let mut options = SimulationOptions::new(Profile::Fast, PARTICIPANT_COUNT, 1, 1);
         options.attacker = Some(AttackerOptions { share: 0.25, factory });
         options.parameters.initial_vote_work = INITIAL_WORK;
         let mut cluster = Cluster::new(options).unwrap();
         let mut works = Vec::new();
         for _ in 0..600 {
-            cluster.apply_fault(&Fault::Clock(vec![NODE_COUNT - 1], clock_step_ms));
+            cluster.apply_fault(&Fault::Clock(vec![PARTICIPANT_COUNT - 1], clock_step_ms));
             cluster.run_for(Duration::from_secs(1));
             works.push(cluster.get_consensus(0).tree().tip().vote_work());
         }
