@@ -14,13 +14,12 @@ Only `key`, `genesis`, `node`, the broker commands and the files in `deploy/` we
 | Joining with a wrong checkpoint | Stayed `syncing` at height 0 |
 | Restoring a `tar` backup about 15 heights old | `syncing` and not signing, then signing after 7 s, with the transfer that the backup lacked |
 | Empty data directory | Signing after 9 s |
-| Pruning, after 400,000 transfers had filled a segment | The history started at height 38. An older block and transaction gave `history_unavailable`. The directory was no smaller than an unpruned one, so this run does not show space being freed |
+| Pruning, after 400,000 transfers had filled a segment | The history started at height 38. An older block and transaction gave `history_unavailable`. No space was freed yet, because the next segment still referred to the first. With 800,000 transfers: 67 MB against 148 MB |
+| Restoring during a stall | From no data directory, the node still did not sign after 45 s. From a backup, finality resumed after 31 s |
 | nginx | 200 from the allowed address and 403 from another. Event streams were not buffered. Another host name failed the handshake, and port 7420 was unreachable |
 | Prometheus 2.42 | Scraped a node. With half of the weight killed, `NilvaraFinalityWithheld` fired after two minutes |
 | Successor network | Two signers and one other node printed the same id. Balances were preserved, a new transfer settled, and the old receipt verified. See `successor-network.md` |
 | systemd unit | `systemd-analyze verify` passes, and `security` rates it 1.4. The machine runs no systemd, so **the unit and the installation commands were not run**. The 71 system calls that `strace` saw in a node's start and stop all pass its filter |
-
-Not rehearsed: restoring a backup while the network is stalled.
 
 ## What the rehearsal found
 
