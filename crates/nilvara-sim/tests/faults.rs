@@ -27,7 +27,8 @@ fn transfers_stay_pending_with_a_reason_during_a_partition_or_an_excess_delay() 
     for (fault, reason) in [("20s partition 0-1", "insufficient_signers"), ("20s delay 5s", "delay_exceeded")] {
         let report = run_and_check(&create_options(80, &[fault]));
         assert!(report.pending_transfer_count >= 60 * 4_000, "{fault}: {report:?}");
-        assert!(report.withheld_reasons[reason] >= 45 && report.longest_stall_seconds >= 50.0, "{fault}: {report:?}");
+        // A block from before the fault can still be prepared until the delay is noticed, and then takes two rounds.
+        assert!(report.withheld_reasons[reason] >= 45 && report.longest_stall_seconds >= 45.0, "{fault}: {report:?}");
         assert!(report.latencies.compute_quantile(0.5).is_infinite());
 
         let report = run_and_check(&create_options(145, &[fault, "80s heal"]));
