@@ -36,7 +36,8 @@ pub struct Context {
     pub tentative_blocks: RwLock<HashMap<Hash, Arc<Block>>>,
     pub histograms: Histograms,
 
-    /// Set once the node has matched its peers' final height, or has finalized a block by itself.
+    /// Set once the node has matched its peers' final height, or has finalized a block by itself. Cleared when
+    /// `is_syncing` is set.
     pub has_caught_up: AtomicBool,
     /// Set while the node holds a proof that it is far behind.
     pub is_syncing: AtomicBool,

@@ -1,5 +1,7 @@
 //! Downloads a certified range of blocks.
 
+use std::time::Duration;
+
 use futures::{Stream, StreamExt};
 use nilvara_types::{
     BlockHeader, BlockRisk, Checkpoint, EpochProof, ExecutedBlock, FinalityProof, PeerId, SignerTable,
@@ -7,13 +9,15 @@ use nilvara_types::{
 };
 
 use super::{
-    peers::{FetchError, PeerSet, Transport, require_valid},
-    protocol::{BlockPiece, PIECE_BYTES, PeerStatus, Request},
+    peers::{FetchError, HEDGE_DELAY, PeerSet, Transport, require_valid},
+    protocol::{BlockPiece, PIECE_BYTES, PROOF_HEIGHT_COUNT, PeerStatus, Request},
 };
 
 pub const MAX_CONCURRENT_FETCHES: usize = 8;
 /// Room for a block's votes, certificates and rejections, beyond its payload.
 const MAX_BLOCK_OVERHEAD_BYTES: u64 = 16 << 20;
+/// Keeps a large block from being downloaded twice while it arrives at 2 MB/s or more.
+const HEDGE_DELAY_PER_TRANSACTION: Duration = Duration::from_micros(100);
 
 /// Consecutive final blocks of one epoch.
 pub struct FinalBatch {
@@ -61,11 +65,15 @@ pub async fn fetch_proof(
 }
 
 impl CertifiedRange {
+    /// Returns the range from `height` on. Prefers the highest claim, and requires the proof to back it.
     pub async fn fetch_from(peers: &PeerSet<'_, impl Transport>, checkpoint: &Checkpoint, height: u64) -> Option<Self> {
-        let fetch_range = async |peer, _| {
+        let fetch_range = async |peer, status: PeerStatus| {
             let proof = fetch_proof(peers.transport, peer, checkpoint, height).await?;
             let final_count = proof.headers.partition_point(|header| header.height <= checkpoint.get_end_height());
             let (last_header, mut next_table) = (&proof.headers[final_count - 1], None);
+            let claimed_height =
+                status.final_height.min(height + PROOF_HEIGHT_COUNT - 1).min(checkpoint.get_end_height());
+            require_valid(last_header.height >= claimed_height, "the proof ends below the claimed final height")?;
             if last_header.height == checkpoint.get_end_height() {
                 let (_, next_checkpoint) = fetch_epoch(peers.transport, peer, checkpoint).await?;
                 require_valid(
@@ -76,7 +84,18 @@ impl CertifiedRange {
             }
             Ok(Self { proof, final_count, next_table })
         };
-        peers.fetch_from_any(|status| holds_block(status, height), fetch_range).await
+        peers
+            .fetch_from_any(
+                |status| holds_block(status, height).then_some(status.final_height),
+                HEDGE_DELAY,
+                fetch_range,
+            )
+            .await
+    }
+
+    /// Returns whether the range ends at the limit of a proof or an epoch, so that its peer may have further blocks.
+    pub fn is_truncated(&self) -> bool {
+        self.next_table.is_some() || self.final_count as u64 >= PROOF_HEIGHT_COUNT
     }
 
     pub fn headers(&self) -> &[BlockHeader] {
@@ -89,9 +108,12 @@ impl CertifiedRange {
         peers: &PeerSet<'_, impl Transport>,
         max_payload_bytes: u64,
     ) -> impl Stream<Item = ExecutedBlock> {
+        // A peer that held the first block has probably advanced since it sent its status.
+        let first_height = self.headers()[0].height;
         let fetches = self.headers().iter().map(move |header| {
             peers.fetch_from_any(
-                |status| holds_block(status, header.height),
+                move |status| (holds_block(status, first_height) || holds_block(status, header.height)).then_some(()),
+                HEDGE_DELAY + HEDGE_DELAY_PER_TRANSACTION * header.payload.transaction_count,
                 async move |peer, _| fetch_block(peers.transport, peer, header, max_payload_bytes).await,
             )
         });

@@ -9,7 +9,7 @@ use nilvara_network::Network;
 use nilvara_storage::StoreReader;
 use nilvara_types::{BlockRisk, Checkpoint, Genesis, Hash};
 use rand::seq::SliceRandom;
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     blocks::{CertifiedRange, MAX_CONCURRENT_FETCHES},
@@ -89,6 +89,8 @@ impl<'a> Follower<'a> {
     }
 
     fn set_syncing(&self, is_syncing: bool) {
+        // If the download fails, the node must still report that it is behind.
+        self.context.has_caught_up.fetch_and(!is_syncing, Relaxed);
         if self.context.is_syncing.swap(is_syncing, Relaxed) != is_syncing {
             self.context.send_input(Input::Syncing(is_syncing));
         }
@@ -117,11 +119,16 @@ impl<'a> Follower<'a> {
             .iter()
             .any(|status| status.snapshot_height > context.genesis.parameters.snapshot_interval);
         let is_joining = first_height == 0 && is_long_history && !context.config.storage.replay_history;
-        if is_joining || context.lacks_checkpoint.load(Relaxed) || self.failed_replay_count >= MAX_FAILED_REPLAYS {
-            self.install_snapshot(&self.query_peers(usize::MAX).await).await?;
+        let (started_at, needs_snapshot) = (Instant::now(), is_joining || context.lacks_checkpoint.load(Relaxed));
+        if !needs_snapshot {
+            self.replay_ranges(&peers).await?;
         }
-        if !context.lacks_checkpoint.load(Relaxed) {
-            while self.replay_range(&peers).await? {}
+        // A false claim also counts as a failed replay, so the count alone must not cost the node its history.
+        let is_stuck =
+            self.failed_replay_count >= MAX_FAILED_REPLAYS && context.store.get_final_height() == first_height;
+        if needs_snapshot || is_stuck {
+            self.install_snapshot(&peers).await?;
+            self.replay_ranges(&self.query_peers(usize::MAX).await).await?;
         }
         let advanced_count = context.store.get_final_height() - first_height;
         if advanced_count == 0 {
@@ -130,7 +137,15 @@ impl<'a> Follower<'a> {
         } else {
             self.failed_replay_count = 0;
         }
-        Ok(advanced_count >= SYNCING_HEIGHT_COUNT as u64)
+        let block_interval = Duration::from_millis(context.genesis.parameters.block_interval_ms);
+        Ok(advanced_count >= SYNCING_HEIGHT_COUNT as u64 && started_at.elapsed() >= 2 * block_interval)
+    }
+
+    async fn replay_ranges(&self, peers: &PeerSet<'_, Network>) -> anyhow::Result<()> {
+        if !self.context.lacks_checkpoint.load(Relaxed) {
+            while self.replay_range(peers).await? {}
+        }
+        Ok(())
     }
 
     async fn install_snapshot(&self, peers: &PeerSet<'_, Network>) -> anyhow::Result<()> {
@@ -139,8 +154,7 @@ impl<'a> Follower<'a> {
         let required_boundary = context.config.consensus.checkpoint.filter(|_| context.lacks_checkpoint.load(Relaxed));
         let query =
             SnapshotQuery { checkpoint: &checkpoint, final_height, required_boundary, vote_risk: self.get_vote_risk() };
-        let Some(snapshot) = query.fetch_snapshot(peers).await else { return Ok(()) };
-        self.set_syncing(true);
+        let Some(snapshot) = query.fetch_snapshot(peers, || self.set_syncing(true)).await else { return Ok(()) };
         let height = snapshot.metadata.block.height();
         let (completion, completed) = oneshot::channel();
         context.send_to_storage(StorageTask::InstallSnapshot { snapshot: Box::new(snapshot), completion });
@@ -151,7 +165,7 @@ impl<'a> Follower<'a> {
         Ok(())
     }
 
-    /// Stores and applies the next certified range. Returns whether it was complete.
+    /// Stores and applies the next certified range. Returns whether it was complete and another may follow.
     async fn replay_range(&self, peers: &PeerSet<'_, Network>) -> anyhow::Result<bool> {
         let context = self.context;
         let (final_height, final_hash, checkpoint) = self.read_position()?;
@@ -182,6 +196,6 @@ impl<'a> Follower<'a> {
         pin!(completions.buffered(2)).count().await;
         let height = context.store.get_final_height();
         tracing::info!(height, "synchronized final blocks");
-        Ok(height >= final_height + range.headers().len() as u64)
+        Ok(range.is_truncated() && height >= final_height + range.headers().len() as u64)
     }
 }

@@ -1,19 +1,24 @@
 //! Requests to a set of untrusted peers, with failover.
 
-use std::time::Duration;
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use borsh::BorshDeserialize;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use nilvara_network::Network;
 use nilvara_types::{PeerId, encode};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use super::protocol::{PeerStatus, Request};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// A round trip at the default delay bound.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
+/// The time that a peer can waste by claiming a height that no other peer has.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(6);
+/// The `hedge_delay` of a fetch of up to about 1 MiB.
+pub const HEDGE_DELAY: Duration = Duration::from_secs(1);
+const MAX_HEDGE_COUNT: u32 = 4;
 
 /// Why one peer failed to deliver.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +53,11 @@ pub trait Transport {
 
 impl Transport for Network {
     async fn send_request(&self, peer: PeerId, request: Request) -> Option<Vec<u8>> {
-        let timeout = if request == Request::Status { STATUS_TIMEOUT } else { REQUEST_TIMEOUT };
+        let timeout = match request {
+            Request::Status => STATUS_TIMEOUT,
+            Request::Proof { .. } => PROOF_TIMEOUT,
+            _ => REQUEST_TIMEOUT,
+        };
         self.request(peer, encode(&request), timeout).await.ok()
     }
 
@@ -61,10 +70,11 @@ struct Source {
     peer: PeerId,
     status: PeerStatus,
     open_fetch_count: u32,
-    last_fetch_duration: Duration,
+    /// The duration of the last successful fetch, plus the time lost on the peer since.
+    expected_duration: Duration,
 }
 
-/// The peers of one catch-up round. A peer that fails once is not asked again in that round.
+/// The peers of one catch-up round. A peer that sends invalid data is not asked again in that round.
 pub struct PeerSet<'a, T> {
     pub transport: &'a T,
     sources: Mutex<Vec<Source>>,
@@ -75,7 +85,7 @@ impl<'a, T: Transport> PeerSet<'a, T> {
         let started_at = Instant::now();
         let queries = peers.into_iter().map(async |peer| {
             let status = transport.fetch_value(peer, Request::Status).await.ok()?;
-            Some(Source { peer, status, open_fetch_count: 0, last_fetch_duration: started_at.elapsed() })
+            Some(Source { peer, status, open_fetch_count: 0, expected_duration: started_at.elapsed() })
         });
         Self { transport, sources: Mutex::new(join_all(queries).await.into_iter().flatten().collect()) }
     }
@@ -84,34 +94,76 @@ impl<'a, T: Transport> PeerSet<'a, T> {
         self.sources.lock().iter().map(|source| source.status).collect()
     }
 
-    /// Runs `fetch` on the eligible peer that should finish first, and then on the others, until it succeeds.
-    pub async fn fetch_from_any<Value>(
+    /// Runs `fetch` on one peer after another until it succeeds: by descending priority, and then by expected duration.
+    /// A peer whose priority is `None` is not asked.
+    ///
+    /// After `hedge_delay`, and then at doubling intervals, a further attempt starts beside the unfinished ones.
+    pub async fn fetch_from_any<Value, Priority: Ord>(
         &self,
-        is_eligible: impl Fn(&PeerStatus) -> bool,
+        get_priority: impl Fn(&PeerStatus) -> Option<Priority>,
+        hedge_delay: Duration,
         fetch: impl AsyncFn(PeerId, PeerStatus) -> Result<Value, FetchError>,
     ) -> Option<Value> {
+        let run_attempt = async |peer, status| (peer, fetch(peer, status).await);
+        let (mut attempts, mut start_times, mut failed_peers) = (FuturesUnordered::new(), BTreeMap::new(), Vec::new());
+        let (mut hedge_time, mut hedge_count) = (Instant::now() + hedge_delay, 0);
         loop {
-            let (peer, status) = {
-                let mut sources = self.sources.lock();
-                let eligible = sources.iter_mut().filter(|source| is_eligible(&source.status));
-                let source =
-                    eligible.min_by_key(|source| source.last_fetch_duration * (source.open_fetch_count + 1))?;
-                source.open_fetch_count += 1;
-                (source.peer, source.status)
+            let is_untried = |peer| !start_times.contains_key(&peer) && !failed_peers.contains(&peer);
+            if let Some((peer, status)) = self.select_source(&get_priority, is_untried) {
+                start_times.insert(peer, Instant::now());
+                attempts.push(run_attempt(peer, status));
+            }
+            let (peer, result) = tokio::select! {
+                biased;
+                finished = attempts.next() => finished?,
+                () = sleep_until(hedge_time), if hedge_count < MAX_HEDGE_COUNT => {
+                    hedge_count += 1;
+                    hedge_time = Instant::now() + hedge_delay * (1 << hedge_count);
+                    // A peer that lacked the data may have finalized it since.
+                    failed_peers.clear();
+                    continue;
+                }
             };
-            let started_at = Instant::now();
-            match fetch(peer, status).await {
+            let duration = start_times.remove(&peer).expect("every attempt has a start time").elapsed();
+            match result {
                 Ok(value) => {
-                    if let Some(source) = self.sources.lock().iter_mut().find(|source| source.peer == peer) {
-                        source.open_fetch_count -= 1;
-                        source.last_fetch_duration = started_at.elapsed();
+                    self.end_attempt(peer, |_| duration);
+                    for (peer, start_time) in start_times {
+                        self.end_attempt(peer, |expected_duration| expected_duration + start_time.elapsed());
                     }
                     return Some(value);
                 }
-                Err(FetchError::Unavailable) => {}
-                Err(error) => self.transport.penalize_peer(peer, error.to_string()),
+                Err(FetchError::Unavailable) => {
+                    self.end_attempt(peer, |expected_duration| expected_duration + REQUEST_TIMEOUT);
+                    failed_peers.push(peer);
+                }
+                Err(error) => {
+                    self.transport.penalize_peer(peer, error.to_string());
+                    self.sources.lock().retain(|source| source.peer != peer);
+                }
             }
-            self.sources.lock().retain(|source| source.peer != peer);
+        }
+    }
+
+    fn select_source<Priority: Ord>(
+        &self,
+        get_priority: impl Fn(&PeerStatus) -> Option<Priority>,
+        is_untried: impl Fn(PeerId) -> bool,
+    ) -> Option<(PeerId, PeerStatus)> {
+        let mut sources = self.sources.lock();
+        let eligible =
+            sources.iter_mut().filter(|source| is_untried(source.peer) && get_priority(&source.status).is_some());
+        let source = eligible.min_by_key(|source| {
+            (Reverse(get_priority(&source.status)), source.expected_duration * (source.open_fetch_count + 1))
+        })?;
+        source.open_fetch_count += 1;
+        Some((source.peer, source.status))
+    }
+
+    fn end_attempt(&self, peer: PeerId, update_duration: impl FnOnce(Duration) -> Duration) {
+        if let Some(source) = self.sources.lock().iter_mut().find(|source| source.peer == peer) {
+            source.open_fetch_count -= 1;
+            source.expected_duration = update_duration(source.expected_duration);
         }
     }
 }

@@ -7,12 +7,13 @@ use nilvara_fuzz::{Format, decode_canonical, fuzz_decoder};
 use nilvara_ledger::{Ledger, MempoolLimits, Selection};
 use nilvara_storage::{SnapshotMetadata, Store, StoreOptions, StoreReader};
 use nilvara_types::*;
+use tokio::time::Instant;
 
 use super::{
     blocks::CertifiedRange,
     follower::lacks_checkpoint,
     peers::{PeerSet, Transport},
-    protocol::Request,
+    protocol::{PeerStatus, Request},
     server::answer_request,
     snapshot::SnapshotQuery,
 };
@@ -31,6 +32,11 @@ pub struct Fixture {
 }
 
 pub fn create_fixture() -> Fixture {
+    build_history(SNAPSHOT_HEIGHT)
+}
+
+/// A shorter history is a prefix of a longer one. `final_height` is a snapshot height.
+fn build_history(final_height: u64) -> Fixture {
     let key = SecretKey::derive_insecure("sync", 0);
     let sender = key.public_key();
     let balances = [OpeningBalance { account: sender, asset: 0, amount: 1_000 }];
@@ -42,7 +48,7 @@ pub fn create_fixture() -> Fixture {
     let (mut store, _) = Store::open(directory.path(), &genesis, &sender, StoreOptions::default()).unwrap();
     let mut ledger = Ledger::from_genesis(genesis.clone(), &balances, MempoolLimits::default()).unwrap();
     let (table, mut boundary, mut blocks) = (genesis.build_signer_table(), ledger.final_hash(), Vec::new());
-    for height in 1..=SNAPSHOT_HEIGHT {
+    for height in 1..=final_height {
         let transfer = Transfer { recipient: PublicKey([7; 32]), asset: 0, amount: height, reference: "rent".into() };
         let body = TransactionBody {
             sender,
@@ -54,7 +60,7 @@ pub fn create_fixture() -> Fixture {
         };
         let transactions = [body.sign(&genesis.compute_network_id(), &key).unwrap()];
         let built = ledger.build_payload(ledger.final_hash(), height, &[], Selection::Given(&transactions)).unwrap();
-        let next_table = (height == EPOCH_LENGTH).then_some(&table);
+        let next_table = height.is_multiple_of(EPOCH_LENGTH).then_some(&table);
         let header = BlockHeader {
             height,
             parent: ledger.final_hash(),
@@ -62,7 +68,9 @@ pub fn create_fixture() -> Fixture {
             leader: sender,
             body_hash: BlockBody::default().compute_hash(),
             payload: built.commitment(),
-            chain_state_hash: (height == SNAPSHOT_HEIGHT).then(|| Hash::compute_raw(Domain::ChainState, b"state")),
+            chain_state_hash: height
+                .is_multiple_of(SNAPSHOT_HEIGHT)
+                .then(|| Hash::compute_raw(Domain::ChainState, b"state")),
             next_table_hash: next_table.map(SignerTable::compute_hash),
             ..BlockHeader::default()
         };
@@ -169,7 +177,7 @@ async fn snapshot_download_survives_any_altered_byte_or_timeout() {
     check_every_fault(&fixture, &requests, async |peers| {
         let query =
             SnapshotQuery { checkpoint: &checkpoint, final_height: 0, required_boundary: None, vote_risk: 1e-4 };
-        let snapshot = query.fetch_snapshot(peers).await.unwrap();
+        let snapshot = query.fetch_snapshot(peers, || {}).await.unwrap();
         assert_eq!(snapshot.metadata, fixture.store.get_latest_snapshot().unwrap().read_metadata().unwrap());
         let ledger =
             Ledger::from_snapshot(fixture.genesis.clone(), snapshot.importer, MempoolLimits::default()).unwrap();
@@ -177,6 +185,76 @@ async fn snapshot_download_survives_any_altered_byte_or_timeout() {
         assert_eq!(ledger.reader().get_account(&PublicKey([7; 32])).balances, [(0, 3)]);
     })
     .await;
+}
+
+/// The faulty peer claims `claimed_height` at once, and answers other requests from `faulty_store` after `faulty_delay`.
+struct MisleadingPeers<'a> {
+    honest_store: &'a StoreReader,
+    faulty_store: &'a StoreReader,
+    claimed_height: u64,
+    faulty_delay: Duration,
+}
+
+impl Transport for MisleadingPeers<'_> {
+    async fn send_request(&self, peer: PeerId, request: Request) -> Option<Vec<u8>> {
+        if (peer, request) == (FAULTY_PEER, Request::Status) {
+            let height = self.claimed_height;
+            return Some(encode(&Some(PeerStatus { final_height: height, first_height: 1, snapshot_height: height })));
+        }
+        let (store, delay) = match peer {
+            FAULTY_PEER => (self.faulty_store, self.faulty_delay),
+            _ => (self.honest_store, Duration::from_millis(10)),
+        };
+        tokio::time::sleep(delay).await;
+        Some(answer_request(store, EPOCH_LENGTH, request).unwrap())
+    }
+
+    fn penalize_peer(&self, peer: PeerId, reason: String) {
+        assert_eq!(peer, FAULTY_PEER, "{reason}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_that_answers_just_before_the_timeout_delays_replay_by_seconds() {
+    let Fixture { genesis, store, .. } = &create_fixture();
+    let faulty_delay = Duration::from_secs(14);
+    let transport =
+        MisleadingPeers { honest_store: store, faulty_store: store, claimed_height: u64::MAX, faulty_delay };
+    let (started_at, peers) = (Instant::now(), PeerSet::query_statuses(&transport, [FAULTY_PEER, HONEST_PEER]).await);
+    let range = CertifiedRange::fetch_from(&peers, &Checkpoint::from_genesis(genesis), 1).await.unwrap();
+    assert_eq!(range.stream_blocks(&peers, 1 << 20).count().await, EPOCH_LENGTH as usize);
+    assert!(started_at.elapsed() < Duration::from_secs(2), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fastest_peer_cannot_impose_a_short_range_or_an_old_snapshot() {
+    let (old, new) = (create_fixture(), build_history(2 * SNAPSHOT_HEIGHT));
+    let checkpoints = [0, 1].map(|epoch| super::read_checkpoint(&new.genesis, &new.store, epoch).unwrap());
+    for claimed_height in [SNAPSHOT_HEIGHT, 2 * SNAPSHOT_HEIGHT, u64::MAX] {
+        let (honest_store, faulty_store) = (&new.store, &old.store);
+        let transport = MisleadingPeers { honest_store, faulty_store, claimed_height, faulty_delay: Duration::ZERO };
+        let query_peers = || PeerSet::query_statuses(&transport, [FAULTY_PEER, HONEST_PEER]);
+        let range = CertifiedRange::fetch_from(&query_peers().await, &checkpoints[1], EPOCH_LENGTH + 1).await.unwrap();
+        let query =
+            SnapshotQuery { checkpoint: &checkpoints[0], final_height: 0, required_boundary: None, vote_risk: 1e-4 };
+        let snapshot = query.fetch_snapshot(&query_peers().await, || {}).await.unwrap();
+        assert_eq!(
+            (range.headers().len() as u64, snapshot.metadata.block.height(), snapshot.epoch_proofs.len()),
+            (EPOCH_LENGTH, 2 * SNAPSHOT_HEIGHT, 2),
+            "claimed_height is {claimed_height}"
+        );
+    }
+}
+
+/// A silent peer makes every status as old as the status timeout.
+#[tokio::test(start_paused = true)]
+async fn replay_passes_the_height_of_an_outdated_status() {
+    let Fixture { genesis, store, .. } = &create_fixture();
+    let transport =
+        MisleadingPeers { honest_store: store, faulty_store: store, claimed_height: 1, faulty_delay: Duration::ZERO };
+    let peers = PeerSet::query_statuses(&transport, [FAULTY_PEER]).await;
+    let range = CertifiedRange::fetch_from(&peers, &Checkpoint::from_genesis(genesis), 1).await.unwrap();
+    assert_eq!(range.stream_blocks(&peers, 1 << 20).count().await, EPOCH_LENGTH as usize);
 }
 
 #[tokio::test(start_paused = true)]
@@ -197,7 +275,7 @@ async fn a_history_without_the_configured_checkpoint_is_refused() {
             required_boundary: Some(boundary),
             vote_risk: 1e-4,
         };
-        let snapshot = query.fetch_snapshot(&PeerSet::query_statuses(&transport, [HONEST_PEER]).await).await;
+        let snapshot = query.fetch_snapshot(&PeerSet::query_statuses(&transport, [HONEST_PEER]).await, || {}).await;
         assert_eq!(snapshot.is_some(), is_in_history);
     }
 }
