@@ -1,74 +1,83 @@
 //! A set of one sender's (lane, sequence) pairs, stored as runs. A sender usually has one run per active lane.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+};
 
-use smallvec::SmallVec;
+/// The lane and the last sequence of a run.
+type RunEnd = (u16, u64);
 
-#[derive(Clone, Copy)]
-struct Run {
-    lane: u16,
-    first: u64,
-    last: u64,
-}
-
-/// Maximal runs in ascending order.
+/// Maximal runs, as their end and their first sequence. A sender can create one run per transaction without paying a fee,
+/// so no operation may take linear time.
 #[derive(Default)]
-pub struct SequenceRuns(SmallVec<[Run; 1]>);
+pub struct SequenceRuns {
+    /// Precedes `other_runs`. A single run needs no allocation.
+    lowest_run: Option<(RunEnd, u64)>,
+    other_runs: BTreeMap<RunEnd, u64>,
+}
 
 impl SequenceRuns {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.lowest_run.is_none()
     }
 
     pub fn list_runs(&self) -> impl Iterator<Item = (u16, RangeInclusive<u64>)> {
-        self.0.iter().map(|run| (run.lane, run.first..=run.last))
+        let runs = self.lowest_run.into_iter().chain(self.other_runs.iter().map(|(&end, &first)| (end, first)));
+        runs.map(|((lane, last), first)| (lane, first..=last))
     }
 
     pub fn contains_at_or_after(&self, lane: u16, sequence: u64) -> bool {
-        self.get_run(self.find_index(lane, sequence), lane).is_some()
+        self.find_run(lane, sequence).is_some()
     }
 
     /// Returns whether every one of `sequences` is present in `lane`.
     pub fn contains_range(&self, lane: u16, sequences: Range<u64>) -> bool {
-        let run = self.get_run(self.find_index(lane, sequences.start), lane);
-        sequences.is_empty() || run.is_some_and(|run| run.first <= sequences.start && run.last >= sequences.end - 1)
+        let run = self.find_run(lane, sequences.start);
+        sequences.is_empty() || run.is_some_and(|(first, last)| first <= sequences.start && last >= sequences.end - 1)
     }
 
     pub fn insert(&mut self, lane: u16, sequence: u64) {
-        let index = self.find_index(lane, sequence);
-        let next = self.get_run(index, lane).filter(|run| run.first <= sequence.saturating_add(1));
-        let previous = index.checked_sub(1).and_then(|index| self.get_run(index, lane));
-        match (previous.filter(|run| run.last + 1 == sequence), next) {
-            (Some(_), Some(_)) => self.0[index - 1].last = self.0.remove(index).last,
-            (Some(_), None) => self.0[index - 1].last = sequence,
-            (None, Some(run)) => self.0[index].first = run.first.min(sequence),
-            (None, None) => self.0.insert(index, Run { lane, first: sequence, last: sequence }),
+        let (mut first, mut last) = (sequence, sequence);
+        while let Some(run) = self.find_run(lane, sequence.saturating_sub(1))
+            && run.0 <= sequence.saturating_add(1)
+        {
+            self.remove_run((lane, run.1));
+            (first, last) = (first.min(run.0), last.max(run.1));
         }
+        self.insert_run((lane, last), first);
     }
 
     pub fn remove(&mut self, lane: u16, sequence: u64) {
-        let index = self.find_index(lane, sequence);
-        let Some(run) = self.get_run(index, lane).filter(|run| run.first <= sequence) else { return };
-        match (run.first < sequence, sequence < run.last) {
-            (true, true) => {
-                self.0[index].last = sequence - 1;
-                self.0.insert(index + 1, Run { first: sequence + 1, ..run });
-            }
-            (true, false) => self.0[index].last -= 1,
-            (false, true) => self.0[index].first += 1,
-            (false, false) => {
-                self.0.remove(index);
-            }
+        let Some((first, last)) = self.find_run(lane, sequence).filter(|run| run.0 <= sequence) else { return };
+        self.remove_run((lane, last));
+        if first < sequence {
+            self.insert_run((lane, sequence - 1), first);
+        }
+        if sequence < last {
+            self.insert_run((lane, last), sequence + 1);
         }
     }
 
-    /// Returns the index of the first run that does not end before (`lane`, `sequence`).
-    fn find_index(&self, lane: u16, sequence: u64) -> usize {
-        self.0.partition_point(|run| (run.lane, run.last) < (lane, sequence))
+    /// Returns the first and last sequence of the lowest run of `lane` that does not end before `sequence`.
+    fn find_run(&self, lane: u16, sequence: u64) -> Option<(u64, u64)> {
+        let run = self.lowest_run.filter(|run| run.0 >= (lane, sequence));
+        let (end, first) =
+            run.or_else(|| self.other_runs.range((lane, sequence)..).next().map(|(&end, &first)| (end, first)))?;
+        (end.0 == lane).then_some((first, end.1))
     }
 
-    fn get_run(&self, index: usize, lane: u16) -> Option<Run> {
-        self.0.get(index).copied().filter(|run| run.lane == lane)
+    fn insert_run(&mut self, end: RunEnd, first: u64) {
+        if let Some(previous) = self.lowest_run.replace((end, first)) {
+            self.lowest_run = Some(previous.min((end, first)));
+            self.other_runs.extend([previous.max((end, first))]);
+        }
+    }
+
+    fn remove_run(&mut self, end: RunEnd) {
+        if self.other_runs.remove(&end).is_none() {
+            self.lowest_run = self.other_runs.pop_first();
+        }
     }
 }
 
@@ -102,7 +111,8 @@ mod tests {
             }
             let pairs = runs.list_runs().flat_map(|(lane, run)| run.map(move |sequence| (lane, sequence)));
             assert!(pairs.eq(expected.iter().copied()));
-            assert!(runs.0.windows(2).all(|pair| pair[0].lane < pair[1].lane || pair[0].last + 1 < pair[1].first));
+            let mut neighbors = runs.list_runs().zip(runs.list_runs().skip(1));
+            assert!(neighbors.all(|(left, right)| left.0 < right.0 || left.1.end() + 1 < *right.1.start()));
         }
     }
 }
