@@ -116,3 +116,35 @@ fn decompression_matches_the_reference_in_every_lane() {
         }
     });
 }
+
+/// Returns a signature whose equation has the residual `error`, under a key with a torsion component.
+fn sign_with_error(rng: &mut ChaCha8Rng, message: &[u8], error: EdwardsPoint) -> ([u8; 32], [u8; 64]) {
+    // Few keys, so that most batches merge the coefficients of equal ones.
+    let (secret, nonce) = (Scalar::from(rng.random_range(0..4_u8)), Scalar::from_bytes_mod_order(rng.random()));
+    let key = (EdwardsPoint::mul_base(&secret) + EIGHT_TORSION.choose(rng).unwrap()).compress().0;
+    let nonce_point = (EdwardsPoint::mul_base(&nonce) + error).compress().0;
+    let challenge = Scalar::from_hash(Sha512::new_with_prefix([&nonce_point, &key, message].concat()));
+    (key, [nonce_point, (nonce + challenge * secret).to_bytes()].concat().try_into().unwrap())
+}
+
+#[test]
+fn a_residual_in_any_lane_of_any_batch_length_gets_the_verdict_of_ed25519_zebra() {
+    run_if_supported(|verifier, rng| {
+        let mut claims: Vec<([u8; 32], [u8; 64], Vec<u8>)> = Vec::new();
+        for length in 0..5 * LANE_COUNT {
+            for (index, multiple) in (0..=length).flat_map(|index| [1_u8, 8, 0].map(|multiple| (index, multiple))) {
+                let message: Vec<u8> = (0..rng.random_range(0..200)).map(|_| rng.random()).collect();
+                let error = EdwardsPoint::mul_base(&multiple.into()) + EIGHT_TORSION.choose(rng).unwrap();
+                let (key, signature) = sign_with_error(rng, &message, error);
+                let reference = ed25519_zebra::VerificationKey::try_from(key).unwrap();
+                assert_eq!(reference.verify(&signature.into(), &message).is_ok(), multiple == 0);
+                claims.insert(index, (key, signature, message));
+                let is_valid = verifier.verify_claims(claims.iter().map(|claim| (&claim.0, &claim.1, &claim.2[..])));
+                assert_eq!(is_valid, multiple == 0, "index {index} of {}", claims.len());
+                if (index, multiple) != (length, 0) {
+                    claims.remove(index);
+                }
+            }
+        }
+    });
+}
