@@ -7,7 +7,18 @@ use std::{
     time::Duration,
 };
 
-const VERSION_LINE: &str = "nilvara-addresses 1";
+use crate::AddressScope;
+
+const VERSION_LINE: &str = "nilvara-addresses 2";
+/// Follows an address whose scope is [`AddressScope::Any`].
+const ANY_SCOPE_SUFFIX: &str = " any";
+
+fn parse_line(line: &str) -> (String, AddressScope) {
+    match line.strip_suffix(ANY_SCOPE_SUFFIX) {
+        Some(address) => (address.into(), AddressScope::Any),
+        None => (line.into(), AddressScope::Public),
+    }
+}
 
 /// The file only saves time, so a missing or damaged file counts as empty, and writes are not synced.
 pub struct AddressFile {
@@ -18,20 +29,23 @@ pub struct AddressFile {
 }
 
 impl AddressFile {
-    pub fn open(path: PathBuf) -> (Self, Vec<String>) {
+    pub fn open(path: PathBuf) -> (Self, Vec<(String, AddressScope)>) {
         let saved_text = fs::read_to_string(&path).unwrap_or_default();
         let mut lines = saved_text.lines();
-        let addresses = if lines.next() == Some(VERSION_LINE) { lines.map(String::from).collect() } else { Vec::new() };
+        let addresses = if lines.next() == Some(VERSION_LINE) { lines.map(parse_line).collect() } else { Vec::new() };
         (Self { path, saved_text, save_time: Duration::ZERO, writer: None }, addresses)
     }
 
     /// Writes changed addresses from time to time, on another thread, because a slow disk must not delay votes.
-    pub fn save_if_due<'a>(&mut self, now: Duration, addresses: impl Iterator<Item = &'a str>) {
+    pub fn save_if_due<'a>(&mut self, now: Duration, addresses: impl Iterator<Item = (&'a str, AddressScope)>) {
         if now < self.save_time || self.writer.as_ref().is_some_and(|writer| !writer.is_finished()) {
             return;
         }
         self.save_time = now + (now / 8).clamp(Duration::from_millis(250), Duration::from_secs(5));
-        let text: String = std::iter::once(VERSION_LINE).chain(addresses).flat_map(|line| [line, "\n"]).collect();
+        let lines = addresses.flat_map(|(address, scope)| {
+            [address, if scope == AddressScope::Any { ANY_SCOPE_SUFFIX } else { "" }, "\n"]
+        });
+        let text: String = [VERSION_LINE, "\n"].into_iter().chain(lines).collect();
         if text == self.saved_text {
             return;
         }

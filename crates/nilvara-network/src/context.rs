@@ -5,7 +5,9 @@ use std::{net::IpAddr, time::Duration};
 use nilvara_types::PeerId;
 use rand::rngs::StdRng;
 
-use crate::{Event, RequestError, RequestId, Statistics, frame::Frame, item_cache::ItemId, rate_limit::PeerLimits};
+use crate::{
+    AddressScope, Event, RequestError, RequestId, Statistics, frame::Frame, item_cache::ItemId, rate_limit::PeerLimits,
+};
 
 /// The size of the peer table.
 pub const MAX_PEERS: usize = 64;
@@ -23,7 +25,7 @@ pub type Slot = usize;
 pub enum Action {
     Send(PeerId, Frame),
     /// Answered by `handle_link` or `handle_dial_failure`.
-    Dial(String),
+    Dial(String, AddressScope),
     /// Closes the link after one attempt to write its queued frames.
     Close(PeerId),
     /// If the node drops the event, the driver passes the receipt to `handle_dropped_event`.

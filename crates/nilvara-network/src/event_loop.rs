@@ -101,7 +101,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
         for action in self.protocol.take_actions() {
             match action {
                 Action::Send(peer, frame) => self.transport.queue_frame(peer, &frame),
-                Action::Dial(address) => self.transport.dial_address(now, &mut self.protocol, address),
+                Action::Dial(address, scope) => self.transport.dial_address(now, &mut self.protocol, address, scope),
                 Action::Close(peer) => self.transport.close_link(now, peer),
                 Action::Deliver(event, receipt) => {
                     if matches!(event, Event::PeerConnected(_) | Event::PeerDisconnected(_)) {

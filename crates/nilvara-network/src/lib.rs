@@ -28,7 +28,7 @@ mod small_message;
 mod transport;
 mod tree_table;
 
-pub use address_book::is_valid_address;
+pub use address_book::{AddressScope, is_valid_address};
 pub use context::{Action, Link, NodeKey, Receipt};
 pub use frame::{BlockFrame, Channel, ControlFrame, Frame, PayloadFrame};
 pub use interface::*;

@@ -12,6 +12,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
+    net::IpAddr,
     time::Duration,
 };
 
@@ -20,7 +21,7 @@ use nilvara_types::PeerId;
 use rand::{RngExt, seq::IteratorRandom};
 
 use crate::{
-    address_book::{AddressBook, AddressRecord},
+    address_book::{AddressBook, AddressRecord, AddressScope},
     context::{Action, Context, Link, NodeKey, Slot},
     frame::{ControlFrame, Frame},
 };
@@ -48,6 +49,10 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const PING_INTERVAL: Duration = Duration::from_secs(5);
 const BAN_DURATION: Duration = Duration::from_secs(60);
 const MAX_BANS: usize = 1024;
+/// The limit on the new inbound links of one public IP address, or IPv6 /64 prefix, within `ACCEPT_WINDOW`.
+const MAX_ACCEPTS_PER_ADDRESS: usize = 8;
+const ACCEPT_WINDOW: Duration = Duration::from_secs(60);
+const MAX_RECENT_ACCEPTS: usize = 1024;
 
 struct OutboundPeer {
     connection_time: Duration,
@@ -73,6 +78,7 @@ pub struct PeerManager {
     /// Outbound links that the acceptor has neither accepted nor refused, with their deadlines.
     pending_links: BTreeMap<PeerId, (Link, Duration)>,
     bans: VecDeque<(NodeKey, Duration)>,
+    recent_accepts: VecDeque<(IpAddr, Duration)>,
     search_dial_count: usize,
     maintenance_time: Duration,
     probe_time: Duration,
@@ -103,9 +109,15 @@ impl PeerManager {
         Self { book, config, node_key, ..Self::default() }
     }
 
-    pub fn add_addresses(&mut self, context: &mut Context, addresses: impl IntoIterator<Item = String>) {
+    /// Adds the addresses that the peer at `source` has named.
+    pub fn add_addresses(
+        &mut self,
+        context: &mut Context,
+        source: IpAddr,
+        addresses: impl IntoIterator<Item = String>,
+    ) {
         for address in addresses {
-            self.book.add_address(&mut context.rng, address);
+            self.book.add_address(&mut context.rng, address, AddressScope::from_peer(source));
         }
     }
 
@@ -117,7 +129,10 @@ impl PeerManager {
             self.pending_links.insert(link.peer, (link, context.now + ACCEPTANCE_TIMEOUT));
             return;
         }
-        self.add_addresses(context, link.address.clone());
+        if !self.check_accept_rate(context.now, link.ip_address) {
+            return self.refuse_link(context, &link);
+        }
+        self.add_addresses(context, link.ip_address, link.address.clone());
         if self.resolve_identity(context, &link) && self.free_inbound_slot(context, &link) {
             // No dial can clear the failure while this link lasts, and a failed address is not shared.
             if let Some(record) = self.get_record(&link) {
@@ -125,9 +140,30 @@ impl PeerManager {
             }
             self.activate_link(context, link);
         } else {
-            let refusal = ControlFrame::Refusal(self.book.sample_addresses(&mut context.rng));
-            context.actions.extend([Action::Send(link.peer, Frame::Control(refusal)), Action::Close(link.peer)]);
+            self.refuse_link(context, &link);
         }
+    }
+
+    fn refuse_link(&self, context: &mut Context, link: &Link) {
+        let refusal = ControlFrame::Refusal(self.book.sample_addresses(&mut context.rng, link.ip_address));
+        context.actions.extend([Action::Send(link.peer, Frame::Control(refusal)), Action::Close(link.peer)]);
+    }
+
+    /// Counts an inbound link if it is within the limit. A new link has full token buckets, and a new key has no ban.
+    fn check_accept_rate(&mut self, now: Duration, ip_address: IpAddr) -> bool {
+        let source = match ip_address.to_canonical() {
+            ip if !AddressScope::Public.contains_ip(ip) => return true,
+            IpAddr::V6(ip) => IpAddr::V6((ip.to_bits() >> 64 << 64).into()),
+            ip => ip,
+        };
+        let accepts =
+            self.recent_accepts.iter().filter(|&&(other, time)| other == source && now < time + ACCEPT_WINDOW);
+        let is_allowed = accepts.count() < MAX_ACCEPTS_PER_ADDRESS;
+        if is_allowed {
+            self.recent_accepts.push_front((source, now));
+            self.recent_accepts.truncate(MAX_RECENT_ACCEPTS);
+        }
+        is_allowed
     }
 
     /// Handles the first frame of an outbound link. Returns the peer's slot if the link has become active.
@@ -140,7 +176,7 @@ impl PeerManager {
             record.failure_time.take()
         });
         if let Frame::Control(ControlFrame::Refusal(addresses)) = frame {
-            self.add_addresses(context, addresses.iter().cloned());
+            self.add_addresses(context, link.ip_address, addresses.iter().cloned());
         } else if (failure_time.is_some() || self.needs_peer(now, dial_duration))
             && self.resolve_identity(context, &link)
         {
@@ -241,7 +277,8 @@ impl PeerManager {
     }
 
     fn send_addresses(&self, context: &mut Context, slot: Slot) {
-        let addresses = self.book.sample_addresses(&mut context.rng);
+        let recipient = context.get_peer(slot).link.ip_address;
+        let addresses = self.book.sample_addresses(&mut context.rng, recipient);
         context.send_frame(slot, Frame::Control(ControlFrame::Addresses(addresses)));
     }
 
@@ -378,7 +415,7 @@ impl PeerManager {
         let record = self.book.records.get_mut(&address).expect("the address is from the book");
         record.next_dial_time = context.now + REDIAL_INTERVAL;
         self.dials.insert(address.clone(), context.now);
-        context.actions.push(Action::Dial(address));
+        context.actions.push(Action::Dial(address, record.scope));
     }
 }
 

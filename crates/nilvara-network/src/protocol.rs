@@ -7,7 +7,7 @@ use nilvara_types::{Block, ConsensusMessage, PeerId, Transaction};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
-    Command, Event, MAX_RESPONSE_BYTES, PeerInfo, RequestId, Statistics,
+    AddressScope, Command, Event, MAX_RESPONSE_BYTES, PeerInfo, RequestId, Statistics,
     block_relay::BlockRelay,
     context::{Action, Context, Link, NodeKey, Receipt, Slot, SlotSet},
     frame::{ControlFrame, Frame, PayloadFrame, SyncFrame},
@@ -78,8 +78,11 @@ impl Protocol {
         self.context.now = now;
     }
 
-    pub fn add_addresses(&mut self, addresses: Vec<String>) {
-        self.peer_manager.add_addresses(&mut self.context, addresses);
+    /// Restores the result of [`Self::list_addresses`].
+    pub fn add_addresses(&mut self, addresses: Vec<(String, AddressScope)>) {
+        for (address, scope) in addresses {
+            self.peer_manager.book.add_address(&mut self.context.rng, address, scope);
+        }
     }
 
     pub fn handle_command(&mut self, command: Command) {
@@ -212,7 +215,8 @@ impl Protocol {
             ControlFrame::Refusal(_) => context.penalize_peer(slot, "a refusal arrived on an active link"),
             ControlFrame::Addresses(addresses) => {
                 if context.get_peer_mut(slot).limits.admit_addresses(now, addresses.len()) {
-                    self.add_addresses(addresses);
+                    let source = context.get_peer(slot).link.ip_address;
+                    self.peer_manager.add_addresses(context, source, addresses);
                 }
             }
             ControlFrame::Ping(time) => context.send_frame(slot, Frame::Control(ControlFrame::Pong(time))),
@@ -330,8 +334,8 @@ impl Protocol {
         self.context.list_links().map(describe_peer).collect()
     }
 
-    pub fn list_addresses(&self) -> impl ExactSizeIterator<Item = &str> {
-        self.peer_manager.book.records.keys().map(String::as_str)
+    pub fn list_addresses(&self) -> impl ExactSizeIterator<Item = (&str, AddressScope)> {
+        self.peer_manager.book.records.iter().map(|(address, record)| (address.as_str(), record.scope))
     }
 
     /// Returns the counters that do not concern sockets.

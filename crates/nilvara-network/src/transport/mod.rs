@@ -22,7 +22,7 @@ use nilvara_types::PeerId;
 use rand::seq::IteratorRandom;
 use socket2::{Domain, Socket, Type};
 
-use crate::{Channel, Frame, Link, Protocol, Statistics, interface::Command, is_valid_address};
+use crate::{AddressScope, Channel, Frame, Link, Protocol, Statistics, interface::Command, is_valid_address};
 
 const LISTENER: Token = Token(0);
 const LISTEN_BACKLOG: i32 = 4096;
@@ -88,9 +88,12 @@ pub struct Transport {
     maintenance_time: Duration,
 }
 
-/// Returns a random address of the host, of version 4 if it has one.
-fn resolve_address(address: &str) -> io::Result<SocketAddr> {
-    let candidates: Vec<_> = address.to_socket_addrs()?.filter(|found| is_valid_address(&found.to_string())).collect();
+/// Returns a random address of the host within `scope`, of version 4 if it has one.
+fn resolve_address(address: &str, scope: AddressScope) -> io::Result<SocketAddr> {
+    let candidates: Vec<_> = address
+        .to_socket_addrs()?
+        .filter(|found| scope.contains_ip(found.ip()) && is_valid_address(&found.to_string()))
+        .collect();
     let has_ipv4 = candidates.iter().any(SocketAddr::is_ipv4);
     let chosen = candidates.into_iter().filter(|found| found.is_ipv4() == has_ipv4).choose(&mut rand::rng());
     chosen.ok_or_else(|| io::Error::other("the host has no usable IP address"))
@@ -276,7 +279,7 @@ impl Transport {
         Ok(token)
     }
 
-    pub fn dial_address(&mut self, now: Duration, protocol: &mut Protocol, address: String) {
+    pub fn dial_address(&mut self, now: Duration, protocol: &mut Protocol, address: String, scope: AddressScope) {
         if self.list_handshakes(true).count() >= MAX_HANDSHAKES {
             let oldest = self.list_handshakes(true).next().expect("the count is positive");
             self.fail_connection(protocol, oldest, &io::Error::other("too many handshakes"));
@@ -288,7 +291,7 @@ impl Transport {
             return protocol.handle_dial_failure(&address);
         }
         let host = address.clone();
-        match thread::Builder::new().name("lookup".into()).spawn(move || resolve_address(&host)) {
+        match thread::Builder::new().name("lookup".into()).spawn(move || resolve_address(&host, scope)) {
             Ok(lookup) => self.lookups.push((address, lookup)),
             Err(error) => self.connect_link(now, protocol, &address, Err(error)),
         }
@@ -391,5 +394,17 @@ impl Transport {
         for (token, cause) in failures {
             self.fail_connection(protocol, token, &io::Error::other(cause));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn resolution_keeps_only_addresses_within_the_scope() {
+        let results =
+            [AddressScope::Any, AddressScope::Public].map(|scope| resolve_address("127.0.0.1:1", scope).is_ok());
+        assert_eq!(results, [true, false]);
     }
 }

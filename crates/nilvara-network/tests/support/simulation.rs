@@ -190,7 +190,9 @@ impl Simulation {
     pub fn start_node(&mut self, index: usize) {
         let mut node = Node::new(&self.config, index, self.now, &mut self.rng);
         let Some(previous) = self.nodes.get_mut(index) else { return self.nodes.push(node) };
-        node.protocol.add_addresses(previous.protocol.list_addresses().map(String::from).collect());
+        node.protocol.add_addresses(
+            previous.protocol.list_addresses().map(|(address, scope)| (address.into(), scope)).collect(),
+        );
         node.side = previous.side;
         *previous = node;
     }
@@ -206,7 +208,7 @@ impl Simulation {
                     observe_action(self.now, index, &action);
                     match action {
                         Action::Send(peer, frame) => self.send_frame(index, peer, frame),
-                        Action::Dial(address) => self.dial_address(index, address),
+                        Action::Dial(address, _) => self.dial_address(index, address),
                         Action::Close(peer) => self.close_link(peer),
                         Action::Deliver(event, _) => self.nodes[index].relay_event(self.now, event),
                         Action::Resolve(..) => {}

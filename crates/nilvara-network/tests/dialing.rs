@@ -1,0 +1,108 @@
+//! Which addresses the state machine dials and accepts. No test opens a socket.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use nilvara_config::NetworkConfig;
+use nilvara_network::{Action, AddressScope, ControlFrame, Frame, Link, Protocol};
+use nilvara_types::PeerId;
+
+const PUBLIC_ADDRESSES: [&str; 3] = ["203.0.113.9:7421", "[2001:db8::1]:7421", "peer.example:7421"];
+const LOCAL_ADDRESSES: [&str; 9] = [
+    "127.0.0.1:22",
+    "0.0.0.1:22",
+    "192.168.0.1:80",
+    "100.100.100.200:80",
+    "168.63.129.16:80",
+    "[::1]:22",
+    "[::ffff:10.0.0.1]:22",
+    "[64:ff9b::10.0.0.1]:22",
+    "[fd00:ec2::254]:80",
+];
+const LINK_LOCAL_ADDRESSES: [&str; 2] = ["169.254.169.254:80", "[fe80::1]:80"];
+
+/// Returns a node whose inbound peer at `ip_address` has advertised a local address and gossiped all the others.
+fn receive_addresses(ip_address: [u8; 4]) -> Protocol {
+    let (mut protocol, peer) = (Protocol::new(&NetworkConfig::default(), 1 << 20, [0; 32], 0), PeerId(1));
+    let address = Some(LOCAL_ADDRESSES[0].into());
+    protocol.handle_link(Link { peer, node_key: [1; 32], ip_address: ip_address.into(), address, is_outbound: false });
+    let addresses = [&LOCAL_ADDRESSES[1..], &PUBLIC_ADDRESSES, &LINK_LOCAL_ADDRESSES].concat();
+    protocol
+        .handle_frame(peer, Frame::Control(ControlFrame::Addresses(addresses.into_iter().map(String::from).collect())));
+    protocol
+}
+
+fn list_dials(protocol: &mut Protocol) -> BTreeMap<String, AddressScope> {
+    for second in 0..60 {
+        protocol.set_time(Duration::from_secs(second));
+        protocol.poll();
+    }
+    let get_dial = |action| if let Action::Dial(address, scope) = action { Some((address, scope)) } else { None };
+    protocol.take_actions().into_iter().filter_map(get_dial).collect()
+}
+
+#[test]
+fn a_public_peer_causes_no_dial_to_a_local_address() {
+    let mut protocol = receive_addresses([203, 0, 113, 1]);
+    protocol.handle_disconnect(PeerId(1));
+    assert_eq!(
+        list_dials(&mut protocol),
+        PUBLIC_ADDRESSES.map(|address| (address.into(), AddressScope::Public)).into()
+    );
+}
+
+#[test]
+fn a_private_peer_can_name_any_address_that_is_not_link_local() {
+    let mut protocol = receive_addresses([10, 0, 0, 2]);
+    protocol.handle_disconnect(PeerId(1));
+    let expected =
+        PUBLIC_ADDRESSES.into_iter().chain(LOCAL_ADDRESSES).map(|address| (address.into(), AddressScope::Any));
+    assert_eq!(list_dials(&mut protocol), expected.collect());
+}
+
+#[test]
+fn an_unconfirmed_host_name_from_a_public_peer_does_not_reach_a_private_peer() {
+    let mut protocol = receive_addresses([203, 0, 113, 1]);
+    protocol.take_actions();
+    protocol.handle_link(Link {
+        peer: PeerId(2),
+        node_key: [2; 32],
+        ip_address: [10, 0, 0, 2].into(),
+        address: None,
+        is_outbound: false,
+    });
+    let sample = protocol.take_actions().into_iter().find_map(|action| match action {
+        Action::Send(_, Frame::Control(ControlFrame::Addresses(addresses))) => Some(addresses),
+        _ => None,
+    });
+    let mut sample = sample.unwrap();
+    sample.sort();
+    assert_eq!(sample, PUBLIC_ADDRESSES[..2]);
+}
+
+#[test]
+fn a_public_peer_cannot_reset_its_limits_by_reconnecting_in_a_loop() {
+    let config = NetworkConfig::default();
+    let (mut protocol, mut link_count) = (Protocol::new(&config, 1 << 20, [0; 32], 0), 0_u8);
+    let mut count_accepted = |second, format_address: fn(u8) -> String| {
+        protocol.set_time(Duration::from_secs(second));
+        let is_accepted = |_: &usize| {
+            link_count += 1;
+            let (peer, ip_address) = (PeerId(link_count.into()), format_address(link_count).parse().unwrap());
+            protocol.handle_link(Link {
+                peer,
+                node_key: [link_count; 32],
+                ip_address,
+                address: None,
+                is_outbound: false,
+            });
+            let is_active = !protocol.list_peers().is_empty();
+            protocol.handle_disconnect(peer);
+            is_active
+        };
+        (0..40).filter(is_accepted).count()
+    };
+    assert_eq!(count_accepted(0, |_| "203.0.113.1".into()), 8);
+    assert_eq!(count_accepted(1, |index| format!("2001:db8::{index}")), 8);
+    assert_eq!(count_accepted(2, |_| "10.0.0.2".into()), 40);
+    assert_eq!(count_accepted(60, |_| "203.0.113.1".into()), 8);
+}
