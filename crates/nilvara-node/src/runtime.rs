@@ -30,7 +30,7 @@ use crate::{
     recovery::recover_state,
     storage_worker::{StorageTask, StorageWorker},
     successor::RETIRED_EPOCH,
-    sync::{self, IncomingRequest},
+    sync::{self, RequestQueue},
     verifier::{Submission, Submitter, VerifierQueue, run_verifier},
 };
 
@@ -38,7 +38,6 @@ use crate::{
 const MAX_CONSENSUS_TASKS: usize = 1024;
 const MAX_STORAGE_TASKS: usize = 256;
 const MAX_VERIFIED_BATCHES: usize = 16;
-const MAX_SYNC_REQUESTS: usize = 256;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// How long open HTTP requests may delay a shutdown.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -51,7 +50,7 @@ fn lower_thread_priority() {
 }
 
 /// Routes a network event. Returns `false` if it was dropped at a full queue.
-fn route_event(context: &Context, sync_requests: &mpsc::Sender<IncomingRequest>, event: Event) -> bool {
+fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event) -> bool {
     match event {
         Event::PeerConnected(peer) => context.send_input(Input::PeerConnected(peer)),
         Event::PeerDisconnected(peer) => context.send_input(Input::PeerDisconnected(peer)),
@@ -68,7 +67,7 @@ fn route_event(context: &Context, sync_requests: &mpsc::Sender<IncomingRequest>,
         Event::PayloadChunk { transactions, .. } => context.verifier.push_chunk(transactions),
         Event::PayloadComplete { block, payload } => context.verifier.push_payload(context, block, payload),
         Event::Request { peer, request_id, body } => {
-            return sync_requests.try_send(IncomingRequest { peer, request_id, body }).is_ok();
+            return sync_requests.push_request(peer, request_id, body);
         }
     }
     true
@@ -95,7 +94,7 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     let (ledger_tasks, ledger_receiver) = unbounded();
     let (storage_tasks, storage_receiver) = bounded(MAX_STORAGE_TASKS);
     let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
-    let (request_sender, request_receiver) = mpsc::channel(MAX_SYNC_REQUESTS);
+    let (mut request_queue, request_receiver) = RequestQueue::new();
     let withheld_reason = Some(PendingReason::Syncing);
     let status =
         ConsensusStatus { final_height, final_hash, tip_height: final_height, withheld_reason, ..Default::default() };
@@ -134,7 +133,7 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     };
     let event_context = context.clone();
     let network =
-        nilvara_network::start(network_setup, move |event| route_event(&event_context, &request_sender, event))
+        nilvara_network::start(network_setup, move |event| route_event(&event_context, &mut request_queue, event))
             .with_context(|| format!("cannot listen for peers on {}", config.network.listen_address))?;
 
     let options = EngineOptions {

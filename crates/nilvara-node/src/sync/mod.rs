@@ -14,5 +14,5 @@ pub(crate) mod tests;
 
 pub use blocks::FinalBatch;
 pub use follower::{follow_peers, lacks_checkpoint, read_checkpoint};
-pub use server::{IncomingRequest, serve_requests};
+pub use server::{RequestQueue, serve_requests};
 pub use snapshot::VerifiedSnapshot;

@@ -1,9 +1,9 @@
 //! Answers sync requests from the store.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::StreamExt;
-use nilvara_network::{Network, RequestId};
+use nilvara_network::{MAX_OPEN_REQUESTS, Network, RequestId};
 use nilvara_storage::{Lookup, Result, StoreReader};
 use nilvara_types::{FinalityProof, PeerId, encode};
 use tokio::sync::mpsc;
@@ -12,20 +12,50 @@ use super::protocol::{BlockPiece, PIECE_BYTES, PROOF_HEIGHT_COUNT, PeerStatus, R
 use crate::context::Context;
 
 const MAX_CONCURRENT_READS: usize = 2;
+const MAX_QUEUED_REQUESTS: usize = 256;
+/// A request still counts for a moment after its response has left.
+const MAX_REQUESTS_PER_PEER: usize = MAX_OPEN_REQUESTS + MAX_CONCURRENT_READS;
 
 pub struct IncomingRequest {
-    pub peer: PeerId,
-    pub request_id: RequestId,
-    pub body: Vec<u8>,
+    /// Counts against the peer's limit until it is dropped.
+    peer: Arc<PeerId>,
+    request_id: RequestId,
+    body: Vec<u8>,
+}
+
+/// Limits each peer to its share, so that a flood cannot displace the requests of others.
+pub struct RequestQueue {
+    sender: mpsc::Sender<IncomingRequest>,
+    open_requests: Vec<(PeerId, Weak<PeerId>)>,
+}
+
+impl RequestQueue {
+    pub fn new() -> (Self, mpsc::Receiver<IncomingRequest>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        (Self { sender, open_requests: Vec::new() }, receiver)
+    }
+
+    /// Returns `false` if the request was dropped.
+    pub fn push_request(&mut self, peer: PeerId, request_id: RequestId, body: Vec<u8>) -> bool {
+        self.open_requests.retain(|(_, request)| request.strong_count() > 0);
+        if self.open_requests.iter().filter(|(other, _)| *other == peer).count() >= MAX_REQUESTS_PER_PEER {
+            return false;
+        }
+        let request = IncomingRequest { peer: Arc::new(peer), request_id, body };
+        self.open_requests.push((peer, Arc::downgrade(&request.peer)));
+        self.sender.try_send(request).is_ok()
+    }
 }
 
 pub async fn serve_requests(context: Arc<Context>, network: Network, mut requests: mpsc::Receiver<IncomingRequest>) {
     let serve_request = |IncomingRequest { peer, request_id, body }| {
         let (context, network) = (context.clone(), network.clone());
         let task = tokio::task::spawn_blocking(move || {
-            let Ok(request) = borsh::from_slice(&body) else { return network.penalize(peer, "malformed sync request") };
+            let Ok(request) = borsh::from_slice(&body) else {
+                return network.penalize(*peer, "malformed sync request");
+            };
             match answer_request(&context.store, context.genesis.parameters.epoch_length, request) {
-                Ok(response) => network.respond(peer, request_id, response),
+                Ok(response) => network.respond(*peer, request_id, response),
                 Err(error) => tracing::warn!(?request, %error, "cannot answer a sync request"),
             }
         });
@@ -72,4 +102,19 @@ fn read_range_proof(store: &StoreReader, epoch_length: u64, first_height: u64) -
         .collect::<Result<_>>()?;
     let proof = store.read_finality_proof(last_height)?.into_option();
     Ok(headers.zip(proof).map(|(headers, proof)| FinalityProof { headers: [headers, proof.headers].concat(), ..proof }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flooding_peer_leaves_room_for_the_requests_of_others() {
+        let (mut queue, mut receiver) = RequestQueue::new();
+        let mut push_request = |peer| queue.push_request(PeerId(peer), 0, Vec::new());
+        assert_eq!((0..MAX_QUEUED_REQUESTS).filter(|_| push_request(0)).count(), MAX_REQUESTS_PER_PEER);
+        assert!(push_request(1));
+        receiver.try_recv().unwrap();
+        assert_eq!([push_request(0), push_request(0)], [true, false]);
+    }
 }
