@@ -9,9 +9,11 @@ use std::{
 };
 
 use futures::future::{join_all, select_ok};
-use nilvara_api::{Account, EventPage, HistoryQuery, NodeStatus, Status, TransactionStatus, WaitQuery};
+use nilvara_api::{
+    Account, ApiError, ErrorCode, EventPage, HistoryQuery, NodeStatus, Reason, Status, TransactionStatus, WaitQuery,
+};
 use nilvara_types::{Genesis, NetworkId, ParseError, PublicKey, TransactionId, Transfer};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{NodeClient, RequestError};
 
@@ -19,6 +21,7 @@ const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
 /// How long a request to all nodes waits for the slowest one.
 const FAN_OUT_TIMEOUT: Duration = Duration::from_secs(2);
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 type Result<T> = std::result::Result<T, RequestError>;
 
@@ -113,8 +116,15 @@ impl Client {
 
     /// Returns the height that the chain reaches after `validity`, at the target block interval.
     pub async fn compute_expiry_height(&self, validity: Duration) -> Result<u64> {
-        let statuses = self.call_all_nodes(|node| async move { node.get_status().await }).await?;
-        let tip_height = statuses.iter().map(|status| status.tip_height).max().unwrap_or_default();
+        let get_tip_height = |node: NodeClient| async move {
+            let status = node.get_status().await?;
+            if status.withheld_reason == Some(Reason::Syncing) {
+                let error = ApiError::new(ErrorCode::Syncing, "the node is syncing; retry later");
+                return Err(RequestError::Refused { url: node.url().to_owned(), error });
+            }
+            Ok(status.tip_height)
+        };
+        let tip_height = self.call_all_nodes(get_tip_height).await?.into_iter().max().unwrap_or_default();
         let height_count = validity.as_millis().div_ceil(self.genesis().parameters.block_interval_ms.max(1).into());
         Ok(tip_height.saturating_add(height_count.try_into().unwrap_or(u64::MAX)))
     }
@@ -132,8 +142,26 @@ impl Client {
         Err(errors.into_iter().min_by_key(|error| error.get_code().is_none()).expect("there is at least one node"))
     }
 
-    /// Returns the answers of all nodes that respond promptly, and at least one.
+    /// Returns the answers of all nodes that respond promptly, and at least one. If the only nodes that respond are
+    /// syncing, retries for `failover_timeout`.
     pub(crate) async fn call_all_nodes<T, F: Future<Output = Result<T>>>(
+        &self,
+        call: impl Fn(NodeClient) -> F,
+    ) -> Result<Vec<T>> {
+        let started_at = Instant::now();
+        loop {
+            match self.call_all_nodes_once(&call).await {
+                Err(error)
+                    if error.get_code() == Some(ErrorCode::Syncing) && started_at.elapsed() < self.failover_timeout =>
+                {
+                    tokio::time::sleep(SYNC_POLL_INTERVAL).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn call_all_nodes_once<T, F: Future<Output = Result<T>>>(
         &self,
         call: impl Fn(NodeClient) -> F,
     ) -> Result<Vec<T>> {

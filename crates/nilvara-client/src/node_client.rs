@@ -4,10 +4,10 @@ use std::{error::Error, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream::BoxStream};
 use nilvara_api::{
-    Account, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, BlockPageQuery, BlockView, CURSOR_MESSAGE, CheckpointQuery,
-    CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event, EventPage, EventsQuery,
-    FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HistoryQuery, LanePage, LaneQuery, LookupRequest, NetworkInfo,
-    NodeStatus, OUTCOME_MESSAGE, Progress, StatusList, TransactionProof, TransactionStatus, WaitQuery,
+    Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, BlockPageQuery, BlockView, CURSOR_MESSAGE,
+    CheckpointQuery, CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event, EventPage,
+    EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HistoryQuery, LanePage, LaneQuery, LookupRequest,
+    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Progress, StatusList, TransactionProof, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{EpochProof, ExecutedBlock, PublicKey, Transaction, TransactionId};
 use reqwest::{RequestBuilder, Response, Url, header::CONTENT_TYPE};
@@ -152,6 +152,11 @@ impl NodeClient {
 
     pub async fn get_account(&self, address: &PublicKey) -> Result<Account> {
         self.fetch_json(self.build_get(&format!("accounts/{address}"))).await
+    }
+
+    /// Like [`Self::get_account`], but a syncing node answers too, with the state at its own final height.
+    pub async fn get_stored_account(&self, address: &PublicKey) -> Result<Account> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}")).query(&AccountQuery { allow_stale: true })).await
     }
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {

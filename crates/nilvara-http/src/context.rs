@@ -6,7 +6,7 @@ use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Risk};
 use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
-use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId};
+use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId, PendingReason};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
@@ -84,6 +84,16 @@ impl Context {
 
     pub fn get_final_height(&self) -> u64 {
         self.finality.borrow().height
+    }
+
+    /// Checks that the node's final state can be presented as the current one.
+    pub fn check_synced(&self) -> Result<()> {
+        if self.backend.get_consensus_status().withheld_reason == Some(PendingReason::Syncing) {
+            let message =
+                format!("the node is syncing and has reached height {}; retry later", self.get_final_height());
+            return Err(HttpError::new(ErrorCode::Syncing, message));
+        }
+        Ok(())
     }
 
     /// Returns the current figures of the final block at `height`, given the bounds stored with it.

@@ -54,7 +54,8 @@ async fn a_killed_node_returns_with_every_final_block_without_peers() {
     devnet.restart_node(1).await.unwrap();
     let client = devnet.create_client(1).unwrap();
     assert!(read_blocks(&client, final_height).await == blocks);
-    assert_eq!(client.get_account(&address).await.unwrap().balances, account.balances);
+    assert_eq!(client.get_stored_account(&address).await.unwrap().balances, account.balances);
+    assert!(client.get_account(&address).await.unwrap_err().to_string().contains("syncing"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

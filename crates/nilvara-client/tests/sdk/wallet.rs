@@ -135,3 +135,19 @@ async fn stricter_risk_is_awaited_unless_it_is_unreachable() {
     let (outcomes, ()) = tokio::join!(wait_for_risk(1e-7), lower_risk);
     assert_eq!(outcomes.unwrap()[0].risk.as_ref().unwrap().risk, 1e-7);
 }
+
+#[tokio::test]
+async fn sequence_and_expiry_come_from_a_node_that_has_caught_up() {
+    let node = TestNode::start();
+    node.update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::Syncing));
+    let client = nilvara_client::Client::new([node.url()], node.genesis().clone()).unwrap();
+    let finish_sync = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
+        node.update_consensus(|status| status.withheld_reason = None);
+    };
+    let address = derive_address(0);
+    let (account, expiry_height, ()) =
+        tokio::join!(client.get_account(&address), client.compute_expiry_height(Duration::ZERO), finish_sync);
+    assert_eq!((account.unwrap().lanes.len(), expiry_height.unwrap()), (1, 1));
+}

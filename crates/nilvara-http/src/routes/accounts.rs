@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::{Json, extract::State};
-use nilvara_api::{Account, Cursor, ErrorResponse, EventPage, HistoryQuery, Lane, SequenceRange};
+use nilvara_api::{Account, AccountQuery, Cursor, ErrorResponse, EventPage, HistoryQuery, Lane, SequenceRange};
 use nilvara_types::PublicKey;
 
 use super::SharedContext;
@@ -14,11 +14,18 @@ use crate::{
 };
 
 /// Final balances and next sequence numbers. An account that has never been used has zero balances.
-#[utoipa::path(get, path = "/v1/accounts/{address}", params(("address" = String, Path)), responses(
+#[utoipa::path(get, path = "/v1/accounts/{address}", params(("address" = String, Path), AccountQuery), responses(
     (status = OK, body = Account),
     (status = "default", body = ErrorResponse),
 ))]
-pub async fn get_account(State(context): SharedContext, Path(address): Path<PublicKey>) -> Json<Account> {
+pub async fn get_account(
+    State(context): SharedContext,
+    Path(address): Path<PublicKey>,
+    Query(query): Query<AccountQuery>,
+) -> Result<Json<Account>> {
+    if !query.allow_stale {
+        context.check_synced()?;
+    }
     // The mempool is read first, so a sequence number that turns final between the two reads is in both.
     let pending_ranges = context.backend.ledger().list_pending_sequences(&address);
     let state = context.backend.ledger().get_account(&address);
@@ -38,7 +45,7 @@ pub async fn get_account(State(context): SharedContext, Path(address): Path<Publ
             lane.pending_sequences.push(SequenceRange { first, last });
         }
     }
-    Json(Account { address, height: state.final_height, balances, lanes: lanes.into_values().collect() })
+    Ok(Json(Account { address, height: state.final_height, balances, lanes: lanes.into_values().collect() }))
 }
 
 /// One page of the account's final and rejected transactions, oldest first. Vote rewards are not listed.
@@ -52,5 +59,8 @@ pub async fn get_history(
     Query(query): Query<HistoryQuery>,
 ) -> Result<Json<EventPage>> {
     let (cursor, to_height) = (query.cursor.unwrap_or(Cursor::from_height(1)), query.to_height.unwrap_or(u64::MAX));
+    if to_height > context.get_final_height() {
+        context.check_synced()?;
+    }
     Ok(Json(read_page(&context, &AccountFilter::new([address]), cursor, to_height, query.limit).await?))
 }

@@ -156,7 +156,13 @@ impl Submission {
     }
 
     fn into_status(self, context: &Context) -> TransactionStatus {
-        let error = self.get_refusal().map(|error| convert_error(context, error));
+        let error = self.get_refusal().map(|error| match (error, self.record) {
+            // The funds may have arrived in a block that the node lacks.
+            (SubmitError::Admission(AdmissionError::CannotPayFee { .. }), Record::Unknown(Reason::Syncing)) => {
+                convert_error(context, &SubmitError::Syncing)
+            }
+            _ => convert_error(context, error),
+        });
         TransactionStatus { error, ..self.record.to_status(context, *self.transaction.id()) }
     }
 }

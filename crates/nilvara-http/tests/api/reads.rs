@@ -1,4 +1,4 @@
-use nilvara_api::{BlockPageQuery, Cursor, HistoryQuery, Status};
+use nilvara_api::{BlockPageQuery, Cursor, ErrorCode, HistoryQuery, Status};
 use nilvara_http::test_node::*;
 use nilvara_ledger::Selection;
 use nilvara_types::{Checkpoint, PendingReason};
@@ -142,4 +142,18 @@ async fn openapi_schema_has_no_dangling_reference() {
     for pointer in pointers {
         assert!(schema.pointer(pointer).is_some(), "{pointer}");
     }
+}
+
+#[tokio::test]
+async fn a_syncing_node_does_not_present_its_old_state_as_current() {
+    let (node, client) = start_node();
+    node.finalize_mempool();
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::Syncing));
+    let mut http_statuses = Vec::new();
+    for suffix in ["", "/history", "/history?to_height=2", "/history?to_height=1", "?allow_stale=true"] {
+        http_statuses.push(get_json(&node, &format!("/v1/accounts/{}{suffix}", derive_address(0))).await.0);
+    }
+    let unfunded = node.sign_transfer(9, 0, create_transfer(1, 5));
+    let error = client.submit_transactions(&[unfunded]).await.unwrap().remove(0).error.unwrap();
+    assert_eq!((http_statuses, error.code), (vec![503, 503, 503, 200, 200], ErrorCode::Syncing));
 }

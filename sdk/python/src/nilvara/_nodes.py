@@ -1,6 +1,7 @@
 """HTTP requests to one node, and failover between several."""
 
 import json
+import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
@@ -20,6 +21,7 @@ CONNECT_TIMEOUT = 3.0
 REQUEST_TIMEOUT = 15.0
 # How long a request to all nodes waits for the slowest one.
 FAN_OUT_TIMEOUT = 2.0
+SYNC_POLL_INTERVAL = 0.2
 MAX_IDLE_CONNECTION_COUNT = 32
 
 
@@ -119,8 +121,24 @@ class NodePool:
         return self._call_any_node(lambda node: node.confirm_network(self.genesis).fetch_json(path))
 
     def fetch_from_all(self, path: str) -> list[Json]:
-        """Returns the answers of all nodes that respond promptly, and at least one."""
+        """Returns the answers of all nodes that respond promptly and are not syncing, and at least one.
 
+        If the only nodes that respond are syncing, retries for `failover_timeout`.
+        """
+        deadline = time.monotonic() + self.failover_timeout
+        while True:
+            try:
+                answers = self._fetch_from_all_once(path)
+                if current_answers := [answer for answer in answers if answer.get("withheld_reason") != "syncing"]:
+                    return current_answers
+            except RequestError as error:
+                if error.code != "syncing":
+                    raise
+            if time.monotonic() >= deadline:
+                raise RequestError("every reachable node is syncing; retry later", "syncing")
+            time.sleep(SYNC_POLL_INTERVAL)
+
+    def _fetch_from_all_once(self, path: str) -> list[Json]:
         def fetch_answer(node: Node) -> Json | None:
             with suppress(RequestError):
                 return node.confirm_network(self.genesis, FAN_OUT_TIMEOUT).fetch_json(path, timeout=FAN_OUT_TIMEOUT)
