@@ -60,6 +60,9 @@ pub struct ConsensusConfig {
     /// Saves the confirmation time. Off because finality then rests on the signers' keys alone. Turn it on only in a
     /// network that accepts that assumption. See `journal/sign-without-margin.md`.
     pub sign_without_margin: bool,
+    /// Replaces a block with a withheld payload sooner. Off because it multiplies rival blocks under load. Turn it on
+    /// while leaders withhold payloads and CPU is plentiful. See `journal/proposing-policy.md`.
+    pub propose_eagerly: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

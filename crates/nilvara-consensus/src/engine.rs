@@ -69,6 +69,10 @@ pub struct EngineOptions {
     /// the signers' keys alone and has no vote bound. Turn it on only in a network that accepts that assumption. See
     /// `journal/sign-without-margin.md`.
     pub sign_without_margin: bool,
+    /// Proposes without waiting for another leader's header or payload, which replaces a withheld payload sooner. Off
+    /// because slow validation then doubles the blocks that every node must validate. Turn it on while leaders withhold
+    /// payloads and CPU is plentiful. See `journal/proposing-policy.md`.
+    pub propose_eagerly: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

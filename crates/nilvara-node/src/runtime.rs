@@ -139,6 +139,7 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     let options = EngineOptions {
         restart_timeout: config.consensus.restart_timeout,
         sign_without_margin: config.consensus.sign_without_margin,
+        propose_eagerly: config.consensus.propose_eagerly,
     };
     let setup = EngineSetup {
         genesis,

@@ -79,6 +79,7 @@ pub struct SimulationOptions {
     /// Nodes receive their inputs in batches, at multiples of this time.
     pub tick: Duration,
     pub sign_without_margin: bool,
+    pub propose_eagerly: bool,
     pub rule: ConfirmationRule,
     /// Without certificates, the network drops every attestation, so nothing becomes final and only votes decide.
     pub has_certificates: bool,
@@ -104,6 +105,7 @@ impl SimulationOptions {
             fault_period: None,
             tick: Duration::from_millis(25),
             sign_without_margin: false,
+            propose_eagerly: false,
             rule: ConfirmationRule::Margin,
             has_certificates: true,
         }

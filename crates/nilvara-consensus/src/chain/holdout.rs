@@ -45,8 +45,7 @@ impl Chain {
             now + omission.get_longest_holdout(self.parameters())
         } else {
             // The hold-out of a leader of a later rank ends early if the timeouts of all earlier ranks expire.
-            let turn_at =
-                self.compute_turn_time(parent, &block.block().body().votes[0], self.count_ranked_votes(parent));
+            let turn_at = self.compute_leader_turn_time(parent, block);
             turn_at.unwrap_or(now).min(now + Duration::from_millis(self.parameters().holdout_ms))
         };
         if vote_omission != Omission::None {
@@ -95,12 +94,13 @@ impl Chain {
         })
     }
 
-    /// Returns how many of the first arrivals on `parent` can cause the hold-out of a child. Nodes disagree on the
-    /// latest ones, which would split them for the whole hold-out. With `2k` votes the network is slow enough for many
-    /// proposals, and ranking all votes reunites it. See `journal/holdout.md`.
-    fn count_ranked_votes(&self, parent: &TreeBlock) -> usize {
-        let vote_count = parent.vote_times().len();
-        if vote_count < 2 * self.quorum_size() { self.quorum_size() * 3 / 4 } else { vote_count }
+    /// Returns the turn of `child`'s leader among the first `3k/4` arrivals on `parent`. Nodes disagree on the latest
+    /// ones, which would split them for the whole hold-out. If `2k` votes arrived before `child`, the network is slow
+    /// enough for many proposals, and ranking all of those reunites it. See `journal/holdout.md`.
+    pub(super) fn compute_leader_turn_time(&self, parent: &TreeBlock, child: &TreeBlock) -> Option<Duration> {
+        let vote_count = parent.vote_times().partition_point(|time| *time <= child.received_at());
+        let ranked_count = if vote_count < 2 * self.quorum_size() { self.quorum_size() * 3 / 4 } else { vote_count };
+        self.compute_turn_time(parent, &child.block().body().votes[0], ranked_count)
     }
 
     /// Returns the votes that the block could have included, and that had arrived by `arrived_by` on blocks that had

@@ -60,6 +60,7 @@ pub struct Chain {
     peers: HashMap<PeerId, PeerState>,
     /// The block whose payload the driver is building.
     proposal: Option<Proposal>,
+    propose_eagerly: bool,
     next_request_id: u64,
     mining_parent: Option<Hash>,
     next_sweep_at: Duration,
@@ -87,6 +88,7 @@ impl Chain {
             recent_commits: VecDeque::new(),
             peers: HashMap::default(),
             proposal: None,
+            propose_eagerly: setup.options.propose_eagerly,
             next_request_id: 0,
             mining_parent: None,
             next_sweep_at: now,

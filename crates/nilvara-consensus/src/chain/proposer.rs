@@ -7,6 +7,9 @@ use nilvara_types::{BlockBody, Certificate, Hash, PayloadCommitment, Vote};
 use super::{BlockSource, CertificateLayer, Chain};
 use crate::{Effect, MiningJob, Omission, PayloadContent, PayloadRequest, PayloadVerdict, TreeBlock};
 
+/// A node waits for a rival's payload this many times as long as it needed to validate the parent.
+const PAYLOAD_TIMEOUT_FACTOR: u32 = 2;
+
 #[derive(Debug)]
 pub(super) struct Proposal {
     request_id: u64,
@@ -49,6 +52,27 @@ impl Chain {
         Some(quorum_at.max(parent.validated_at()?) + timeout)
     }
 
+    /// Returns whether a proposal on `parent` may wait for another miner's. A leader that omits items could otherwise
+    /// use each wait to mine its next quorum alone. See `journal/proposing-policy.md`.
+    fn can_defer_proposal(&self, parent: &TreeBlock) -> bool {
+        !self.propose_eagerly
+            && self.tree.list_children(parent).chain([parent]).all(|block| block.omission() == Omission::None)
+    }
+
+    /// Returns until when the node waits for the payload of a child of `parent` that would have no hold-out, or `None`
+    /// if there is no such child. The timeout runs from the first child's arrival, so further children cannot extend it.
+    fn compute_payload_deadline(&self, now: Duration, parent: &TreeBlock) -> Option<Duration> {
+        let is_awaited = |child: &TreeBlock| {
+            child.validated_at().is_none()
+                && !child.is_payload_invalid()
+                && self.compute_leader_turn_time(parent, child).is_some_and(|time| time <= now)
+        };
+        let first_arrival = self.tree.list_children(parent).map(TreeBlock::received_at).min()?;
+        let timeout = PAYLOAD_TIMEOUT_FACTOR * parent.validated_at()?.saturating_sub(parent.received_at());
+        (self.can_defer_proposal(parent) && self.tree.list_children(parent).any(is_awaited))
+            .then(|| first_arrival + timeout.min(2 * self.delay_bound()))
+    }
+
     /// Requests a payload if it is this node's turn on the tip. Returns the time of that turn if it lies ahead.
     pub(super) fn poll_proposal(&mut self, now: Duration) -> Option<Duration> {
         let tip = self.tree.tip();
@@ -61,7 +85,12 @@ impl Chain {
             return None;
         }
         let own_entry = tip.leading_votes().iter().find(|entry| entry.vote.miner() == self.own_key)?;
-        let turn_at = self.compute_turn_time(tip, &own_entry.vote, usize::MAX)?;
+        let mut turn_at = self.compute_turn_time(tip, &own_entry.vote, usize::MAX)?;
+        if own_entry.arrival_index >= self.quorum_size() && self.can_defer_proposal(tip) {
+            // The first quorum had another leader, whose block is probably in transit.
+            turn_at = turn_at.max(tip.vote_times()[self.quorum_size() - 1] + self.delay_bound() / 4);
+        }
+        turn_at = turn_at.max(self.compute_payload_deadline(now, tip).unwrap_or_default());
         if turn_at > now {
             return Some(turn_at);
         }
@@ -79,7 +108,8 @@ impl Chain {
         None
     }
 
-    /// Publishes the proposal with `certificates`, which a child of the tip may carry, unless the tip has changed.
+    /// Publishes the proposal with `certificates`, which a child of the tip may carry, unless the tip has changed or
+    /// the node now waits for a rival's payload.
     pub(crate) fn handle_built_payload(
         &mut self,
         now: Duration,
@@ -89,7 +119,8 @@ impl Chain {
         layer: &mut impl CertificateLayer,
     ) {
         let Some(proposal) = self.proposal.take_if(|proposal| proposal.request_id == request_id) else { return };
-        if proposal.parent != self.tree.tip().hash() {
+        let tip = self.tree.tip();
+        if proposal.parent != tip.hash() || self.compute_payload_deadline(now, tip).is_some_and(|time| time > now) {
             return;
         }
         let body = BlockBody { certificates, ..proposal.body };

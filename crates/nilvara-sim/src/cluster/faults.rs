@@ -94,7 +94,11 @@ impl Cluster {
             keyring: Arc::new(InsecureKeyring(node.key)),
             snapshot: disk.snapshot.clone(),
             signing_state: disk.signing_state.clone(),
-            options: EngineOptions { sign_without_margin: self.options.sign_without_margin, ..Default::default() },
+            options: EngineOptions {
+                sign_without_margin: self.options.sign_without_margin,
+                propose_eagerly: self.options.propose_eagerly,
+                ..Default::default()
+            },
         };
         let process = node.process.insert(Process::new(match &self.options.attacker {
             Some(attacker) if index == self.honest_count => {

@@ -63,7 +63,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1_000)]
     bandwidth: u32,
     /// A time and a fault: `20s partition 0-3 4-7`, `20s delay 5s`, `80s heal`, `20s load 12000`, `20s crash 0,2`,
-    /// `20s backup 0`, `40s restart 0 [current|old|empty]` or `20s clock 0 -5m`. Repeatable.
+    /// `20s payload-delay 2s`, `20s backup 0`, `40s restart 0 [current|old|empty]` or `20s clock 0 -5m`. Repeatable.
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<ScheduledFault>,
     /// Repeats the faults with this period.
@@ -75,6 +75,9 @@ pub struct Arguments {
     /// Runs every node with the setting `consensus.sign_without_margin`.
     #[arg(long)]
     sign_without_margin: bool,
+    /// Runs every node with the setting `consensus.propose_eagerly`.
+    #[arg(long)]
+    propose_eagerly: bool,
     /// The rule whose confirmations are counted and checked.
     #[arg(long, value_enum, default_value = "margin")]
     rule: ConfirmationRule,
@@ -108,6 +111,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         fault_period: arguments.fault_period,
         tick: arguments.tick,
         sign_without_margin: arguments.sign_without_margin,
+        propose_eagerly: arguments.propose_eagerly,
         rule: arguments.rule,
         has_certificates: !arguments.no_certificates,
         ..defaults

@@ -162,6 +162,11 @@ impl Fixture {
         self.poll_effects()
     }
 
+    fn receive_verdict(&mut self, block: &Block, verdict: PayloadVerdict) {
+        self.chain.handle_payload_verdict(self.now, block.hash(), verdict);
+        self.poll_effects();
+    }
+
     fn receive_block(&mut self, block: &Arc<Block>) -> Vec<Effect> {
         self.receive_block_with_verdict(block, PayloadVerdict::Valid { omission: Omission::None })
     }

@@ -61,6 +61,102 @@ fn a_smaller_vote_that_arrives_late_causes_a_holdout_only_on_a_slow_network() {
     }
 }
 
+/// Delivers `block` without a verdict on its payload.
+fn receive_unchecked_block(fixture: &mut Fixture, block: &Arc<Block>) {
+    fixture.chain.handle_block(fixture.now, block.clone(), BlockSource::Peer(PEER), &mut fixture.layer);
+}
+
+/// Extends the tip with a block whose payload check takes `validation_ms`, and returns a child that is not delivered.
+fn build_on_slow_parent(fixture: &mut Fixture, validation_ms: u64, omission: Omission) -> Arc<Block> {
+    let parent = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
+    receive_unchecked_block(fixture, &parent);
+    fixture.advance_clock(validation_ms);
+    fixture.receive_verdict(&parent, PayloadVerdict::Valid { omission });
+    fixture.build_block(&parent, &[], Vec::new())
+}
+
+/// Mines a smaller vote than the leader of `rival`, and returns the milliseconds until the node proposes.
+fn measure_proposal_delay(fixture: &mut Fixture, rival: &Block) -> u64 {
+    let vote = fixture.find_vote(rival.parent(), OWN, |vote| vote.is_smaller_than(&rival.body().votes[0]));
+    fixture.chain.handle_own_vote(fixture.now, vote);
+    let mut delays_ms = (0..60_000).step_by(100);
+    delays_ms.find(|delay_ms| find_request(fixture.advance_clock(100.min(*delay_ms))).is_some()).unwrap()
+}
+
+#[test]
+fn a_proposal_waits_for_a_rival_payload_twice_as_long_as_the_parent_took() {
+    for (validation_ms, omission, propose_eagerly, expected_ms) in [
+        (400, Omission::None, false, 800),
+        (3_000, Omission::None, false, 4_000),
+        (3_000, Omission::Suspected, false, 0),
+        (3_000, Omission::None, true, 0),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.chain.propose_eagerly = propose_eagerly;
+        let rival = build_on_slow_parent(&mut fixture, validation_ms, omission);
+        receive_unchecked_block(&mut fixture, &rival);
+        assert_eq!(measure_proposal_delay(&mut fixture, &rival), expected_ms);
+    }
+}
+
+#[test]
+fn a_variant_does_not_extend_the_payload_timeout() {
+    for (verdict, expected_ms) in [(None, 500), (Some(PayloadVerdict::Valid { omission: Omission::Overdue }), 0)] {
+        let mut fixture = Fixture::new();
+        let rival = build_on_slow_parent(&mut fixture, 1_000, Omission::None);
+        receive_unchecked_block(&mut fixture, &rival);
+        fixture.advance_clock(1_500);
+        receive_unchecked_block(&mut fixture, &create_variant(&rival, 1));
+        verdict.inspect(|verdict| fixture.receive_verdict(&rival, *verdict));
+        assert_eq!(measure_proposal_delay(&mut fixture, &rival), expected_ms);
+    }
+}
+
+#[test]
+fn a_vote_after_the_quorum_waits_for_a_header_but_not_for_an_invalid_payload() {
+    let mut fixture = Fixture::new();
+    let rival = build_on_slow_parent(&mut fixture, 1_000, Omission::None);
+    receive_unchecked_block(&mut fixture, &rival);
+    fixture.receive_verdict(&rival, PayloadVerdict::Invalid);
+    assert_eq!(measure_proposal_delay(&mut fixture, &rival), 500);
+}
+
+#[test]
+fn the_leader_does_not_wait_for_a_block_of_a_later_rank() {
+    let mut fixture = Fixture::new();
+    let rival = build_on_slow_parent(&mut fixture, 1_000, Omission::None);
+    let vote = fixture.find_vote(rival.parent(), OWN, |vote| vote.is_smaller_than(&rival.body().votes[0]));
+    fixture.receive_votes(&[vote]);
+    receive_unchecked_block(&mut fixture, &rival);
+    assert!(find_request(fixture.poll_effects()).is_some());
+}
+
+#[test]
+fn a_proposal_is_dropped_if_a_rival_arrives_while_its_payload_is_built() {
+    let mut fixture = Fixture::new();
+    let rival = build_on_slow_parent(&mut fixture, 1_000, Omission::None);
+    fixture.receive_votes(&rival.body().votes);
+    assert_eq!(measure_proposal_delay(&mut fixture, &rival), 500);
+    receive_unchecked_block(&mut fixture, &rival);
+    let payload = fixture.create_payload(2);
+    fixture.chain.handle_built_payload(fixture.now, 0, payload, Vec::new(), &mut fixture.layer);
+    assert!(!fixture.poll_effects().iter().any(|effect| matches!(effect, Effect::BlockProposed { .. })));
+    assert!(find_request(fixture.advance_clock(2_000)).is_some());
+}
+
+#[test]
+fn votes_that_arrive_during_validation_cause_no_holdout() {
+    let mut fixture = Fixture::new();
+    let block = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
+    receive_unchecked_block(&mut fixture, &block);
+    fixture.advance_clock(1_000);
+    let mut votes = fixture.mine_votes(&fixture.get_tip(), OTHER, QUORUM_SIZE);
+    votes.push(fixture.find_vote(block.parent(), 2, |vote| vote.is_smaller_than(&block.body().votes[0])));
+    fixture.receive_votes(&votes);
+    fixture.receive_verdict(&block, PayloadVerdict::Valid { omission: Omission::None });
+    assert_eq!(measure_holdout(&mut fixture, &block), 0);
+}
+
 #[test]
 fn a_stalled_proposal_has_no_transactions() {
     let mut fixture = Fixture::new();
