@@ -14,6 +14,10 @@ const MISSING_BLOCK_BYTES: usize = 16 << 10;
 /// Orphans expire after this many requests for their parent.
 const MAX_REQUEST_COUNT: usize = 8;
 
+/// Orphans whose parent is itself an orphan need no request, and expire after this many retry intervals. If they expired
+/// during the fetch of their branch, the node would stay behind by the duration of a fetch.
+const MAX_POLL_COUNT: usize = 32;
+
 /// The orphans of one missing block.
 #[derive(Debug, Default)]
 pub(super) struct Orphans {
@@ -23,6 +27,7 @@ pub(super) struct Orphans {
     /// The bytes charged to each source, in order of first arrival.
     charges: Vec<(PeerId, usize)>,
     request_count: usize,
+    poll_count: usize,
     next_request_at: Duration,
 }
 
@@ -152,14 +157,15 @@ impl OrphanPool {
                 self.by_parent.get(&child.hash()).is_some_and(|descendants| !descendants.blocks.is_empty())
             });
             let orphans = self.by_parent.get_mut(&hash).expect("the hash is a key");
-            if orphans.request_count == MAX_REQUEST_COUNT {
+            if orphans.request_count == MAX_REQUEST_COUNT || orphans.poll_count == MAX_POLL_COUNT {
                 self.remove_orphans(&hash);
                 continue;
             }
             let peer = orphans.charges[orphans.request_count % orphans.charges.len()].0;
-            orphans.request_count += 1;
+            orphans.poll_count += 1;
             orphans.next_request_at = now + self.retry_interval;
-            if !self.contains_block(&hash) {
+            if !self.block_hashes.contains(&hash) {
+                orphans.request_count += 1;
                 requests.push(DueRequest { hash, peer, is_branch });
             }
         }

@@ -91,6 +91,8 @@ pub struct Finality {
     advanced_at: Duration,
     /// When the node was last syncing.
     synced_at: Duration,
+    /// When the node last could not sign.
+    suspended_at: Duration,
     tip_height: u64,
     is_syncing: bool,
     is_halted: bool,
@@ -133,6 +135,7 @@ impl Finality {
             final_certificate: None,
             advanced_at: now.monotonic,
             synced_at: now.monotonic,
+            suspended_at: now.monotonic,
             tip_height: final_block.height,
             is_syncing: false,
             is_halted: false,

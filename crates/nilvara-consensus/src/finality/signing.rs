@@ -21,6 +21,9 @@ const MAX_SIGNED_AT_ONCE: usize = 4;
 /// This many overdue blocks directly below the tip start a stall.
 const CENSORED_BLOCK_COUNT: usize = 2;
 
+/// After this many stall timeouts a tie-break may select an overdue block, in case all blocks are.
+const OVERDUE_TIMEOUT_COUNT: u32 = 5;
+
 const UNSIGNED: Signature = Signature([0; 64]);
 
 struct EpochView<'a, C> {
@@ -72,10 +75,6 @@ impl Finality {
         (rules.is_resumed() && self.own_index.is_some() && !self.is_syncing && !self.is_halted).then_some(rules)
     }
 
-    fn has_stall_timed_out(&self, now: Now) -> bool {
-        now.monotonic >= self.advanced_at + self.timeouts.stall
-    }
-
     /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once the tip's height of that moment is
     /// final. Returns whether the node is stalled. See `journal/tie-break.md`.
     fn update_stall(&mut self, now: Now, chain: &impl ChainView, tip: BlockId) -> bool {
@@ -83,7 +82,7 @@ impl Finality {
         let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
         let is_censored = ancestors.filter(|block| chain.is_overdue(&block.hash())).count() == CENSORED_BLOCK_COUNT;
         let final_height = self.history.get_height();
-        if is_censored || self.has_stall_timed_out(now) {
+        if is_censored || now.monotonic >= self.advanced_at + self.timeouts.stall {
             self.stall.get_or_insert(Stall { end_height: tip.height, followed_tie_break: None });
         } else if !final_height.is_multiple_of(self.checkpoint.epoch_length) {
             // A boundary ends no stall, because the new epoch discards the root.
@@ -97,14 +96,19 @@ impl Finality {
             [self.find_root(chain), chain.get_confirmed_tip(), chain.get_tip()].map(|hash| resolve_block(chain, hash));
         let is_stalled = self.update_stall(now, chain, tip);
         let is_timely = self.monitor.find_suspension_reason().is_none();
-        let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else { return };
+        let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else {
+            self.suspended_at = now.monotonic;
+            return;
+        };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
+        let accepts_overdue_at = self.advanced_at.max(self.suspended_at) + OVERDUE_TIMEOUT_COUNT * self.timeouts.stall;
+        let is_eligible = |block: BlockId| now.monotonic >= accepts_overdue_at || !chain.is_overdue(&block.hash);
         // Naming a rival of a tie-break whose certificate is still forming would split the signers.
         let contradicts_tip = |(block, overdue_at)| {
             now.monotonic <= overdue_at && is_descendant(chain, block, root) && !is_descendant(chain, tip, block)
         };
         if tip.height > root.height
-            && (!chain.is_overdue(&tip.hash) || self.has_stall_timed_out(now))
+            && is_eligible(tip)
             && self.stall.is_some_and(|stall| !stall.followed_tie_break.is_some_and(contradicts_tip))
         {
             self.name_tie_break(now, tip, effects);
@@ -120,7 +124,7 @@ impl Finality {
             is_stalled
                 && block.height + self.max_tie_break_lag >= tip.height
                 && is_descendant(chain, block, root)
-                && (!chain.is_overdue(&block.hash) || is_descendant(chain, tip, block))
+                && is_eligible(block)
                 && (is_descendant(chain, block, confirmed) || is_descendant(chain, confirmed, block))
         });
         if let Some((stall, block)) = self.stall.as_mut().zip(tie_break_block) {

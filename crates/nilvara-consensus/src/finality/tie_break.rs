@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use nilvara_types::{Checkpoint, Domain, Hash, PublicKey, TieBreak};
 
-use super::BlockId;
+use super::{BlockId, verification::MAX_HEIGHTS_ABOVE_TIP};
 
-/// A tie-break is accepted only within this many heights of the node's tip.
-const MAX_TIP_DISTANCE: u64 = 8;
+/// A tie-break is accepted down to this many heights below the node's tip.
+const MAX_HEIGHTS_BELOW_TIP: u64 = 8;
 /// A second tie-break of one height shows which rival the other signers may have prepared.
 const MAX_TIE_BREAKS_PER_HEIGHT: usize = 2;
 
@@ -35,7 +35,7 @@ impl From<&TieBreak> for BlockId {
 
 impl TieBreaks {
     pub fn is_useful(&self, block: BlockId, tip_height: u64) -> bool {
-        block.height.abs_diff(tip_height) <= MAX_TIP_DISTANCE
+        (tip_height.saturating_sub(MAX_HEIGHTS_BELOW_TIP)..=tip_height + MAX_HEIGHTS_ABOVE_TIP).contains(&block.height)
             && !self.0.contains(&block)
             && self.0.iter().filter(|named| named.height == block.height).count() < MAX_TIE_BREAKS_PER_HEIGHT
     }
@@ -45,7 +45,7 @@ impl TieBreaks {
     }
 
     pub fn prune_below(&mut self, final_height: u64, tip_height: u64) {
-        self.0.retain(|block| block.height > final_height && block.height + MAX_TIP_DISTANCE >= tip_height);
+        self.0.retain(|block| block.height > final_height && block.height + MAX_HEIGHTS_BELOW_TIP >= tip_height);
     }
 
     /// Returns the named blocks by descending height.

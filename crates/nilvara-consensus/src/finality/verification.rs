@@ -19,8 +19,8 @@ const MAX_QUEUED_SIGNATURES: usize = 1 << 17;
 const MAX_DEFERRED_SIGNATURES: usize = MAX_SIGNERS;
 /// Usefulness is judged again after each batch, so at most this many signatures are verified beyond a quorum.
 const BATCH_SIZE: usize = 64;
-/// An attestation is accepted up to this many heights above the tip, which bounds a Byzantine signer's message rate.
-const MAX_HEIGHTS_ABOVE_TIP: u64 = 32;
+/// A signature is accepted up to this many heights above the tip, which bounds a Byzantine signer's message rate.
+pub(super) const MAX_HEIGHTS_ABOVE_TIP: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub(super) enum SignedMessage {
