@@ -213,3 +213,12 @@ fn a_stall_frees_old_votes_and_blocks_without_votes_but_keeps_all_support() {
     assert!(winner.votes().is_empty());
     assert!(fixture.receive_votes(&blocks[2].body().votes).is_empty());
 }
+
+#[test]
+fn descendants_of_an_orphan_outlast_a_slow_branch_fetch() {
+    let (blocks, mut fixture) = (Fixture::new().extend_tip(4), Fixture::new());
+    blocks[1..].iter().for_each(|block| drop(fixture.receive_block(block)));
+    (0..12).for_each(|_| drop(fixture.advance_clock(1_000)));
+    blocks[..2].iter().for_each(|block| drop(fixture.receive_block(block)));
+    assert_eq!(fixture.get_tip(), blocks[3]);
+}
