@@ -31,6 +31,9 @@ the switch at `2k`. The third column is noisy, with about 220 blocks per run.
 `3k/4` honest votes exist, so nearly all of them still rank. These runs had no attacker, so the effect on its share of
 blocks is not measured here.
 
+The `2k` votes were first counted at validation. [The proposing policy](proposing-policy.md) moved that to the block's
+arrival, and suppresses proposals after all, to save CPU.
+
 Not tried: a flag in the vote that marks it as found early and eligible to lead. Nobody can verify the flag, so an
 attacker would set it on every vote.
 

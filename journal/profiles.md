@@ -53,3 +53,30 @@ The medians are within 0.7 s of the formula. The tail is not: p99 is about 2 s a
 optimistic. The likely cause is rival honest blocks, whose support reaches 330 to 400 votes at p99 in `fast`. Each such
 vote adds 2.2 to the required support. A shorter `T` has more of them, which takes back much of the gain of 0.5 s blocks.
 The next lever for p99 is therefore the proposing policy, not the margin.
+
+## With the waiting proposer
+
+Simulated again with the scenarios and the policy of [the proposing policy](proposing-policy.md), one change per row.
+The thetas are tuned again for each `k` and `T`. The last four columns are p99 submit-to-final in seconds.
+
+| Change | Final blocks/s | Steady | Burst | `silent` | `cold-block` |
+|---|---|---|---|---|---|
+| **None** | 0.55 | 10.4 | 15.2 | 11.3 | 19.9 |
+| `k` = 256, `T` = 0.5 s | 0.77 | 10.2 | 14.6 | 10.7 | 17.9 |
+| `k` = 1024, `T` = 2 s | 0.35 | 11.4 | 16.2 | 12.7 | 21.8 |
+| `k` = 256 | 0.55 | 10.8 | 15.6 | 11.8 | 21.9 |
+| `k` = 1024 | 0.55 | 10.2 | 14.9 | 11.0 | 20.2 |
+| `leader_timeout` 1 s | 0.55 | 10.4 | 15.1 | 11.3 | 21.0 |
+| `leader_timeout` 4 s | 0.55 | 10.5 | 15.3 | 11.3 | 22.1 |
+| `holdout` 0.5 s | 0.55 | 10.5 | 15.2 | 11.3 | 20.0 |
+| `margin_theta` 0.07 | 0.55 | 10.5 | 15.2 | 11.5 | 20.4 |
+| `margin_theta` 0.15 | 0.55 | 10.5 | 15.2 | 11.3 | 21.3 |
+| `start_theta` 0.15, 0.40 | 0.55 | 10.4, 10.5 | | | |
+
+Nothing changes. No row reaches a p99 of 10 s. `T` = 0.5 s gains 0.2 s at steady load and 0.6 s in a burst, but needs
+41% more attestations and 64% more proposed blocks. `k` = 1024 doubles the vote traffic for 0.2 to 0.35 s. The simulator
+charges no CPU for either, and on real machines a lack of CPU is what makes a burst slow: about 0.2 s more validation
+time would cancel the larger gain. `T` = 0.5 s is the first thing to try on a network with spare CPU.
+
+A `leader_timeout` of 1 s gains at most 0.1 s, also against `censor`. With every delay at `Δ` it raises the blocks per
+height from 4.0 to 5.4, and p99 from 35 s to 39 s.
