@@ -15,7 +15,7 @@ use crate::{
     execution::{Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
     prefetch::{prefetch_senders, split_batches},
-    selection::{omits_candidate, select_transactions},
+    selection::{compute_target_bytes, omits_candidate, select_transactions},
     snapshot::ManifestBuilder,
     state::{InitialState, State},
 };
@@ -166,14 +166,19 @@ impl Ledger {
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let mempool = self.mempool.read();
-        let candidates = match selection {
-            Selection::Mempool { arrived_by } => {
-                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(arrived_by), false)
-            }
-            Selection::Given(transactions) => transactions.iter().collect(),
+        let parameters = &self.genesis.parameters;
+        let target_bytes =
+            compute_target_bytes(parameters, self.tree.get_payload_bytes(&parent), rewarded_miners.len());
+        let (candidates, free_bytes) = match selection {
+            Selection::Mempool { arrived_by } => (
+                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(arrived_by), false),
+                target_bytes,
+            ),
+            Selection::Given(transactions) => (transactions.iter().collect(), parameters.max_payload_bytes),
         };
         let mut executor = Executor::new(&self.genesis, &mut self.state, height, rewarded_miners);
-        let transactions = select_transactions(&mut executor, &candidates, self.genesis.parameters.max_payload_bytes);
+        let transactions = select_transactions(&mut executor, &candidates, free_bytes);
+        let payload_bytes = count_payload_bytes(&transactions);
         let (delta, rejections) = executor.into_results();
         drop(mempool);
         let manifest = self.build_manifest_if_due(height);
@@ -185,7 +190,8 @@ impl Ledger {
             state_root: manifest.as_ref().map(SnapshotManifest::compute_root),
         };
         let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
-        let block = TentativeBlock { hash: Hash::ZERO, parent, height, payload, delta, manifest };
+        let block =
+            TentativeBlock { hash: Hash::ZERO, parent, height, payload, payload_bytes, target_bytes, delta, manifest };
         Ok(BuiltPayload { commitment, rewarded_miners: rewarded_miners.to_vec(), block })
     }
 
@@ -237,11 +243,13 @@ impl Ledger {
     /// Returns whether the tentative `block` omits a transaction that was admitted by `arrived_by`, that fits, and that
     /// every honest leader which held it would have included.
     pub fn omits_overdue(&mut self, block: &Hash, arrived_by: Duration) -> bool {
-        let Some(payload) = self.get_executed(block) else { return false };
+        let Ok(tentative) = self.tree.get_block(block) else { return false };
+        let (payload, free_bytes) =
+            (tentative.payload.clone(), tentative.target_bytes.saturating_sub(tentative.payload_bytes));
         self.tree.activate_branch(&mut self.state, block).expect("the block is in the tree");
         let mempool = self.mempool.read();
         let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(arrived_by), true);
-        omits_candidate(&self.state, &payload, &candidates, self.genesis.parameters.max_payload_bytes)
+        omits_candidate(&self.state, &payload, &candidates, free_bytes)
     }
 
     /// Finalizes a validated child of the final block, and discards the blocks that conflict with it. Readers see the
@@ -305,14 +313,26 @@ impl Ledger {
 
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
-        let mut executor = Executor::new(&self.genesis, &mut self.state, height, &block.body().list_rewarded_miners());
+        let (parent_bytes, rewarded_miners) =
+            (self.tree.get_payload_bytes(&parent), block.body().list_rewarded_miners());
+        let target_bytes = compute_target_bytes(&self.genesis.parameters, parent_bytes, rewarded_miners.len());
+        let mut executor = Executor::new(&self.genesis, &mut self.state, height, &rewarded_miners);
         let result = executor.execute_transactions(&transactions);
         let (delta, rejections) = executor.into_results();
         let manifest = result
             .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
-        Ok(TentativeBlock { hash: block.hash(), parent, height, payload, delta, manifest })
+        Ok(TentativeBlock {
+            hash: block.hash(),
+            parent,
+            height,
+            payload,
+            payload_bytes: byte_count,
+            target_bytes,
+            delta,
+            manifest,
+        })
     }
 
     /// Compares the results of the block at the tip with `stated`, and returns its manifest.

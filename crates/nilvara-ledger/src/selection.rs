@@ -3,12 +3,12 @@
 use std::{cell::LazyCell, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_types::{Amount, NATIVE_ASSET, PublicKey, Transaction};
+use nilvara_types::{Amount, NATIVE_ASSET, Parameters, PublicKey, Transaction};
 use smallvec::SmallVec;
 
 use crate::{
     ExecutedPayload, InclusionError,
-    execution::{Executor, count_payload_bytes, list_credits},
+    execution::{Executor, list_credits},
     mempool::{Slot, get_slot},
     prefetch::split_batches,
     state::State,
@@ -25,6 +25,23 @@ pub enum Selection<'a> {
         arrived_by: Duration,
     },
     Given(&'a [Transaction]),
+}
+
+/// A payload keeps its parent's size if its block includes this many tenths of `votes_per_block`.
+const STEADY_VOTE_TENTHS: u64 = 25;
+/// Every payload may use this fraction of `max_payload_bytes`, and at least `MIN_TARGET_BYTES`.
+const MIN_TARGET_DIVISOR: u64 = 4;
+const MIN_TARGET_BYTES: u64 = 1 << 20;
+
+/// Returns the size up to which an honest leader fills a block that includes `vote_count` votes.
+///
+/// The votes measure the time since the parent's proposal. So payloads grow while blocks spread quickly, and shrink when
+/// they do not. Otherwise a backlog makes every block too slow to prevent its rivals. See `journal/fault-suite.md`.
+pub fn compute_target_bytes(parameters: &Parameters, parent_bytes: u64, vote_count: usize) -> u64 {
+    let max_bytes = parameters.max_payload_bytes;
+    let steady_vote_count = u64::from(parameters.votes_per_block) * STEADY_VOTE_TENTHS / 10;
+    let scaled_bytes = (parent_bytes * steady_vote_count).checked_div(vote_count as u64).unwrap_or(max_bytes);
+    scaled_bytes.max(max_bytes / MIN_TARGET_DIVISOR).max(MIN_TARGET_BYTES).min(max_bytes)
 }
 
 /// Executes `candidates` in order, deferring each one that follows a gap until its predecessor has executed. Returns
@@ -58,9 +75,8 @@ pub fn select_transactions(
 
 /// Returns whether [`select_transactions`] would have added one of `candidates` to `payload`, the tip's transactions,
 /// wherever that candidate stood in the leader's arrival order.
-pub fn omits_candidate(state: &State, payload: &ExecutedPayload, candidates: &[&Transaction], max_bytes: u64) -> bool {
+pub fn omits_candidate(state: &State, payload: &ExecutedPayload, candidates: &[&Transaction], free_bytes: u64) -> bool {
     let tables = state.tables.read();
-    let free_bytes = LazyCell::new(|| max_bytes - count_payload_bytes(&payload.transactions));
     let native_credits = LazyCell::new(|| sum_native_credits(payload));
     candidates.iter().any(|candidate| {
         let body = candidate.body();
@@ -70,7 +86,7 @@ pub fn omits_candidate(state: &State, payload: &ExecutedPayload, candidates: &[&
             let credits = native_credits.get(&body.sender).copied().unwrap_or(0);
             get_value(Field::Balance(NATIVE_ASSET)).saturating_sub(credits)
         };
-        candidate.encoded_length() as u64 <= *free_bytes
+        candidate.encoded_length() as u64 <= free_bytes
             && get_value(Field::Sequence(body.lane)) == body.sequence
             && get_lowest_balance() >= body.fee.max(1)
     })

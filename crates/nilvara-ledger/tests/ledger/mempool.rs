@@ -119,6 +119,30 @@ fn selection_is_oldest_first_within_the_age_and_size_limits() {
 }
 
 #[test]
+fn payloads_of_a_backlog_grow_after_fast_blocks_and_shrink_after_slow_ones() {
+    let mut setup = Setup::with_two_accounts();
+    let noop_bytes = create_noop(0, 0).encoded_length() as u64;
+    (setup.genesis.parameters.votes_per_block, setup.genesis.parameters.max_payload_bytes) = (4, 40_000 * noop_bytes);
+    let (mut leader, mut validator) = (setup.create_chain(), setup.create_chain());
+    let transactions: Vec<_> = (0..160_000).map(|index| create_noop(index % 2, (index / 2).into())).collect();
+    for chain in [&mut leader, &mut validator] {
+        assert!(chain.ledger.admit(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
+    }
+    for (vote_count, expected_count) in [(5, 10_000), (5, 20_000), (4, 40_000), (20, 20_000), (36, 10_000)] {
+        let (parent, miners) = (leader.final_block.clone(), vec![derive_key(9); vote_count]);
+        let (block, executed) = leader.propose_on(&parent, &miners, WHOLE_MEMPOOL);
+        assert_eq!(executed.transactions.len(), expected_count);
+        let shorter_payload = Selection::Given(&executed.transactions[..expected_count - 1]);
+        let (shorter_block, _) = validator.propose_on(&parent, &miners, shorter_payload);
+        assert!(validator.ledger.omits_overdue(&shorter_block.hash(), START));
+        validator.ledger.check_payload(&block, executed.transactions, START).unwrap();
+        assert!(!validator.ledger.omits_overdue(&block.hash(), START));
+        leader.finalize_block(&block);
+        validator.finalize_block(&block);
+    }
+}
+
+#[test]
 fn reorganization_keeps_admitted_transactions_and_drops_the_others() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let reader = chain.ledger.reader();
