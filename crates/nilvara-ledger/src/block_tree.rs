@@ -143,10 +143,10 @@ impl BlockTree {
         self.remove_subtrees(vec![*hash])
     }
 
-    /// Returns transactions of the blocks that are not on the active branch: at least those that arrived by
-    /// `arrived_by` and whose slots that branch has not consumed.
-    pub fn list_rival_transactions(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
-        self.list_open_rivals(arrived_by).flat_map(|block| block.payload.transactions.iter())
+    /// Returns whether a block off the active branch may hold a transaction that arrived by `arrived_by` and whose slot
+    /// that branch has not consumed.
+    pub fn has_open_rivals(&self, arrived_by: Duration) -> bool {
+        self.list_open_rivals(arrived_by).next().is_some()
     }
 
     fn list_open_rivals(&self, arrived_by: Duration) -> impl Iterator<Item = &TentativeBlock> {
@@ -180,7 +180,12 @@ impl BlockTree {
     }
 
     fn is_active(&self, block: &TentativeBlock) -> bool {
-        self.active_branch.get((block.height - self.final_height - 1) as usize) == Some(&block.hash)
+        self.is_active_at(block.height, &block.hash)
+    }
+
+    /// Returns whether the tentative block with `height` and `hash` is on the active branch.
+    pub fn is_active_at(&self, height: u64, hash: &Hash) -> bool {
+        self.active_branch.get((height - self.final_height - 1) as usize) == Some(hash)
     }
 
     fn remove_block(&mut self, hash: &Hash) -> TentativeBlock {

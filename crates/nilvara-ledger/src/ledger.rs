@@ -170,10 +170,7 @@ impl Ledger {
         let target_bytes =
             compute_target_bytes(parameters, self.tree.get_payload_bytes(&parent), rewarded_miners.len());
         let (candidates, free_bytes) = match selection {
-            Selection::Mempool { arrived_by } => (
-                mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(arrived_by), false),
-                target_bytes,
-            ),
+            Selection::Mempool { arrived_by } => (mempool.list_candidates(&self.tree, arrived_by), target_bytes),
             Selection::Given(transactions) => (transactions.iter().collect(), parameters.max_payload_bytes),
         };
         let mut executor = Executor::new(&self.genesis, &mut self.state, height, rewarded_miners);
@@ -248,8 +245,8 @@ impl Ledger {
             (tentative.payload.clone(), tentative.target_bytes.saturating_sub(tentative.payload_bytes));
         self.tree.activate_branch(&mut self.state, block).expect("the block is in the tree");
         let mempool = self.mempool.read();
-        let candidates = mempool.list_candidates(arrived_by, self.tree.list_rival_transactions(arrived_by), true);
-        omits_candidate(&self.state, &payload, &candidates, free_bytes)
+        let candidates = mempool.list_admitted_candidates(&self.tree, arrived_by);
+        omits_candidate(&self.state, &payload, candidates, free_bytes)
     }
 
     /// Finalizes a validated child of the final block, and discards the blocks that conflict with it. Readers see the

@@ -18,6 +18,7 @@ use smallvec::SmallVec;
 use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, sum_native_payments},
+    block_tree::BlockTree,
     sequence_runs::SequenceRuns,
     tables::{Field, Tables},
 };
@@ -316,24 +317,35 @@ impl Mempool {
         }
     }
 
-    /// Returns, oldest first, the transactions that arrived by `arrived_by` and are waiting or among
-    /// `rival_transactions`. `requires_admission` leaves out those that only a block has delivered.
-    pub fn list_candidates<'a>(
-        &self,
-        arrived_by: Duration,
-        rival_transactions: impl Iterator<Item = &'a Transaction>,
-        requires_admission: bool,
-    ) -> Vec<&Transaction> {
+    /// Yields the entries that arrived by `arrived_by` and that only blocks off the active branch contain. One scan of
+    /// all entries avoids a look-up for each rival block that repeats a transaction.
+    fn list_rival_entries<'a>(&'a self, tree: &BlockTree, arrived_by: Duration) -> impl Iterator<Item = &'a Entry> {
+        let shards = if tree.has_open_rivals(arrived_by) { &self.slots.0[..] } else { &[] };
         let last_arrival = Arrival::last_at(arrived_by);
-        let rival_entries = rival_transactions.filter_map(|transaction| self.find_entry(transaction.id()));
-        let mut candidates: Vec<_> = rival_entries
-            .filter(|entry| (entry.origin.is_some() || !requires_admission) && entry.arrival <= last_arrival)
-            .map(|entry| (entry.arrival, &entry.transaction))
-            .chain(self.indexes.waiting.range(..=last_arrival).map(|(arrival, transaction)| (*arrival, transaction)))
-            .collect();
+        shards.iter().flat_map(HashMap::values).flatten().filter(move |entry| {
+            entry.arrival <= last_arrival
+                && !entry.blocks.is_empty()
+                && !entry.blocks.iter().any(|reference| tree.is_active_at(reference.0, &reference.1))
+        })
+    }
+
+    /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks.
+    pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Vec<&Transaction> {
+        let waiting = self.indexes.waiting.range(..=Arrival::last_at(arrived_by));
+        let mut candidates: Vec<_> = waiting.map(|(arrival, transaction)| (*arrival, transaction)).collect();
+        candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, &entry.transaction)));
         candidates.sort_by_key(|candidate| candidate.0);
-        candidates.dedup_by_key(|candidate| candidate.0);
         candidates.into_iter().map(|candidate| candidate.1).collect()
+    }
+
+    /// Yields the same transactions in no order, without those that only a block has delivered.
+    pub fn list_admitted_candidates<'a>(
+        &'a self,
+        tree: &BlockTree,
+        arrived_by: Duration,
+    ) -> impl Iterator<Item = &'a Transaction> {
+        let rival_entries = self.list_rival_entries(tree, arrived_by).filter(|entry| entry.origin.is_some());
+        self.list_waiting(arrived_by).chain(rival_entries.map(|entry| &entry.transaction))
     }
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {

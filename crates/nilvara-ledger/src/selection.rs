@@ -75,10 +75,15 @@ pub fn select_transactions(
 
 /// Returns whether [`select_transactions`] would have added one of `candidates` to `payload`, the tip's transactions,
 /// wherever that candidate stood in the leader's arrival order.
-pub fn omits_candidate(state: &State, payload: &ExecutedPayload, candidates: &[&Transaction], free_bytes: u64) -> bool {
+pub fn omits_candidate<'a>(
+    state: &State,
+    payload: &ExecutedPayload,
+    mut candidates: impl Iterator<Item = &'a Transaction>,
+    free_bytes: u64,
+) -> bool {
     let tables = state.tables.read();
     let native_credits = LazyCell::new(|| sum_native_credits(payload));
-    candidates.iter().any(|candidate| {
+    candidates.any(|candidate| {
         let body = candidate.body();
         let get_value = |field| tables.get_tip_value(&body.sender, field);
         // The balance after the block, less its credits, is a lower bound on the balance at every position.
