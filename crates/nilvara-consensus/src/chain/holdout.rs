@@ -35,8 +35,8 @@ impl Chain {
         let vote_omission = Omission::classify_block(self.parameters(), now, |arrived_by| {
             has_room && self.list_omitted_votes(block, arrived_by).nth(tolerance).is_some()
         });
-        let is_stalled = self.is_child_stalled(&parent.hash());
-        let omission = if is_stalled { vote_omission } else { vote_omission.max(block.omission()) };
+        let needs_payload = self.expects_transactions(&parent.hash());
+        let omission = if needs_payload { vote_omission.max(block.omission()) } else { vote_omission };
         let omission = omission.max(Omission::classify_block(self.parameters(), now, |arrived_by| {
             self.omits_certificate(block, arrived_by)
         }));

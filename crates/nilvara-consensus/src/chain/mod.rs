@@ -65,6 +65,9 @@ pub struct Chain {
     mining_parent: Option<Hash>,
     next_sweep_at: Duration,
     is_syncing: bool,
+    /// Above the delay bound, most leaders propose at every height and none of those blocks can become final. So the
+    /// node neither proposes transactions nor expects them. See `journal/fault-suite.md`.
+    is_delay_exceeded: bool,
     /// Effects of inputs, until the next poll.
     effects: Vec<Effect>,
 }
@@ -93,6 +96,7 @@ impl Chain {
             mining_parent: None,
             next_sweep_at: now,
             is_syncing: false,
+            is_delay_exceeded: false,
             effects: Vec::new(),
             genesis,
         })
@@ -145,6 +149,15 @@ impl Chain {
 
     pub(crate) fn is_syncing(&self) -> bool {
         self.is_syncing
+    }
+
+    pub(crate) fn set_delay_exceeded(&mut self, is_delay_exceeded: bool) {
+        self.is_delay_exceeded = is_delay_exceeded;
+    }
+
+    /// Returns whether an honest leader with this node's view puts transactions into a child of `parent`.
+    fn expects_transactions(&self, parent: &Hash) -> bool {
+        !self.is_delay_exceeded && !self.is_child_stalled(parent)
     }
 
     pub(crate) fn set_syncing(&mut self, is_syncing: bool) {

@@ -95,13 +95,13 @@ impl Chain {
             return Some(turn_at);
         }
         let body = self.assemble_body(&parent, self.list_includable_votes(&parent))?;
-        let is_stalled = self.is_child_stalled(&parent);
+        let has_payload = self.expects_transactions(&parent);
         self.effects.push(Effect::BuildPayload(PayloadRequest {
             request_id: self.next_request_id,
             parent,
             height: tip.height() + 1,
             rewarded_miners: body.list_rewarded_miners(),
-            content: if is_stalled { PayloadContent::Given(Default::default()) } else { PayloadContent::Mempool },
+            content: if has_payload { PayloadContent::Mempool } else { PayloadContent::Given(Default::default()) },
         }));
         self.proposal = Some(Proposal { request_id: self.next_request_id, parent, body });
         self.next_request_id += 1;

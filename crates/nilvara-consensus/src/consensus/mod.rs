@@ -252,6 +252,7 @@ impl Engine for Consensus {
         let root = self.finality.find_root(&self.view());
         self.chain.update_fork_choice(now.monotonic, &root);
         self.update_pause(now);
+        self.chain.set_delay_exceeded(self.finality.find_withheld_reason(now) == Some(PendingReason::DelayExceeded));
         let chain_deadline = self.chain.poll_timers(now.monotonic, &self.finality);
         self.chain.drain_effects(effects);
         let confirmation_deadline = self.confirmation.update(now.monotonic, self.chain.tree());

@@ -166,6 +166,17 @@ fn a_stalled_proposal_has_no_transactions() {
 }
 
 #[test]
+fn transactions_are_neither_proposed_nor_expected_above_the_delay_bound() {
+    let mut fixture = Fixture::new();
+    fixture.chain.set_delay_exceeded(true);
+    let block = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
+    fixture.receive_block_with_verdict(&block, PayloadVerdict::Valid { omission: Omission::Overdue });
+    assert_eq!(measure_holdout(&mut fixture, &block), 0);
+    let request = find_request(receive_ranked_votes(&mut fixture, &[OWN])).unwrap();
+    assert_eq!(request.content, PayloadContent::Given(Default::default()));
+}
+
+#[test]
 fn a_block_is_held_out_if_a_smaller_vote_is_known() {
     for (is_smaller, expected_ms) in [(false, 0), (true, 2_000)] {
         let mut fixture = Fixture::new();
