@@ -25,6 +25,8 @@ use crate::{
 
 /// The interval at which a client's transaction that no block contains is gossiped again.
 const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
+/// The limit per interval for all nodes together, since each announcement crosses every link. A node's share is that of
+/// its clients among the waiting transactions. See `journal/fault-suite.md`.
 const MAX_REGOSSIP_COUNT: usize = 16_384;
 
 pub enum LedgerTask {
@@ -303,7 +305,9 @@ impl LedgerWorker {
         self.ledger.evict_stale(now);
         let expected_wait =
             REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
-        let waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), MAX_REGOSSIP_COUNT);
+        let mut waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), MAX_REGOSSIP_COUNT);
+        let waiting_count = self.context.ledger.get_mempool_usage().waiting_count;
+        waiting.truncate((waiting.len() * MAX_REGOSSIP_COUNT).div_ceil(waiting_count.max(1)));
         if !waiting.is_empty() {
             self.network.publish_transactions(waiting, None);
         }
