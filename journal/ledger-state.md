@@ -16,7 +16,7 @@ The first four were rejected by calculation and never built.
 | One map per tentative block, searched from the tip | A read costs one probe per ancestor, thousands in a stall |
 | Copying a whole account into each block that touches it | An account with 65,536 lanes makes one transfer copy 786 kB |
 | A snapshot sorted by key | Sorts a million keys, and hashes all 94 MB, inside block validation |
-| **Append-only tables and one overlay** | Chosen |
+| **Append-only tables and one overlay** | Chosen. The overlay was [later replaced](#second-round) |
 
 Rows are numbered in creation order, which execution makes deterministic. That order is the snapshot's order, so nothing
 is sorted, the key columns are hashed once, and only 8 bytes per cell are hashed per snapshot or copied for an export.
@@ -65,6 +65,32 @@ With `--transfers-per-block 200000 --transfers-per-transaction 256 --blocks 504 
 and resident memory is 446, 461, 461 and 461 MB after each quarter of 100 million transfers. An earlier run with
 unrestricted senders grew from 494 to 583 MB. About 52 MB of that was the benchmark's own list of query latencies, now a
 histogram. That run also kept creating lanes, and was not repeated to attribute the rest.
+
+## Second round
+
+On 800 nodes the ledger thread took 14 µs per transfer. On eight 2-core nodes, 200,000 batched transfers/s built up a
+backlog with half of the CPU time idle, because blocks took 1.25 to 3 s to validate. Each row below is one change, timed
+alternately on an otherwise idle 8-core AMD EPYC (Zen 5) VM. Figures are the median milliseconds to check one height.
+
+| Change | Arguments after `--senders 300` | Before | After |
+|---|---|---|---|
+| Skip rival blocks in the search for candidates | `--blocks 60 --transfers-per-block 4000 --rivals 2` | 22.9, 24.3, 31.8 | 10.8, 9.9, 7.9 |
+| Tip values in the cells, no overlay | `--blocks 16 --transfers-per-block 200000 --transfers-per-transaction 100` | 134, 135, 80 | 83, 59, 59 |
+| Account index with linear probing | The same | 83, 59, 59 | 48, 47, 48 |
+
+**Rivals.** The omission check of every block looked up every transaction of every rival block in the tree: at 1.5 rivals
+per height and nine heights, about 34 look-ups per transfer. The benchmark had no rivals and so missed it. A rival is now
+skipped if its oldest transaction is too young, or if a block of the active branch is known to have consumed all of its slots.
+
+**Tip values.** The overlay saved memory but cost a cache miss per cell, twice. The tip value now shares the cell's cache
+line, for 24 MB per million accounts. Finalizing fell from 33, 33, 22 ms to 14, 11, 11. On blocks of 4,000 the gain is
+within the noise.
+
+**Account index.** A hashbrown look-up reads a control byte and then a bucket, with a branch between the two misses, so the
+prefetch loop overlapped few of them. The new table's address follows from the hash alone. It costs 8 MB more.
+
+Admitting, checking and finalizing a single transfer now take 2.7 µs against 3.4 (one run each, `--blocks 24`), so the
+budget of 2 µs is still missed. Most of the rest is the mempool's slot map.
 
 ## Testing
 

@@ -31,8 +31,44 @@ slower than AVX2, so the noise is as large as the gain; repeat this on an idle m
 Batch size matters more than the backend: with 300 senders, 64 to 1,024 halves the cost, because ed25519-zebra merges
 the terms of equal keys.
 
-## Not built
+## Eight signatures per register
 
-A cache of decompressed keys would save one of two square roots per signature, only for a key that recurs across batches
-but not within one. It would need our own copy of the batch equation, on which all nodes must agree exactly. Under
-saturation batches are large and keys already recur within them, so the library's verifier stays.
+With that backend, the verifier was still the largest thread of a 16-node devnet: 0.09 of 0.24 cores. Over half of it was
+the square root in point decompression, which the library computes in scalar code. Its vector code puts the four
+coordinates of one point in a register, so it cannot help there.
+
+| Option | Outcome |
+|---|---|
+| A cache of decompressed keys | Not built: removes at most the key's square root, and never the nonce's |
+| Waiting 100 ms for a batch instead of 25 | 0.081 and 0.078 cores against 0.098 and 0.100, for 75 ms more per hop |
+| [Hash-chained lanes](hash-chained-lanes.md) | Gains little at 4,000/s, and changes the format |
+| A vector square root only | Impossible: the library cannot build a point from coordinates |
+| **Own decompression and multiscalar multiplication, one point per lane** | Chosen: `nilvara-batch-verify` |
+
+It keeps one sum per radix-16 digit, so each group of eight points needs one small table, and the cost depends little on
+the batch size. Scalars and SHA-512 stay with the libraries. Real µs per signature from `signature_benchmark`, three
+alternating runs on an otherwise idle AMD EPYC (Zen 5) VM. "Skewed" has 300 senders, five of which send half.
+
+| Senders | Batch | ed25519-zebra | Vector |
+|---|---|---|---|
+| Skewed | 4 | 28.9, 24.6, 25.8 | 34.3, 34.1, 28.7 |
+| Skewed | 16 | 20.6, 22.0, 19.0 | 11.2, 7.5, 10.0 |
+| Skewed | 128 | 19.6, 14.9, 15.1 | 5.8, 5.8, 4.8 |
+| Skewed | 1,024 | 12.7, 11.8, 11.4 | 4.9, 3.8, 4.0 |
+| All distinct | 1,024 | 16.8, 20.2, 15.3 | 5.7, 7.5, 6.6 |
+
+The first threshold, four signatures, was too low; batches under eight go to the library.
+
+### The price: own code decides validity
+
+- The library verifies every batch that the vector code refuses, so a defect cannot reject a valid block. An invalid batch
+  costs about a third more.
+- A wrong acceptance needs a point off the curve, or a wrong sum that is still the identity. Each decompressed point is
+  checked against the curve equation, and the degenerate sum with z = 0 is refused.
+- Field operations are compared with big integers on extreme limbs. Decompression is compared with the library on every
+  unreduced y. Whole batches are compared on all 196 pairs of small-order encodings, all 64 torsion pairs, each flipped
+  signature bit, and random mixtures. One million mixtures (`SIGNATURE_TEST_SEEDS=10000`) had no disagreement.
+- The tests fail under each of five injected bugs: one lane's curve check skipped, cofactor 4, a reduction off by one,
+  constant weights, and an unreduced response accepted.
+
+The code has had no external audit, and its tests are skipped on a processor without AVX-512 IFMA.

@@ -17,7 +17,7 @@ use rand::RngExt;
 use sha2::{Digest, Sha512};
 
 /// A smaller batch does not repay the fixed cost of the doublings.
-pub const MIN_BATCH_SIZE: usize = 4;
+pub const MIN_BATCH_SIZE: usize = 8;
 
 /// A coefficient and a compressed point.
 type Term = (Scalar, [u8; 32]);

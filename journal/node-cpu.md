@@ -1,0 +1,42 @@
+# A node's CPU time at 4,000 transfers/s
+
+## Problem
+
+On 800 real nodes, a node used 0.24 of a core against a budget of 0.2, and a burst saturated the machines. The ledger
+thread took 14 µs per transfer there, against 4 in its benchmark.
+
+## Method
+
+16 real nodes on one 8-core AMD EPYC (Zen 5) VM:
+
+```sh
+scripts/measure-devnet --nodes 16 --regions --account-count 1000000 -- \
+    --rate 4000 --duration 30s --burst-rate 12000 --burst-interval 30s
+```
+
+These runs did not wait for the first final block. CPU time is per node and thread, from `/proc`, over the last 20 s of
+sending, which include the burst and average 6,000/s. Two VMs differed by up to 20%, so only runs on one VM are compared.
+
+The first `perf` profile had square roots for point decompression at 19%, zeroing of new pages at 11%, and point
+additions at 6%. `malloc` itself was under 3%.
+
+## Each change by itself
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| mimalloc | Cores per node | 0.263, 0.245, 0.244 | 0.219, 0.228, 0.223 |
+| | Resident MB | 235, 240, 237 | 300, 302, 296 |
+| [Vector verifier](signature-verification.md) | Cores per node | 0.229, 0.240, 0.224 | 0.183, 0.188, 0.185 |
+| | Verifier thread | 0.092, 0.089, 0.088 | 0.036, 0.036, 0.036 |
+
+Three [ledger changes](ledger-state.md) and one to the [network thread](network-cpu.md) have their own entries.
+
+@THP@
+
+## Tried and not adopted
+
+| Option | Result |
+|---|---|
+| `ledger.verification_delay` of 2 and 50 ms instead of 25 | 0.203 and 0.156 cores (one run each) against 0.170, 0.168, 0.169. About half of the saving is fewer HTTP requests. The delay is paid at every hop, so 25 ms stays |
+| `ledger.min_transaction_age` of 600 ms, on 28 nodes with two outbound peers each | Block delay p99 0.6, 0.5, 0.6 s against 0.7, 1.0, 0.6; copies 1.00 against 1.01; 0.127, 0.121, 0.129 cores against 0.136, 0.136, 0.116; p99 to final 9.6, 9.3, 9.4 s against 9.3, 9.3, 8.8. It can pay only where gossip needs more hops |
+| `MIMALLOC_PURGE_DELAY=60000`, at 200,000/s | 0.35 against 0.33 cores, one run each. The guess that the page faults came from returned memory was wrong |

@@ -1,0 +1,46 @@
+# Overload and the block size
+
+Real runs on eight 2-core AMD EPYC (Zen 5) VMs with a million accounts, one run per figure, of 20 to 30 s each.
+[Performance](../docs/performance.md) has the commands.
+
+## Problem
+
+At 80,000 single transfers/s, throughput fell from 71,000/s to 17,000/s within 20 s, with half of the CPU time idle. The
+guess was a saturated ledger thread. The debug log showed something else: blocks first shrank from 135,000 transactions to
+about 60,000 while clients were refused, and then came rival blocks of up to 356,000 that took 2 to 6 s to validate.
+
+Clients and gossip had the same mempool limit. Once a node refuses one gossip transaction, the rest of that lane waits
+behind a gap and fills its mempool, and only the origin can propose it. The verifier's queue was meant to refuse clients
+first, but with fast signatures it never fills.
+
+## Changes
+
+| Version (each includes the previous) | Offered per second | Final per second |
+|---|---|---|
+| One limit of 128 MiB, blocks of 64 MiB | 80,000 single | 71,000, then 17,000 |
+| Busy clients refused at half of a 256 MiB mempool, blocks of 24 MiB | 80,000 single | All, p99 13.2 s |
+| | 150,000 single | 54,000 to 69,000 |
+| | 900,000 batched | 167,000 |
+| Also refused once a full block waits; gossip cache as large as the mempool | 900,000 batched | 185,000 to 233,000 |
+
+The parts of each row were not measured separately. The last row fixes a second problem: batched transactions fill a
+block at a fifth of the mempool, so several blocks' worth waited, about as much as the gossip cache held.
+
+Only transactions that were executable on arrival count as congestion. Otherwise a few keys could throttle every
+broker for free, with transactions behind a gap. A sender with under 64 KiB waiting is never throttled.
+
+Admission is still bursty: each block frees room, clients refill it at once, and that gossip competes with the next block.
+A batched overload therefore settles less than the highest steady load does. Pacing admission is untried.
+
+## `max_payload_bytes` of `fast`
+
+A block must hold 60,000 single transfers, which is 18.8 MB with the longest references, and 1.5 s of 200,000 batched
+transfers/s, about 18 MB. At 64 MiB, a cold block of minimal transactions would have 524,000 signatures and take about
+400 MB. 24 MiB allows 197,000: about 1.3 s of one core with AVX-512 IFMA and 3.4 s without (computed). The price is that
+the block size, not the CPU, bounds throughput.
+
+## `snapshot_interval` of `fast`
+
+A restart replays the blocks since the last snapshot. At 200,000/s, 240 heights hold about 60 million transfers, or 18 s
+at 0.3 µs each (computed), against a limit of 10 s. The interval is now 90. A snapshot of a million accounts costs 0.33 s of
+CPU time, so 0.004 of a core.
