@@ -25,7 +25,7 @@ Every certified block at or above a committed one extends it. So the highest cer
 everything that was ever final. It may also add a block that was not final, which is harmless if brokers learn of it:
 hence `outcomes.csv`.
 
-`crates/nilvara/tests/broker/successor.rs` builds the case with real processes. It delays the links by 500 ms, and pauses
+`crates/nilvara/tests/cli/successor.rs` builds the case with real processes. It delays the links by 500 ms, and pauses
 two of four nodes between sending and receiving commits, until the other two report a block with transfers that the
 paused disks lack.
 
@@ -42,10 +42,25 @@ paused disks lack.
 - The last block's hash goes into the network's name. A new genesis field would have changed every network id and both
   SDKs.
 
+## Bulk payments
+
+`nilvara pay` recognizes paid rows by the ledger's history, which a successor lacks, so it paid an old file again. That
+is the likely case, because the run that the outage interrupted tells its user to repeat it.
+
+| Option | Verdict |
+|---|---|
+| Copy every payment's identity into the new genesis | Grows with the whole network's history, and pruned survivors cannot derive it |
+| Read old results files | The interrupted run's file says `pending` for exactly the rows in question |
+| Query an old node in every run | Misses the adopted blocks, and keeps that node running for ever |
+| Export one account's history once, with the adopted blocks | Built: `successor history` |
+
+`pay` detects a successor by the block hash in its name, and requires a history that ends at that hash. Each history
+names the hash before it, so a second replacement cannot hide the first. The export reads an old node's stored state
+even while it reports `syncing`, since its peers may be gone, and checks its final height instead.
+
 ## Not solved
 
 - Old nodes call the adopted blocks' transfers pending for ever, and there is no receipt for them.
-- `nilvara pay` recognizes paid rows by the ledger's history, which the successor lacks.
 - The reporters' share is computed in their own epoch. If the last block is that epoch's boundary, they also need a
   third of the next table, which the command does not check.
 - Retirement belongs to the data directory. An operator who restores a backup undoes it.

@@ -2,10 +2,13 @@
 
 mod payment_file;
 mod payment_run;
+mod predecessor;
 mod reference;
+mod sent_history;
 mod statement;
 
 pub use payment_file::*;
 pub use payment_run::*;
+pub use predecessor::*;
 pub use reference::ReferenceFormat;
 pub use statement::*;

@@ -24,12 +24,14 @@ pub enum PaymentStatus {
     Paid,
     /// Settled by another transaction.
     AlreadyPaid,
+    /// Settled on a replaced network, to which the height and the transaction id refer.
+    PaidOnPredecessor,
     Rejected,
 }
 
 impl PaymentStatus {
     pub fn is_settled(self) -> bool {
-        matches!(self, Self::Paid | Self::AlreadyPaid)
+        matches!(self, Self::Paid | Self::AlreadyPaid | Self::PaidOnPredecessor)
     }
 }
 

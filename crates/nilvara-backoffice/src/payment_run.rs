@@ -6,30 +6,39 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
-use futures::{StreamExt, TryStreamExt, stream};
-use nilvara_api::{Account, Cursor, Event, Reason, Status, TransactionStatus, TransferKind};
-use nilvara_client::{Client, WaitOptions};
+use nilvara_api::{Account, Reason, Status, TransactionStatus};
+use nilvara_client::{Client, FIRST_BULK_LANE, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{MAX_OPERATIONS, NATIVE_ASSET, Operation, SecretKey, Transaction, TransactionBody};
-use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::{PaymentFile, PaymentResult, PaymentStatus, reference::PaymentKey};
+use crate::{
+    Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors,
+    reference::PaymentKey,
+    sent_history::{SettledTransaction, scan_settled_transactions},
+};
 
 /// How long a transaction of an interrupted run can still settle.
 const VALIDITY: Duration = Duration::from_secs(600);
-const CONCURRENT_LANE_COUNT: usize = 8;
 
 /// The part of the final history in which a run looks for earlier payments of its rows.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug)]
 pub struct HistoryScope {
     pub from_height: u64,
-    /// Also recognizes a row that was paid by a single transfer. Off because it reads every block that involves the
-    /// account. Turn it on after paying a row by other means. See `journal/bulk-payments.md`.
+    /// Also reads the wallet lanes, and so recognizes a row that `transfer` or an SDK has paid. Default true.
     pub includes_other_lanes: bool,
 }
+
+impl Default for HistoryScope {
+    fn default() -> Self {
+        Self { from_height: 1, includes_other_lanes: true }
+    }
+}
+
+/// By row number, the payments that resemble a settled transfer without being equal to it.
+type RowErrors = BTreeMap<usize, String>;
 
 pub struct PaymentRun {
     client: Client,
@@ -42,12 +51,23 @@ pub struct PaymentRun {
 
 impl PaymentRun {
     /// Marks the payments that the history contains, and checks the balances. Sends nothing.
-    pub async fn prepare(client: Client, key: SecretKey, file: PaymentFile, scope: HistoryScope) -> Result<Self> {
+    pub async fn prepare(
+        client: Client,
+        key: SecretKey,
+        file: PaymentFile,
+        scope: HistoryScope,
+        predecessors: &Predecessors,
+    ) -> Result<Self> {
+        predecessors.check_coverage(client.genesis(), &key.public_key())?;
         let account = client.get_account(&key.public_key()).await?;
         let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
         let mut run = Self { client, key, file, scope, next_sequences: HashMap::default() };
-        run.read_history(&account).await?;
+        let mut errors = RowErrors::new();
+        for transaction in predecessors.histories.iter().flat_map(|history| &history.transactions) {
+            run.record_transaction(transaction, PaymentStatus::PaidOnPredecessor, None, &mut errors);
+        }
+        run.read_history(&account, errors).await?;
         run.check_balances(&account)?;
         Ok(run)
     }
@@ -80,7 +100,7 @@ impl PaymentRun {
             }
             result?;
             if self.file.count_payments(PaymentStatus::Unpaid) > 0 {
-                self.read_history(&self.client.get_account(&self.key.public_key()).await?).await?;
+                self.read_history(&self.client.get_account(&self.key.public_key()).await?, RowErrors::new()).await?;
             }
         }
         if options.max_risk.is_some() {
@@ -111,34 +131,20 @@ impl PaymentRun {
         Ok((transactions, batches.into_values().collect()))
     }
 
-    /// Reads the unread transactions of each lane that has unpaid payments.
-    async fn read_history(&mut self, account: &Account) -> Result<()> {
-        const FAILURE: &str = "cannot read the account's history, which shows the rows that are paid";
+    /// Reads the unread transactions of each lane that can hold an unpaid payment. Fails if any of `errors` remains.
+    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<()> {
         let unpaid = self.file.payments.iter().filter(|payment| payment.result.status == PaymentStatus::Unpaid);
         let (lanes, mut ranges): (HashSet<_>, _) = (unpaid.map(|payment| payment.lane).collect(), Vec::new());
-        for view in account.lanes.iter().filter(|view| lanes.contains(&view.lane)) {
+        let (client, scope) = (self.client.clone(), self.scope);
+        let is_in_scope = |lane| lanes.contains(&lane) || (scope.includes_other_lanes && lane < FIRST_BULK_LANE);
+        for view in account.lanes.iter().filter(|view| is_in_scope(view.lane)) {
             let first_sequence = self.next_sequences.get(&view.lane).copied().unwrap_or_default();
             ranges.push((view.lane, first_sequence..view.next_sequence.max(first_sequence)));
         }
-        let (client, address, scope) = (self.client.clone(), &account.address, self.scope);
-        let state = Mutex::new((&mut *self, BTreeMap::new()));
-        let visit_event = |event: Event| {
-            let (run, errors) = &mut *state.lock();
-            if event.sender == *address {
-                run.record_event(&event, errors);
-            }
-        };
-        let scan_lane = |(lane, sequences)| client.scan_lane(address, lane, sequences, scope.from_height, visit_event);
-        let scans = stream::iter(ranges.clone()).map(Ok).try_for_each_concurrent(CONCURRENT_LANE_COUNT, scan_lane);
-        scans.await.context(FAILURE)?;
-        if scope.includes_other_lanes {
-            let scan = client.scan_history(address, Cursor::from_height(scope.from_height), account.height, |event| {
-                visit_event(event);
-                anyhow::Ok(())
-            });
-            scan.await.context(FAILURE)?;
-        }
-        let (_, errors) = state.into_inner();
+        scan_settled_transactions(&client, &account.address, ranges.clone(), scope.from_height, |transaction, risk| {
+            self.record_transaction(&transaction, PaymentStatus::AlreadyPaid, Some(risk), &mut errors);
+        })
+        .await?;
         self.next_sequences.extend(ranges.into_iter().map(|(lane, sequences)| (lane, sequences.end)));
         let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
         let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
@@ -146,31 +152,31 @@ impl PaymentRun {
         Ok(())
     }
 
-    /// `errors` collects, by row number, the payments that resemble a transfer of `event` without being equal to it.
-    fn record_event(&mut self, event: &Event, errors: &mut BTreeMap<usize, String>) {
-        let (genesis, height) = (self.client.genesis(), event.position.height);
-        let transfers = event.transfers.iter().filter(|transfer| transfer.kind == TransferKind::Transfer);
-        for transfer in transfers.filter(|_| event.status == Status::Final) {
+    /// Gives `status` and `risk` to each payment that `transaction` has settled.
+    fn record_transaction(
+        &mut self,
+        transaction: &SettledTransaction,
+        status: PaymentStatus,
+        risk: Option<f64>,
+        errors: &mut RowErrors,
+    ) {
+        let height = transaction.height;
+        let network = if status == PaymentStatus::PaidOnPredecessor { " of a predecessor" } else { "" };
+        for transfer in &transaction.transfers {
             let (reference, key) = (&transfer.reference, PaymentKey::new(transfer.recipient, &transfer.reference));
-            let asset = genesis.find_asset(&transfer.asset);
             if let Some(&index) = self.file.indexes.get(&key) {
                 let payment = &mut self.file.payments[index];
                 if payment.result.status.is_settled() {
                     continue;
                 }
-                if (asset, transfer.amount) == (Some(payment.transfer.asset), payment.transfer.amount) {
+                if (transfer.asset, transfer.amount) == (payment.transfer.asset, payment.transfer.amount) {
                     errors.remove(&payment.row_number);
-                    payment.result = PaymentResult {
-                        status: PaymentStatus::AlreadyPaid,
-                        reason: None,
-                        transaction_id: Some(event.id),
-                        height: Some(height),
-                        risk: Some(event.risk.risk),
-                    };
+                    let transaction_id = Some(transaction.id);
+                    payment.result = PaymentResult { status, reason: None, transaction_id, height: Some(height), risk };
                 } else {
                     let cause = format!(
-                        "reference {reference:?} was paid to this recipient at height {height} with another amount or \
-                         asset; restore the row, or use a new reference for an additional payment"
+                        "reference {reference:?} was paid to this recipient at height {height}{network} with another \
+                         amount or asset; restore the row, or use a new reference for an additional payment"
                     );
                     errors.insert(payment.row_number, cause);
                 }
@@ -178,8 +184,8 @@ impl PaymentRun {
                 let payment = &self.file.payments[index];
                 if !payment.result.status.is_settled() && payment.transfer.amount == transfer.amount {
                     let cause = format!(
-                        "the reference looks like {reference:?}, paid at height {height}, after a spreadsheet dropped \
-                         its last digits; restore them, or add a prefix for an additional payment"
+                        "the reference looks like {reference:?}, paid at height {height}{network}, after a spreadsheet \
+                         dropped its last digits; restore them, or add a prefix for an additional payment"
                     );
                     errors.insert(payment.row_number, cause);
                 }
@@ -205,10 +211,12 @@ impl PaymentRun {
     }
 
     async fn wait_for_risk(&mut self, options: WaitOptions) -> Result<()> {
-        let ids: HashSet<_> = self.file.payments.iter().filter_map(|payment| payment.result.transaction_id).collect();
+        let is_on_this_network = |payment: &&mut Payment| payment.result.status != PaymentStatus::PaidOnPredecessor;
+        let payments: Vec<_> = self.file.payments.iter_mut().filter(is_on_this_network).collect();
+        let ids: HashSet<_> = payments.iter().filter_map(|payment| payment.result.transaction_id).collect();
         let statuses = self.client.wait_for_outcomes(&Vec::from_iter(ids), options).await?;
         let risks: HashMap<_, _> = statuses.iter().map(|status| (status.id, convert_status(status).risk)).collect();
-        for payment in &mut self.file.payments {
+        for payment in payments {
             payment.result.risk = payment.result.transaction_id.and_then(|id| risks[&id]);
         }
         Ok(())

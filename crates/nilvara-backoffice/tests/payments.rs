@@ -3,8 +3,11 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
-use nilvara_backoffice::{HistoryScope, PaymentFile, PaymentRun, PaymentStatus, ReferenceFormat, Statement};
-use nilvara_client::{Client, OfferRequest, WaitOptions};
+use nilvara_backoffice::{
+    AdoptedBlocks, ChecksummedFile, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PredecessorHistory,
+    Predecessors, ReferenceFormat, Statement,
+};
+use nilvara_client::{Client, NodeClient, OfferRequest, WaitOptions};
 use nilvara_http::test_node::*;
 use nilvara_types::{OpeningBalance, Transaction, Transfer};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
@@ -28,10 +31,19 @@ async fn prepare_run(nodes: &[&TestNode], rows: &str) -> Result<PaymentRun> {
 }
 
 async fn prepare_scoped_run(nodes: &[&TestNode], rows: &str, scope: HistoryScope) -> Result<PaymentRun> {
+    prepare_successor_run(nodes, rows, scope, &Predecessors::default()).await
+}
+
+async fn prepare_successor_run(
+    nodes: &[&TestNode],
+    rows: &str,
+    scope: HistoryScope,
+    predecessors: &Predecessors,
+) -> Result<PaymentRun> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, format!("recipient,asset,amount,reference\n{rows}"))?;
     let payments = PaymentFile::read(file.path(), nodes[0].genesis())?;
-    PaymentRun::prepare(create_client(nodes), derive_account_key(0), payments, scope).await
+    PaymentRun::prepare(create_client(nodes), derive_account_key(0), payments, scope, predecessors).await
 }
 
 async fn get_error(node: &TestNode, rows: &str) -> String {
@@ -140,12 +152,11 @@ async fn lagging_and_pruned_nodes_hide_no_payment() {
 }
 
 #[tokio::test]
-async fn wider_scope_recognizes_a_single_transfer() {
+async fn a_single_transfer_is_recognized_by_default() {
     let node = TestNode::start();
     let transfer = Transfer { reference: "INV-0".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
     node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
-    let scope = HistoryScope { from_height: 1, includes_other_lanes: true };
-    let mut run = prepare_scoped_run(&[&node], &format_rows(0..2), scope).await.unwrap();
+    let mut run = prepare_run(&[&node], &format_rows(0..2)).await.unwrap();
     assert_eq!(settle_run(&node, &mut run).await, [1, 1, 0]);
 }
 
@@ -246,4 +257,58 @@ async fn statement_leads_from_the_genesis_to_the_balance() {
     let mut statement = Statement::read(&client, node.genesis().founders[0].key, 1..=u64::MAX).await.unwrap();
     statement.reconcile_with_genesis(&balances).unwrap();
     assert_eq!(list_statement_rows(&statement), ["vote_rewards NIL 0.002000 "]);
+}
+
+/// Returns the history of account 0 on `node`, as `old_node` serves it, and the successor of `node`'s first block.
+async fn replace_network(node: &TestNode, old_node: &TestNode) -> (impl Fn() -> PredecessorHistory + use<>, TestNode) {
+    let block = NodeClient::new(&node.url()).unwrap().get_executed_block(1).await.unwrap();
+    let successor =
+        TestNode::start_with(&node.genesis().format_successor_name(&block.block.hash()), Default::default());
+    let (client, last_header) = (create_client(&[old_node]), block.block.header().clone());
+    let mut adopted = AdoptedBlocks { network_id: *client.network_id(), last_header, blocks: Vec::new() };
+    if client.get_status().await.unwrap().final_height == 0 {
+        assert!(PredecessorHistory::fetch(&client, derive_address(0), &adopted, 1).await.is_err());
+        adopted.blocks.push(block);
+    }
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let bytes = PredecessorHistory::fetch(&client, derive_address(0), &adopted, 1).await.unwrap().encode_file();
+    for index in 0..bytes.len() {
+        std::fs::write(&file, [&bytes[..index], &[bytes[index] ^ 1], &bytes[index + 1..]].concat()).unwrap();
+        assert!(PredecessorHistory::read_file(file.path()).is_err(), "byte {index}");
+    }
+    std::fs::write(&file, bytes).unwrap();
+    (move || PredecessorHistory::read_file(file.path()).unwrap(), successor)
+}
+
+#[tokio::test]
+async fn a_second_successor_needs_both_histories_and_pays_only_the_remaining_rows() {
+    let sign_row = |node: &TestNode, index: u64, sequence, amount| {
+        let reference = format!("INV-{index}");
+        node.sign_transfer(0, sequence, Transfer { reference, ..create_transfer(FIRST_RECIPIENT + index, amount) })
+    };
+    // Row 0 settles and row 2 is rejected in an adopted block. Row 1 settles in a final block of the next network.
+    let first = TestNode::start();
+    first.finalize_transactions(&[sign_row(&first, 0, 0, 100), sign_row(&first, 2, 1, u64::MAX)]);
+    let (read_first, second) = replace_network(&first, &TestNode::start()).await;
+    second.finalize_transactions(&[sign_row(&second, 1, 0, 100)]);
+    let (read_second, third) = replace_network(&second, &second).await;
+
+    let prepare = async |node, histories, allows_missing_history| {
+        let predecessors = Predecessors { histories, allows_missing_history };
+        prepare_successor_run(&[node], &format_rows(0..3), HistoryScope::default(), &predecessors).await
+    };
+    for (node, histories, expected) in [
+        (&third, vec![], "continues one that ended"),
+        (&third, vec![read_first()], "continues one that ended"),
+        (&third, vec![read_second()], "continues one that ended"),
+        (&first, vec![read_first()], "is not of a predecessor"),
+    ] {
+        assert!(prepare(node, histories, false).await.err().unwrap().to_string().contains(expected));
+    }
+    let run = prepare(&third, vec![read_second()], true).await.unwrap();
+    assert_eq!(run.file().count_payments(PaymentStatus::Unpaid), 2);
+    let mut run = prepare(&third, vec![read_first(), read_second()], false).await.unwrap();
+    assert_eq!(settle_run(&third, &mut run).await, [1, 0, 0]);
+    assert_eq!(run.file().count_payments(PaymentStatus::PaidOnPredecessor), 2);
+    run.settle_payments(WaitOptions { max_risk: Some(1e-3), ..WaitOptions::default() }, |_, _| {}).await.unwrap();
 }

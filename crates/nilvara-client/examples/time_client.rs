@@ -1,8 +1,13 @@
-//! Times the SDK against a running node. Arguments: NODE_URL KEY_FILE
+//! Times the SDK against a running node. Arguments: NODE_URL KEY_FILE TAKER_KEY_FILE
 
-use std::{error::Error, time::Instant};
+use std::{
+    error::Error,
+    time::{Duration, Instant},
+};
 
-use nilvara_client::{Client, Receipt, TrustAnchor, VersionedFile, WaitOptions, Wallet, types::SecretKey};
+use nilvara_client::{
+    Client, OfferRequest, Receipt, TrustAnchor, VersionedFile, WaitOptions, Wallet, api::Status, types::SecretKey,
+};
 
 async fn time_future<T>(name: &str, future: impl Future<Output = T>) -> T {
     let start_time = Instant::now();
@@ -13,12 +18,27 @@ async fn time_future<T>(name: &str, future: impl Future<Output = T>) -> T {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), Box<dyn Error>> {
-    let [_, url, key_file] = &Vec::from_iter(std::env::args())[..] else {
-        return Err("expected the arguments NODE_URL KEY_FILE".into());
+    let [_, url, key_file, taker_key_file] = &Vec::from_iter(std::env::args())[..] else {
+        return Err("expected the arguments NODE_URL KEY_FILE TAKER_KEY_FILE".into());
     };
     let client = time_future("connect", Client::connect([url])).await?;
     let wallet = Wallet::open(client.clone(), nilvara_config::read_key_file(key_file.as_ref())?, 0).await?;
     let anchor = TrustAnchor::from_genesis(client.genesis().clone());
+    let maker_key = nilvara_config::read_key_file(key_file.as_ref())?;
+    let taker_key = nilvara_config::read_key_file(taker_key_file.as_ref())?;
+    for _ in 0..3 {
+        let request = OfferRequest {
+            taker: taker_key.public_key(),
+            maker_pays: client.genesis().parse_amount("USD", "1")?,
+            taker_pays: client.genesis().parse_amount("EUR", "1")?,
+            reference: String::new(),
+            validity: Duration::from_secs(600),
+        };
+        let offer = time_future("sign offer", client.sign_offer(&maker_key, request)).await?;
+        let transactions = [time_future("sign acceptance", client.sign_acceptance(&taker_key, &offer)).await?];
+        let settlement = client.settle_transactions(&transactions, WaitOptions::default(), |_| {});
+        assert_eq!(time_future("settle exchange", settlement).await?[0].status, Status::Final);
+    }
     for (transfer_count, batch_length) in [(1, 1), (100_000, 256), (100_000, 1)] {
         let (recipient, cursor) = (SecretKey::generate().public_key(), client.get_latest_cursor().await?);
         let transfers = vec![client.create_transfer(recipient, "USD", "0.01", "invoice 7")?; transfer_count];

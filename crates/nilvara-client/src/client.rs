@@ -211,7 +211,7 @@ impl Client {
 fn parse_urls(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<NodeClient>> {
     let nodes = urls.into_iter().map(|url| NodeClient::new(url.as_ref())).collect::<Result<Vec<_>>>()?;
     if nodes.is_empty() {
-        return Err(RequestError::InvalidUrl { url: String::new(), cause: "expected at least one URL".into() });
+        return Err(RequestError::NoUrls);
     }
     Ok(nodes)
 }

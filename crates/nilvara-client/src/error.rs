@@ -30,8 +30,13 @@ pub enum Error {
 /// A failed request. For a submission, no variant implies that the transaction will not settle.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RequestError {
-    #[error("invalid node URL {url:?}: {cause}")]
-    InvalidUrl { url: String, cause: String },
+    #[error("urls is empty, expected at least one node URL")]
+    NoUrls,
+    /// Omits the URL, because the credentials in a malformed one cannot be located.
+    #[error("invalid node URL: expected http[s]://[user:password@]host[:port], with a percent-encoded password")]
+    InvalidUrl,
+    #[error("cannot set up TLS: {0}")]
+    TlsSetup(String),
     #[error("{url} serves network {actual}, expected {expected}")]
     WrongNetwork { url: String, actual: NetworkId, expected: NetworkId },
     /// No complete, well-formed response arrived. The node may have processed the request.
@@ -45,7 +50,7 @@ impl RequestError {
     /// Returns whether the same request to the same node can succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::InvalidUrl { .. } | Self::WrongNetwork { .. } => false,
+            Self::NoUrls | Self::InvalidUrl | Self::TlsSetup(_) | Self::WrongNetwork { .. } => false,
             Self::Transport { .. } => true,
             Self::Refused { error, .. } => error.retryable,
         }

@@ -14,6 +14,7 @@
 //! ```
 
 mod client;
+mod endpoint;
 mod error;
 mod exchange;
 mod follower;
@@ -25,6 +26,7 @@ mod versioned_file;
 mod wallet;
 
 pub use client::*;
+pub use endpoint::*;
 pub use error::*;
 pub use exchange::*;
 pub use follower::*;

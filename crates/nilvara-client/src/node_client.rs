@@ -10,17 +10,14 @@ use nilvara_api::{
     NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Progress, StatusList, TransactionProof, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{EpochProof, ExecutedBlock, PublicKey, Transaction, TransactionId};
-use reqwest::{RequestBuilder, Response, Url, header::CONTENT_TYPE};
+use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use sse_stream::SseByteStream;
 use tokio::time::timeout;
 
-use crate::{RequestError, error::describe_root_cause};
+use crate::{RequestError, endpoint::create_http_client, error::describe_root_cause};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
-/// Shorter than the server's idle timeout, so that no request uses a connection that the server is closing.
-const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// Three times the server's keep-alive interval.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -53,16 +50,11 @@ pub struct NodeClient {
 }
 
 impl NodeClient {
-    /// `url` is the root of the node's API, such as `http://127.0.0.1:7420`. Does not connect.
+    /// `url` is the root of the node's API, such as `http://127.0.0.1:7420` or `https://user:password@host`. Does not
+    /// connect. Credentials are sent as Basic authentication, and appear in no error.
     pub fn new(url: &str) -> Result<Self> {
-        let create_error = |cause: String| RequestError::InvalidUrl { url: url.to_owned(), cause };
-        if !Url::parse(url).is_ok_and(|url| url.scheme() == "http") {
-            return Err(create_error("expected http://host:port".into()));
-        }
-        let builder =
-            reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT).pool_idle_timeout(POOL_IDLE_TIMEOUT);
-        let http = builder.build().map_err(|error| create_error(error.to_string()))?;
-        Ok(Self { http, url: url.trim_end_matches('/').into(), request_timeout: DEFAULT_REQUEST_TIMEOUT })
+        let (http, url) = create_http_client(url)?;
+        Ok(Self { http, url, request_timeout: DEFAULT_REQUEST_TIMEOUT })
     }
 
     /// Replaces the default timeout of 15 s. A request that waits for an outcome gets its `wait` in addition.
@@ -256,6 +248,9 @@ impl NodeClient {
     fn parse_refusal(&self, http_status: reqwest::StatusCode, body: &[u8]) -> RequestError {
         match serde_json::from_slice(body) {
             Ok(ErrorResponse { error }) => RequestError::Refused { url: self.url.to_string(), error },
+            Err(_) if http_status == reqwest::StatusCode::UNAUTHORIZED => {
+                self.create_transport_error(format!("HTTP status {http_status}; check the URL's user and password"))
+            }
             Err(_) => self.create_transport_error(format!("HTTP status {http_status} with an unexpected body")),
         }
     }

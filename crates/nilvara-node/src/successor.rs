@@ -21,9 +21,6 @@ use crate::{recovery::recover_state, sync::read_checkpoint};
 const REPORT_VERSION: u8 = 1;
 /// The safety rules refuse every epoch below that of the signing state.
 pub(crate) const RETIRED_EPOCH: u64 = u64::MAX;
-const NAME_SEPARATOR: &str = " after ";
-/// Leaves room for the separator and a hash in a name of 128 bytes.
-const MAX_BASE_NAME_BYTES: usize = 57;
 
 /// What one signer knew when it stopped signing for good.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -192,10 +189,8 @@ fn build_genesis(
     weight_share: f64,
     balances: &[OpeningBalance],
 ) -> Genesis {
-    let base_name = predecessor.name.rsplit_once(NAME_SEPARATOR).map_or(&*predecessor.name, |parts| parts.0);
-    let base_name = &base_name[..base_name.floor_char_boundary(MAX_BASE_NAME_BYTES)];
     let mut genesis = Genesis {
-        name: format!("{base_name}{NAME_SEPARATOR}{}", last_header.compute_hash()),
+        name: predecessor.format_successor_name(&last_header.compute_hash()),
         timestamp_ms: last_header.timestamp_ms,
         founders,
         opening_balances_hash: compute_opening_balances_hash(balances),

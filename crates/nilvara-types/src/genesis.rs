@@ -9,6 +9,9 @@ use crate::{
 };
 
 pub const GENESIS_VERSION: u32 = 1;
+const SUCCESSOR_SEPARATOR: &str = " after ";
+/// Leaves room for the separator and a hash in a name of 128 bytes.
+const MAX_BASE_NAME_BYTES: usize = 57;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OpeningBalance {
@@ -65,6 +68,17 @@ impl Genesis {
 
     pub fn compute_network_id(&self) -> NetworkId {
         Hash::compute(Domain::Genesis, self)
+    }
+
+    /// Returns the name of a network that continues from this one's block `last_hash`.
+    pub fn format_successor_name(&self, last_hash: &Hash) -> String {
+        let base_name = self.name.rsplit_once(SUCCESSOR_SEPARATOR).map_or(&*self.name, |parts| parts.0);
+        format!("{}{SUCCESSOR_SEPARATOR}{last_hash}", &base_name[..base_name.floor_char_boundary(MAX_BASE_NAME_BYTES)])
+    }
+
+    /// Returns the hash of the last block of the network that this one has replaced, if any.
+    pub fn find_predecessor_hash(&self) -> Option<Hash> {
+        self.name.rsplit_once(SUCCESSOR_SEPARATOR)?.1.parse().ok()
     }
 
     /// Returns the asset whose code is `code`, in any letter case.

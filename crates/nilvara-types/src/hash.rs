@@ -38,6 +38,7 @@ pub enum Domain {
     Heartbeat = 30,
     RetirementReport = 31,
     BulkPaymentLane = 40,
+    FileChecksum = 41,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

@@ -28,11 +28,13 @@ impl AccountArguments {
 
 #[derive(clap::Args)]
 pub struct NodeArguments {
-    /// The API of a node. With several, comma-separated or repeated, the command fails over between them.
+    /// The API of a node, such as https://user:password@host. With several, comma-separated or repeated, the command
+    /// fails over between them.
     #[arg(
         long = "node",
         value_name = "URL",
         env = "NILVARA_NODE",
+        hide_env_values = true,
         value_delimiter = ',',
         default_value = "http://127.0.0.1:7420"
     )]

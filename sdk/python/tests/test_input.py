@@ -1,4 +1,4 @@
-"""Amounts and key files."""
+"""Amounts, key files and node URLs."""
 
 import json
 from decimal import Decimal, localcontext
@@ -8,7 +8,8 @@ from typing import Any
 import pytest
 
 from devnet import LARGE_AMOUNT
-from nilvara import Currency, InvalidInputError, SecretKey
+from nilvara import Client, Currency, InvalidInputError, SecretKey
+from nilvara._nodes import split_credentials
 
 USD = Currency(1, "USD", 2)
 
@@ -44,3 +45,15 @@ def test_key_file_must_be_private(vectors: Any, tmp_path: Path) -> None:
     path.chmod(0o640)
     with pytest.raises(InvalidInputError, match="chmod 600"):
         SecretKey.from_file(path)
+
+
+def test_credentials_move_from_the_url_to_a_header() -> None:
+    expected_headers = {"Authorization": "Basic YnJva2VyOnNlY3JldC9AMQ=="}
+    assert split_credentials("https://broker:secret%2F%401@[::1]:1/api/") == ("https://[::1]:1/api", expected_headers)
+
+
+@pytest.mark.parametrize("url", ["https://127.0.0.1:1/secret@127.0.0.1", "https://127.0.0.1:secret", "a:secret@b"])
+def test_malformed_urls_are_refused_without_their_password(url: str) -> None:
+    with pytest.raises(InvalidInputError, match="invalid node URL") as error:
+        Client([url])
+    assert "secret" not in str(error.value)

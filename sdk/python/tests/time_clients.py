@@ -35,6 +35,11 @@ def time_cli(devnet: Devnet, recipients: list[str]) -> None:
     time_command("receipt get", f"receipt get {outcome['id']} --output receipt.json", None)
     with time_block("cli receipt verify"):
         run_command("receipt", "verify", "receipt.json", "--genesis", devnet.directory / "genesis.json")
+    for path in ["0.offer", "1.offer", "2.offer"]:
+        terms = f"--taker {devnet.keys[3].address} --pay 1 USD --receive 1 EUR"
+        time_command("exchange offer", f"exchange offer {terms} --output {path}")
+        time_command("exchange show", f"exchange show {path}", None)
+        time_command("exchange accept", f"exchange accept {path}", 3)
     for file_index, row_count in enumerate([1, LARGE_COUNT, LARGE_COUNT, LARGE_COUNT, 1]):
         rows = [f"{recipients[index]},USD,12.50,INV-{file_index}-{index}\n" for index in range(row_count)]
         Path("payments.csv").write_text("recipient,asset,amount,reference\n" + "".join(rows))
@@ -73,8 +78,14 @@ def time_python(devnet: Devnet, recipients: list[str]) -> None:
             verify_receipt(receipt, client.genesis)
 
 
-def time_rust(devnet: Devnet, _recipients: list[str]) -> None:
-    subprocess.run([Path(BINARY).parent / "examples/time_client", devnet.urls[0], devnet.key_files[2]], check=True)
+def time_rust(devnet: Devnet, recipients: list[str]) -> None:
+    example = Path(BINARY).parent / "examples/time_client"
+    subprocess.run([example, devnet.urls[0], *devnet.key_files[2:4]], check=True)
+    # The example has left 200,000 transfers in the account's wallet lane.
+    Path("payments.csv").write_text(f"recipient,asset,amount,reference\n{recipients[0]},USD,1,INV-1\n")
+    for options in ["--dry-run", "--dry-run --ignore-other-transfers"] * 3:
+        with time_block(f"cli pay 1 {options}"):
+            run_command("pay", "payments.csv", *options.split(), "--key", devnet.key_files[2], "--node", devnet.urls[0])
 
 
 if __name__ == "__main__":

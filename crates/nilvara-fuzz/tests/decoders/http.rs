@@ -9,7 +9,8 @@ use serde_json::{Value, json};
 fn mutated_requests_get_a_result_or_a_client_error_with_a_cause() {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let _guard = runtime.enter();
-    let (node, client) = (TestNode::start(), reqwest::Client::builder().no_proxy().build().unwrap());
+    let node = TestNode::start();
+    let (client, _) = nilvara_client::create_http_client(&node.url()).unwrap();
     let transactions = [0, 1].map(|sequence| node.sign_transfer(0, sequence, create_transfer(1, 5)));
     node.finalize_transactions(&transactions[..1]);
     for _ in 0..EPOCH_LENGTH {

@@ -5,7 +5,7 @@ mod reads;
 mod streams;
 mod transactions;
 
-use nilvara_client::NodeClient;
+use nilvara_client::{NodeClient, create_http_client};
 use nilvara_http::test_node::TestNode;
 use reqwest::{Method, RequestBuilder};
 use serde_json::Value;
@@ -17,7 +17,7 @@ fn start_node() -> (TestNode, NodeClient) {
 }
 
 fn build_request(node: &TestNode, method: Method, path: &str) -> RequestBuilder {
-    reqwest::Client::builder().no_proxy().build().unwrap().request(method, node.url() + path)
+    create_http_client(&node.url()).unwrap().0.request(method, node.url() + path)
 }
 
 /// Returns the HTTP status and the JSON body.

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use nilvara_backoffice::{HistoryScope, PaymentFile, PaymentRun, PaymentStatus};
+use nilvara_backoffice::{
+    ChecksummedFile, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PredecessorHistory, Predecessors,
+};
 use nilvara_config::read_key_file;
 use nilvara_types::Genesis;
 use serde_json::json;
@@ -35,9 +37,17 @@ pub struct Arguments {
     /// Ignores the history below this height, as a pruned node requires. A row that was paid below it is paid again.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
-    /// Also skips rows that `transfer` or an SDK has paid. Reads every block that involves the account.
+    /// Does not read what `transfer` and the SDKs have sent, which saves time on a busy account. Off because a row that
+    /// they paid is then paid again. Use it if they never pay these rows. See journal/bulk-payments.md.
     #[arg(long)]
-    match_all_transfers: bool,
+    ignore_other_transfers: bool,
+    /// On a successor network: the sender's file from `successor history`, once for each replaced network.
+    #[arg(long = "predecessor-history", value_name = "FILE")]
+    predecessor_files: Vec<PathBuf>,
+    /// Runs on a successor network without every --predecessor-history. Off because a row that was paid on a replaced
+    /// network is then paid again. Use it if all rows are newer. See journal/successor-network.md.
+    #[arg(long)]
+    allow_missing_predecessor: bool,
     #[command(flatten)]
     references: ReferenceArguments,
     #[command(flatten)]
@@ -58,6 +68,11 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
     let file = PaymentFile::read(&arguments.payments_file, client.genesis()).context("nothing was sent")?;
+    let predecessors = Predecessors {
+        histories: (arguments.predecessor_files.iter().map(|path| PredecessorHistory::read_file(path)))
+            .collect::<Result<_>>()?,
+        allows_missing_history: arguments.allow_missing_predecessor,
+    };
 
     let progress_bar = ProgressBar::new(file.payments().len() as u64)
         .with_style(ProgressStyle::with_template("{elapsed:>3} {wide_bar} {human_pos}/{human_len} final, {msg}")?)
@@ -65,8 +80,8 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
         .with_finish(ProgressFinish::AndClear);
     progress_bar.enable_steady_tick(Duration::from_millis(200));
     let scope =
-        HistoryScope { from_height: arguments.from_height, includes_other_lanes: arguments.match_all_transfers };
-    let preparation = PaymentRun::prepare(client.clone(), key, file, scope);
+        HistoryScope { from_height: arguments.from_height, includes_other_lanes: !arguments.ignore_other_transfers };
+    let preparation = PaymentRun::prepare(client.clone(), key, file, scope, &predecessors);
     let mut run = preparation.await.context("nothing was sent")?;
     let report_progress = |accepted_count, outcome_count| {
         progress_bar.set_message(format!("{accepted_count} accepted"));
@@ -101,6 +116,7 @@ fn print_summary(arguments: &Arguments, file: &PaymentFile, genesis: &Genesis) -
     for (status, name, label) in [
         (PaymentStatus::Paid, "paid", "Paid now"),
         (PaymentStatus::AlreadyPaid, "already_paid", "Already paid"),
+        (PaymentStatus::PaidOnPredecessor, "paid_on_predecessor", "Paid on predecessor"),
         (PaymentStatus::Pending, "pending", "Pending"),
         (PaymentStatus::Rejected, "rejected", "Rejected"),
         (PaymentStatus::Unpaid, "unpaid", if arguments.dry_run { "Would pay" } else { "Unpaid" }),

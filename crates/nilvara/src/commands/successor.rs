@@ -7,13 +7,15 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use nilvara_api::{Reason, Status};
+use nilvara_backoffice::{AdoptedBlocks, ChecksummedFile, PredecessorHistory};
 use nilvara_config::{NodeConfig, write_genesis};
 use nilvara_node::{RetirementReport, StoppedNode, Successor};
 use nilvara_storage::initialize_signing_state;
-use nilvara_types::ExecutedBlock;
+use nilvara_types::{ExecutedBlock, NetworkId};
 use serde_json::json;
 
 use crate::{
+    client_arguments::{AccountArguments, NodeArguments},
     files::create_file,
     output::{Output, format_fields},
 };
@@ -39,6 +41,25 @@ enum Command {
     },
     /// Derives the successor network from a stopped node's state and the survivors' reports.
     Create(CreateArguments),
+    /// Writes what an account paid on the old network, which `pay` needs on the successor. --node is an old node.
+    History(HistoryArguments),
+}
+
+#[derive(clap::Args)]
+struct HistoryArguments {
+    #[command(flatten)]
+    account: AccountArguments,
+    /// The file adopted.blocks that `successor create` has written.
+    #[arg(long = "adopted-blocks", value_name = "FILE")]
+    adopted_blocks_file: PathBuf,
+    /// The history file to create.
+    #[arg(long = "output", value_name = "FILE")]
+    history_file: PathBuf,
+    /// Omits the history below this height, as a pruned node requires. A row that was paid below it is paid again.
+    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
+    from_height: u64,
+    #[command(flatten)]
+    nodes: NodeArguments,
 }
 
 #[derive(clap::Args)]
@@ -62,7 +83,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
     match arguments.command {
         Command::Retire { config, report_file } => retire_node(&config, &report_file, arguments.output),
         Command::Create(create_arguments) => create_successor(&create_arguments, arguments.output),
+        Command::History(history_arguments) => export_history(&history_arguments, arguments.output),
     }
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn export_history(arguments: &HistoryArguments, output: Output) -> Result<()> {
+    let (address, adopted) =
+        (arguments.account.read_address()?, AdoptedBlocks::read_file(&arguments.adopted_blocks_file)?);
+    let client = arguments.nodes.connect_client().await?;
+    let history = PredecessorHistory::fetch(&client, address, &adopted, arguments.from_height).await?;
+    create_file(&arguments.history_file, &history.encode_file())?;
+    let transfer_count = history.count_transfers();
+    output.print_result(
+        &json!({ "address": address, "transfer_count": transfer_count }),
+        &format_fields(&[("Account", address.to_string()), ("Transfers", transfer_count.to_string())]),
+    )
 }
 
 fn retire_node(config_file: &Path, report_file: &Path, output: Output) -> Result<()> {
@@ -95,7 +131,8 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         "the reports have {share_text}, expected at least a third; add reports, or see --allow-lost-finality"
     );
     let directory = &arguments.output_directory;
-    write_successor(directory, &node, &successor).with_context(|| format!("cannot create {}", directory.display()))?;
+    write_successor(directory, &node, &successor, reports[0].network_id)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
 
     let (network_id, last_hash) = (genesis.compute_network_id(), last_header.compute_hash());
     let outcome_count: usize = successor.adopted_blocks.iter().map(|executed| executed.payload.len()).sum();
@@ -116,7 +153,12 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
     output.print_result(&result, &text)
 }
 
-fn write_successor(directory: &Path, node: &StoppedNode, successor: &Successor) -> Result<()> {
+fn write_successor(
+    directory: &Path,
+    node: &StoppedNode,
+    successor: &Successor,
+    old_network_id: NetworkId,
+) -> Result<()> {
     let mut config = NodeConfig {
         genesis_file: "genesis.json".into(),
         key_file: node.config.key_file.canonicalize()?,
@@ -127,6 +169,12 @@ fn write_successor(directory: &Path, node: &StoppedNode, successor: &Successor) 
     fs::create_dir(directory)?;
     write_genesis(&directory.join(&config.genesis_file), &successor.genesis, &successor.balances)?;
     create_file(&directory.join("outcomes.csv"), format_outcomes(&successor.adopted_blocks).as_bytes())?;
+    let adopted = AdoptedBlocks {
+        network_id: old_network_id,
+        last_header: successor.last_header.clone(),
+        blocks: successor.adopted_blocks.clone(),
+    };
+    create_file(&directory.join("adopted.blocks"), &adopted.encode_file())?;
     initialize_signing_state(&directory.join(&config.data_directory), &node.key.public_key())?;
     Ok(config.write(&directory.join("node.toml"))?)
 }

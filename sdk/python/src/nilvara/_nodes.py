@@ -1,12 +1,14 @@
 """HTTP requests to one node, and failover between several."""
 
 import json
+import re
 import time
+from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 from typing import TypeVar
-from urllib.parse import urlencode
+from urllib.parse import unquote_to_bytes, urlencode
 
 import urllib3
 
@@ -23,15 +25,27 @@ REQUEST_TIMEOUT = 15.0
 FAN_OUT_TIMEOUT = 2.0
 SYNC_POLL_INTERVAL = 0.2
 MAX_IDLE_CONNECTION_COUNT = 32
+URL_PATTERN = re.compile(r"(https?://)(?:([^/?#]*)@)?((?:[\w.-]+|\[[0-9A-Fa-f:.]+\])(?::\d+)?(?:/[^@?#]*)?)")
+
+
+def split_credentials(url: str) -> tuple[str, dict[str, str]]:
+    """Returns `url` without its credentials, and the headers that send them."""
+    if not (match := URL_PATTERN.fullmatch(url)):
+        # The message omits the URL, because the credentials in a malformed one cannot be located.
+        raise InvalidInputError(
+            "invalid node URL: expected http[s]://[user:password@]host[:port], with a percent-encoded password"
+        )
+    scheme, credentials, location = match.groups()
+    user, _, password = (credentials or "").partition(":")
+    token = b64encode(unquote_to_bytes(f"{user}:{password}")).decode()
+    return scheme + location.rstrip("/"), {"Authorization": f"Basic {token}"} if credentials else {}
 
 
 class Node:
     """A client of one node, without retries."""
 
     def __init__(self, url: str) -> None:
-        if not url.startswith(("http://", "https://")):
-            raise InvalidInputError(f"node URL is {url!r}, expected http://host:port")
-        self.url = url.rstrip("/")
+        self.url, self._headers = split_credentials(url)
         self._network_id: str | None = None
         self._pool = urllib3.PoolManager(maxsize=MAX_IDLE_CONNECTION_COUNT, retries=False)
 
@@ -76,17 +90,20 @@ class Node:
         self, path: str, query: Json | None, body: bytes | Json | None = None, timeout: float = REQUEST_TIMEOUT
     ) -> urllib3.BaseHTTPResponse:
         parameters = urlencode({name: value for name, value in (query or {}).items() if value is not None})
+        content_type = "application/octet-stream" if isinstance(body, bytes) else "application/json"
         return self._pool.request(
             "GET" if body is None else "POST",
             f"{self.url}/v1/{path}?{parameters}",
             body=json.dumps(body) if isinstance(body, dict) else body,
-            headers={"Content-Type": "application/octet-stream" if isinstance(body, bytes) else "application/json"},
+            headers={"Content-Type": content_type, **self._headers},
             timeout=urllib3.Timeout(connect=min(CONNECT_TIMEOUT, timeout), read=timeout),
             preload_content=False,
             redirect=False,
         )
 
     def _read_json(self, response: urllib3.BaseHTTPResponse) -> Json:
+        if response.status == 401:
+            raise RequestError(f"{self.url} returned HTTP status 401; check the URL's user and password")
         document: Json = json.loads(response.read())
         # A submission whose transactions were all refused still has one result for each.
         if response.status >= 300 and "results" not in document:

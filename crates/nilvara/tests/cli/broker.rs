@@ -10,7 +10,7 @@ use nilvara_testbed::{AccountSet, Devnet, DevnetOptions};
 use nilvara_types::{PublicKey, SecretKey, Transfer};
 use serde_json::json;
 
-use crate::{CommandOutput, run_command};
+use crate::{CommandOutput, process::start_devnet, run_command};
 
 const ACCOUNT_COUNT: u64 = 8;
 const EPOCH_LENGTH: u64 = 6;
@@ -57,7 +57,7 @@ async fn broker_workflows_hold_on_a_devnet() {
         parameter_overrides: vec![format!("epoch_length={EPOCH_LENGTH}").parse().unwrap()],
         ..DevnetOptions::new(directory.join("devnet"), 4)
     };
-    let mut devnet = Devnet::start(Path::new(env!("CARGO_BIN_EXE_nilvara")), &options).await.unwrap();
+    let mut devnet = start_devnet(&options).await;
     let accounts = AccountSet::read(devnet.directory()).unwrap();
     for index in 0..ACCOUNT_COUNT {
         write_key_file(&directory.join(format!("{index}.key")), &accounts.derive_key(index)).unwrap();

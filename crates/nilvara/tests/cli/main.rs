@@ -1,12 +1,18 @@
-//! The commands and the SDK that a broker uses, against the real binary.
+//! The commands and the SDK, against the real binary.
 
+mod broker;
+mod https;
 mod offline;
-mod on_devnet;
+#[path = "../support/process.rs"]
+mod process;
+mod simulate;
 mod successor;
 
 use std::path::Path;
 
 use serde_json::Value;
+
+use crate::process::build_command;
 
 struct CommandOutput {
     exit_code: i32,
@@ -15,6 +21,12 @@ struct CommandOutput {
 }
 
 impl CommandOutput {
+    async fn capture(mut command: tokio::process::Command) -> Self {
+        let output = command.output().await.unwrap();
+        let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+        Self { exit_code: output.status.code().unwrap(), stdout, stderr }
+    }
+
     #[track_caller]
     fn parse_json(&self, expected_exit_code: i32) -> Value {
         assert_eq!(self.exit_code, expected_exit_code, "{}", self.stderr);
@@ -29,8 +41,5 @@ impl CommandOutput {
 
 /// Runs the binary in `directory`. `arguments` is split at spaces.
 async fn run_command(directory: &Path, arguments: &str) -> CommandOutput {
-    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_nilvara"));
-    let output = command.args(arguments.split(' ')).current_dir(directory).kill_on_drop(true).output().await.unwrap();
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    CommandOutput { exit_code: output.status.code().unwrap(), stdout, stderr }
+    CommandOutput::capture(build_command(directory, arguments)).await
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use nilvara_testbed::{Devnet, DevnetOptions, LoadOptions, run_load};
+use nilvara_testbed::{DevnetOptions, LoadOptions, run_load};
+
+use crate::process::start_devnet;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn overload_is_refused_as_retryable_and_loses_nothing() {
@@ -13,7 +15,7 @@ async fn overload_is_refused_as_retryable_and_loses_nothing() {
         config_overrides: vec!["ledger.max_mempool_bytes=260000".parse().unwrap()],
         ..DevnetOptions::new(directory.path(), 4)
     };
-    let _devnet = Devnet::start(env!("CARGO_BIN_EXE_nilvara").as_ref(), &options).await.unwrap();
+    let _devnet = start_devnet(&options).await;
     let load = LoadOptions::new(directory.path(), 2_500.0, Duration::from_secs(1));
     let report = run_load(&load, std::future::pending()).await.unwrap();
     assert_eq!(report.refusals.keys().collect::<Vec<_>>(), ["overloaded"]);

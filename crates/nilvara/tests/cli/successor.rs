@@ -4,12 +4,16 @@ use std::{fs, path::Path, time::Duration};
 
 use nilvara_api::Status;
 use nilvara_client::{Client, NodeClient};
-use nilvara_config::NodeConfig;
+use nilvara_config::{NodeConfig, write_key_file};
 use nilvara_testbed::{AccountSet, Devnet, DevnetOptions, Fault, LoadOptions, run_load};
+use nilvara_types::{Operation, TransactionBody, Transfer};
 use serde_json::Value;
 use tokio::{process::Command, time::sleep};
 
-use crate::run_command;
+use crate::{
+    process::{build_command, start_devnet},
+    run_command,
+};
 
 const SURVIVORS: [usize; 2] = [0, 1];
 /// Widens the interval between a block's prepare certificate and its commit certificate.
@@ -65,9 +69,30 @@ async fn send_transfer(directory: &Path, accounts: &AccountSet) -> Value {
     run_command(directory, &arguments).await.parse_json(0)
 }
 
+/// Writes the sender's key and history, and a file with the transfer of `adopted` and one unpaid row.
+async fn export_payments(directory: &Path, devnet: &Devnet, accounts: &AccountSet, adopted: &TransactionBody) {
+    let sender = accounts.accounts.iter().find(|account| account.address == adopted.sender).unwrap();
+    write_key_file(&directory.join("payer.key"), &accounts.derive_key(sender.index)).unwrap();
+    let mut old_process = build_command(directory, "node --config 0.toml").spawn().unwrap();
+    let old_node = devnet.create_client(0).unwrap();
+    while old_node.get_status().await.is_err() {
+        sleep(LINK_DELAY).await;
+    }
+    let Operation::Transfer(Transfer { recipient, asset, amount, reference }) = &adopted.operations[0] else {
+        panic!("the load sends only transfers")
+    };
+    let currency = old_node.get_network().await.unwrap().genesis.currencies.remove(usize::from(*asset));
+    let cells = format!("{recipient},{},{}", currency.code, currency.format_amount(*amount));
+    let rows = format!("recipient,asset,amount,reference\n{cells},{reference}\n{cells},unpaid\n");
+    fs::write(directory.join("payments.csv"), rows).unwrap();
+    let arguments = "successor history --key payer.key --adopted-blocks next-0/adopted.blocks --output payer.history";
+    run_command(directory, &format!("{arguments} --json --node {}", old_node.url())).await.parse_json(0);
+    old_process.kill().await.unwrap();
+}
+
 async fn check_recovery(directory: &Path) {
     let options = DevnetOptions { account_count: 8, ..DevnetOptions::new(directory.join("devnet"), 4) };
-    let mut devnet = Devnet::start(Path::new(env!("CARGO_BIN_EXE_nilvara")), &options).await.unwrap();
+    let mut devnet = start_devnet(&options).await;
     let (accounts, lost_node) = (AccountSet::read(devnet.directory()).unwrap(), devnet.create_client(2).unwrap());
     devnet.pause_node(0).unwrap();
     copy_node(directory, &devnet, 0, "lagging").await;
@@ -116,17 +141,21 @@ async fn check_recovery(directory: &Path) {
     let outcomes = fs::read_to_string(copies.path().join("next-0/outcomes.csv")).unwrap();
     assert!(outcomes.contains(&format!("{},{},0,final,\n", last_payload[0].id(), lost_status.final_height)));
 
-    let _processes = SURVIVORS.map(|index| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_nilvara"));
-        command.args(["node", "--config", &format!("next-{index}/node.toml")]);
-        command.current_dir(copies.path()).kill_on_drop(true).spawn().unwrap()
-    });
+    export_payments(copies.path(), &devnet, &accounts, last_payload[0].body()).await;
+
+    let _processes = SURVIVORS
+        .map(|index| build_command(copies.path(), &format!("node --config next-{index}/node.toml")).spawn().unwrap());
     let node = devnet.create_client(0).unwrap();
     while !node.get_status().await.is_ok_and(|status| status.final_height > 0) {
         sleep(LINK_DELAY).await;
     }
     assert_eq!(result["network_id"], node.get_status().await.unwrap().network_id.to_string());
     assert_eq!(read_balances(&node).await, expected_balances);
+    let arguments = format!("pay payments.csv --key payer.key --json --node {}", node.url());
+    run_command(copies.path(), &arguments).await.assert_failure("--predecessor-history");
+    let arguments = format!("{arguments} --predecessor-history payer.history");
+    let summary = run_command(copies.path(), &arguments).await.parse_json(0);
+    assert!(summary["paid_on_predecessor_count"] == 1 && summary["paid_count"] == 1, "{summary}");
     let client = Client::connect([&devnet.manifest().nodes[0].api_url]).await.unwrap();
     let replay_error = client.submit_transactions(&old_block.payload, TEST_TIMEOUT).await.unwrap_err();
     assert!(replay_error.to_string().contains("signature"), "{replay_error}");

@@ -1,35 +1,25 @@
 //! A node returns after SIGKILL, and a new key joins and becomes a signer.
 
-use std::{
-    path::Path,
-    time::{Duration, Instant},
-};
+use std::{path::Path, time::Duration};
 
 use nilvara_client::NodeClient;
 use nilvara_config::NodeConfig;
 use nilvara_testbed::{AccountSet, Devnet, DevnetOptions, LoadOptions, run_load};
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    process::Command,
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::{
+    process::{build_command, start_devnet},
+    wait_until,
 };
 
-const BINARY: &str = env!("CARGO_BIN_EXE_nilvara");
 const TIMEOUT: Duration = Duration::from_secs(240);
-
-async fn wait_until(condition: &str, is_met: impl AsyncFn() -> bool) {
-    let started_at = Instant::now();
-    while !is_met().await {
-        assert!(started_at.elapsed() < TIMEOUT, "timeout: {condition}");
-        tokio::time::sleep(Duration::from_millis(200)).await;
-    }
-}
 
 /// Starts four nodes with short epochs, and settles transfers past the second snapshot.
 async fn start_used_devnet(directory: &Path) -> Devnet {
     let mut options = DevnetOptions::new(directory, 4);
     options.parameter_overrides =
         ["epoch_length=8", "window_epochs=2", "snapshot_interval=6"].map(|text| text.parse().unwrap()).into();
-    let devnet = Devnet::start(BINARY.as_ref(), &options).await.unwrap();
+    let devnet = start_devnet(&options).await;
     let report =
         run_load(&LoadOptions::new(directory, 100.0, Duration::from_secs(20)), std::future::pending()).await.unwrap();
     assert_eq!(report.final_count, 2_000);
@@ -63,7 +53,7 @@ async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
     let directory = tempfile::tempdir().unwrap();
     let devnet = start_used_devnet(directory.path()).await;
     let founder = devnet.create_client(0).unwrap();
-    wait_until("the third snapshot", async || founder.get_status().await.unwrap().final_height > 18).await;
+    wait_until("the third snapshot", TIMEOUT, async || founder.get_status().await.unwrap().final_height > 18).await;
 
     let founder_config = NodeConfig::read(&devnet.manifest().nodes[0].config_file).unwrap();
     let config = format!(
@@ -73,13 +63,11 @@ async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
         devnet.manifest().nodes[0].peer_address,
     );
     std::fs::write(directory.path().join("new.toml"), config).unwrap();
-    let build_command = |arguments: &str| {
-        let mut command = Command::new(BINARY);
-        command.current_dir(directory.path()).args(arguments.split(' ')).kill_on_drop(true);
-        command
-    };
-    assert!(build_command("key generate new.key --data-directory new").status().await.unwrap().success());
-    let mut process = build_command("node --config new.toml").stderr(std::process::Stdio::piped()).spawn().unwrap();
+    assert!(
+        build_command(directory.path(), "key generate new.key --data-directory new").status().await.unwrap().success()
+    );
+    let mut process =
+        build_command(directory.path(), "node --config new.toml").stderr(std::process::Stdio::piped()).spawn().unwrap();
     let mut log_lines = BufReader::new(process.stderr.take().unwrap()).lines();
     let client = loop {
         let line = log_lines.next_line().await.unwrap().expect("the node exited during start-up");
@@ -95,7 +83,7 @@ async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
     });
 
     assert_eq!(client.get_consensus().await.unwrap().signing.own_weight_share, 0.0);
-    wait_until("the new key signs", async || {
+    wait_until("the new key signs", TIMEOUT, async || {
         client.get_consensus().await.unwrap().signing.last_signed_height.is_some()
     })
     .await;

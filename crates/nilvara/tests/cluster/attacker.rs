@@ -3,10 +3,11 @@
 use std::{fs, process::Command, time::Duration};
 
 use nilvara_config::{read_genesis, write_genesis};
-use nilvara_testbed::{Devnet, DevnetOptions, LoadOptions, Manifest, run_load};
+use nilvara_testbed::{DevnetOptions, LoadOptions, Manifest, run_load};
 use nilvara_types::{Genesis, NATIVE_ASSET, OpeningBalance, SecretKey};
 
-const BINARY: &str = env!("CARGO_BIN_EXE_nilvara");
+use crate::process::{BINARY, start_devnet};
+
 /// The attacker leads one block in four, and one load lasts for about ten blocks.
 const MAX_LOAD_COUNT: usize = 12;
 
@@ -15,7 +16,7 @@ async fn attacker_double_spends_without_effect_in_a_devnet_and_refuses_another_n
     let directory = tempfile::tempdir().unwrap();
     let mut options = DevnetOptions::new(directory.path(), 4);
     (options.attacker_share, options.attack) = (Some(0.25), Some("private-fork".parse().unwrap()));
-    let devnet = Devnet::start(BINARY.as_ref(), &options).await.unwrap();
+    let devnet = start_devnet(&options).await;
     let attacker = Manifest::read(directory.path()).unwrap().nodes.pop().unwrap();
     let has_released = || fs::read_to_string(&attacker.log_file).unwrap().contains("released a double spend");
     let load_options = LoadOptions::new(directory.path(), 20.0, Duration::from_secs(5));

@@ -1,15 +1,12 @@
 //! Drives `devnet`, `load` and `fault` as a script would.
 
-use std::{
-    fs,
-    path::Path,
-    process::{Child, Command},
-    thread::sleep,
-    time::{Duration, Instant},
-};
+use std::{fs, path::Path, process::Command, time::Duration};
 
 use nilvara_testbed::{AccountSet, Manifest};
 use serde_json::{Value, json};
+use tokio::process::Child;
+
+use crate::{process::build_command, wait_until};
 
 const ACCOUNTS: &str = "account_index,broker_index,asset,balance
 0,0,USD,1000
@@ -26,39 +23,18 @@ const TRANSFERS: &str = "time_ms,sender_index,recipient_index,asset,amount,refer
 ";
 const TIMEOUT: Duration = Duration::from_secs(120);
 
-struct DevnetProcess(Child);
-
-impl Drop for DevnetProcess {
-    fn drop(&mut self) {
-        self.0.kill().and_then(|()| self.0.wait()).unwrap();
-    }
-}
-
-fn build_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_nilvara"));
-    command.current_dir(directory).args(arguments.split(' '));
-    command
-}
-
-fn run_json_command(directory: &Path, arguments: &str) -> Value {
-    let output = build_command(directory, arguments).arg("--json").output().unwrap();
+async fn run_json_command(directory: &Path, arguments: &str) -> Value {
+    let output = build_command(directory, arguments).arg("--json").output().await.unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     serde_json::from_slice(&output.stdout).unwrap()
 }
 
-fn wait_until(mut is_done: impl FnMut() -> bool) {
-    let start_time = Instant::now();
-    while !is_done() {
-        assert!(start_time.elapsed() < TIMEOUT, "the condition is false after {TIMEOUT:?}");
-        sleep(Duration::from_millis(50));
-    }
-}
-
-fn start_devnet(directory: &Path) -> (DevnetProcess, Vec<u32>) {
+async fn spawn_devnet(directory: &Path) -> (Child, Vec<u32>) {
     let previous = Manifest::read(directory).ok();
     let arguments = "devnet --nodes 4 --data-directory . --accounts accounts.csv";
-    let process = DevnetProcess(build_command(directory, arguments).spawn().unwrap());
-    wait_until(|| Manifest::read(directory).is_ok_and(|manifest| Some(manifest) != previous));
+    let process = build_command(directory, arguments).spawn().unwrap();
+    let has_started = async || Manifest::read(directory).is_ok_and(|manifest| Some(manifest) != previous);
+    wait_until("a new manifest", TIMEOUT, has_started).await;
     (process, Manifest::read(directory).unwrap().nodes.iter().map(|node| node.pid.unwrap()).collect())
 }
 
@@ -70,30 +46,30 @@ fn get_counts(report: &Value) -> [u64; 4] {
     ["submitted_count", "final_count", "rejected_count", "pending_count"].map(|name| report[name].as_u64().unwrap())
 }
 
-#[test]
-fn workload_settles_only_while_connected_and_survives_a_restart() {
+#[tokio::test]
+async fn workload_settles_only_while_connected_and_survives_a_restart() {
     let temporary_directory = tempfile::tempdir().unwrap();
     let directory = temporary_directory.path();
     fs::write(directory.join("accounts.csv"), ACCOUNTS).unwrap();
     fs::write(directory.join("transfers.csv"), TRANSFERS).unwrap();
-    let (mut devnet, pids) = start_devnet(directory);
+    let (mut devnet, pids) = spawn_devnet(directory).await;
 
-    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv");
+    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv").await;
     assert_eq!(get_counts(&report), [5, 3, 2, 0]);
     assert_eq!(report["rejection_reasons"], json!({"conflict": 1, "insufficient_funds": 1}));
     assert!(report["latency_p99_seconds"].is_f64() && report["max_risk"].as_f64().unwrap() <= 1e-4, "{report}");
 
-    assert!(send_signal("STOP", pids[0]) && send_signal("TERM", devnet.0.id()));
-    assert!(devnet.0.wait().unwrap().success());
+    assert!(send_signal("STOP", pids[0]) && send_signal("TERM", devnet.id().unwrap()));
+    assert!(devnet.wait().await.unwrap().success());
     assert!(pids.iter().all(|&pid| !send_signal("0", pid)), "a node outlived the devnet");
 
-    let (_devnet, _) = start_devnet(directory);
-    run_json_command(directory, "fault --devnet . partition 0-1 2-3");
-    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv --timeout 20s");
+    let (_devnet, _) = spawn_devnet(directory).await;
+    run_json_command(directory, "fault --devnet . partition 0-1 2-3").await;
+    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv --timeout 20s").await;
     assert_eq!((get_counts(&report), &report["latency_p50_seconds"]), ([5, 0, 0, 5], &Value::Null));
 
-    run_json_command(directory, "fault --devnet . heal");
-    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv --history history.jsonl");
+    run_json_command(directory, "fault --devnet . heal").await;
+    let report = run_json_command(directory, "load --devnet . --transfers transfers.csv --history history.jsonl").await;
     assert_eq!(get_counts(&report), [5, 3, 2, 0]);
 
     // All three runs have settled, the one sent during the partition too.

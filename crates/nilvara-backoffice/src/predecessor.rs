@@ -1,0 +1,132 @@
+//! Carries an account's payments from a replaced network to its successor. See `journal/successor-network.md`.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_client::{Client, NodeClient};
+use nilvara_types::{BlockHeader, Domain, ExecutedBlock, Genesis, Hash, NetworkId, Operation, PublicKey, encode};
+
+use crate::sent_history::{SettledTransaction, scan_settled_transactions};
+
+/// A binary file: a line with its format and version, the content, and a checksum.
+pub trait ChecksummedFile: BorshSerialize + BorshDeserialize {
+    const FORMAT_LINE: &str;
+
+    fn encode_file(&self) -> Vec<u8> {
+        [Self::FORMAT_LINE.as_bytes(), &encode(&(self, Hash::compute(Domain::FileChecksum, self)))].concat()
+    }
+
+    fn read_file(path: &Path) -> Result<Self> {
+        let decode_file = || -> Result<Self> {
+            let bytes = fs::read(path)?;
+            let content = (bytes.strip_prefix(Self::FORMAT_LINE.as_bytes()))
+                .with_context(|| format!("expected a file that starts with {:?}", Self::FORMAT_LINE))?;
+            let (file, checksum): (Self, Hash) = borsh::from_slice(content).context("the file is corrupt")?;
+            ensure!(checksum == Hash::compute(Domain::FileChecksum, &file), "the file is corrupt");
+            Ok(file)
+        };
+        decode_file().with_context(|| path.display().to_string())
+    }
+}
+
+/// The end of a replaced network, which its own nodes may never report as final.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct AdoptedBlocks {
+    pub network_id: NetworkId,
+    /// The block whose state the successor starts from.
+    pub last_header: BlockHeader,
+    /// Consecutive blocks up to `last_header`, or none if that block was final.
+    pub blocks: Vec<ExecutedBlock>,
+}
+
+impl ChecksummedFile for AdoptedBlocks {
+    const FORMAT_LINE: &str = "nilvara adopted blocks 1\n";
+}
+
+/// Every transfer that one account paid on a replaced network.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct PredecessorHistory {
+    sender: PublicKey,
+    last_hash: Hash,
+    /// The `last_hash` of the network before, if the replaced network was itself a successor.
+    earlier_last_hash: Option<Hash>,
+    pub(crate) transactions: Vec<SettledTransaction>,
+}
+
+impl ChecksummedFile for PredecessorHistory {
+    const FORMAT_LINE: &str = "nilvara predecessor history 1\n";
+}
+
+impl PredecessorHistory {
+    /// Joins the final history of the replaced network, which `client` serves, with `adopted`.
+    pub async fn fetch(client: &Client, sender: PublicKey, adopted: &AdoptedBlocks, from_height: u64) -> Result<Self> {
+        let (actual, expected) = (*client.network_id(), adopted.network_id);
+        ensure!(actual == expected, "the node serves network {actual}, expected the replaced network {expected}");
+        // A node without peers reports `syncing`. The height check replaces that guard.
+        let read_account = |node: NodeClient| async move { node.get_stored_account(&sender).await };
+        let account = client.call_any_node(read_account).await?;
+        let final_height = adopted.last_header.height.saturating_sub(adopted.blocks.len() as u64);
+        ensure!(
+            account.height >= final_height,
+            "the node's final height is {}, expected at least {final_height}",
+            account.height
+        );
+
+        let mut transactions = Vec::new();
+        let ranges = account.lanes.iter().map(|view| (view.lane, 0..view.next_sequence)).collect();
+        scan_settled_transactions(client, &sender, ranges, from_height, |transaction, _| {
+            transactions.extend((transaction.height <= final_height).then_some(transaction));
+        })
+        .await?;
+        for ExecutedBlock { block, payload, rejections } in &adopted.blocks {
+            for (index, transaction) in (0..).zip(payload.iter()) {
+                if transaction.body().sender == sender && rejections.find_reason(index).is_none() {
+                    let transfers = transaction.body().operations.iter().filter_map(|operation| match operation {
+                        Operation::Transfer(transfer) => Some(transfer.clone()),
+                        Operation::Noop | Operation::Exchange(_) => None,
+                    });
+                    let (id, height) = (*transaction.id(), block.height());
+                    transactions.push(SettledTransaction { id, height, transfers: transfers.collect() });
+                }
+            }
+        }
+        let earlier_last_hash = client.genesis().find_predecessor_hash();
+        Ok(Self { sender, last_hash: adopted.last_header.compute_hash(), earlier_last_hash, transactions })
+    }
+
+    pub fn count_transfers(&self) -> usize {
+        self.transactions.iter().map(|transaction| transaction.transfers.len()).sum()
+    }
+}
+
+/// The sender's payments on the networks that the current one has replaced.
+#[derive(Default)]
+pub struct Predecessors {
+    pub histories: Vec<PredecessorHistory>,
+    /// Needs no history of a replaced network. Off because rows that were paid there are then paid again. Turn it on
+    /// if every row is newer than the missing networks. See `journal/successor-network.md`.
+    pub allows_missing_history: bool,
+}
+
+impl Predecessors {
+    /// Checks that the histories are those of `sender` on each predecessor of `genesis`.
+    pub(crate) fn check_coverage(&self, genesis: &Genesis, sender: &PublicKey) -> Result<()> {
+        let mut unused: Vec<_> = self.histories.iter().collect();
+        let mut next_hash = genesis.find_predecessor_hash();
+        while let Some(index) = unused.iter().position(|history| Some(history.last_hash) == next_hash) {
+            let history = unused.swap_remove(index);
+            ensure!(history.sender == *sender, "a predecessor history is of {}, expected {sender}", history.sender);
+            next_hash = history.earlier_last_hash;
+        }
+        if let Some(hash) = next_hash {
+            ensure!(
+                self.allows_missing_history,
+                "this network continues one that ended at block {hash}, where rows may have been paid; create its \
+                 history with `nilvara successor history`, and pass it as --predecessor-history"
+            );
+        }
+        ensure!(unused.is_empty(), "a predecessor history is repeated, or is not of a predecessor of this network");
+        Ok(())
+    }
+}

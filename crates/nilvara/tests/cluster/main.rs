@@ -1,0 +1,18 @@
+//! Networks of node processes under load.
+
+mod attacker;
+mod devnet;
+mod membership;
+mod overload;
+#[path = "../support/process.rs"]
+mod process;
+
+use std::time::{Duration, Instant};
+
+async fn wait_until(condition: &str, timeout: Duration, is_met: impl AsyncFn() -> bool) {
+    let started_at = Instant::now();
+    while !is_met().await {
+        assert!(started_at.elapsed() < timeout, "timeout after {timeout:?}: {condition}");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
