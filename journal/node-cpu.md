@@ -31,8 +31,6 @@ additions at 6%. `malloc` itself was under 3%.
 
 Three [ledger changes](ledger-state.md) and one to the [network thread](network-cpu.md) have their own entries.
 
-@THP@
-
 ## Tried and not adopted
 
 | Option | Result |

@@ -1,7 +1,7 @@
 //! The thread that drives the consensus engine and the miner. It never waits for the disk or for a payload.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -16,8 +16,6 @@ use nilvara_types::{ConsensusMessage, PeerId, PendingReason};
 use crate::{EngineFactory, context::Context, ledger_worker::LedgerTask, miner::Miner, storage_worker::halt_finality};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
-/// The engine abandons a built payload without notice when its parent leaves the best chain.
-const MAX_BUILT_PAYLOADS: usize = 8;
 
 pub enum ConsensusTask {
     Input(Input),
@@ -39,7 +37,8 @@ pub struct ConsensusWorker {
     engine: Box<dyn Engine>,
     miner: Miner,
     peers: BTreeSet<PeerId>,
-    built_payloads: VecDeque<(u64, Box<BuiltPayload>)>,
+    /// By request id. The engine proposes a built payload in its next poll, or has abandoned it.
+    built_payloads: BTreeMap<u64, Box<BuiltPayload>>,
     next_status_time: Duration,
     observed_confirmation_height: u64,
 }
@@ -60,7 +59,7 @@ impl ConsensusWorker {
             network,
             create_engine,
             peers: BTreeSet::new(),
-            built_payloads: VecDeque::new(),
+            built_payloads: BTreeMap::new(),
             next_status_time: Duration::ZERO,
             observed_confirmation_height: 0,
         })
@@ -106,7 +105,7 @@ impl ConsensusWorker {
             }
             ConsensusTask::PayloadBuilt { request_id, built } => {
                 self.engine.handle_input(now, Input::PayloadBuilt { request_id, commitment: built.commitment() });
-                self.built_payloads.push_front((request_id, built));
+                self.built_payloads.insert(request_id, built);
             }
             ConsensusTask::Restart(snapshot) => {
                 self.engine =
@@ -123,7 +122,7 @@ impl ConsensusWorker {
         let mut effects = Vec::new();
         let deadline = self.engine.poll_effects(now, &mut effects);
         effects.into_iter().try_for_each(|effect| self.start_effect(now, effect))?;
-        self.built_payloads.truncate(MAX_BUILT_PAYLOADS);
+        self.built_payloads.clear();
         Ok(deadline)
     }
 
@@ -142,9 +141,9 @@ impl ConsensusWorker {
             Effect::Penalize { peer, reason } => network.penalize(peer, reason),
             Effect::BuildPayload(request) => context.send_to_ledger(LedgerTask::BuildPayload(request)),
             Effect::BlockProposed { request_id, block } => {
-                let index = self.built_payloads.iter().position(|entry| entry.0 == request_id);
-                let (_, built) = index
-                    .and_then(|index| self.built_payloads.remove(index))
+                let built = self
+                    .built_payloads
+                    .remove(&request_id)
                     .with_context(|| format!("the engine proposed a block for the unknown request {request_id}"))?;
                 network.publish_payload(block.clone(), built.transactions().clone());
                 context.send_to_ledger(LedgerTask::BindPayload { built, block });
