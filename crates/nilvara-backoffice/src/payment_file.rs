@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use crate::reference::{PaymentKey, ReferenceFormat, check_reference};
 
-pub const MAX_PAYMENT_COUNT: usize = 2_000_000;
+const MAX_PAYMENT_COUNT: usize = 2_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]

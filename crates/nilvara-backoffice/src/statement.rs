@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::{ReferenceFormat, payment_file::create_csv_writer};
 
-pub const MAX_STATEMENT_ROW_COUNT: usize = 5_000_000;
+const MAX_STATEMENT_ROW_COUNT: usize = 5_000_000;
 /// The end of the year 9999, the last that RFC 3339 can express.
 const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
 

@@ -51,7 +51,7 @@ impl EventFollower {
     }
 
     /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if every
-    /// node refuses for good, as when none stores the history at the cursor. Cancelling the call loses no event.
+    /// node refuses permanently, as when none stores the history at the cursor. Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
         let mut refusal_count = 0;
         loop {

@@ -6,8 +6,8 @@ const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\'', '’', '\u{a0}', '\u{2
 
 /// Converts a currency code and an amount in major units into an asset and minor units.
 ///
-/// Accepts a decimal point or comma, and thousands separators: `1234.5`, `1,234.50`, `1.234,50` and `1 234,5` are equal.
-/// Refuses text with two readings, such as `1,000`. Never rounds.
+/// Accepts a decimal point or comma, and thousands separators: `1234.5`, `1,234.50`, `1.234,50` and `1 234,5` are
+/// equal. Refuses text with two readings, such as `1,000`. Never rounds.
 pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result<(AssetId, Amount), ParseError> {
     let asset = genesis.parse_asset(code)?;
     Ok((asset, parse_major_units(&genesis.currencies[usize::from(asset)], text)?))

@@ -98,8 +98,9 @@ pub struct StorageConfig {
     /// receipts and statements of deleted blocks are no longer served. Turn it on if another node keeps the history.
     /// See `journal/storage.md`.
     pub retained_heights: Option<u64>,
-    /// An empty node replays every block instead of starting at a snapshot, and so serves the whole history. Off because
-    /// joining then takes time in proportion to that history. Turn it on for an archive node. See `journal/sync.md`.
+    /// An empty node replays every block instead of starting at a snapshot, and so serves the whole history. Off
+    /// because joining then takes time in proportion to that history. Turn it on for an archive node. See
+    /// `journal/sync.md`.
     pub replay_history: bool,
 }
 

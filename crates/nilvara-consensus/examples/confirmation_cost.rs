@@ -1,4 +1,5 @@
-//! Measures `Confirmation::update`, called after every vote, with finality advancing and through a one-hour stall.
+//! Measures `Confirmation::update_confirmations`, called after every vote, with finality advancing and through a
+//! one-hour stall.
 
 #[expect(dead_code, reason = "the tests use the rest of the module")]
 #[path = "../tests/confirmation/observer.rs"]
@@ -22,12 +23,12 @@ fn main() {
             }
             timer_overhead += Instant::now().elapsed();
             let start = Instant::now();
-            observer.confirmation.update(observer.now, &observer.tree);
+            observer.confirmation.update_confirmations(observer.now, &observer.tree);
             update_time += start.elapsed();
         }
         let start = Instant::now();
         for _ in 0..1_000_000 {
-            observer.confirmation.update(observer.now, black_box(&observer.tree));
+            observer.confirmation.update_confirmations(observer.now, black_box(&observer.tree));
         }
         let vote_time = update_time.saturating_sub(timer_overhead) / observer.vote_count as u32;
         println!(

@@ -77,7 +77,7 @@ pub struct EngineOptions {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PayloadVerdict {
-    /// `omission` is [`Omission::classify_block`] over the transactions that the block has room for but omits.
+    /// `omission` is [`Omission::classify_block`] over the transactions that the block has space for but omits.
     Valid {
         omission: Omission,
     },

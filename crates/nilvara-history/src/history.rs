@@ -13,7 +13,7 @@ pub struct Symbol(u32);
 pub struct Symbols(IndexSet<Box<str>, RandomState>);
 
 impl Symbols {
-    pub fn intern(&mut self, text: &str) -> Symbol {
+    pub fn intern_text(&mut self, text: &str) -> Symbol {
         Symbol(self.0.get_index_of(text).unwrap_or_else(|| self.0.insert_full(text.into()).0) as u32)
     }
 

@@ -58,8 +58,8 @@ impl History {
             Record::Header(header) => {
                 let version = header.version;
                 ensure!(version == FORMAT_VERSION, "format version is {version}, expected {FORMAT_VERSION}");
-                self.symbols.intern(&header.genesis_hash);
-                self.symbols.intern(&header.native_asset);
+                self.symbols.intern_text(&header.genesis_hash);
+                self.symbols.intern_text(&header.native_asset);
                 self.header = header;
             }
             Record::OpeningBalance { address, balances } => {
@@ -96,7 +96,7 @@ impl History {
                 self.add_claim(node, time_us, height, hash);
                 let entries = transactions.iter().map(|entry| Ok((self.find_index(entry.id)?, parse_result(entry)?)));
                 let entries = entries.collect::<Result<_>>()?;
-                let (hash, parent_hash) = (self.symbols.intern(hash), self.symbols.intern(parent_hash));
+                let (hash, parent_hash) = (self.symbols.intern_text(hash), self.symbols.intern_text(parent_hash));
                 self.blocks.push(Block { line, height, hash, parent_hash, entries });
             }
             Record::NodeStatus { request, final_height, final_hash, withheld_reason } => {
@@ -121,8 +121,9 @@ impl History {
     }
 
     fn parse_balances(&mut self, address: &str, balances: Balances) -> Result<AccountBalances> {
-        let amounts = balances.iter().map(|(asset, amount)| Ok((self.symbols.intern(asset), parse_amount(amount)?)));
-        Ok(AccountBalances { amounts: amounts.collect::<Result<_>>()?, address: self.symbols.intern(address) })
+        let amounts =
+            balances.iter().map(|(asset, amount)| Ok((self.symbols.intern_text(asset), parse_amount(amount)?)));
+        Ok(AccountBalances { amounts: amounts.collect::<Result<_>>()?, address: self.symbols.intern_text(address) })
     }
 
     fn add_transaction(&mut self, record: TransactionRecord) -> Result<()> {
@@ -134,13 +135,17 @@ impl History {
         let mut transfers = Vec::with_capacity(record.transfers.len());
         for transfer in &record.transfers {
             let [sender, recipient, asset] =
-                [transfer.sender, transfer.recipient, transfer.asset].map(|text| self.symbols.intern(text));
+                [transfer.sender, transfer.recipient, transfer.asset].map(|text| self.symbols.intern_text(text));
             transfers.push(Transfer { sender, recipient, asset, amount: parse_amount(transfer.amount)? });
         }
         let transaction = Transaction {
             signing_time_us: (!is_foreign).then_some(record.time_us),
             first_submission_time_us: u64::MAX,
-            slot: Slot { sender: self.symbols.intern(record.sender), lane: record.lane, sequence: record.sequence },
+            slot: Slot {
+                sender: self.symbols.intern_text(record.sender),
+                lane: record.lane,
+                sequence: record.sequence,
+            },
             expiry_height: record.expiry_height,
             fee: parse_amount(record.fee)?,
             transfers: transfers.into(),
@@ -157,12 +162,19 @@ impl History {
     }
 
     fn add_claim(&mut self, node: usize, time_us: u64, height: u64, hash: &str) {
-        self.claims.push(FinalClaim { line: self.line_count, node, time_us, height, hash: self.symbols.intern(hash) });
+        self.claims.push(FinalClaim {
+            line: self.line_count,
+            node,
+            time_us,
+            height,
+            hash: self.symbols.intern_text(hash),
+        });
     }
 
     fn add_answer(&mut self, request: Request, answer: StatusAnswer, is_submission: bool) -> Result<()> {
         let (line, transaction) = (self.line_count, self.find_index(answer.id)?);
-        let [reason, refusal] = [answer.reason, answer.refusal].map(|text| text.map(|text| self.symbols.intern(text)));
+        let [reason, refusal] =
+            [answer.reason, answer.refusal].map(|text| text.map(|text| self.symbols.intern_text(text)));
         let state = match answer.status {
             "unknown" => State::Unknown(reason),
             "pending" => State::Pending(reason),
@@ -171,7 +183,7 @@ impl History {
                 let position = answer.position.context("an outcome has no `position`")?;
                 self.add_claim(request.node, request.time_us, position.height, position.block_hash);
                 self.risks.push((line, answer.risk));
-                let block_hash = self.symbols.intern(position.block_hash);
+                let block_hash = self.symbols.intern_text(position.block_hash);
                 let position = Position { height: position.height, index: position.index, block_hash };
                 State::Decided(Outcome { result, position })
             }

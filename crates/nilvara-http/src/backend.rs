@@ -45,7 +45,7 @@ pub enum SubmitError {
     InvalidSignature,
     /// The verification queue is full.
     Overloaded,
-    /// The node is too far behind to judge the transaction.
+    /// The node is too far behind to validate the transaction.
     Syncing,
     Admission(AdmissionError),
 }

@@ -258,14 +258,14 @@ impl TestBackend {
         if let Some(result) = self.submit_hook.lock()(transaction) {
             return result;
         }
-        if self.ledger.precheck(transaction).map_err(SubmitError::Admission)? == Admission::Duplicate {
+        if self.ledger.precheck_transaction(transaction).map_err(SubmitError::Admission)? == Admission::Duplicate {
             return Ok(());
         }
         let transactions = std::slice::from_ref(transaction);
         if !verify_transactions(&self.network_id, transactions) {
             return Err(SubmitError::InvalidSignature);
         }
-        let results = self.writers.lock().0.admit(transactions, Origin::Local, Duration::ZERO);
+        let results = self.writers.lock().0.admit_transactions(transactions, Origin::Local, Duration::ZERO);
         results[0].map(drop).map_err(SubmitError::Admission)
     }
 }

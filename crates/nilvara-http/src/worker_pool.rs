@@ -24,7 +24,7 @@ impl WorkerPool {
         Self(sender)
     }
 
-    /// Skips `work` if the caller has gone before its turn.
+    /// Skips `work` if the caller has disconnected before its turn.
     pub async fn run_job<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
         let (sender, receiver) = oneshot::channel();
         let job = move || {

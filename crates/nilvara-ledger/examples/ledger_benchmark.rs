@@ -146,7 +146,8 @@ fn main() {
             let now = Duration::from_secs(height);
             let transactions: Vec<_> =
                 (0..transaction_count).map(|_| create_transaction(&arguments, &mut sequences, &mut rng)).collect();
-            let results = timings.measure_stage("admit", || ledger.admit(&transactions, Origin::Peer, now));
+            let results =
+                timings.measure_stage("admit", || ledger.admit_transactions(&transactions, Origin::Peer, now));
             assert!(results.iter().all(|result| *result == Ok(Admission::Admitted)));
             let selection = Selection::Mempool { arrived_by: now };
             let built = timings
@@ -166,7 +167,7 @@ fn main() {
             tentative_blocks.push_back(tip.hash());
             if tentative_blocks.len() > TENTATIVE_BLOCK_COUNT {
                 let hash = tentative_blocks.pop_front().unwrap();
-                timings.measure_stage("finalize", || drop(ledger.finalize(&hash).unwrap()));
+                timings.measure_stage("finalize", || drop(ledger.finalize_block(&hash).unwrap()));
             }
             if height.is_multiple_of(arguments.blocks.div_ceil(4)) {
                 println!("resident at height {height}: {} MB", read_resident_megabytes());
@@ -180,7 +181,7 @@ fn main() {
         .measure_stage("state root", || ledger.build_payload(tip.hash(), tip.height() + 1, &[], Selection::Given(&[])));
     tip = create_child(&tip, built.unwrap().commitment());
     for hash in tentative_blocks {
-        ledger.finalize(&hash).unwrap();
+        ledger.finalize_block(&hash).unwrap();
     }
     ledger.apply_final(&tip, Payload::default()).unwrap();
     let export = timings.measure_stage("snapshot capture", || ledger.export_snapshot());

@@ -20,7 +20,7 @@ impl Default for AccountHashTable {
 }
 
 impl AccountHashTable {
-    /// Leaves room for an eighth more accounts.
+    /// Leaves space for an eighth more accounts.
     pub fn with_capacity(account_count: usize) -> Self {
         Self { entries: vec![EMPTY_ENTRY; account_count * 9 / 4 + 4], length: 0 }
     }

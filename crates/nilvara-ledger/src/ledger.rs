@@ -113,7 +113,7 @@ impl Ledger {
     }
 
     /// Offers verified transactions to the mempool. Returns one result per transaction.
-    pub fn admit(
+    pub fn admit_transactions(
         &mut self,
         transactions: &[Transaction],
         origin: Origin,
@@ -251,7 +251,7 @@ impl Ledger {
 
     /// Finalizes a validated child of the final block, and discards the blocks that conflict with it. Readers see the
     /// new balances at once and no longer find its transactions pending, so the block should be durable by now.
-    pub fn finalize(&mut self, block: &Hash) -> Result<ExecutedPayload, PayloadError> {
+    pub fn finalize_block(&mut self, block: &Hash) -> Result<ExecutedPayload, PayloadError> {
         let (block, conflicting_blocks) = self.tree.finalize_block(&mut self.state, block)?;
         self.final_manifest = block.manifest;
         self.remove_slots(&block.payload.transactions);
@@ -269,11 +269,11 @@ impl Ledger {
             let tentative = self.execute_block(block, transactions)?;
             self.tree.push_tip(tentative, Duration::ZERO);
         }
-        self.finalize(&block.hash())
+        self.finalize_block(&block.hash())
     }
 
     /// Discards tentative blocks with their descendants. Ignores unknown hashes.
-    pub fn discard(&mut self, blocks: &[Hash]) {
+    pub fn discard_blocks(&mut self, blocks: &[Hash]) {
         for hash in blocks {
             let removed_blocks = self.tree.discard_subtree(&mut self.state, hash);
             self.release_blocks(removed_blocks);

@@ -23,7 +23,7 @@ use crate::{
     tables::{Field, Tables},
 };
 
-/// A sender may hold this multiple of the free bytes: 80% of the mempool alone, while small senders still find room.
+/// A sender may hold this multiple of the free bytes: 80% of the mempool alone, while small senders still find space.
 const SENDER_SHARE_FACTOR: usize = 4;
 /// The multiple for a transaction that precedes a pending one of its lane, which cannot drain without it.
 const GAP_SHARE_FACTOR: usize = 64;
@@ -218,7 +218,7 @@ impl Mempool {
         }
     }
 
-    /// Refuses the clients of busy senders while there is still room for what other nodes have accepted. A refused
+    /// Refuses the clients of busy senders while there is still space for what other nodes have accepted. A refused
     /// gossip transaction would leave a gap, behind which the rest of its lane could not execute.
     pub fn check_congestion(&self, transaction: &Transaction, max_payload_bytes: u64) -> Result<(), AdmissionError> {
         let body = transaction.body();
@@ -232,7 +232,7 @@ impl Mempool {
         if is_throttled { Err(AdmissionError::SenderLimit) } else { Ok(()) }
     }
 
-    /// Checks that there is room for a transaction that is not pending. Returns whether it is executable.
+    /// Checks that there is space for a transaction that is not pending. Returns whether it is executable.
     pub fn check_capacity(&self, transaction: &Transaction, state: SenderState) -> Result<bool, AdmissionError> {
         let (body, new_sender) = (transaction.body(), Sender::default());
         let sender = self.indexes.senders.get(&body.sender).unwrap_or(&new_sender);

@@ -81,12 +81,13 @@ impl LedgerReader {
         self.mempool.read().list_pending_sequences(sender)
     }
 
-    /// Predicts [`Ledger::admit`](crate::Ledger::admit) for a client's transaction, before the cost of verifying its
-    /// signatures. Counts only final funds toward the fee, and refuses a busy sender earlier if the mempool is congested.
+    /// Predicts [`Ledger::admit_transactions`](crate::Ledger::admit_transactions) for a client's transaction, before
+    /// the cost of verifying its signatures. Counts only final funds toward the fee, and refuses a busy sender earlier
+    /// if the mempool is congested.
     ///
     /// Returns [`Admission::Duplicate`] only if a client has already submitted this id here, so that admitting it again
     /// would have no effect.
-    pub fn precheck(&self, transaction: &Transaction) -> Result<Admission, AdmissionError> {
+    pub fn precheck_transaction(&self, transaction: &Transaction) -> Result<Admission, AdmissionError> {
         let (next_sequence, balance) = {
             let tables = self.tables.read();
             let next_sequence = check_includable(&self.genesis, &tables, transaction.body())?;

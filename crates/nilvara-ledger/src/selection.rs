@@ -35,8 +35,9 @@ const MIN_TARGET_BYTES: u64 = 1 << 20;
 
 /// Returns the size up to which an honest leader fills a block that includes `vote_count` votes.
 ///
-/// The votes measure the time since the parent's proposal. So payloads grow while blocks spread quickly, and shrink when
-/// they do not. Otherwise a backlog makes every block too slow to prevent its rivals. See `journal/fault-suite.md`.
+/// The votes measure the time since the parent's proposal. So payloads grow while blocks spread quickly, and shrink
+/// when they do not. Otherwise a backlog makes every block too slow to prevent its rivals. See
+/// `journal/fault-suite.md`.
 pub fn compute_target_bytes(parameters: &Parameters, parent_bytes: u64, vote_count: usize) -> u64 {
     let max_bytes = parameters.max_payload_bytes;
     let steady_vote_count = u64::from(parameters.votes_per_block) * STEADY_VOTE_TENTHS / 10;

@@ -8,8 +8,8 @@ use std::{
 /// The lane and the last sequence of a run.
 type RunEnd = (u16, u64);
 
-/// Maximal runs, as their end and their first sequence. A sender can create one run per transaction without paying a fee,
-/// so no operation may take linear time.
+/// Maximal runs, as their end and their first sequence. A sender can create one run per transaction without paying a
+/// fee, so no operation may take linear time.
 #[derive(Default)]
 pub struct SequenceRuns {
     /// Precedes `other_runs`. A single run needs no allocation.

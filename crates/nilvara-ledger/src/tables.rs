@@ -125,7 +125,7 @@ impl Tables {
         inline_cell.or_else(|| self.overflow_cells.get(&key).copied())
     }
 
-    pub fn find_field(&self, key: &PublicKey, field: Field) -> Option<CellIndex> {
+    fn find_field(&self, key: &PublicKey, field: Field) -> Option<CellIndex> {
         self.find_cell(CellKey { account: self.find_account(key)?, field })
     }
 

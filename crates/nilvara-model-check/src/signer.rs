@@ -210,7 +210,7 @@ fn authorize_statement(
     view: &ModelView,
     weakening: Option<Weakening>,
 ) -> Option<SafetyRules> {
-    if rules.authorize(statement, view).is_ok() {
+    if rules.authorize_statement(statement, view).is_ok() {
         return Some(rules);
     }
     let state = rules.get_state();
@@ -231,7 +231,7 @@ fn authorize_statement(
         _ => return None,
     };
     let mut falsified_rules = build_resumed_rules(falsified_state);
-    falsified_rules.authorize(statement, view).ok()?;
+    falsified_rules.authorize_statement(statement, view).ok()?;
     rules.observe_own_signature(statement);
     Some(if statement.epoch < state.epoch { falsified_rules } else { rules })
 }

@@ -83,8 +83,8 @@ pub struct AddressBook {
 }
 
 impl AddressBook {
-    /// Ignores an address that is invalid or outside `scope`. A full book evicts a random address that is unconfirmed or
-    /// unreachable.
+    /// Ignores an address that is invalid or outside `scope`. A full book evicts a random address that is unconfirmed
+    /// or unreachable.
     pub fn add_address(&mut self, rng: &mut StdRng, address: String, scope: AddressScope) {
         let is_outside_scope = address.parse::<SocketAddr>().is_ok_and(|address| !scope.contains_ip(address.ip()));
         if self.records.contains_key(&address) || is_outside_scope || !is_valid_address(&address) {

@@ -119,14 +119,14 @@ impl BlockRelay {
                 if self.blocks.contains_key(&hash) || self.delivered_blocks.contains(&(hash, compact.signature)) {
                     return;
                 }
-                if let Some(block) = compact.expand(messages, slot) {
+                if let Some(block) = compact.resolve_references(messages, slot) {
                     self.deliver_block(peer, Arc::new(block));
                 } else if self.requests.len() < MAX_REQUESTS / 2 {
                     self.requests.entry(hash).or_default().untried_slots.insert(slot);
                 }
             }
             BlockFrame::CompactCertificate(compact) if self.find_certificate(&compact.statement).is_none() => {
-                match compact.expand(messages, slot) {
+                match compact.resolve_references(messages, slot) {
                     Some(certificate) => self.deliveries.push((peer, ConsensusMessage::Certificate(certificate))),
                     None => context.send_frame(slot, Frame::Block(BlockFrame::GetCertificate(compact.statement))),
                 }

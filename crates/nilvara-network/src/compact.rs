@@ -66,7 +66,7 @@ impl CompactCertificate {
     }
 
     /// Returns `None` if a referenced attestation is missing, or differs from that of the sender in `slot`.
-    pub(crate) fn expand(&self, messages: &Messages, slot: Slot) -> Option<Certificate> {
+    pub(crate) fn resolve_references(&self, messages: &Messages, slot: Slot) -> Option<Certificate> {
         let reference_count = self.referenced_signers.count_ones();
         if reference_count + self.other_signatures.len() > MAX_SIGNERS {
             return None;
@@ -132,7 +132,7 @@ impl CompactBlock {
     }
 
     /// Returns `None` if a reference is missing, or the body does not match the header.
-    pub(crate) fn expand(&self, messages: &Messages, slot: Slot) -> Option<Block> {
+    pub(crate) fn resolve_references(&self, messages: &Messages, slot: Slot) -> Option<Block> {
         let expand_vote = |vote: &CompactVote| match *vote {
             CompactVote::Reference(id) => match messages.cache.get(id)?.item {
                 SmallMessage::Vote { parent, solution } => Some(solution.to_vote(parent)),
@@ -141,7 +141,7 @@ impl CompactBlock {
             CompactVote::Solution(solution) => Some(solution.to_vote(self.header.parent)),
             CompactVote::Full(parent, solution) => Some(solution.to_vote(parent)),
         };
-        let certificates = self.certificates.iter().map(|certificate| certificate.expand(messages, slot));
+        let certificates = self.certificates.iter().map(|certificate| certificate.resolve_references(messages, slot));
         let body = BlockBody {
             votes: self.votes.iter().map(expand_vote).collect::<Option<_>>()?,
             late_votes: self.late_votes.iter().map(expand_vote).collect::<Option<_>>()?,

@@ -1,8 +1,8 @@
 //! The network thread, which connects the protocol to the transport and to the node.
 //!
-//! No packet wakes the thread, and only an urgent command does. It sleeps until the protocol's next poll and then handles
-//! all that has arrived, so the number of wake-ups does not grow with the traffic. Only during a large transfer or a
-//! handshake does it wait on the sockets instead.
+//! No packet wakes the thread, and only an urgent command does. It sleeps until the protocol's next poll and then
+//! handles all that has arrived, so the number of wake-ups does not grow with the traffic. Only during a large transfer
+//! or a handshake does it wait on the sockets instead.
 
 use std::{
     sync::Weak,

@@ -28,7 +28,7 @@ const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
 const MAX_PULLS_PER_PEER: usize = 32_768;
 /// A new child gets the announcements of the items up to this age.
 const RECOVERY_AGE: Duration = Duration::from_secs(2);
-/// The node has judged an item of this age.
+/// The node has validated an item of this age.
 const REDELIVERY_AGE: Duration = Duration::from_secs(3);
 /// A batch is sent as soon as it reaches this size.
 const MAX_BATCH_BYTES: usize = 256 << 10;
@@ -81,7 +81,7 @@ struct Outbox<T> {
 }
 
 impl<T> Outbox<T> {
-    /// Returns a batch for `slot` that has room for `byte_count` more bytes.
+    /// Returns a batch for `slot` that has space for `byte_count` more bytes.
     fn reserve_bytes(&mut self, context: &mut Context, slot: Slot, byte_count: usize) -> &mut Batch<T> {
         if self.batches[slot].1 >= MAX_BATCH_BYTES {
             self.send_batch(context, slot);

@@ -26,7 +26,8 @@ pub enum Event {
         source: PeerId,
         transactions: Vec<Transaction>,
     },
-    /// The transactions of a verified chunk of a fetched payload that were not in the cache. Chunks arrive in any order.
+    /// The transactions of a verified chunk of a fetched payload that were not in the cache. Chunks arrive in any
+    /// order.
     PayloadChunk {
         block: Hash,
         transactions: Vec<Transaction>,
@@ -36,7 +37,7 @@ pub enum Event {
         block: Hash,
         payload: Payload,
     },
-    /// A request to answer with `respond`.
+    /// A request to answer with `send_response`.
     Request {
         peer: PeerId,
         request_id: RequestId,

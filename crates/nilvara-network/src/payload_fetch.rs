@@ -26,7 +26,7 @@ const MAX_WINDOW: usize = 64;
 pub const MAX_SMALL_REQUESTS: usize = 512;
 /// Added to two round trips to give the time after which a request is overdue.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
-/// After this time a request is forgotten, and can be repeated to the same peer.
+/// After this time a request is dropped, and can be repeated to the same peer.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(12);
 /// A small request is repeated to a nearer peer if that saves at least this time.
 const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);

@@ -283,7 +283,7 @@ impl PayloadState {
             }
             (PayloadFrame::Keys { segment_index, keys }, Some(assembly)) => {
                 let Some(segment) = self.segments.get_mut(segment_index as usize) else {
-                    return context.penalize_peer(slot, "a segment_index lies beyond the block's transaction_count");
+                    return context.penalize_peer(slot, "a segment_index exceeds the block's transaction_count");
                 };
                 segment.holders.insert(slot);
                 if segment.keys.is_none() {

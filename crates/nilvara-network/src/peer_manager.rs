@@ -229,7 +229,7 @@ impl PeerManager {
         largest.filter(|&(count, _)| count >= min_count).map(|(_, slot)| self.close_link(context, slot)).is_some()
     }
 
-    /// Makes room for an address that has been unreachable since `failure_time`, or for a newly drawn one.
+    /// Makes space for an address that has been unreachable since `failure_time`, or for a newly drawn one.
     fn free_outbound_slot(&mut self, context: &mut Context, failure_time: Option<Duration>) {
         let evicted = self.outbound_peers.iter().max_by_key(|(_, peer)| {
             let is_substitute = !peer.is_recovered && failure_time.is_some_and(|time| peer.connection_time >= time);

@@ -34,8 +34,8 @@ pub struct NetworkSetup {
 /// is dropped.
 ///
 /// `handle_event` runs on that thread and must not block. It returns `false` if it dropped the event at a full queue.
-/// Dropped `Messages` and `Transactions` are delivered again if they arrive again, and a dropped `PayloadComplete` if the
-/// node repeats `fetch_payload`.
+/// Dropped `Messages` and `Transactions` are delivered again if they arrive again, and a dropped `PayloadComplete` if
+/// the node repeats `fetch_payload`.
 pub fn start(setup: NetworkSetup, handle_event: impl FnMut(Event) -> bool + Send + 'static) -> io::Result<Network> {
     let NetworkSetup { config, network_id, max_payload_bytes, address_file } = setup;
     check_config(&config).map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?;
@@ -75,7 +75,8 @@ pub fn check_config(config: &NetworkConfig) -> Result<(), String> {
     Ok(())
 }
 
-/// A cloneable handle, which needs no async runtime. A method blocks only while 8,192 calls wait for the network thread.
+/// A cloneable handle, which needs no async runtime. A method blocks only while 8,192 calls wait for the network
+/// thread.
 #[derive(Clone)]
 pub struct Network {
     listen_address: SocketAddr,
@@ -86,7 +87,7 @@ pub struct Network {
 
 impl Network {
     /// Gossips a verified message. `source` is the peer that delivered it.
-    pub fn broadcast(&self, message: ConsensusMessage, source: Option<PeerId>) {
+    pub fn broadcast_message(&self, message: ConsensusMessage, source: Option<PeerId>) {
         self.submit_command(Command::Broadcast { message, source });
     }
 
@@ -104,7 +105,7 @@ impl Network {
         self.submit_command(Command::FetchPayload { block, source });
     }
 
-    /// Serves an own or stored block and its payload to peers. Only [`Network::broadcast`] announces the block.
+    /// Serves an own or stored block and its payload to peers. Only [`Network::broadcast_message`] announces the block.
     pub fn publish_payload(&self, block: Arc<Block>, payload: Payload) {
         self.submit_command(Command::PublishPayload { block, payload });
     }
@@ -125,7 +126,7 @@ impl Network {
     }
 
     /// Sends `body` at once, at the lowest priority, and resolves to the response. Any executor can poll the future.
-    pub fn request(
+    pub fn send_request(
         &self,
         peer: PeerId,
         body: Vec<u8>,
@@ -137,12 +138,12 @@ impl Network {
     }
 
     /// Answers an [`Event::Request`]. A `body` above [`MAX_RESPONSE_BYTES`](crate::MAX_RESPONSE_BYTES) is dropped.
-    pub fn respond(&self, peer: PeerId, request_id: RequestId, body: Vec<u8>) {
+    pub fn send_response(&self, peer: PeerId, request_id: RequestId, body: Vec<u8>) {
         self.submit_command(Command::Respond { peer, request_id, body });
     }
 
     /// Counts a violation against `peer`. A few in a short time disconnect it.
-    pub fn penalize(&self, peer: PeerId, reason: impl Into<String>) {
+    pub fn penalize_peer(&self, peer: PeerId, reason: impl Into<String>) {
         self.submit_command(Command::Penalize { peer, reason: reason.into() });
     }
 

@@ -92,7 +92,7 @@ fn messages_and_a_cold_payload_arrive_unchanged() {
         ConsensusMessage::Block(block.clone()),
     ];
     sender.network.publish_payload(block.clone(), payload.clone());
-    expected.iter().for_each(|message| sender.network.broadcast(message.clone(), None));
+    expected.iter().for_each(|message| sender.network.broadcast_message(message.clone(), None));
 
     let mut received = Vec::new();
     receiver.wait_for_event(|event| {
@@ -134,17 +134,17 @@ fn large_transactions_are_gossiped() {
 #[tokio::test]
 async fn requests_resolve_to_a_response_or_an_error() {
     let (server, client, peer) = start_pair();
-    let response = client.network.request(peer, b"blocks".to_vec(), TIMEOUT);
+    let response = client.network.send_request(peer, b"blocks".to_vec(), TIMEOUT);
     let expected: Vec<u8> = (0..MAX_RESPONSE_BYTES).map(|index| (index % 251) as u8).collect();
     server.wait_for_event(|event| {
         let Event::Request { peer, request_id, body } = event else { return None };
         assert_eq!(body, b"blocks");
-        server.network.respond(peer, request_id, expected.clone());
+        server.network.send_response(peer, request_id, expected.clone());
         Some(())
     });
     assert!(response.await == Ok(expected));
 
-    let send_request = |byte_count, timeout| client.network.request(peer, vec![0; byte_count], timeout);
+    let send_request = |byte_count, timeout| client.network.send_request(peer, vec![0; byte_count], timeout);
     assert_eq!(send_request(1, Duration::from_millis(50)).await, Err(RequestError::Timeout));
     assert_eq!(send_request(MAX_REQUEST_BYTES + 1, TIMEOUT).await, Err(RequestError::TooLarge(MAX_REQUEST_BYTES + 1)));
     let response = send_request(1, TIMEOUT);
@@ -155,7 +155,7 @@ async fn requests_resolve_to_a_response_or_an_error() {
 #[test]
 fn repeated_penalties_disconnect_a_peer() {
     let (offender, node, peer) = start_pair();
-    (0..5).for_each(|_| node.network.penalize(peer, "invalid vote"));
+    (0..5).for_each(|_| node.network.penalize_peer(peer, "invalid vote"));
     assert_eq!(node.wait_for_disconnect(), peer);
     offender.wait_for_disconnect();
 }

@@ -88,7 +88,7 @@ fn publish_payload(simulation: &mut Simulation, node_index: usize, transactions:
 }
 
 /// Node 0 proposes a block.
-fn spread_block(simulation: &mut Simulation, transactions: &[Transaction], duration: Duration) -> Trace {
+fn propagate_block(simulation: &mut Simulation, transactions: &[Transaction], duration: Duration) -> Trace {
     let block = publish_payload(simulation, 0, transactions);
     broadcast_message(simulation, 0, ConsensusMessage::Block(block));
     trace_run(simulation, duration)
@@ -300,7 +300,7 @@ fn a_payload_is_rebuilt_from_gossiped_transactions() {
         // Transactions that no payload contains outlast the retention period.
         trace_run(&mut simulation, 60 * SECOND);
         transactions[300] = create_transaction(0, 300, 2);
-        assert!(spread_block(&mut simulation, &transactions, SECOND).has_payload(1, &transactions));
+        assert!(propagate_block(&mut simulation, &transactions, SECOND).has_payload(1, &transactions));
         assert_eq!(count_received_transactions(&simulation), 1000 + download_count);
     }
 }
@@ -345,7 +345,7 @@ fn payloads_spread_although_a_quarter_of_the_nodes_lie_or_withhold() {
             submit_transactions(&mut simulation, 0, &transactions[..gossiped_count]);
             trace_run(&mut simulation, 3 * SECOND);
             simulation.nodes[honest_count..].iter_mut().for_each(|node| node.filter_frame = *filter_frame);
-            let trace = spread_block(&mut simulation, &transactions, 2 * SECOND);
+            let trace = propagate_block(&mut simulation, &transactions, 2 * SECOND);
             let is_complete = (1..honest_count).all(|index| trace.has_payload(index, &transactions));
             assert!(is_complete, "case {case} with {gossiped_count} gossiped transactions");
         }
@@ -383,7 +383,7 @@ fn mutated_frames_cause_no_panic_and_no_wrong_payload() {
         broadcast_message(&mut simulation, 0, ConsensusMessage::Vote(create_vote(1)));
         broadcast_message(&mut simulation, 0, ConsensusMessage::Attestation(attestation));
         broadcast_message(&mut simulation, 0, ConsensusMessage::Block(create_block(2, body.clone(), &[])));
-        samples.extend(spread_block(&mut simulation, &transactions, SECOND).frames);
+        samples.extend(propagate_block(&mut simulation, &transactions, SECOND).frames);
         fuzz_decoder("frame", Format::Binary, &Vec::from_iter(samples.iter().map(encode)), |bytes| {
             let Ok(encoding) = borsh::from_slice::<Frame>(bytes).map(|frame| encode(&frame)) else { return false };
             assert_eq!(encode(&borsh::from_slice::<Frame>(&encoding).unwrap()), encoding);

@@ -134,11 +134,11 @@ impl ConsensusWorker {
                 if let (ConsensusMessage::Vote(vote), Some(_)) = (&message, source) {
                     context.histograms.observe_vote(now, vote);
                 }
-                network.broadcast(message, source);
+                network.broadcast_message(message, source);
             }
             Effect::Send { peer, message } => network.send(peer, message),
             Effect::RequestBlock { hash, peer } => network.request_block(hash, peer),
-            Effect::Penalize { peer, reason } => network.penalize(peer, reason),
+            Effect::Penalize { peer, reason } => network.penalize_peer(peer, reason),
             Effect::BuildPayload(request) => context.send_to_ledger(LedgerTask::BuildPayload(request)),
             Effect::BlockProposed { request_id, block } => {
                 let built = self

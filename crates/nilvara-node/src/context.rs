@@ -43,7 +43,7 @@ pub struct Context {
     pub is_syncing: AtomicBool,
     /// Set until the history contains the configured checkpoint. The node trusts no signer table meanwhile.
     pub lacks_checkpoint: AtomicBool,
-    /// Set for good by conflicting commit certificates.
+    /// Set permanently by conflicting commit certificates.
     pub is_halted: AtomicBool,
 
     pub verifier: VerifierQueue,

@@ -124,7 +124,7 @@ impl LedgerWorker {
                     self.unchecked_blocks.remove(hash);
                     self.context.tentative_blocks.write().remove(hash);
                 }
-                self.ledger.discard(&hashes);
+                self.ledger.discard_blocks(&hashes);
                 self.network.discard_blocks(hashes);
             }
             LedgerTask::Persist { signing_state, blocks, messages } => {
@@ -272,7 +272,7 @@ impl LedgerWorker {
             Submitter::Peer(peer) => (Origin::Peer, Some(peer)),
             Submitter::Client(_) => (Origin::Local, None),
         };
-        let results = self.ledger.admit(&verified, origin, self.get_time());
+        let results = self.ledger.admit_transactions(&verified, origin, self.get_time());
         let admitted: Vec<_> = verified
             .into_iter()
             .zip(&results)
@@ -284,7 +284,7 @@ impl LedgerWorker {
         }
         match submitter {
             Submitter::Peer(peer) if results.len() < transactions.len() => {
-                self.network.penalize(peer, "invalid transaction signature")
+                self.network.penalize_peer(peer, "invalid transaction signature")
             }
             Submitter::Peer(_) => {}
             Submitter::Client(reply) => {

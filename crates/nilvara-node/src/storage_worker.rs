@@ -29,7 +29,7 @@ pub enum StorageTask {
     Stop,
 }
 
-/// Stops signing and finalizing for good, across restarts too.
+/// Stops signing and finalizing permanently, across restarts too.
 pub fn halt_finality(context: &Context, evidence: Box<[Certificate; 2]>) {
     if !context.is_halted.swap(true, Ordering::Relaxed) {
         let [first, second] = [0, 1].map(|index| evidence[index].statement.block);
@@ -99,7 +99,7 @@ impl StorageWorker {
 
     fn release_results(&mut self) {
         if !self.held_messages.is_empty() {
-            self.held_messages.iter().for_each(|message| self.network.broadcast(message.clone(), None));
+            self.held_messages.iter().for_each(|message| self.network.broadcast_message(message.clone(), None));
             let messages = self.held_messages.drain(..).map(|message| (LOCAL_PEER, message)).collect();
             self.context.send_to_consensus(ConsensusTask::Messages(messages));
         }

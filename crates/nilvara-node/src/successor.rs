@@ -22,7 +22,7 @@ const REPORT_VERSION: u8 = 1;
 /// The safety rules refuse every epoch below that of the signing state.
 pub(crate) const RETIRED_EPOCH: u64 = u64::MAX;
 
-/// What one signer knew when it stopped signing for good.
+/// What one signer knew when it stopped signing permanently.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct RetirementReport {
     pub network_id: NetworkId,

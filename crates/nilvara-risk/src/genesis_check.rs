@@ -8,7 +8,7 @@ use crate::{
     MAX_CONFIRMATION_TIME, MIN_VOTE_RISK, MarginRule, SignerSample, compute_signer_risk, estimate_confirmation_time,
 };
 
-pub const MAX_VOTES_PER_BLOCK: u32 = 8_192;
+const MAX_VOTES_PER_BLOCK: u32 = 8_192;
 const MAX_DURATION_MS: u64 = 3_600_000;
 const MAX_CURRENCY_CODE_BYTES: usize = 12;
 const MAX_NAME_BYTES: usize = 128;

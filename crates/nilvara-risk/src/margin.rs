@@ -10,10 +10,10 @@ use crate::{GenesisError, compute_honest_coefficient, compute_rate_ratio, to_sec
 pub const RATE_HEADROOM: f64 = 1.1;
 
 /// `g`: a vote on a rival branch is at most one retarget step above the `vote_work` of the fork's parent.
-pub const MAX_RIVAL_WORK_RATIO: f64 = 9.0 / 8.0;
+const MAX_RIVAL_WORK_RATIO: f64 = 9.0 / 8.0;
 
 /// `G`: the same limit for an honest vote on any branch, which covers three retarget steps.
-pub const MAX_HONEST_WORK_RATIO: f64 = 1.5;
+const MAX_HONEST_WORK_RATIO: f64 = 1.5;
 
 /// The smallest `vote_risk` that a node reports.
 pub const MIN_VOTE_RISK: f64 = 1e-9;

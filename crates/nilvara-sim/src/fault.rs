@@ -24,7 +24,8 @@ pub enum Fault {
     Partition(Vec<Vec<usize>>),
     /// Adds to the delay between any two honest nodes.
     Delay(Duration),
-    /// Adds between half of this time and all of it to each later payload check of an honest node, as CPU overload does.
+    /// Adds between half of this time and all of it to each later payload check of an honest node, as CPU overload
+    /// does.
     PayloadDelay(Duration),
     /// Ends the partition and [`Fault::Delay`].
     Heal,

@@ -59,7 +59,7 @@ pub struct SimulationOptions {
     /// Further vertices of the gossip graph, which only forward messages.
     pub relay_count: u16,
     /// This many honest nodes, from index 0, have no founding weight.
-    pub newcomer_count: usize,
+    pub non_founder_count: usize,
     /// The run ends once every running honest node has this many final blocks.
     pub block_count: u64,
     /// The run also ends at this simulated time.
@@ -92,7 +92,7 @@ impl SimulationOptions {
             parameters: Parameters { initial_vote_work: 1, ..profile.to_parameters() },
             node_count,
             relay_count: 0,
-            newcomer_count: 0,
+            non_founder_count: 0,
             block_count,
             max_duration: Duration::MAX,
             stall_timeout: Duration::from_secs(900),

@@ -153,7 +153,7 @@ impl Workload {
         }
     }
 
-    /// Returns whether `payload` has room for a batch that it omits, and that `mempool` had by `arrived_by`.
+    /// Returns whether `payload` has space for a batch that it omits, and that `mempool` had by `arrived_by`.
     pub fn omits_arrival(&self, payload: &Payload, mempool: &Mempool, arrived_by: Duration) -> bool {
         payload.transaction_count < self.max_transaction_count
             && (0..self.lanes.len()).any(|index| mempool.count_batches(index, arrived_by) > payload.batch_counts[index])

@@ -63,7 +63,7 @@ fn a_seed_replays_exactly() {
 
 #[test]
 fn a_new_miner_becomes_a_signer_and_an_idle_founder_ages_out() {
-    let mut cluster = Cluster::new(SimulationOptions { newcomer_count: 1, ..create_options(4) }).unwrap();
+    let mut cluster = Cluster::new(SimulationOptions { non_founder_count: 1, ..create_options(4) }).unwrap();
     cluster.scale_hash_rate(1, 0.0);
     assert!(!cluster.get_status(0).signing.is_signing);
     cluster.run_for(Duration::from_secs(180));

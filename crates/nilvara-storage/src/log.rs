@@ -142,7 +142,7 @@ impl Log {
         let (&active, sealed) =
             segments.split_last().ok_or_else(|| create_missing_error(bound.first_readable_number))?;
 
-        let scanned = ScannedSegment::scan(&directory, active)?;
+        let scanned = ScannedSegment::from_file(&directory, active)?;
         if scanned.has_successor() {
             return Err(create_missing_error(active.number + 1));
         }
@@ -154,7 +154,7 @@ impl Log {
 
         let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
         for &id in sealed.iter().filter(|id| heights_files.binary_search(id).is_err()) {
-            write_heights_file(&directory, id, &replay_segment(&ScannedSegment::scan(&directory, id)?)?.1)?;
+            write_heights_file(&directory, id, &replay_segment(&ScannedSegment::from_file(&directory, id)?)?.1)?;
         }
         let view = HistoryView { segments, active_entries, installed_height: state.installed_height };
         let history = Arc::new(History::new(directory, view));
@@ -245,7 +245,7 @@ impl Log {
         self.segment.sync_watermark()?;
         write_heights_file(directory, self.segment.id, &sealed_entries)?;
         create_segment(directory, id, records)?;
-        let scanned = ScannedSegment::scan(directory, id)?;
+        let scanned = ScannedSegment::from_file(directory, id)?;
         let (state, entries) = replay_segment(&scanned)?;
         std::mem::replace(&mut self.segment, scanned.into_writer()?).mark_sealed()?;
         self.state = state;

@@ -70,7 +70,7 @@ pub struct ScannedSegment {
 }
 
 impl ScannedSegment {
-    pub fn scan(directory: &Path, id: SegmentId) -> Result<Self> {
+    pub fn from_file(directory: &Path, id: SegmentId) -> Result<Self> {
         let file = RecordFile::open_writable(&id.get_path(directory, LOG_EXTENSION))?;
         let (watermark, slot_index) = read_watermark(&file)?;
         let (mut records, mut group) = (Vec::new(), Vec::new());

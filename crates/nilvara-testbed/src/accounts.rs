@@ -73,7 +73,7 @@ impl AccountSet {
     }
 
     /// Reads a CSV file with one row per account and asset.
-    pub fn import(seed: u64, path: &Path) -> Result<Self> {
+    pub fn import_table(seed: u64, path: &Path) -> Result<Self> {
         let mut importer = Importer::default();
         read_table(path, &["account_index", "broker_index", "asset", "balance"], &[], |row| importer.add_row(row))?;
         ensure!(!importer.accounts.is_empty(), "{}: the file has no account rows", path.display());
@@ -192,7 +192,7 @@ mod tests {
     fn import_rows(rows: &str) -> Result<AccountSet> {
         let file = tempfile::NamedTempFile::new().unwrap();
         fs::write(&file, format!("account_index,broker_index,asset,balance\n{rows}")).unwrap();
-        AccountSet::import(1, file.path())
+        AccountSet::import_table(1, file.path())
     }
 
     #[test]

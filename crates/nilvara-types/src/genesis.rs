@@ -10,7 +10,7 @@ use crate::{
 
 pub const GENESIS_VERSION: u32 = 1;
 const SUCCESSOR_SEPARATOR: &str = " after ";
-/// Leaves room for the separator and a hash in a name of 128 bytes.
+/// Leaves space for the separator and a hash in a name of 128 bytes.
 const MAX_BASE_NAME_BYTES: usize = 57;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

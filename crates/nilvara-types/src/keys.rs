@@ -80,7 +80,8 @@ impl SignatureClaim {
 
 /// Returns whether every claim is valid. Agrees with [`SignatureClaim::is_valid`] on every input.
 ///
-/// Only the portable verifier rejects a batch, so a defect in the vector verifier cannot make a node refuse a valid block.
+/// Only the portable verifier rejects a batch, so a defect in the vector verifier cannot make a node refuse a valid
+/// block.
 pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
     #[cfg(target_arch = "x86_64")]
     if claims.len() >= nilvara_batch_verify::MIN_BATCH_SIZE

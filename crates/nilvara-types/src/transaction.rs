@@ -12,7 +12,7 @@ use crate::{
     hash::Hash, verify_batch,
 };
 
-pub const TRANSACTION_VERSION: u8 = 1;
+const TRANSACTION_VERSION: u8 = 1;
 pub const MAX_OPERATIONS: usize = 256;
 pub const MAX_REFERENCE_BYTES: usize = 140;
 

@@ -1,4 +1,4 @@
-//! Options that every command which talks to nodes shares.
+//! Options that every command which queries nodes shares.
 
 use std::{path::PathBuf, time::Duration};
 

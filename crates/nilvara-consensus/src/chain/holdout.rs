@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_types::{ConsensusMessage, Hash, Statement, Vote};
 
-use super::{Chain, validation::has_late_vote_room};
+use super::{Chain, validation::has_late_vote_capacity};
 use crate::{Effect, Omission, PayloadVerdict, TreeBlock};
 
 /// A block may omit `k` divided by this many overdue votes, so that a few lost messages cause no hold-out.
@@ -30,10 +30,10 @@ impl Chain {
     fn start_holdout(&mut self, now: Duration, hash: Hash) {
         let block = self.tree.get_block(&hash).expect("the tree holds a block that is ready for validation");
         let parent = self.tree.get_parent(block).expect("such a block has a validated parent");
-        let has_room = has_late_vote_room(self.parameters(), block.block().body());
+        let has_capacity = has_late_vote_capacity(self.parameters(), block.block().body());
         let tolerance = self.quorum_size() / OMISSION_TOLERANCE_DIVISOR;
         let vote_omission = Omission::classify_block(self.parameters(), now, |arrived_by| {
-            has_room && self.list_omitted_votes(block, arrived_by).nth(tolerance).is_some()
+            has_capacity && self.list_omitted_votes(block, arrived_by).nth(tolerance).is_some()
         });
         let needs_payload = self.expects_transactions(&parent.hash());
         let omission = if needs_payload { vote_omission.max(block.omission()) } else { vote_omission };

@@ -14,8 +14,8 @@ const MISSING_BLOCK_BYTES: usize = 16 << 10;
 /// Orphans expire after this many requests for their parent.
 const MAX_REQUEST_COUNT: usize = 8;
 
-/// Orphans whose parent is itself an orphan need no request, and expire after this many retry intervals. If they expired
-/// during the fetch of their branch, the node would stay behind by the duration of a fetch.
+/// Orphans whose parent is itself an orphan need no request, and expire after this many retry intervals. If they
+/// expired during the fetch of their branch, the node would stay behind by the duration of a fetch.
 const MAX_POLL_COUNT: usize = 32;
 
 /// The orphans of one missing block.
@@ -91,7 +91,7 @@ impl OrphanPool {
         }
     }
 
-    /// A duplicate only adds `source` to the peers that are asked for the parent.
+    /// A duplicate only adds `source` to the peers that are queried for the parent.
     pub fn insert_block(&mut self, now: Duration, block: Arc<Block>, source: PeerId) {
         let (hash, is_new) = (block.hash(), !self.contains_block(&block.hash()));
         let bytes = if is_new { borsh::object_length(&*block).expect("a block has an encoding") } else { 0 };

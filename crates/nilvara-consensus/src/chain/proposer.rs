@@ -60,7 +60,8 @@ impl Chain {
     }
 
     /// Returns until when the node waits for the payload of a child of `parent` that would have no hold-out, or `None`
-    /// if there is no such child. The timeout runs from the first child's arrival, so further children cannot extend it.
+    /// if there is no such child. The timeout runs from the first child's arrival, so further children cannot extend
+    /// it.
     fn compute_payload_deadline(&self, now: Duration, parent: &TreeBlock) -> Option<Duration> {
         let is_awaited = |child: &TreeBlock| {
             child.validated_at().is_none()

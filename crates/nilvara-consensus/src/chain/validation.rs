@@ -18,7 +18,7 @@ pub(super) fn get_late_vote_limit(parameters: &Parameters) -> usize {
 }
 
 /// Returns whether `body` could hold further late votes. Uncle headers without votes are free, and do not count.
-pub(super) fn has_late_vote_room(parameters: &Parameters, body: &BlockBody) -> bool {
+pub(super) fn has_late_vote_capacity(parameters: &Parameters, body: &BlockBody) -> bool {
     body.late_votes.len() < get_late_vote_limit(parameters)
         && (body.uncle_headers.len() < MAX_UNCLE_COUNT
             || group_by_parent(&body.late_votes).len() < MAX_UNCLE_COUNT * 7 / 8)

@@ -96,7 +96,7 @@ impl Confirmation {
 
     /// Evaluates the rule if it is due, and returns the time by which it must be called again. The queries reflect the
     /// last call.
-    pub fn update(&mut self, now: Duration, tree: &BlockTree) -> Duration {
+    pub fn update_confirmations(&mut self, now: Duration, tree: &BlockTree) -> Duration {
         let certified_blocks = [tree.final_block().hash(), tree.root().hash()];
         if now >= self.deadline
             || certified_blocks != self.certified_blocks

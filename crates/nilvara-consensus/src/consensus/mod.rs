@@ -255,7 +255,7 @@ impl Engine for Consensus {
         self.chain.set_delay_exceeded(self.finality.find_withheld_reason(now) == Some(PendingReason::DelayExceeded));
         let chain_deadline = self.chain.poll_timers(now.monotonic, &self.finality);
         self.chain.drain_effects(effects);
-        let confirmation_deadline = self.confirmation.update(now.monotonic, self.chain.tree());
+        let confirmation_deadline = self.confirmation.update_confirmations(now.monotonic, self.chain.tree());
         // Without the margin, later votes follow the certificates, so their number bounds nothing.
         if !self.sign_without_margin {
             self.confirmation.poll_lowered_risks(effects);

@@ -16,7 +16,8 @@ const MAX_OWN_VOTES: usize = 256;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SigningRecord {
     pub state: SigningState,
-    /// The highest certificate that a signature relied on. Without it, signers that all restart stay locked for good.
+    /// The highest certificate that a signature relied on. Without it, signers that all restart stay locked
+    /// permanently.
     pub certificate: Option<Certificate>,
 }
 

@@ -1,4 +1,4 @@
-//! The safety rules. Every prepare and commit signature passes through [`SafetyRules::authorize`].
+//! The safety rules. Every prepare and commit signature passes through [`SafetyRules::authorize_statement`].
 //!
 //! The rules hold for any delay and any signing policy. `docs/protocol.md` has the proof, and `nilvara-model-check`
 //! explores this module exhaustively.
@@ -150,7 +150,11 @@ impl SafetyRules {
 
     /// Records `statement` as signed if the rules allow it, and returns the block whose certificate that relies on.
     /// The caller makes the state, that certificate and the blocks durable before it sends the signature.
-    pub fn authorize(&mut self, statement: &Statement, view: &impl SafetyView) -> Result<Option<BlockId>, Refusal> {
+    pub fn authorize_statement(
+        &mut self,
+        statement: &Statement,
+        view: &impl SafetyView,
+    ) -> Result<Option<BlockId>, Refusal> {
         if !self.is_resumed() {
             return Err(Refusal::NotResumed);
         }
@@ -254,13 +258,13 @@ mod tests {
             rules.resume_from_stored_state();
             for height in 2..=last_height {
                 let hash = if height == rival_height { RIVAL_HASH } else { Hash::ZERO };
-                rules.authorize(&build_statement(height, hash, Phase::Prepare), &StarView).unwrap();
+                rules.authorize_statement(&build_statement(height, hash, Phase::Prepare), &StarView).unwrap();
             }
             if restarts {
                 rules = SafetyRules::new(Some(rules.get_state()));
                 rules.resume_from_stored_state();
             }
-            let result = rules.authorize(&build_statement(1, Hash::ZERO, Phase::Commit), &StarView);
+            let result = rules.authorize_statement(&build_statement(1, Hash::ZERO, Phase::Commit), &StarView);
             assert_eq!(result, if is_allowed { Ok(Some(CERTIFIED)) } else { Err(Refusal::ConflictingPrepare) });
         }
     }

@@ -75,8 +75,8 @@ impl Finality {
         (rules.is_resumed() && self.own_index.is_some() && !self.is_syncing && !self.is_halted).then_some(rules)
     }
 
-    /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once the tip's height of that moment is
-    /// final. Returns whether the node is stalled. See `journal/tie-break.md`.
+    /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once the tip's height of that moment
+    /// is final. Returns whether the node is stalled. See `journal/tie-break.md`.
     fn update_stall(&mut self, now: Now, chain: &impl ChainView, tip: BlockId) -> bool {
         // A censor with a lead of two blocks outlasts every hold-out. See `journal/censorship.md`.
         let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
@@ -163,7 +163,7 @@ impl Finality {
         let mut messages = Vec::new();
         let mut blocks: Vec<Arc<Block>> = Vec::new();
         for &statement in statements {
-            let Ok(certified_block) = rules.authorize(&statement, &view) else { continue };
+            let Ok(certified_block) = rules.authorize_statement(&statement, &view) else { continue };
             let certificate =
                 self.pool.list_certificates().find(|found| Some((&found.statement).into()) == certified_block);
             self.relied_certificate =

@@ -17,7 +17,7 @@ use crate::{Effect, LOCAL_PEER, Now};
 const MAX_QUEUED_SIGNATURES: usize = 1 << 17;
 /// The limit on one peer's buffered signatures of the next epoch.
 const MAX_DEFERRED_SIGNATURES: usize = MAX_SIGNERS;
-/// Usefulness is judged again after each batch, so at most this many signatures are verified beyond a quorum.
+/// Usefulness is evaluated again after each batch, so at most this many signatures are verified beyond a quorum.
 const BATCH_SIZE: usize = 64;
 /// A signature is accepted up to this many heights above the tip, which bounds a Byzantine signer's message rate.
 pub(super) const MAX_HEIGHTS_ABOVE_TIP: u64 = 32;

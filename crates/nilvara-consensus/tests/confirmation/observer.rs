@@ -100,7 +100,7 @@ impl Observer {
 
     pub fn update_confirmation(&mut self) {
         self.tree.update_fork_choice(&self.root);
-        assert!(self.confirmation.update(self.now, &self.tree) > self.now);
+        assert!(self.confirmation.update_confirmations(self.now, &self.tree) > self.now);
     }
 
     /// Mines `count` blocks and returns the last.

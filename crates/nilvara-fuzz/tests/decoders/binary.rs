@@ -39,7 +39,7 @@ fn mutated_transactions_never_verify_and_execute_without_panic() {
         assert_eq!(is_valid, samples.contains(&transaction));
         // The ledger verifies no signature, so this is what a sender can do with its own key.
         let (mut ledger, transactions) = (create_ledger(genesis.clone(), &samples), [transaction]);
-        ledger.admit(&transactions, Origin::Local, Default::default());
+        ledger.admit_transactions(&transactions, Origin::Local, Default::default());
         let selections = [Selection::Given(&transactions), Selection::Mempool { arrived_by: Default::default() }];
         for selection in selections {
             ledger.build_payload(ledger.final_hash(), 1, &[], selection).unwrap();

@@ -16,7 +16,7 @@ fn find_blocked_nodes(header: &Header, fault: &Fault) -> HashSet<usize> {
     let honest_nodes = header.nodes.iter().filter(|node| node.honest);
     let single_nodes: Vec<_> = honest_nodes.map(|node| vec![node.index]).collect();
     let is_delayed = fault.delay_ms > header.delay_bound_ms;
-    // Above the delay bound no node hears another in time, so each one is a side of its own.
+    // Above the delay bound no message arrives in time, so each node is its own partition.
     let sides = if is_delayed { &single_nodes } else { &fault.sides };
     let is_blocked = |side: &&Vec<usize>| {
         let signers = header.nodes.iter().filter(|node| !node.honest || side.contains(&node.index));

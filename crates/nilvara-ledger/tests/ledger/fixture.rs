@@ -104,7 +104,7 @@ pub struct Chain {
 
 impl Chain {
     pub fn admit_one(&mut self, transaction: &Transaction) -> Result<Admission, AdmissionError> {
-        self.ledger.admit(std::slice::from_ref(transaction), Origin::Local, START)[0]
+        self.ledger.admit_transactions(std::slice::from_ref(transaction), Origin::Local, START)[0]
     }
 
     pub fn propose_on(
@@ -126,7 +126,7 @@ impl Chain {
 
     pub fn finalize_block(&mut self, block: &Block) -> ExecutedPayload {
         self.final_block = block.clone();
-        self.ledger.finalize(&block.hash()).unwrap()
+        self.ledger.finalize_block(&block.hash()).unwrap()
     }
 
     pub fn append_final(&mut self, miners: &[PublicKey], selection: Selection) -> ExecutedPayload {

@@ -24,7 +24,7 @@ fn precheck_and_admission_name_the_cause() {
         (create_variant(14), Err(AdmissionError::TooManyConflicts)),
         (create_variant(10), Ok(Duplicate)),
     ] {
-        assert_eq!(chain.ledger.reader().precheck(&transaction), expected);
+        assert_eq!(chain.ledger.reader().precheck_transaction(&transaction), expected);
         assert_eq!(chain.admit_one(&transaction), expected);
     }
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, [create_variant(10)]);
@@ -34,7 +34,8 @@ fn precheck_and_admission_name_the_cause() {
 #[test]
 fn pending_fees_cannot_exceed_the_balance() {
     let mut chain = Setup::new(&[(0, NATIVE_ASSET, 25)]).create_chain();
-    let results = chain.ledger.admit(&[0, 1, 2].map(|sequence| create_noop(0, sequence)), Origin::Peer, START);
+    let results =
+        chain.ledger.admit_transactions(&[0, 1, 2].map(|sequence| create_noop(0, sequence)), Origin::Peer, START);
     assert_eq!(results, [Ok(Admitted), Ok(Admitted), Err(AdmissionError::CannotPayFee { balance: 25, required: 30 })]);
 }
 
@@ -69,7 +70,7 @@ fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
             let drain = create_transaction(sender, 0, 0, &[create_transfer(50, NATIVE_ASSET, 1_000 - FEE)]);
             let noops = (1..20).map(|sequence| create_noop(sender, sequence));
             let transactions: Vec<_> = (!has_gap).then_some(drain).into_iter().chain(noops).collect();
-            chain.ledger.admit(&transactions, Origin::Peer, START);
+            chain.ledger.admit_transactions(&transactions, Origin::Peer, START);
         }
         assert_eq!(chain.admit_one(&create_noop(0, 1)), Err(AdmissionError::Full));
         assert_eq!([0, 1].map(|sequence| chain.admit_one(&create_noop(0, sequence))), [Ok(Admitted); 2]);
@@ -88,11 +89,11 @@ fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
         (setup.limits.max_bytes, setup.genesis.parameters.max_payload_bytes) = (max_bytes, max_payload_bytes);
         let mut ledger = setup.create_ledger().unwrap();
         let transactions: Vec<_> = (first_sequence..100).map(|sequence| create_noop(0, sequence)).collect();
-        ledger.admit(&transactions, Origin::Peer, START);
-        assert_eq!(ledger.reader().precheck(&create_noop(0, 100)), expected);
-        assert_eq!(ledger.reader().precheck(&create_noop(1, 0)), Ok(Admitted));
-        assert_eq!(ledger.admit(&[create_noop(0, 101)], Origin::Peer, START), [Ok(Admitted)]);
-        assert_eq!(ledger.reader().precheck(&create_noop(0, 100)), Ok(Admitted));
+        ledger.admit_transactions(&transactions, Origin::Peer, START);
+        assert_eq!(ledger.reader().precheck_transaction(&create_noop(0, 100)), expected);
+        assert_eq!(ledger.reader().precheck_transaction(&create_noop(1, 0)), Ok(Admitted));
+        assert_eq!(ledger.admit_transactions(&[create_noop(0, 101)], Origin::Peer, START), [Ok(Admitted)]);
+        assert_eq!(ledger.reader().precheck_transaction(&create_noop(0, 100)), Ok(Admitted));
     }
 }
 
@@ -100,7 +101,7 @@ fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
 fn lane_of_100_000_transactions_arrives_in_reverse_and_settles_in_one_block() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let transactions: Vec<_> = (0..100_000).rev().map(|sequence| create_noop(0, sequence)).collect();
-    assert!(chain.ledger.admit(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
+    assert!(chain.ledger.admit_transactions(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
     assert_eq!(chain.ledger.reader().list_pending_sequences(&derive_key(0)), [(0, 0..=99_999)]);
     assert!(chain.append_final(&[], WHOLE_MEMPOOL).transactions.iter().eq(transactions.iter().rev()));
 }
@@ -112,7 +113,7 @@ fn selection_is_oldest_first_within_the_age_and_size_limits() {
     let mut chain = setup.create_chain();
     let transactions = [create_noop(1, 0), create_noop(0, 0), create_noop(1, 1), create_noop(0, 1)];
     for (batch, seconds) in transactions.chunks(1).zip(0..) {
-        chain.ledger.admit(batch, Origin::Peer, SECOND * seconds);
+        chain.ledger.admit_transactions(batch, Origin::Peer, SECOND * seconds);
     }
     assert_eq!(*chain.propose_block(Selection::Mempool { arrived_by: SECOND }).1.transactions, transactions[..2]);
     assert_eq!(*chain.propose_block(WHOLE_MEMPOOL).1.transactions, transactions[..3]);
@@ -126,7 +127,7 @@ fn payloads_of_a_backlog_grow_after_fast_blocks_and_shrink_after_slow_ones() {
     let (mut leader, mut validator) = (setup.create_chain(), setup.create_chain());
     let transactions: Vec<_> = (0..160_000).map(|index| create_noop(index % 2, (index / 2).into())).collect();
     for chain in [&mut leader, &mut validator] {
-        assert!(chain.ledger.admit(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
+        assert!(chain.ledger.admit_transactions(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
     }
     for (vote_count, expected_count) in [(5, 10_000), (5, 20_000), (4, 40_000), (20, 20_000), (36, 10_000)] {
         let (parent, miners) = (leader.final_block.clone(), vec![derive_key(9); vote_count]);
@@ -147,10 +148,10 @@ fn reorganization_keeps_admitted_transactions_and_drops_the_others() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let reader = chain.ledger.reader();
     let transactions = [0, 1, 2, 3].map(|sequence| create_noop(0, sequence));
-    chain.ledger.admit(&transactions[..1], Origin::Peer, START);
+    chain.ledger.admit_transactions(&transactions[..1], Origin::Peer, START);
     chain.admit_one(&transactions[1]).unwrap();
     let (losing_block, _) = chain.propose_block(Selection::Given(&transactions));
-    assert_eq!(reader.precheck(&transactions[2]), Ok(Admitted));
+    assert_eq!(reader.precheck_transaction(&transactions[2]), Ok(Admitted));
     assert_eq!(chain.admit_one(&transactions[2]), Ok(Duplicate));
     assert_eq!(reader.find_pending(transactions[3].id()).unwrap().blocks, [(1, losing_block.hash())]);
     assert_eq!(chain.ledger.list_local_waiting(SECOND, 10), []);
@@ -175,7 +176,7 @@ fn selection_takes_the_transactions_of_a_rival_block_without_requiring_them() {
 fn rival_that_one_branch_has_superseded_still_counts_on_another() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let transactions = [0, 1].map(|sequence| create_noop(0, sequence));
-    chain.ledger.admit(&transactions, Origin::Peer, SECOND);
+    chain.ledger.admit_transactions(&transactions, Origin::Peer, SECOND);
     // Each sibling supersedes the other.
     for sibling in [1, 2].map(|miner| {
         let parent = chain.final_block.clone();
@@ -193,8 +194,12 @@ fn eviction_removes_only_old_transactions_that_cannot_execute() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let timeout = MempoolLimits::default().stale_timeout;
     let slots = [(0, 0), (0, 1), (0, 3), (0, u64::MAX), (1, 0), (1, 1)];
-    chain.ledger.admit(&slots.map(|(sender, sequence)| create_noop(sender, sequence)), Origin::Local, START);
-    chain.ledger.admit(&[create_noop(0, 4)], Origin::Local, SECOND);
+    chain.ledger.admit_transactions(
+        &slots.map(|(sender, sequence)| create_noop(sender, sequence)),
+        Origin::Local,
+        START,
+    );
+    chain.ledger.admit_transactions(&[create_noop(0, 4)], Origin::Local, SECOND);
     chain.settle_all(&[create_transaction(1, 9, 0, &[create_transfer(2, NATIVE_ASSET, 1_000_000 - FEE)])]);
     assert_eq!(chain.ledger.evict_stale(timeout - SECOND), 0);
     assert_eq!(chain.ledger.evict_stale(timeout), 4);
@@ -207,7 +212,7 @@ fn eviction_removes_only_old_transactions_that_cannot_execute() {
 fn omission_requires_an_old_executable_transaction() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let transactions = [create_noop(0, 0), create_noop(0, 1), create_noop(0, 3)];
-    chain.ledger.admit(&transactions, Origin::Peer, SECOND);
+    chain.ledger.admit_transactions(&transactions, Origin::Peer, SECOND);
     let conflict = [create_noop(0, 0), create_transaction(0, 0, 1, &[create_transfer(1, USD, 1)])];
     let temporary_drain = [
         create_transaction(0, 1, 0, &[create_transfer(1, NATIVE_ASSET, 1_000_000 - FEE)]),

@@ -168,7 +168,7 @@ impl Simulation {
         let Some(&child) = children.choose(&mut self.rng) else { return };
         let ModelBlock { block, payload, .. } = child;
         assert_eq!(self.leader.finalize_block(block), *payload);
-        assert_eq!(self.validator.finalize(&block.hash()).unwrap(), *payload);
+        assert_eq!(self.validator.finalize_block(&block.hash()).unwrap(), *payload);
         assert_eq!(self.follower.apply_final(block, payload.transactions.clone()).unwrap(), *payload);
         if block.height().is_multiple_of(SNAPSHOT_INTERVAL) {
             self.follower.install_snapshot(self.leader.copy_snapshot()).unwrap();
@@ -179,8 +179,8 @@ impl Simulation {
     fn discard_block(&mut self) {
         if self.blocks.len() > 1 {
             let hashes = [self.blocks.remove(self.rng.random_range(1..self.blocks.len())).block.hash()];
-            self.leader.ledger.discard(&hashes);
-            self.validator.discard(&hashes);
+            self.leader.ledger.discard_blocks(&hashes);
+            self.validator.discard_blocks(&hashes);
         }
     }
 

@@ -49,7 +49,7 @@ fn installation_keeps_readers_and_unconsumed_transactions() {
     let outdated = source.copy_snapshot();
     advance_to_snapshot(&mut source);
     let reader = lagging.ledger.reader();
-    lagging.ledger.admit(&[create_noop(0, 0), create_noop(1, 0)], Origin::Local, START);
+    lagging.ledger.admit_transactions(&[create_noop(0, 0), create_noop(1, 0)], Origin::Local, START);
     lagging.propose_block(WHOLE_MEMPOOL);
 
     let manifest = source.ledger.export_snapshot().manifest().clone();

@@ -139,7 +139,7 @@ impl Transport {
         self.endpoints.values().any(|endpoint| endpoint.can_read() || endpoint.can_write())
     }
 
-    /// Returns whether a link waits for room in a socket, or a recent handshake for its next message.
+    /// Returns whether a link waits for space in a socket, or a recent handshake for its next message.
     pub fn needs_readiness(&self, now: Duration) -> bool {
         self.endpoints.values().any(|endpoint| match endpoint.peer {
             Some(_) => !endpoint.connection.is_writable,

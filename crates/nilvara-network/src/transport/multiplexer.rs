@@ -1,7 +1,7 @@
 //! Splits the frames of several streams into records, by priority, and joins them again.
 //!
-//! A record is a stream index followed by the next bytes of that stream. A stream is a sequence of frames, each preceded
-//! by its length as a little-endian `u32`.
+//! A record is a stream index followed by the next bytes of that stream. A stream is a sequence of frames, each
+//! preceded by its length as a little-endian `u32`.
 
 use std::io;
 

@@ -1,6 +1,7 @@
 //! A seeded simulation of many [`Protocol`] instances, each with a minimal node that relays whatever it receives.
 //!
-//! It models four regions, a 1 Gbit/s uplink per node and TCP slow start. It does not model loss, downlinks or CPU time.
+//! It models four regions, a 1 Gbit/s uplink per node and TCP slow start. It does not model loss, downlinks or CPU
+//! time.
 
 use std::{
     collections::{BTreeMap, VecDeque},

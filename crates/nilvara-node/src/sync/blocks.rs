@@ -10,11 +10,11 @@ use nilvara_types::{
 
 use super::{
     peers::{FetchError, HEDGE_DELAY, PeerSet, Transport, require_valid},
-    protocol::{BlockPiece, PIECE_BYTES, PROOF_HEIGHT_COUNT, PeerStatus, Request},
+    protocol::{BLOCK_CHUNK_BYTES, BlockChunk, PROOF_HEIGHT_COUNT, PeerStatus, Request},
 };
 
 pub const MAX_CONCURRENT_FETCHES: usize = 8;
-/// Room for a block's votes, certificates and rejections, beyond its payload.
+/// Space for a block's votes, certificates and rejections, beyond its payload.
 const MAX_BLOCK_OVERHEAD_BYTES: u64 = 16 << 20;
 /// Keeps a large block from being downloaded twice while it arrives at 2 MB/s or more.
 const HEDGE_DELAY_PER_TRANSACTION: Duration = Duration::from_micros(100);
@@ -144,19 +144,19 @@ async fn fetch_block(
     let mut bytes = Vec::new();
     loop {
         let offset = bytes.len() as u64;
-        let piece: BlockPiece =
-            transport.fetch_value(peer, Request::BlockPiece { height: header.height, offset }).await?;
+        let chunk: BlockChunk =
+            transport.fetch_value(peer, Request::BlockChunk { height: header.height, offset }).await?;
         require_valid(
-            piece.total_length <= max_payload_bytes.saturating_add(MAX_BLOCK_OVERHEAD_BYTES),
+            chunk.total_length <= max_payload_bytes.saturating_add(MAX_BLOCK_OVERHEAD_BYTES),
             "the block is too large",
         )?;
-        let remaining_length = piece.total_length.saturating_sub(offset);
+        let remaining_length = chunk.total_length.saturating_sub(offset);
         require_valid(
-            piece.bytes.len() as u64 == remaining_length.min(PIECE_BYTES),
-            "a block piece has the wrong length",
+            chunk.bytes.len() as u64 == remaining_length.min(BLOCK_CHUNK_BYTES),
+            "a block chunk has the wrong length",
         )?;
-        bytes.extend_from_slice(&piece.bytes);
-        if remaining_length <= PIECE_BYTES {
+        bytes.extend_from_slice(&chunk.bytes);
+        if remaining_length <= BLOCK_CHUNK_BYTES {
             let header = header.clone();
             return tokio::task::spawn_blocking(move || decode_block(&bytes, &header))
                 .await

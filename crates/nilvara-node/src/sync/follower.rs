@@ -124,9 +124,9 @@ impl<'a> Follower<'a> {
             self.replay_ranges(&peers).await?;
         }
         // A false claim also counts as a failed replay, so the count alone must not cost the node its history.
-        let is_stuck =
+        let is_stalled =
             self.failed_replay_count >= MAX_FAILED_REPLAYS && context.store.get_final_height() == first_height;
-        if needs_snapshot || is_stuck {
+        if needs_snapshot || is_stalled {
             self.install_snapshot(&peers).await?;
             self.replay_ranges(&self.query_peers(usize::MAX).await).await?;
         }

@@ -1,6 +1,6 @@
 //! Catch-up on final history, by replay or from a certified snapshot.
 //!
-//! Every byte is checked against a commit certificate before it is stored, so a peer that lies or stalls costs only
+//! Every byte is checked against a commit certificate before it is stored, so a malicious or stalled peer costs only
 //! time. The engine fetches tentative blocks by itself.
 
 mod blocks;

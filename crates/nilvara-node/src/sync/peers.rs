@@ -58,11 +58,11 @@ impl Transport for Network {
             Request::Proof { .. } => PROOF_TIMEOUT,
             _ => REQUEST_TIMEOUT,
         };
-        self.request(peer, encode(&request), timeout).await.ok()
+        Network::send_request(self, peer, encode(&request), timeout).await.ok()
     }
 
     fn penalize_peer(&self, peer: PeerId, reason: String) {
-        self.penalize(peer, reason);
+        Network::penalize_peer(self, peer, reason);
     }
 }
 
@@ -74,7 +74,7 @@ struct Source {
     expected_duration: Duration,
 }
 
-/// The peers of one catch-up round. A peer that sends invalid data is not asked again in that round.
+/// The peers of one catch-up round. A peer that sends invalid data is not queried again in that round.
 pub struct PeerSet<'a, T> {
     pub transport: &'a T,
     sources: Mutex<Vec<Source>>,
@@ -95,7 +95,7 @@ impl<'a, T: Transport> PeerSet<'a, T> {
     }
 
     /// Runs `fetch` on one peer after another until it succeeds: by descending priority, and then by expected duration.
-    /// A peer whose priority is `None` is not asked.
+    /// A peer whose priority is `None` is not queried.
     ///
     /// After `hedge_delay`, and then at doubling intervals, a further attempt starts beside the unfinished ones.
     pub async fn fetch_from_any<Value, Priority: Ord>(

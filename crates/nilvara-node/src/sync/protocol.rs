@@ -4,8 +4,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The limit on the bytes of one [`BlockPiece`].
-pub const PIECE_BYTES: u64 = 2 << 20;
+/// The limit on the bytes of one [`BlockChunk`].
+pub const BLOCK_CHUNK_BYTES: u64 = 2 << 20;
 /// The number of heights that a proof covers, unless the chain or the epoch ends earlier.
 pub const PROOF_HEIGHT_COUNT: u64 = 128;
 
@@ -15,8 +15,8 @@ pub enum Request {
     Status,
     /// Answered by a `FinalityProof` whose first header is at `height`.
     Proof { height: u64 },
-    /// Answered by a [`BlockPiece`] of the encoded `ExecutedBlock`.
-    BlockPiece { height: u64, offset: u64 },
+    /// Answered by a [`BlockChunk`] of the encoded `ExecutedBlock`.
+    BlockChunk { height: u64, offset: u64 },
     /// Answered by the `EpochProof` that closes `epoch`.
     EpochProof { epoch: u64 },
     /// Answered by a `SnapshotMetadata`.
@@ -36,7 +36,7 @@ pub struct PeerStatus {
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct BlockPiece {
+pub struct BlockChunk {
     pub total_length: u64,
     pub bytes: Vec<u8>,
 }

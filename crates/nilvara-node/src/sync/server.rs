@@ -8,7 +8,7 @@ use nilvara_storage::{Lookup, Result, StoreReader};
 use nilvara_types::{FinalityProof, PeerId, encode};
 use tokio::sync::mpsc;
 
-use super::protocol::{BlockPiece, PIECE_BYTES, PROOF_HEIGHT_COUNT, PeerStatus, Request};
+use super::protocol::{BLOCK_CHUNK_BYTES, BlockChunk, PROOF_HEIGHT_COUNT, PeerStatus, Request};
 use crate::context::Context;
 
 const MAX_CONCURRENT_READS: usize = 2;
@@ -52,10 +52,10 @@ pub async fn serve_requests(context: Arc<Context>, network: Network, mut request
         let (context, network) = (context.clone(), network.clone());
         let task = tokio::task::spawn_blocking(move || {
             let Ok(request) = borsh::from_slice(&body) else {
-                return network.penalize(*peer, "malformed sync request");
+                return network.penalize_peer(*peer, "malformed sync request");
             };
             match answer_request(&context.store, context.genesis.parameters.epoch_length, request) {
-                Ok(response) => network.respond(*peer, request_id, response),
+                Ok(response) => network.send_response(*peer, request_id, response),
                 Err(error) => tracing::warn!(?request, %error, "cannot answer a sync request"),
             }
         });
@@ -74,10 +74,10 @@ pub fn answer_request(store: &StoreReader, epoch_length: u64, request: Request) 
             snapshot_height: store.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()),
         })),
         Request::Proof { height } => encode(&read_range_proof(store, epoch_length, height)?),
-        Request::BlockPiece { height, offset } => {
+        Request::BlockChunk { height, offset } => {
             let total_length = store.read_summary(height)?.into_option().and_then(|summary| summary.encoded_length);
-            let bytes = store.read_block_bytes(height, offset..offset.saturating_add(PIECE_BYTES))?.into_option();
-            encode(&total_length.zip(bytes).map(|(total_length, bytes)| BlockPiece { total_length, bytes }))
+            let bytes = store.read_block_bytes(height, offset..offset.saturating_add(BLOCK_CHUNK_BYTES))?.into_option();
+            encode(&total_length.zip(bytes).map(|(total_length, bytes)| BlockChunk { total_length, bytes }))
         }
         Request::EpochProof { epoch } => encode(&store.read_epoch_proof(epoch)?),
         Request::Snapshot { height } => {

@@ -1,4 +1,4 @@
-//! Sync against peers that serve a real store, some of which lie or stall.
+//! Sync against peers that serve a real store, some of which send invalid data or stall.
 
 use std::{cell::RefCell, sync::Arc, time::Duration};
 
@@ -107,7 +107,7 @@ fn build_history(final_height: u64) -> Fixture {
     Fixture { genesis, store: store.create_reader(), blocks, _directory: directory }
 }
 
-/// The faulty peer answers status requests first, so it is asked first.
+/// The faulty peer answers status requests first, so it is queried first.
 struct ScriptedPeers<'a> {
     store: &'a StoreReader,
     faulty_request: Request,
@@ -159,7 +159,7 @@ async fn replay_survives_any_altered_byte_or_timeout() {
     let fixture = create_fixture();
     let checkpoint = Checkpoint::from_genesis(&fixture.genesis);
     let requests =
-        [Request::Proof { height: 1 }, Request::EpochProof { epoch: 0 }, Request::BlockPiece { height: 3, offset: 0 }];
+        [Request::Proof { height: 1 }, Request::EpochProof { epoch: 0 }, Request::BlockChunk { height: 3, offset: 0 }];
     check_every_fault(&fixture, &requests, async |peers| {
         let range = CertifiedRange::fetch_from(peers, &checkpoint, 1).await.unwrap();
         let blocks: Vec<_> = range.stream_blocks(peers, 1 << 20).collect().await;
@@ -187,7 +187,8 @@ async fn snapshot_download_survives_any_altered_byte_or_timeout() {
     .await;
 }
 
-/// The faulty peer claims `claimed_height` at once, and answers other requests from `faulty_store` after `faulty_delay`.
+/// The faulty peer claims `claimed_height` at once, and answers other requests from `faulty_store` after
+/// `faulty_delay`.
 struct MisleadingPeers<'a> {
     honest_store: &'a StoreReader,
     faulty_store: &'a StoreReader,
@@ -286,7 +287,7 @@ fn requests_outside_the_history_are_answered_with_none() {
     for height in [0, SNAPSHOT_HEIGHT + 1, u64::MAX] {
         let requests = [
             Request::Proof { height },
-            Request::BlockPiece { height, offset: u64::MAX },
+            Request::BlockChunk { height, offset: u64::MAX },
             Request::EpochProof { epoch: height.max(1) },
             Request::Snapshot { height },
             Request::SnapshotChunk { height: SNAPSHOT_HEIGHT, index: u32::MAX },
@@ -303,7 +304,7 @@ fn every_decodable_request_gets_a_response() {
     let samples = [
         Request::Status,
         Request::Proof { height: 1 },
-        Request::BlockPiece { height: 1, offset: 9 },
+        Request::BlockChunk { height: 1, offset: 9 },
         Request::EpochProof { epoch: 0 },
         Request::Snapshot { height: SNAPSHOT_HEIGHT },
         Request::SnapshotChunk { height: SNAPSHOT_HEIGHT, index: 1 },

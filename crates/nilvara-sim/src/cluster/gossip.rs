@@ -12,7 +12,7 @@ use rand::RngExt;
 use super::Cluster;
 use crate::{DelayMode, Delivery};
 
-/// A node that relays a directly sent message later than this is not heard.
+/// A node that relays a directly sent message later than this is ignored.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(90);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

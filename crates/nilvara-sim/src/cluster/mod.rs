@@ -106,7 +106,7 @@ impl Cluster {
             backup: Disk::new(),
             process: None,
         }));
-        let founders = nodes.iter().enumerate().skip(options.newcomer_count);
+        let founders = nodes.iter().enumerate().skip(options.non_founder_count);
         let founders = founders.map(|(index, node)| Signer {
             key: node.key,
             weight: (TOTAL_FOUNDING_WEIGHT * get_share(index)).ceil() as u64,

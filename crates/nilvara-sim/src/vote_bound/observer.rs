@@ -25,7 +25,7 @@ impl Observer {
         let tree = BlockTree::new(Arc::new(genesis), Duration::ZERO);
         let mut confirmation = Confirmation::new(parameters, Duration::ZERO);
         for index in 0..IDLE_UPDATE_COUNT {
-            confirmation.update(IDLE_TIME * index / IDLE_UPDATE_COUNT, &tree);
+            confirmation.update_confirmations(IDLE_TIME * index / IDLE_UPDATE_COUNT, &tree);
         }
         Self { tree, confirmation, deadline: IDLE_TIME }
     }
@@ -56,7 +56,7 @@ impl Observer {
     pub fn find_confirmation(&mut self, seconds: f64) -> Option<f64> {
         while self.deadline < to_time(seconds) {
             let now = self.deadline;
-            self.deadline = self.confirmation.update(now, &self.tree);
+            self.deadline = self.confirmation.update_confirmations(now, &self.tree);
             if self.confirmation.get_confirmed_tip() != self.get_root() {
                 return Some((now - IDLE_TIME).as_secs_f64());
             }

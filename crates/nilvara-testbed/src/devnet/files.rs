@@ -27,7 +27,7 @@ fn derive_node_key(options: &DevnetOptions, index: usize) -> SecretKey {
 pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Result<Genesis> {
     let parameters = options.build_parameters()?;
     let accounts = match &options.accounts_file {
-        Some(path) => AccountSet::import(options.seed, path)?,
+        Some(path) => AccountSet::import_table(options.seed, path)?,
         None => AccountSet::generate(options.seed, options.account_count)?,
     };
     let founders = (0..options.node_count).map(|index| Signer {

@@ -52,8 +52,8 @@ pub struct DevnetOptions {
     #[arg(long = "regions", value_name = "N", num_args = 0..=1, default_missing_value = "4")]
     pub region_count: Option<usize>,
     /// Connects the nodes directly. `fault` and --regions then do not work.
-    // Saves the proxy's CPU time and sockets. Off because faults need the proxy. Turn it on to measure throughput on one
-    // machine. See `journal/testbed.md`.
+    // Saves the proxy's CPU time and sockets. Off because faults need the proxy. Turn it on to measure throughput on
+    // one machine. See `journal/testbed.md`.
     #[arg(long)]
     pub no_proxy: bool,
     /// Spreads the nodes over these comma-separated machines, listening on all interfaces. Without --host-index, only

@@ -23,7 +23,7 @@ impl Distribution {
         self.microseconds.record_n(latency.as_micros() as u64, count).expect("the histogram resizes itself");
     }
 
-    pub fn count_samples(&self) -> u64 {
+    fn count_samples(&self) -> u64 {
         self.microseconds.len()
     }
 
@@ -33,7 +33,7 @@ impl Distribution {
         (1.0..=sample_count).contains(&rank).then(get_seconds)
     }
 
-    pub fn summarize_latency(&self) -> Latency {
+    fn summarize_latency(&self) -> Latency {
         let [p50_seconds, p99_seconds, max_seconds] =
             [0.5, 0.99, 1.0].map(|quantile| self.get_quantile_seconds(quantile));
         Latency { p50_seconds, p99_seconds, max_seconds }

@@ -42,7 +42,7 @@ class EventFollower:
     def receive_event(self, timeout: float = math.inf) -> Event:
         """Raises `TimeoutError` at the first message or connection failure after `timeout` seconds, losing no event.
 
-        Raises `RequestError` only if every node refuses for good, as when none stores the history at the cursor.
+        Raises `RequestError` only if every node refuses permanently, as when none stores the history at the cursor.
         """
         deadline, refusing_nodes = time.monotonic() + timeout, set[Node]()
         while True:
