@@ -151,22 +151,28 @@ impl OrphanPool {
         let due = self.by_parent.iter().filter(|(_, orphans)| orphans.next_request_at <= now);
         let mut due_hashes: Vec<Hash> = due.map(|(hash, _)| *hash).collect();
         due_hashes.sort_unstable();
+        let mut senders = Vec::from_iter(self.bytes_by_peer.iter().filter(|entry| *entry.1 > 0).map(|entry| *entry.0));
+        senders.sort_unstable();
         let mut requests = Vec::new();
         for hash in due_hashes {
             let is_branch = self.by_parent[&hash].blocks.iter().any(|(child, _)| {
                 self.by_parent.get(&child.hash()).is_some_and(|descendants| !descendants.blocks.is_empty())
             });
             let orphans = self.by_parent.get_mut(&hash).expect("the hash is a key");
-            if orphans.request_count == MAX_REQUEST_COUNT || orphans.poll_count == MAX_POLL_COUNT {
+            let is_parent_held = self.block_hashes.contains(&hash);
+            if orphans.request_count == MAX_REQUEST_COUNT || (is_parent_held && orphans.poll_count >= MAX_POLL_COUNT) {
                 self.remove_orphans(&hash);
                 continue;
             }
-            let peer = orphans.charges[orphans.request_count % orphans.charges.len()].0;
             orphans.poll_count += 1;
             orphans.next_request_at = now + self.retry_interval;
-            if !self.block_hashes.contains(&hash) {
+            if !is_parent_held {
+                // A source may withhold the branch. Peers that send other orphans probably have it too.
+                let mut peers: Vec<PeerId> = orphans.charges.iter().map(|(peer, _)| *peer).collect();
+                let is_source = |peer: &PeerId| orphans.charges.iter().any(|charge| charge.0 == *peer);
+                peers.extend(senders.iter().filter(|peer| is_branch && !is_source(peer)));
+                requests.push(DueRequest { hash, peer: peers[orphans.request_count % peers.len()], is_branch });
                 orphans.request_count += 1;
-                requests.push(DueRequest { hash, peer, is_branch });
             }
         }
         let request_times = self.by_parent.values().map(|orphans| orphans.next_request_at);

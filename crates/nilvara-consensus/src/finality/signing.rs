@@ -1,6 +1,6 @@
 //! When to sign. This policy decides liveness, latency and the vote bound; [`SafetyRules`] alone decides safety.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use nilvara_types::{
     Attestation, Block, ConsensusMessage, Heartbeat, Phase, Signature, Statement, TieBreak, is_quorum,
@@ -140,7 +140,15 @@ impl Finality {
             .map(|block| self.build_statement(block, Phase::Commit));
         let mut statements: Vec<_> =
             prepares.chain(commits).filter(|statement| !self.pool.is_certified(statement)).collect();
-        // The sort is stable, so within one height the block that over a third has prepared wins.
+        // Preparing a rival below an own prepare would help certify a root that this signer cannot commit. Within one
+        // height, the block that over a third has prepared comes first and wins.
+        let view = EpochView { epoch: self.checkpoint.epoch, chain, pool: &self.pool };
+        let is_prepare = |statement: &&Statement| statement.phase == Phase::Prepare;
+        let allowed =
+            statements.iter().filter(is_prepare).filter(|statement| { rules }.authorize(statement, &view).is_ok());
+        if let Some(highest) = allowed.map(BlockId::from).min_by_key(|block| Reverse(block.height)) {
+            statements.retain(|statement| !is_prepare(&statement) || is_descendant(chain, highest, statement.into()));
+        }
         statements.sort_by_key(|statement| statement.height);
         self.sign_statements(rules, &statements, chain, effects);
     }

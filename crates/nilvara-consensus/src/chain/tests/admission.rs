@@ -222,3 +222,14 @@ fn descendants_of_an_orphan_outlast_a_slow_branch_fetch() {
     blocks[..2].iter().for_each(|block| drop(fixture.receive_block(block)));
     assert_eq!(fixture.get_tip(), blocks[3]);
 }
+
+#[test]
+fn a_branch_that_its_source_withholds_is_requested_from_the_senders_of_other_orphans() {
+    let (mut source, mut fixture) = (Fixture::new(), Fixture::new());
+    let blocks = source.extend_tip(3);
+    blocks[1..].iter().for_each(|block| drop(fixture.receive_block(block)));
+    fixture.chain.handle_vote(fixture.now, source.mine_votes(&blocks[2], OTHER, 1)[0], Some(PeerId(2)));
+    for expected_peer in [PEER, PeerId(2)] {
+        assert!(matches!(fixture.advance_clock(1_000)[..], [Effect::Send { peer, .. }] if peer == expected_peer));
+    }
+}
