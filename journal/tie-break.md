@@ -56,3 +56,28 @@ instead would close that gap, but the attacker could then prolong a stall with i
 
 On 24 new seeds (`--seed 100 --seeds 24`, 12,083 blocks) the longest `bounce` stall was 60 s and p99 was 56 s, with no
 conflict. 109 of 12,120 confirmations were reverted; that count does not separate certificates from votes as the cause.
+
+## A second failure: signers disagree on the stall
+
+Stronger attackers brought long stalls back: `bounce` with three names per turn, and `equivocate` with one block per
+peer. Traces of the longest stalls showed two causes.
+
+- The stall depended on local confirmations and on rule A, so one signer could be stalled alone. It prepared far ahead,
+  and with a silent attacker the other seven had no quorum.
+- `fork_height` forbade the commit of a root once a signer had prepared two different descendants of it, although rule C2
+  allows that. Each further tie-break round therefore undid the previous one.
+
+Now the stall starts 12 s after the last final block, which all nodes see within `Δ`, and lasts until finality has caught
+up, so every height is a new attempt. That replaces rule A and the first decision above. It needs the exact form of C2,
+so a signer remembers its last eight abandoned branches. The two changes were not measured separately. All eleven large
+model checks were run again, without a conflict.
+
+| Longest stall; 9 nodes, chosen delays | Before | After |
+|---|---|---|
+| `bounce`, 3 × 900 s | 69 s | 37 s |
+| `equivocate`, 900 s | 71 s | 35 s |
+| `bounce` with a 60 s partition every 220 s, outside the partitions | 83 s | 36 s |
+
+Not solved: when every message takes 2 s, a height takes 5 to 7 s, and recovery from a partition is a sequence of
+about five such steps. Each silent turn of the attacker adds one, so some recoveries exceed 60 s. A second drawn signer
+per height might shorten that tail, and was not tried.
