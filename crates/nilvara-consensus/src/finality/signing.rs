@@ -144,8 +144,10 @@ impl Finality {
         // height, the block that over a third has prepared comes first and wins.
         let view = EpochView { epoch: self.checkpoint.epoch, chain, pool: &self.pool };
         let is_prepare = |statement: &&Statement| statement.phase == Phase::Prepare;
-        let allowed =
-            statements.iter().filter(is_prepare).filter(|statement| { rules }.authorize(statement, &view).is_ok());
+        let allowed = statements
+            .iter()
+            .filter(is_prepare)
+            .filter(|statement| { rules }.authorize_statement(statement, &view).is_ok());
         if let Some(highest) = allowed.map(BlockId::from).min_by_key(|block| Reverse(block.height)) {
             statements.retain(|statement| !is_prepare(&statement) || is_descendant(chain, highest, statement.into()));
         }
