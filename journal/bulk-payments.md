@@ -51,7 +51,13 @@ These rules come from the known behavior of spreadsheets, and were not tested ag
 The first version scanned the account's whole history, which also recognized rows paid with `nilvara transfer`. Its time
 grew with all traffic of the account, and it could not work on a node that joined from a snapshot. The proof needs only
 the rows' lanes, which the store indexes, so `GET /v1/accounts/{address}/lanes/{lane}` now serves those.
-`journal/client-timing.md` has the figures. The full scan remains behind `--match-all-transfers`.
+`journal/client-timing.md` has the figures.
+
+That left a wrong default: a row paid with `nilvara transfer` was paid again, unless an option restored the full scan.
+The same index serves the wallet lanes, so `pay` now reads those too. The cost is zero for an account that only uses
+`pay`, and does not depend on incoming transfers. With 200,000 sent transfers, half of them singly signed, a dry run of
+one row took 2.6, 2.8 and 3.2 s, against 31, 20 and 32 ms with `--ignore-other-transfers`. A transfer that is still
+pending in a wallet lane stays invisible, because the compare-and-swap covers only the row's own lane.
 
 A large file still reads all earlier bulk payments of the account, at about 4 µs each. `--from-height` bounds that. A
 local cache of the lanes would remove it, and was not built.

@@ -32,8 +32,24 @@ An earlier run, before the two changes below, paid the large files in 9.9, 8.3 a
 | Verify it | 0.9 / 2 ms | 3 / 17 ms | 0.9 / 3 ms |
 
 The columns are not like for like: Python used four nodes and parsed 100,000 distinct addresses, Rust one node and one
-recipient. The earlier run signed singly in 3.0 / 5.5 s. An exchange took 6.4 s in Python. Not measured: exchanges in
-Rust and the CLI, and receipts with hundreds of signers or epochs.
+recipient. The earlier run signed singly in 3.0 / 5.5 s. An exchange took 6.4 s in Python. Not measured: receipts with
+hundreds of signers or epochs.
+
+A later run, at a load average of 25 to 50, made three exchanges with each client. It paid the large files in 8.0, 8.9
+and 9.2 s.
+
+| Exchange step | Rust | CLI |
+|---|---|---|
+| Offer | 1.6, 2.8, 1.9 ms | 33, 34, 31 ms |
+| Sign the acceptance; `exchange show` | 0.7, 1.9, 0.8 ms | 10, 23, 48 ms |
+| Settle; `exchange accept` | 6.7, 6.3, 6.4 s | 7.2, 6.3, 6.4 s |
+
+## HTTPS
+
+By default the HTTP library reads the system's root certificates for each client, and the load generator has a client
+per node. The SDK therefore reads them once per process, and only for an `https` URL. As means of 20 runs, `nilvara
+status` took 20, 21 and 22 ms over HTTP, and 49, 49 and 51 ms through nginx 1.22 with `deploy/nginx.conf` and a password.
+A transfer and the Python example also settled through that proxy.
 
 ## The two worst gaps
 

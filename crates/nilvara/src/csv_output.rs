@@ -13,7 +13,8 @@ use tempfile::NamedTempFile;
 
 #[derive(clap::Args)]
 pub struct ReferenceArguments {
-    /// Writes references unchanged and no byte order mark, for programs. A spreadsheet may run one as a formula.
+    /// Writes references unchanged and no byte order mark, for programs. Off because a spreadsheet may run a
+    /// reference as a formula. See journal/bulk-payments.md.
     #[arg(long)]
     raw_references: bool,
 }

@@ -30,12 +30,14 @@ enum Command {
     Offer(OfferArguments),
     /// Verifies an offer, and prints its terms and its status.
     Show {
+        /// The offer file.
         file: PathBuf,
         #[command(flatten)]
         nodes: NodeArguments,
     },
     /// Settles both legs of an offer, as its taker. Repeating the command never settles it twice.
     Accept {
+        /// The offer file.
         file: PathBuf,
         /// The taker's key file.
         #[arg(long = "key", value_name = "FILE")]

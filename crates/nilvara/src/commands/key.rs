@@ -22,13 +22,17 @@ pub struct Arguments {
 enum Command {
     /// Creates a key file that only its owner can read, and prints the address. Never overwrites a file.
     Generate {
+        /// The key file.
         file: PathBuf,
         /// For a mining key: the node's data directory, which receives the key's first signing state.
         #[arg(long, value_name = "DIR")]
         data_directory: Option<PathBuf>,
     },
     /// Prints the address of a key file.
-    Show { file: PathBuf },
+    Show {
+        /// The key file.
+        file: PathBuf,
+    },
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

@@ -32,15 +32,19 @@ pub struct Arguments {
 enum Command {
     /// Writes a file that proves that a transaction settled.
     Get {
+        /// The id of a final transaction.
         id: TransactionId,
         #[command(flatten)]
         download: Download,
     },
     /// Verifies a receipt offline, against --genesis or --checkpoint.
-    Verify { file: PathBuf },
+    Verify {
+        /// The receipt file.
+        file: PathBuf,
+    },
     /// Writes a verified checkpoint. Receipts that start from a recent one are small.
     Checkpoint {
-        /// Default: the current epoch.
+        /// The epoch of the checkpoint. Default: the current epoch.
         #[arg(long)]
         epoch: Option<u64>,
         #[command(flatten)]
