@@ -1,0 +1,88 @@
+# History checker and fault suite
+
+All figures are from real processes on loopback, with `nilvara fault-suite --seed 1`. Two kinds of AMD EPYC machines
+were used: dedicated ones with 8 virtual cores, and one with 32 that other work shared.
+
+**None of 110 histories had a violation, those of the failed scenarios included. Recovery from a stall still fails
+often when a node has only a quarter of a core.**
+
+## The checker
+
+It was written from the brief and the user documents, before its author read the node. It reads the file once, interns
+all strings, and then runs each check on the whole record, because the lines are only roughly in time order.
+
+| Input | CPU time | Memory |
+|---|---|---|
+| 16 nodes, 1.2 million transfers, 1.1 GB | 11 s | 0.65 GB |
+| Synthetic: 800 nodes, 3 million transfers, 1 million accounts, 3.1 GB | 30 s | 2.1 GB |
+
+A client cannot tell lost data from a replaced disk. Treating both as violations would fail every correct test with an
+empty disk, and accepting both would check nothing. So the checker warns until it is told which disks were replaced.
+The suite always tells it, and fails on any warning.
+
+## Failures
+
+**The suite was too weak at first.** With 8 nodes at 1,000 transfers/s, a healed 50/50 partition "recovered" in 58.6 s
+and passed, but then finalized a few blocks per minute with 80,000 transfers waiting (load average 425). Leaders skipped
+transactions that they knew only from rival blocks, which d082c39 fixed: 25.3 s (load average 102). The suite now also
+requires a further final block, and an empty backlog 30 s after the last submission instead of 120 s.
+
+**Nodes failed to bind their ports** in 6 of 11 devnets of 32 nodes. Those machines take ephemeral ports from 16384 to
+32767, the devnet's own range. Devnets now use 12000 to 16383.
+
+**A stall with a backlog ends in congestion collapse.** After 35 s at 4,000 transfers/s, 160,000 transfers wait. A block
+with that backlog takes longer than `leader_timeout` to check, so further leaders propose it again. Checking those rivals
+saturates the nodes, and the next height repeats it. Over ten rivals per height were common. One 32 GB machine ran out of
+memory. At load average 250 on the shared machine, the same collapse began without any fault.
+
+Changes, in the order tried, with 32 nodes on 8 cores. "Passed" counts runs of `delay`, `pause` and the 50/50, one-way
+and flapping partitions. The samples are small, the mix of scenarios varies, and the machines differ in speed.
+
+| Step | Change | Evidence for it | Passed |
+|---|---|---|---|
+| 0 | None | | 0 of 3 |
+| 1 | Leaders fill a block to a target size that follows the parent's size and speed | Rivals of over 100,000 transactions | 0 of 6 |
+| 2 | Rival transactions come from one scan of the mempool. No transactions are proposed during `delay_exceeded`. Leaders wait for a rival's payload (`proposing-policy.md`) | A look-up per copy took a quarter to a third of the CPU time | 2 of 7 |
+| 3 | All nodes share one limit on repeated gossip | The whole backlog was announced on every link every 5 s. One node sent 1.4 GB in 2 minutes | 4 of 11 |
+| Not kept | Step 3, with an omission's age measured when the block arrives | A check of over 8 s makes any block overdue, and then all leaders propose at once | 4 of 8 |
+| Not kept | Step 3, and no proposal for up to 20 s while two siblings are unchecked | The rivals themselves are the load | 6 of 8 |
+
+Step 1 gained nothing alone: it moved the load from the network thread to the ledger thread. The parts of step 2 were
+not measured separately. Step 1 has a price: a censoring leader needs to pad only a quarter of `max_payload_bytes` with
+its own transactions. Measuring omissions at arrival showed no clear gain, and would let a censor send its header early
+and its payload late.
+
+Waiting for unchecked siblings did best. Of its other two runs, one failed, and one was stopped with a growing backlog.
+It is not kept because an attacker could block proposals with two withheld payloads. The next thing to try is the same
+wait, but only while those payloads keep arriving or are queued for execution.
+
+Wrong guess: rescanning the transaction cache for each batch of short ids looked like the network thread's main cost,
+but was at most a tenth of the profile. Not tried: checking one sibling's payload at a time instead of all at once, and
+sending short ids only to peers that ask.
+
+## Results
+
+32 nodes and 4,000 transfers/s at 7305d41. Recovery is the time until every node has finalized a new block. The load
+average is in parentheses. Each run had 180,000 to 700,000 transfers.
+
+| Scenario | Recovery on 8 cores | Recovery on 32 shared cores |
+|---|---|---|
+| `kill` | 8.7 s (20) | |
+| `kill-all` | 31.9 s (25) | |
+| `partition-minority` | 13.5 s (35) | |
+| `partition-one-node` | 8.0 s (19) | |
+| `old-disk` | 7.5 s (45) | |
+| `empty-disk` | 7.2 s (32) | |
+| `full-disk` | 8.9 s (50) | |
+| `clock-step` | 12.7 s (39) | |
+| `catch-up` | 34.8 s (95) | |
+| `pruning` | 7.3 s (9) | |
+| `pause` | 39.6 s (63), **failed** (89) | 20.3 s (133) |
+| `partition-half` | 32.1 s (85), **failed** (102, 98) | 15.4 s (21), **failed** (267) |
+| `partition-one-way` | 25.0 s (53), **failed** (88) | 17.3 s (155) |
+| `partition-flapping` | **failed** (104) | 28.6 s (40) |
+| `delay` | 37.8 s (85), **failed** (91, 88) | 22.6 s (64), **failed** (267) |
+
+Every failure in the table is a missed timeout with all cores saturated. `kill-all` includes the 25 s of
+`restart_timeout`. The two failures on the shared machine ran side by side during other builds, and were
+repeated one at a time. The four scenarios of `cargo test` take 134 s on two cores.
