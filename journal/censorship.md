@@ -46,3 +46,7 @@ that others had confirmed. The first guess, that orphans expire too early, was t
 
 The last change answers a 124 s stall: one side prepared its own tip and, in the same step, a rival over 20 heights
 lower. The rival became the root, and that side could sign nothing until the chain had grown past its old tip.
+
+Not solved: 8 of 32,425 is above 1e-4, and 6 of the 64 runs had a recovery over 60 s. In the first event of each of the
+four affected runs, a node was still fetching the other side's branch about 50 s after the heal, and lacked the
+confirmed block or had just received it. Why that fetch is still sometimes so slow is not known.
