@@ -56,7 +56,7 @@ impl Balancer {
             participant.add_count("balanced_forks", self.branches.is_some().into());
         }
         if let Some(branches) = self.branches {
-            self.level_branches(participant, branches);
+            self.balance_branches(participant, branches);
         }
     }
 
@@ -101,7 +101,7 @@ impl Balancer {
         branches
     }
 
-    fn level_branches(&mut self, participant: &mut Participant, branches: [Hash; 2]) {
+    fn balance_branches(&mut self, participant: &mut Participant, branches: [Hash; 2]) {
         let supports = branches.map(|branch| participant.count_support(&branch));
         let mut target = supports[0].max(supports[1]);
         // Extra votes on both branches, each to its own side, separate sides that vote on the same branch.
@@ -140,8 +140,9 @@ impl Balancer {
 
 fn has_defecting_side(participant: &Participant, branches: [Hash; 2]) -> bool {
     let tips = participant.peer_tips.iter();
-    let defectors = tips.filter(|(peer, tip)| participant.tree().is_ancestor(&branches[1 - get_side(**peer)], tip));
-    defectors.count() * 4 > participant.peer_tips.len()
+    let switched_peers =
+        tips.filter(|(peer, tip)| participant.tree().is_ancestor(&branches[1 - get_side(**peer)], tip));
+    switched_peers.count() * 4 > participant.peer_tips.len()
 }
 
 /// Balances, and names a different block to each side in its own tie-break turns.

@@ -70,7 +70,7 @@ impl Equivocate {
 }
 
 /// Mines on the end of each branch in turn, and sends the votes only to the peers on that branch.
-fn feed_branches(participant: &mut Participant) {
+fn vote_on_branches(participant: &mut Participant) {
     let tree = participant.tree();
     let tips: BTreeSet<Hash> =
         participant.peer_tips.values().filter(|tip| tree.get_block(tip).is_some()).copied().collect();
@@ -108,7 +108,7 @@ impl Strategy for Equivocate {
         for (statement, peer) in self.unanswered.drain(..) {
             participant.publish_attestation(statement, Audience::Peers(&[peer]));
         }
-        feed_branches(participant);
+        vote_on_branches(participant);
         self.propose_rivals(participant);
         self.use_tie_break_turns(participant);
     }

@@ -147,7 +147,7 @@ impl Participant {
         let (tree, delay_bound) = (self.consensus.tree(), self.delay_bound());
         self.hidden_votes.retain(|(_, parent), votes| !votes.is_empty() && tree.get_block(parent).is_some());
         self.drafts.retain(|_, draft| tree.get_block(&draft.parent).is_some());
-        self.triggers.update(self.now.monotonic, delay_bound, tree);
+        self.triggers.update_triggers(self.now.monotonic, delay_bound, tree);
         deadline
     }
 

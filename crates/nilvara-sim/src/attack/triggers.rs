@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use nilvara_consensus::BlockTree;
 use nilvara_types::{Hash, Vote};
 
-/// Votes this many blocks away from the best chain come from nodes that do not hear the others.
+/// Votes this many blocks away from the best chain come from nodes that are partitioned from the others.
 const PARTITION_DEPTH: usize = 2;
 /// A partition shows in at least one vote in this many.
 const PARTITION_VOTE_DIVISOR: usize = 8;
@@ -49,7 +49,7 @@ impl TriggerMonitor {
         *self.vote_counts.entry(vote.parent()).or_default() += 1;
     }
 
-    pub fn update(&mut self, now: Duration, delay_bound: Duration, tree: &BlockTree) {
+    pub fn update_triggers(&mut self, now: Duration, delay_bound: Duration, tree: &BlockTree) {
         // The other side's backlog shows a healing before the votes reunite.
         let spike = if self.is_partitioned { Trigger::Healing } else { Trigger::LoadSpike };
         self.trigger = self.detect_spike(tree).then_some(spike);

@@ -19,7 +19,7 @@ pub(super) struct ClockShim {
 }
 
 impl ClockShim {
-    pub async fn compile(directory: &Path) -> Result<Self> {
+    pub async fn compile_library(directory: &Path) -> Result<Self> {
         let [source, library, offsets] = ["c", "so", "offsets"].map(|suffix| directory.join(format!("clock.{suffix}")));
         fs::write(&source, include_str!("clock_shim.c"))?;
         run_command(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl")).await?;

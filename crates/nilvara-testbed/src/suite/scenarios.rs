@@ -205,7 +205,7 @@ async fn fill_disk(harness: &mut Harness, rate: f64) -> Result<()> {
 
 async fn step_clock(harness: &mut Harness) -> Result<()> {
     let (node, _) = harness.split_nodes(1);
-    let clock = ClockShim::compile(harness.devnet.directory()).await?;
+    let clock = ClockShim::compile_library(harness.devnet.directory()).await?;
     harness.kill_nodes(&node)?;
     harness.recover_nodes(&node, &["env", &clock.environment[0], &clock.environment[1]]).await?;
     for seconds in [300, -300] {

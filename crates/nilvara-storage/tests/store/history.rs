@@ -1,15 +1,14 @@
 //! Reads, the index, snapshots and pruning.
 
-mod common;
-
 use std::{
     fs, thread,
     time::{Duration, Instant},
 };
 
-use common::*;
 use nilvara_storage::{Lookup, StorageError, StoreOptions, StoreReader};
 use nilvara_types::{LaneKey, encode};
+
+use crate::common::*;
 
 fn wait_until(mut condition: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);

@@ -1,11 +1,10 @@
 //! Restart after torn writes, power loss and corruption.
 
-mod common;
-
 use std::{fs, path::PathBuf};
 
-use common::*;
 use nilvara_storage::{StorageError, Store, StoreOptions, initialize_signing_state};
+
+use crate::common::*;
 
 const FIRST_RECORD_OFFSET: usize = 8192;
 const SECTOR_BYTES: usize = 512;

@@ -1,12 +1,11 @@
 //! After any change of one file, the store returns an error or the data that was written.
 
-mod common;
-
 use std::fs;
 
-use common::*;
 use nilvara_fuzz::{Format, Mutator, get_iteration_count};
 use nilvara_storage::{Lookup, Result};
+
+use crate::common::*;
 
 const FINAL_HEIGHT: u64 = EPOCH_LENGTH + 2;
 /// Opening a store calls fsync, so it costs as much as many decodings.

@@ -1,0 +1,7 @@
+//! Whole networks on the seeded simulator.
+
+mod attacks;
+mod block_variants;
+mod faults;
+mod honest_nodes;
+mod vote_bound;

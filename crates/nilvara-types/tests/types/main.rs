@@ -1,0 +1,7 @@
+//! Encodings, signatures and proofs.
+
+mod amounts;
+mod finality_proofs;
+mod merkle;
+mod signatures;
+mod transactions;
