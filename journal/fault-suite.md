@@ -8,7 +8,7 @@ often when a node has only a quarter of a core.**
 
 ## The checker
 
-It was written from the brief and the user documents, before its author read the node. It reads the file once, interns
+It was written from the promises and the user documents, before reading the node. It reads the file once, interns
 all strings, and then runs each check on the whole record, because the lines are only roughly in time order.
 
 | Input | CPU time | Memory |
