@@ -33,4 +33,4 @@ These come from reasoning; the node was not changed.
 
 Not adopted. The [vector verifier](signature-verification.md) gains more at every batch size from 16 up, with no change of
 format. After it, chaining would save another 2 µs of about 15 per transfer, and a saturated network is bound by its block
-size, with a third of its CPU time idle. On processors without AVX-512 IFMA, batching transfers under one signature is the remedy.
+size. On processors without AVX-512 IFMA, batching transfers under one signature is the remedy.

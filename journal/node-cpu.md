@@ -31,6 +31,28 @@ additions at 6%. `malloc` itself was under 3%.
 
 Three [ledger changes](ledger-state.md) and one to the [network thread](network-cpu.md) have their own entries.
 
+Together, against the tag `baseline` in alternating runs:
+
+| Version | Cores per node | Over the whole run | Resident MB |
+|---|---|---|---|
+| `baseline` | 0.266, 0.254, 0.240 | 0.239, 0.228, 0.215 | 239, 242, 239 |
+| All changes, with huge pages | 0.160, 0.149, 0.161 | 0.153, 0.144, 0.153 | 318, 313, 333 |
+| **All changes, without** | 0.171, 0.169, 0.168 | 0.154, 0.153, 0.152 | 268, 273, 272 |
+
+After 350 s with a burst every 30 s, five nodes held 426 MB each with huge pages and 330 MB without. The budget is 500 MB,
+so huge pages are off. Much of mimalloc's gain came from them; it was not compared with glibc again without them.
+
+## Memory that grew for minutes
+
+Over 120 million transfers at 200,000/s, the largest node grew from 829 to 1,061 MB. The guess was fragmentation of huge
+pages, but memory grew as much without them. The consensus thread kept the last eight payloads that it had built and not
+proposed. Such payloads are rare, so the queue took minutes to fill. They are now freed after the next poll.
+
+| Two nodes at 200,000/s, without huge pages, one run each | After 25 s | 250 s | 500 s |
+|---|---|---|---|
+| Before | 641 MB | 855 MB | 934 MB |
+| After | 637 MB | 658 MB | 634 MB |
+
 ## Tried and not adopted
 
 | Option | Result |

@@ -30,7 +30,8 @@ Only transactions that were executable on arrival count as congestion. Otherwise
 broker for free, with transactions behind a gap. A sender with under 64 KiB waiting is never throttled.
 
 Admission is still bursty: each block frees room, clients refill it at once, and that gossip competes with the next block.
-A batched overload therefore settles less than the highest steady load does. Pacing admission is untried.
+A batched overload therefore settles less than the highest steady load does. So does an offer of 240,000 single transfers/s,
+at which throughput fell from 66,000 to 38,000/s within 30 s; that run was not profiled. Pacing admission is untried.
 
 ## `max_payload_bytes` of `fast`
 
