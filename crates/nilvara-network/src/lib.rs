@@ -35,5 +35,6 @@ pub use interface::*;
 pub use manifest::{Availability, TransactionKeys};
 pub use preamble::*;
 pub use protocol::{POLL_INTERVAL, Protocol};
+pub use rate_limit::{Rate, TokenBucket};
 pub use service::*;
 pub use transport::{HANDSHAKE_TIMEOUT, IDLE_TIMEOUT};

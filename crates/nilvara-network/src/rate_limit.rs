@@ -6,26 +6,47 @@ use crate::frame::{Channel, Frame, STREAMS};
 
 /// A token bucket, stored as the time at which it is full again.
 #[derive(Default)]
-struct TokenBucket {
+pub struct TokenBucket {
     full_time: Duration,
 }
 
-struct Rate {
-    token_interval: Duration,
-    capacity: u32,
+pub struct Rate {
+    pub token_interval: Duration,
+    pub capacity: u32,
 }
 
 const CONSENSUS_RATE: Rate = Rate { token_interval: Duration::from_micros(20), capacity: 500_000 };
 const BULK_RATE: Rate = Rate { token_interval: Duration::from_micros(2), capacity: 2_000_000 };
+const CONSENSUS_BYTE_RATE: Rate = Rate { token_interval: Duration::from_nanos(125), capacity: 32 << 20 };
+const BULK_BYTE_RATE: Rate = Rate { token_interval: Duration::from_nanos(8), capacity: 256 << 20 };
 const ADDRESS_RATE: Rate = Rate { token_interval: Duration::from_millis(250), capacity: 512 };
 const VIOLATION_RATE: Rate = Rate { token_interval: Duration::from_secs(10), capacity: 4 };
 
+/// Returns the limit on the bytes that are read from one connection.
+pub fn get_byte_rate(is_bulk: bool) -> &'static Rate {
+    if is_bulk { &BULK_BYTE_RATE } else { &CONSENSUS_BYTE_RATE }
+}
+
 impl TokenBucket {
+    /// Takes the tokens for completed work, even if the bucket has too few.
+    pub fn charge_tokens(&mut self, now: Duration, rate: &Rate, token_count: usize) {
+        self.full_time = self.full_time.max(now) + rate.token_interval * token_count.try_into().unwrap_or(u32::MAX);
+    }
+
+    pub fn is_full(&self, now: Duration) -> bool {
+        self.full_time <= now
+    }
+
+    pub fn is_exhausted(&self, now: Duration, rate: &Rate) -> bool {
+        self.full_time > now + rate.token_interval * rate.capacity
+    }
+
     fn take_tokens(&mut self, now: Duration, rate: &Rate, token_count: usize) -> bool {
-        let full_time = self.full_time.max(now) + rate.token_interval * token_count.try_into().unwrap_or(u32::MAX);
-        let is_allowed = full_time <= now + rate.token_interval * rate.capacity;
+        let mut charged = Self { full_time: self.full_time };
+        charged.charge_tokens(now, rate, token_count);
+        let is_allowed = !charged.is_exhausted(now, rate);
         if is_allowed {
-            self.full_time = full_time;
+            *self = charged;
         }
         is_allowed
     }

@@ -111,6 +111,7 @@ impl ConsensusWorker {
                 self.engine =
                     (self.create_engine)(EngineSetup { snapshot: Some(snapshot), ..self.setup.clone() }, now)?;
                 self.built_payloads.clear();
+                self.context.send_to_ledger(LedgerTask::EngineRestarted);
                 self.engine.handle_input(now, Input::Syncing(self.context.is_syncing.load(Relaxed)));
                 self.peers.iter().for_each(|peer| self.engine.handle_input(now, Input::PeerConnected(*peer)));
             }

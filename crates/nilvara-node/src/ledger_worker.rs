@@ -62,6 +62,8 @@ pub enum LedgerTask {
         snapshot: Box<VerifiedSnapshot>,
         completion: Completion,
     },
+    /// Answers [`ConsensusTask::Restart`]. No task of the replaced engine follows.
+    EngineRestarted,
 }
 
 /// A block that waits for its payload or for the execution of its parent.
@@ -76,11 +78,23 @@ pub struct LedgerWorker {
     ledger: Ledger,
     snapshots: SnapshotAssembler,
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
+    /// The installed snapshots at which the engine has not restarted yet.
+    pending_restart_count: usize,
+    /// The final height that the engine has once it has handled its queued tasks.
+    engine_final_height: u64,
 }
 
 impl LedgerWorker {
     pub fn new(context: Arc<Context>, network: Network, ledger: Ledger, snapshots: SnapshotAssembler) -> Self {
-        Self { context, network, ledger, snapshots, unchecked_blocks: HashMap::default() }
+        Self {
+            pending_restart_count: 0,
+            engine_final_height: ledger.final_height(),
+            context,
+            network,
+            ledger,
+            snapshots,
+            unchecked_blocks: HashMap::default(),
+        }
     }
 
     pub fn run_tasks(
@@ -132,6 +146,8 @@ impl LedgerWorker {
                 let blocks = blocks.into_iter().filter_map(|block| self.find_executed(block)).collect();
                 self.context.send_to_storage(StorageTask::Persist { signing_state, blocks, messages });
             }
+            // The installation has discarded the replaced engine's blocks. The new engine or sync fetches them again.
+            LedgerTask::Finalize(_) if self.pending_restart_count > 0 => {}
             LedgerTask::Finalize(finalization) => self.store_finalization(finalization)?,
             LedgerTask::ChainSnapshot(snapshot) => self.snapshots.add_chain_half(snapshot),
             LedgerTask::BatchStored { batch, completion } => self.apply_batch(batch, completion)?,
@@ -140,8 +156,11 @@ impl LedgerWorker {
                 self.ledger.install_snapshot(importer)?;
                 let snapshot = ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state };
                 self.context.send_to_consensus(ConsensusTask::Restart(snapshot));
+                self.pending_restart_count += 1;
+                self.engine_final_height = self.ledger.final_height();
                 self.publish_final_block(Some(completion));
             }
+            LedgerTask::EngineRestarted => self.pending_restart_count -= 1,
         }
         if let Some((metadata, export)) = self.snapshots.take_snapshot() {
             self.context.send_to_storage(StorageTask::WriteSnapshot { metadata, export });
@@ -227,6 +246,8 @@ impl LedgerWorker {
 
     fn store_finalization(&mut self, finalization: Finalization) -> anyhow::Result<()> {
         let Finalization { blocks, proof, next_table } = finalization;
+        self.engine_final_height =
+            blocks.iter().map(|(block, _)| block.height()).fold(self.engine_final_height, u64::max);
         let new_blocks = blocks.into_iter().filter(|(block, _)| block.height() > self.ledger.final_height());
         let blocks: Option<Vec<_>> = new_blocks.map(|(block, risk)| Some((self.find_executed(block)?, risk))).collect();
         let blocks = blocks.context("the engine finalized a block that does not extend the stored final block")?;
@@ -243,7 +264,9 @@ impl LedgerWorker {
                 self.snapshots.apply_final_block(&mut self.ledger, executed)?;
             }
         }
-        if completion.is_some() {
+        // The engine lacks the batches of sync, and those of an engine that it has replaced.
+        if completion.is_some() || self.ledger.final_height() > self.engine_final_height {
+            self.engine_final_height = self.engine_final_height.max(self.ledger.final_height());
             let blocks = batch.blocks.into_iter().map(|(executed, _)| executed.block).collect();
             self.context.send_input(Input::FinalBlocks { blocks, certificate: Some(batch.proof.certificate) });
         }
@@ -286,7 +309,13 @@ impl LedgerWorker {
             Submitter::Peer(peer) if results.len() < transactions.len() => {
                 self.network.penalize_peer(peer, "invalid transaction signature")
             }
-            Submitter::Peer(_) => {}
+            Submitter::Peer(peer) => {
+                let refusal_count =
+                    results.iter().filter(|result| result.is_err_and(|error| !error.is_retryable())).count();
+                if refusal_count > 0 {
+                    self.context.verifier.record_refusals(peer, refusal_count);
+                }
+            }
             Submitter::Client(reply) => {
                 let mut results = results.into_iter().map(|result| result.map(drop).map_err(SubmitError::Admission));
                 let get_result = |transaction| {
@@ -313,3 +342,6 @@ impl LedgerWorker {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

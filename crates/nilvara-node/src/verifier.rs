@@ -11,8 +11,10 @@ use std::{
 };
 
 use crossbeam_channel::Sender;
+use foldhash::HashMap;
 use nilvara_http::SubmitError;
 use nilvara_ledger::estimate_memory;
+use nilvara_network::{Rate, TokenBucket};
 use nilvara_types::{Hash, NetworkId, Payload, PeerId, Transaction, verify_transactions};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
@@ -24,6 +26,11 @@ const BATCH_SIZE: usize = 1024;
 /// Clients are refused long before gossip is dropped, so that overload stops where it enters the network.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
 const MAX_GOSSIP_BACKLOG_BYTES: usize = 96 << 20;
+/// One honest peer can relay all the traffic, so its share is large.
+const MAX_PEER_BACKLOG_BYTES: usize = 64 << 20;
+/// The limit on a peer's transactions that fail admission with an error that is not retryable. It exceeds the rate at
+/// which a lagging network gossips transactions again. See `journal/peer-limits.md`.
+const REFUSAL_RATE: Rate = Rate { token_interval: Duration::from_micros(200), capacity: 32_768 };
 
 pub enum Submitter {
     Peer(PeerId),
@@ -55,14 +62,46 @@ struct QueuedSubmission {
 }
 
 #[derive(Default)]
+struct PeerUsage {
+    byte_count: usize,
+    refusals: TokenBucket,
+}
+
+#[derive(Default)]
 struct Backlog {
+    peers: HashMap<PeerId, PeerUsage>,
     payload_batches: VecDeque<Batch>,
     submissions: VecDeque<QueuedSubmission>,
     transaction_count: usize,
     byte_count: usize,
 }
 
+impl Backlog {
+    /// Subtracts a submission that has left the queue from the counters.
+    fn release_submission(&mut self, queued: &QueuedSubmission) {
+        self.byte_count -= queued.byte_count;
+        self.transaction_count -= queued.submission.transactions.len();
+        if let Submitter::Peer(peer) = queued.submission.submitter {
+            self.peers.entry(peer).and_modify(|usage| usage.byte_count -= queued.byte_count);
+        }
+    }
+
+    /// Returns `false` if `peer` has reached its share of the backlog or exceeded [`REFUSAL_RATE`].
+    fn reserve_bytes(&mut self, now: Duration, peer: PeerId, byte_count: usize) -> bool {
+        if !self.peers.contains_key(&peer) {
+            self.peers.retain(|_, usage| usage.byte_count > 0 || !usage.refusals.is_full(now));
+        }
+        let usage = self.peers.entry(peer).or_default();
+        if usage.byte_count >= MAX_PEER_BACKLOG_BYTES || usage.refusals.is_exhausted(now, &REFUSAL_RATE) {
+            return false;
+        }
+        usage.byte_count += byte_count;
+        true
+    }
+}
+
 pub struct VerifierQueue {
+    started_at: Instant,
     backlog: Mutex<Backlog>,
     changed: Condvar,
     /// How long a submission waits for others to share its batch.
@@ -71,10 +110,10 @@ pub struct VerifierQueue {
 
 impl VerifierQueue {
     pub fn new(batch_delay: Duration) -> Self {
-        Self { backlog: Mutex::default(), changed: Condvar::new(), batch_delay }
+        Self { started_at: Instant::now(), backlog: Mutex::default(), changed: Condvar::new(), batch_delay }
     }
 
-    /// Returns `false`, and drops the submission, if the backlog is at its limit.
+    /// Returns `false`, and drops the submission, if the backlog or the submitting peer is at its limit.
     pub fn push_submission(&self, submission: Submission) -> bool {
         let limit = match submission.submitter {
             Submitter::Peer(_) => MAX_GOSSIP_BACKLOG_BYTES,
@@ -85,6 +124,11 @@ impl VerifierQueue {
         if backlog.byte_count >= limit {
             return false;
         }
+        if let Submitter::Peer(peer) = submission.submitter
+            && !backlog.reserve_bytes(self.started_at.elapsed(), peer, byte_count)
+        {
+            return false;
+        }
         backlog.byte_count += byte_count;
         backlog.transaction_count += submission.transactions.len();
         let deadline = Instant::now() + self.batch_delay;
@@ -93,6 +137,21 @@ impl VerifierQueue {
             self.changed.notify_one();
         }
         true
+    }
+
+    /// Counts transactions of `peer` that failed admission. Above [`REFUSAL_RATE`], drops its queued submissions.
+    pub fn record_refusals(&self, peer: PeerId, refusal_count: usize) {
+        let (mut backlog, now) = (self.backlog.lock(), self.started_at.elapsed());
+        let refusals = &mut backlog.peers.entry(peer).or_default().refusals;
+        refusals.charge_tokens(now, &REFUSAL_RATE, refusal_count);
+        if refusals.is_exhausted(now, &REFUSAL_RATE) {
+            let is_from_peer = |queued: &QueuedSubmission| matches!(queued.submission.submitter, Submitter::Peer(source) if source == peer);
+            let (dropped, retained) = backlog.submissions.drain(..).partition(is_from_peer);
+            backlog.submissions = retained;
+            dropped.iter().for_each(|queued| backlog.release_submission(queued));
+            // The network thread must not wait for the lock while `dropped` is deallocated.
+            drop(backlog);
+        }
     }
 
     /// Verifies part of a payload ahead of [`Self::push_payload`].
@@ -122,8 +181,7 @@ impl VerifierQueue {
         let remaining_count = backlog.transaction_count.saturating_sub(BATCH_SIZE);
         let mut submissions = Vec::new();
         while let Some(queued) = backlog.submissions.pop_front() {
-            backlog.byte_count -= queued.byte_count;
-            backlog.transaction_count -= queued.submission.transactions.len();
+            backlog.release_submission(&queued);
             submissions.push(queued.submission);
             if backlog.transaction_count <= remaining_count {
                 break;
@@ -219,6 +277,38 @@ mod tests {
         verify_submissions(&network_id, &submissions);
         let marks: Vec<_> = transactions.iter().map(|transaction| transaction.is_verified(&network_id)).collect();
         assert_eq!(marks, [true, true, true, true, false, true]);
+    }
+
+    fn push_batch(queue: &VerifierQueue, submitter: Submitter) -> bool {
+        queue
+            .push_submission(Submission { transactions: vec![sign_transaction(0, &Hash::ZERO); BATCH_SIZE], submitter })
+    }
+
+    #[test]
+    fn one_peer_cannot_fill_the_backlog() {
+        let queue = VerifierQueue::new(Duration::ZERO);
+        assert!((0..1000).any(|_| !push_batch(&queue, Submitter::Peer(PeerId(0)))));
+        assert!(push_batch(&queue, Submitter::Peer(PeerId(1))));
+        queue.wait_for_batch();
+        assert!(push_batch(&queue, Submitter::Peer(PeerId(0))));
+    }
+
+    #[test]
+    fn gossip_above_the_refusal_rate_is_dropped_until_the_budget_refills() {
+        let (mut queue, peer) = (VerifierQueue::new(Duration::ZERO), PeerId(0));
+        queue.record_refusals(peer, REFUSAL_RATE.capacity as usize);
+        assert!((0..30).all(|_| push_batch(&queue, Submitter::Peer(peer))));
+        assert!(push_batch(&queue, Submitter::Peer(PeerId(1))));
+        assert!(!push_batch(&queue, Submitter::Client(oneshot::channel().0)));
+
+        queue.record_refusals(peer, 150_000);
+        assert_eq!(queue.backlog.lock().transaction_count, BATCH_SIZE);
+        assert!(push_batch(&queue, Submitter::Client(oneshot::channel().0)));
+        assert!(push_batch(&queue, Submitter::Peer(PeerId(2))));
+        assert!(!push_batch(&queue, Submitter::Peer(peer)));
+
+        queue.started_at -= REFUSAL_RATE.token_interval * 150_000;
+        assert!(push_batch(&queue, Submitter::Peer(peer)));
     }
 
     #[test]

@@ -22,7 +22,12 @@ use nilvara_types::PeerId;
 use rand::seq::IteratorRandom;
 use socket2::{Domain, Socket, Type};
 
-use crate::{AddressScope, Channel, Frame, Link, Protocol, Statistics, interface::Command, is_valid_address};
+use crate::{
+    AddressScope, Channel, Frame, Link, Protocol, Statistics,
+    interface::Command,
+    is_valid_address,
+    rate_limit::{TokenBucket, get_byte_rate},
+};
 
 const LISTENER: Token = Token(0);
 const LISTEN_BACKLOG: i32 = 4096;
@@ -55,6 +60,9 @@ struct Endpoint {
     sibling: Option<Token>,
     /// Present once both connections are established.
     peer: Option<PeerId>,
+    byte_budget: TokenBucket,
+    /// Set while `byte_budget` is exhausted. The bytes stay in the socket, so TCP slows the sender.
+    is_throttled: bool,
 }
 
 impl Endpoint {
@@ -64,7 +72,9 @@ impl Endpoint {
 
     /// Frames stay in the socket until the link is complete.
     fn can_read(&self) -> bool {
-        self.connection.is_readable && (self.peer.is_some() || self.connection.get_remote_key().is_none())
+        self.connection.is_readable
+            && !self.is_throttled
+            && (self.peer.is_some() || self.connection.get_remote_key().is_none())
     }
 
     fn can_write(&self) -> bool {
@@ -170,6 +180,9 @@ impl Transport {
         for (address, lookup) in finished_lookups {
             self.connect_link(now, protocol, &address, lookup.join().expect("a lookup does not panic"));
         }
+        for endpoint in self.endpoints.values_mut() {
+            endpoint.is_throttled = endpoint.byte_budget.is_exhausted(now, get_byte_rate(endpoint.is_bulk()));
+        }
         let readable = self.endpoints.iter().filter(|(_, endpoint)| endpoint.can_read());
         let mut order: Vec<_> =
             readable.map(|(&token, endpoint)| (endpoint.is_bulk(), token <= self.last_bulk_token, token)).collect();
@@ -193,7 +206,10 @@ impl Transport {
 
     fn read_connection(&mut self, now: Duration, protocol: &mut Protocol, token: Token) {
         let Some(endpoint) = self.endpoints.get_mut(&token) else { return };
+        let previous_bytes = self.workspace.statistics.received_bytes;
         let mut result = endpoint.connection.read_frames(now, &self.identity, &mut self.workspace);
+        let byte_count = (self.workspace.statistics.received_bytes - previous_bytes) as usize;
+        endpoint.byte_budget.charge_tokens(now, get_byte_rate(endpoint.is_bulk()), byte_count);
         for frame in self.workspace.frames.drain(..) {
             match (endpoint.peer, frame) {
                 (Some(peer), Ok(frame)) => protocol.handle_frame(peer, frame),
@@ -273,8 +289,16 @@ impl Transport {
         self.last_token.0 += 1;
         let (token, ip_address) = (self.last_token, remote_address.ip());
         self.poll.registry().register(&mut connection.socket, token, Interest::READABLE | Interest::WRITABLE)?;
-        let endpoint =
-            Endpoint { connection, ip_address, creation_time: now, dialed_address, sibling: None, peer: None };
+        let endpoint = Endpoint {
+            connection,
+            ip_address,
+            creation_time: now,
+            dialed_address,
+            sibling: None,
+            peer: None,
+            byte_budget: TokenBucket::default(),
+            is_throttled: false,
+        };
         self.endpoints.insert(token, Box::new(endpoint));
         Ok(token)
     }
@@ -399,7 +423,45 @@ impl Transport {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Instant;
+
+    use nilvara_config::NetworkConfig;
+    use nilvara_types::Hash;
+
     use super::*;
+    use crate::{ControlFrame, Preamble};
+
+    #[test]
+    fn a_connection_above_its_byte_rate_is_not_read_until_time_passes() {
+        let mut nodes = [0, 1].map(|seed| {
+            let identity = Identity::generate(Preamble { network_id: Hash::ZERO, advertised_address: None }).unwrap();
+            let protocol = Protocol::new(&NetworkConfig::default(), 1 << 20, identity.node_key, seed);
+            (Transport::bind(([127, 0, 0, 1], 0).into(), identity).unwrap(), protocol)
+        });
+        let [(receiver, _), (sender, protocol)] = &mut nodes;
+        let address = receiver.get_listen_address().unwrap().to_string();
+        sender.dial_address(Duration::ZERO, protocol, address, AddressScope::Any);
+        let frame = Frame::Control(ControlFrame::Addresses(vec!["?".repeat(60_000)]));
+        let mut exchange_frames = |now| {
+            if let Some(&peer) = nodes[1].0.links.keys().next() {
+                nodes[1].0.queue_frame(peer, &frame);
+            }
+            for (transport, protocol) in &mut nodes {
+                transport.poll_readiness(Duration::ZERO);
+                transport.read_sockets(now, protocol);
+                transport.write_sockets(now, protocol);
+            }
+            (nodes[0].0.get_statistics().received_bytes >> 20, nodes[0].0.has_pending_work())
+        };
+        let deadline = Instant::now() + Duration::from_secs(60);
+        for (now, expected_mebibytes) in [(Duration::ZERO, 32), (Duration::from_secs(1), 39)] {
+            while exchange_frames(now).0 < expected_mebibytes {
+                assert!(Instant::now() < deadline, "received less than {expected_mebibytes} MiB");
+            }
+            assert_eq!((0..200).map(|_| exchange_frames(now).0).max(), Some(expected_mebibytes));
+            assert!(!exchange_frames(now).1, "a throttled connection is reported as pending work");
+        }
+    }
 
     #[test]
     fn resolution_keeps_only_addresses_within_the_scope() {

@@ -19,14 +19,14 @@ use super::{
 };
 
 const EPOCH_LENGTH: u64 = 3;
-const SNAPSHOT_HEIGHT: u64 = 4;
+pub const SNAPSHOT_HEIGHT: u64 = 4;
 const FAULTY_PEER: PeerId = PeerId(0);
 const HONEST_PEER: PeerId = PeerId(1);
 
 /// A store with one signer, one transfer per block, one closed epoch and a snapshot.
 pub struct Fixture {
     pub genesis: Arc<Genesis>,
-    store: StoreReader,
+    pub store: StoreReader,
     pub blocks: Vec<ExecutedBlock>,
     _directory: tempfile::TempDir,
 }
@@ -36,7 +36,7 @@ pub fn create_fixture() -> Fixture {
 }
 
 /// A shorter history is a prefix of a longer one. `final_height` is a snapshot height.
-fn build_history(final_height: u64) -> Fixture {
+pub fn build_history(final_height: u64) -> Fixture {
     let key = SecretKey::derive_insecure("sync", 0);
     let sender = key.public_key();
     let balances = [OpeningBalance { account: sender, asset: 0, amount: 1_000 }];
