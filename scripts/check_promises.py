@@ -1,0 +1,103 @@
+#!/usr/bin/env python3
+"""Runs brokers through the Python SDK and the CLI while nodes fail under load, and checks every documented promise.
+
+Needs Linux with `ss`, the Python SDK, a release build and a free port 7420, and takes about eight minutes.
+"""
+
+import argparse
+import signal
+import sys
+import threading
+import time
+import traceback
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
+from pathlib import Path
+
+from promise_check.brokers import Brokers
+from promise_check.checks import FOLLOWER_EVENT_COUNTS
+from promise_check.network import HONEST_NODES, Network, inject_faults
+from promise_check.observers import follow_payments, poll_node, read_final_ledger
+from promise_check.probes import probe_defaults, send_bad_input, verify_receipts
+from promise_check.record import RECORD_VERSION, Recorder, read_record
+from promise_check.report import print_report
+
+# Each round starts every broker operation once, whether or not the earlier ones have ended.
+ROUND_INTERVAL = 6.0
+MAX_THREAD_COUNT = 256
+
+
+def run_task(recorder: Recorder, function: Callable[..., None], *arguments: object) -> None:
+    """Records an exception instead of raising it, so that the run continues and the liveness check fails."""
+    error = None
+    try:
+        function(*arguments)
+    except Exception:
+        error = traceback.format_exc()[-800:]
+    recorder.write_entry("task", name=function.__name__, error=error)
+
+
+def run_clients(brokers: Brokers) -> None:
+    network, recorder, stop_event = brokers.network, brokers.recorder, threading.Event()
+    with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor, ExitStack() as exit_stack:
+        exit_stack.callback(stop_event.set)
+        for node_index in HONEST_NODES:
+            executor.submit(run_task, recorder, poll_node, brokers, node_index, stop_event)
+        for event_count in FOLLOWER_EVENT_COUNTS:
+            executor.submit(run_task, recorder, follow_payments, brokers, event_count, stop_event)
+        faults, round_index = executor.submit(run_task, recorder, inject_faults, network, recorder), 0
+        futures = []
+        while not faults.done():
+            for operation in brokers.list_operations():
+                futures.append(executor.submit(run_task, recorder, operation, round_index))
+            round_index += 1
+            time.sleep(ROUND_INTERVAL)
+        wait(futures)
+        network.wait_for_new_final_block()
+
+
+def record_run(options: argparse.Namespace, record_file: Path) -> None:
+    directory = record_file.parent
+    directory.mkdir(parents=True)
+    history_file = directory / "history.jsonl"
+    with record_file.open("w") as file:
+        recorder = Recorder(file)
+        with ExitStack() as exit_stack:
+            network = Network(exit_stack, options.binary.resolve(), directory, options.attack, options.seed)
+            brokers, risk_bound = Brokers(network, recorder, options.seed), network.genesis.parameters["risk_bound"]
+            recorder.write_entry("header", version=RECORD_VERSION, recipient=brokers.recipient, risk_bound=risk_bound)
+            command = ["load", "--devnet", network.devnet_directory, "--rate", options.rate, "--duration", "1h"]
+            command += ["--conflict-share", 0.005, "--retry-share", 0.005, "--overdraft-share", 0.005]
+            load = network.start_command("load.log", *command, "--seed", options.seed, "--history", history_file)
+            run_clients(brokers)
+            load.send_signal(signal.SIGINT)
+            load.wait()
+            for function in (send_bad_input, probe_defaults, read_final_ledger):
+                run_task(recorder, function, brokers)
+        # No node runs any more, so the verification is offline.
+        run_task(recorder, verify_receipts, network, recorder, read_record(record_file))
+        process = network.run_command("check-history", history_file, "--intact-disks")
+        exit_codes = {"load_exit_code": load.returncode, "exit_code": process.returncode}
+        recorder.write_entry("check_history", output=process.stdout + process.stderr, **exit_codes)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="a new directory for the devnet and record.jsonl")
+    parser.add_argument("--binary", type=Path, default=Path(__file__).parents[1] / "target/release/nilvara")
+    parser.add_argument("--rate", type=int, default=1000, help="transfers per second of the background load")
+    parser.add_argument("--attack", help="adds an attacker with a 25%% share and this strategy, such as equivocate")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--check-only", action="store_true", help="checks the existing record in output_directory")
+    options = parser.parse_args()
+    record_file = options.output_directory.resolve() / "record.jsonl"
+    if not options.check_only:
+        if options.output_directory.exists():
+            parser.error(f"output_directory {options.output_directory} exists, expected a new directory")
+        record_run(options, record_file)
+    sys.exit(0 if print_report(read_record(record_file)) else 1)
+
+
+if __name__ == "__main__":
+    main()

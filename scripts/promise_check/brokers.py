@@ -1,0 +1,242 @@
+"""Broker operations through the Python SDK and the CLI. They record results, and judge none."""
+
+import csv
+import json
+import random
+import subprocess
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+from typing import TypeVar
+
+from nilvara import (
+    Client,
+    Offer,
+    RejectedError,
+    RequestError,
+    SecretKey,
+    Transaction,
+    TransactionStatus,
+    Transfer,
+    TrustAnchor,
+    Wallet,
+)
+from nilvara.transaction import sign_transaction
+
+from .network import HONEST_NODE_COUNT, HONEST_NODES, Network, wait_until
+from .record import Json, Recorder
+
+ACCOUNT_NAMES = ("sdk", "cli", "pay", "double_spender", "maker", "taker", "recipient")
+OPERATION_TIMEOUT = 300.0
+
+Result = TypeVar("Result")
+
+
+def retry_request(request: Callable[[], Result]) -> Result:
+    """Repeats `request` after a `RequestError`, which means that nothing was signed."""
+    deadline = time.monotonic() + OPERATION_TIMEOUT
+    while time.monotonic() < deadline:
+        with suppress(RequestError):
+            return request()
+        time.sleep(1)
+    return request()
+
+
+class Brokers:
+    """Each operation takes a round `index`, which selects its lane, its references and its three nodes."""
+
+    def __init__(self, network: Network, recorder: Recorder, seed: int) -> None:
+        self.network, self.recorder, self._seed = network, recorder, seed
+        self.transaction_ids: list[str] = []
+        self.key_files = {name: network.directory / f"{name}.key" for name in ACCOUNT_NAMES}
+        for path in self.key_files.values():
+            network.run_command("key", "generate", path).check_returncode()
+        self.keys = {name: SecretKey.from_file(path) for name, path in self.key_files.items()}
+        self.addresses = [key.address for key in self.keys.values()]
+        self.recipient = self.keys["recipient"].address
+        funder = self.create_wallet(SecretKey.from_file(network.devnet_directory / "account-keys/0.key"), 0, 0)
+        transfers = [Transfer(address, asset, 100_000) for address in self.addresses for asset in ("NIL", "USD", "EUR")]
+        funder.settle_transactions(funder.sign_transfers(transfers, len(transfers)))
+        network.wait_for_new_final_block()
+
+    def list_operations(self) -> list[Callable[[int], None]]:
+        return [
+            self.send_sdk_transfers,
+            self.send_cli_transfer,
+            self.spend_slot_twice,
+            self.spend_balance_twice,
+            self.settle_exchange,
+            self.pay_file,
+            self.export_statement,
+        ]
+
+    def select_urls(self, index: int) -> list[str]:
+        return [self.network.urls[(index + offset) % HONEST_NODE_COUNT] for offset in range(3)]
+
+    def create_client(self, index: int) -> Client:
+        return Client(self.select_urls(index), self.network.genesis)
+
+    def create_wallet(self, key: SecretKey, index: int, lane: int) -> Wallet:
+        return retry_request(lambda: Wallet(self.create_client(index), key, lane))
+
+    def record_answer(self, source: int | str, route: str, request_time: float, view: Json) -> None:
+        position = view["position"] and [view["position"][name] for name in ("height", "index", "block_hash")]
+        fields = {name: view[name] for name in ("id", "status", "reason", "risk")} | {"position": position}
+        self.recorder.write_entry("answer", source=source, route=route, request_time=request_time, **fields)
+
+    def send_sdk_transfers(self, index: int) -> None:
+        client, wallet = self.create_client(index), self.create_wallet(self.keys["sdk"], index, index)
+        anchor = retry_request(client.advance_anchor)
+        transfers = [Transfer(self.recipient, "USD", "1.25", f"sdk-{index}-{offset}") for offset in range(3)]
+        transactions = [self._sign_transfer(wallet, transfer, "transfer", transfer.reference) for transfer in transfers]
+        self._submit_transaction(transactions[0], HONEST_NODES)
+        max_risk = (1.0, 1e-7, 1e-9)[index % 3]
+        for outcome in wallet.settle_transactions(transactions, max_risk=max_risk, on_status=self._record_status):
+            self.recorder.write_entry("risk_wait", max_risk=max_risk, risk=outcome.risk and outcome.risk.risk)
+        self._submit_transaction(transactions[0], HONEST_NODES)
+        self._fetch_receipts(index, transactions[0].id, anchor)
+
+    def send_cli_transfer(self, index: int) -> None:
+        reference, transaction_file = f"cli-{index}", self.network.directory / f"transfer-{index}.transaction"
+        command: list[object] = ["transfer", "--key", self.key_files["cli"], "--to", self.recipient, "--lane", index]
+        command += ["--amount", "2.50", "--asset", "EUR", "--reference", reference, "--max-risk", 1e-9, "--json"]
+        command += ["--transaction-file", transaction_file]
+        start_time = time.monotonic()
+        self._run_and_kill(index, command)
+        view = json.loads(self._run_until_success(index + 4, command, transaction_file))
+        legs = [[self.keys["cli"].address, self.recipient, "EUR", "2.50", reference]]
+        self._record_signature(view["id"], "transfer", reference, legs, start_time)
+        self.record_answer("cli", "wait", start_time, view)
+        self.recorder.write_entry("risk_wait", max_risk=1e-9, risk=view["risk"])
+
+    def spend_slot_twice(self, index: int) -> None:
+        self._spend_twice(index, "same_slot", self.keys["double_spender"], [index, index])
+
+    def spend_balance_twice(self, index: int) -> None:
+        key = SecretKey(random.Random(f"{self._seed} key {index}").randbytes(32))
+        self.addresses.append(key.address)
+        funder = self.create_wallet(self.keys["double_spender"], index, 10_000 + index)
+        transfers = [Transfer(key.address, "NIL", 1), Transfer(key.address, "USD", 10)]
+        funder.settle_transactions(retry_request(lambda: funder.sign_transfers(transfers, 2)))
+        self._spend_twice(index, "same_balance", key, [0, 1])
+
+    def settle_exchange(self, index: int) -> None:
+        kind = ("exchange", "unfunded_maker", "exchange", "unfunded_taker", "expired_offer")[index % 5]
+        maker, taker, reference = self.keys["maker"], self.keys["taker"], f"exchange-{index}"
+        maker_amount = "900000.00" if kind == "unfunded_maker" else "10.85"
+        taker_amount = "900000.00" if kind == "unfunded_taker" else "10.00"
+        offer_file = self.network.directory / f"offer-{index}.json"
+        anchor = retry_request(self.create_client(index).advance_anchor)
+        command: list[object] = ["exchange", "offer", "--key", self.key_files["maker"], "--taker", taker.address]
+        command += ["--pay", maker_amount, "USD", "--receive", taker_amount, "EUR", "--reference", reference]
+        command += ["--expires-in", "15s" if kind == "expired_offer" else "10m", "--output", offer_file]
+        self._run_until_success(index, command)
+        offer = Offer.from_json(offer_file.read_text(), self.network.genesis)
+        legs = [
+            [maker.address, taker.address, "USD", maker_amount, reference],
+            [taker.address, maker.address, "EUR", taker_amount, reference],
+        ]
+        acceptance, wallet = self.sign_acceptance(offer), self.create_wallet(taker, index + 4, 0)
+        self._record_signature(acceptance.id, kind, reference, legs, time.monotonic())
+        if kind == "expired_offer":
+            # `accept_offer` refuses an expired offer, so only a transaction that is signed directly tests the ledger.
+            wait_until(lambda: max(self.network.get_heights("final_height")) >= offer.expiry_height, OPERATION_TIMEOUT)
+            wallet.settle_transactions([acceptance], on_status=self._record_status)
+            return
+        command = ["exchange", "accept", offer_file, "--key", self.key_files["taker"]]
+        self._run_and_kill(index, command)
+        with suppress(RejectedError):
+            retry_request(lambda: wallet.accept_offer(offer, on_status=self._record_status))
+            self._run_until_success(index, command)
+            self._fetch_receipts(index, acceptance.id, anchor)
+        self._submit_transaction(acceptance, HONEST_NODES)
+
+    def sign_acceptance(self, offer: Offer, lane_offset: int = 0, sequence_offset: int = 0) -> Transaction:
+        slot = (offer.taker_lane + lane_offset, offer.taker_sequence + sequence_offset, offer.expiry_height)
+        return sign_transaction(self.network.genesis, self.keys["taker"], *slot, [offer.to_operation()])
+
+    def pay_file(self, index: int) -> None:
+        """Pays 300 rows in a random order. The files of the two previous and the two next rounds overlap them."""
+        references = [f"INV-{number}" for number in range(100 * index, 100 * index + 300)]
+        random.Random(f"{self._seed} rows {index}").shuffle(references)
+        path = self.network.directory / f"payments-{index}.csv"
+        rows = [f"{self.recipient},USD,0.75,{reference}\n" for reference in references]
+        path.write_text("recipient,asset,amount,reference\n" + "".join(rows))
+        command: list[object] = ["pay", path, "--key", self.key_files["pay"], "--raw-references"]
+        self._run_and_kill(index, command)
+        self._run_until_success(index + 4, command)
+        results = list(csv.DictReader(path.with_suffix(".results.csv").read_text().splitlines()))
+        self.recorder.write_entry("pay", references=references, results=results)
+
+    def export_statement(self, index: int) -> None:
+        address = self.addresses[index % len(ACCOUNT_NAMES)]
+        command: list[object] = ["statement", address, "--genesis", self.network.genesis_file, "--raw-references"]
+        rows = list(csv.DictReader(self._run_until_success(index, command).splitlines()))
+        self.recorder.write_entry("statement", address=address, rows=rows)
+
+    def _spend_twice(self, index: int, kind: str, key: SecretKey, lanes: list[int]) -> None:
+        """Sends two transfers of 10 USD to nodes that are half of the network apart."""
+        group, node_indexes = f"{kind}-{index}", [index % HONEST_NODE_COUNT, (index + 4) % HONEST_NODE_COUNT]
+        wallets = [self.create_wallet(key, *pair) for pair in zip(node_indexes, lanes, strict=True)]
+        transactions = [
+            self._sign_transfer(wallet, Transfer(self.recipient, "USD", "10.00", f"{group}-{side}"), kind, group)
+            for side, wallet in enumerate(wallets)
+        ]
+        for node_index, transaction in zip(node_indexes, transactions, strict=True):
+            self._submit_transaction(transaction, range(node_index, node_index + 1))
+        for wallet, transaction in zip(wallets, transactions, strict=True):
+            wallet.settle_transactions([transaction], on_status=self._record_status)
+
+    def _sign_transfer(self, wallet: Wallet, transfer: Transfer, kind: str, group: str) -> Transaction:
+        [transaction] = retry_request(lambda: wallet.sign_transfers([transfer]))
+        self._record_signature(transaction.id, kind, group, [[wallet.address, *map(str, transfer)]], time.monotonic())
+        return transaction
+
+    def _record_signature(
+        self, transaction_id: str, kind: str, group: str, legs: list[list[str]], signing_time: float
+    ) -> None:
+        """No node has the transaction before `signing_time`. The transactions of one `group` compete for funds."""
+        fields = {"kind": kind, "group": group, "legs": legs, "signing_time": signing_time}
+        self.recorder.write_entry("signed", id=transaction_id, **fields)
+        self.transaction_ids.append(transaction_id)
+
+    def _record_status(self, status: TransactionStatus) -> None:
+        fields = status._asdict() | {"risk": status.risk and status.risk.risk}
+        self.recorder.write_entry("answer", source="sdk", route="wait", **fields)
+
+    def _submit_transaction(self, transaction: Transaction, node_indexes: range) -> None:
+        for node_index in node_indexes:
+            request_time = time.monotonic()
+            if response := self.network.fetch_json(node_index, "transactions", {"transaction": transaction.to_hex()}):
+                self.record_answer(node_index, "submit", request_time, response["results"][0])
+
+    def _fetch_receipts(self, index: int, transaction_id: str, anchor: TrustAnchor) -> None:
+        """Fetches one receipt from the genesis with the CLI, and one from `anchor` with the SDK."""
+        checkpoint_file, cli_file, sdk_file = (
+            self.network.directory / f"{name}-{transaction_id[-16:]}.json"
+            for name in ("checkpoint", "cli-receipt", "sdk-receipt")
+        )
+        checkpoint_file.write_text(anchor.to_json())
+        self._run_until_success(index, ["receipt", "get", transaction_id, "--output", cli_file])
+        sdk_file.write_text(retry_request(lambda: self.create_client(index).get_receipt(transaction_id, anchor)))
+        for file, trusted_file in [(cli_file, None), (cli_file, checkpoint_file), (sdk_file, checkpoint_file)]:
+            self.recorder.write_entry("receipt", id=transaction_id, file=file, checkpoint_file=trusted_file)
+
+    def _run_and_kill(self, index: int, command: list[object]) -> None:
+        """Sends SIGKILL after 10 ms to 10 s, log-uniformly, unless the command has ended."""
+        timeout = 10 ** random.Random(f"{self._seed} {command[0]} {index}").uniform(-2, 1)
+        with suppress(subprocess.TimeoutExpired):
+            self.network.run_command(*command, "--node", ",".join(self.select_urls(index)), timeout=timeout)
+
+    def _run_until_success(self, index: int, command: list[object], transaction_file: Path | None = None) -> str:
+        deadline = time.monotonic() + OPERATION_TIMEOUT
+        while time.monotonic() < deadline:
+            process = self.network.run_command(*command, "--node", ",".join(self.select_urls(index)))
+            is_signed = transaction_file is not None and transaction_file.exists()
+            fields = {"exit_code": process.returncode, "error": process.stderr[-400:], "is_signed": is_signed}
+            self.recorder.write_entry("command", name=command[0], index=index, **fields)
+            if process.returncode == 0:
+                return process.stdout
+            time.sleep(2)
+        raise TimeoutError(f"{command} has not succeeded within {OPERATION_TIMEOUT} s")

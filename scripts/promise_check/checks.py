@@ -1,0 +1,236 @@
+"""One check per promise. Each reads only the record, and yields (holds, evidence) for every case that it examines."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from decimal import Decimal
+from itertools import pairwise
+
+from .network import HONEST_NODES
+from .record import Json, Record
+
+Cases = Iterator[tuple[bool, object]]
+
+FOLLOWER_EVENT_COUNTS = (3, 1_000_000)
+# A stalled node must give a reason from this many seconds after the start of the fault.
+DETECTION_TIMEOUT = 25
+WITHHELD_REASONS = ("rival_votes", "delay_exceeded", "insufficient_signers", "syncing")
+PENDING_REASONS = ("awaiting_block", "awaiting_votes", "awaiting_certificate", *WITHHELD_REASONS)
+# The sorted results of the transactions of one group, by kind.
+EXPECTED_RESULTS = {
+    "transfer": ["final"],
+    "same_slot": ["conflict", "final"],
+    "same_balance": ["final", "insufficient_funds"],
+    "exchange": ["final"],
+    "unfunded_maker": ["insufficient_funds"],
+    "unfunded_taker": ["insufficient_funds"],
+    "expired_offer": ["expired"],
+}
+
+
+def check_never_reversed(record: Record) -> Cases:
+    """Every outcome equals the final ledger's, and a node that has reported one never answers without it."""
+    ledger, groups = _index_ledger(record), _group_entries(record["signed"], "group")
+    signed, outcome_times = _group_entries(record["signed"], "id"), dict[tuple[object, str], float]()
+    for answer in record["answer"]:
+        key = (answer["source"], answer["id"])
+        if answer["position"]:
+            outcome_times.setdefault(key, answer["time"])
+            if entry := ledger.get(answer["id"]):
+                expected = [[entry["status"], entry["reason"], entry["position"]]]
+            else:
+                rival_ids = ledger.keys() & {rival["id"] for rival in groups[signed[answer["id"]][0]["group"]]}
+                expected = [["rejected", "conflict", ledger[rival_id]["position"]] for rival_id in rival_ids]
+            yield [[answer["status"], answer["reason"], answer["position"]]] == expected, answer
+        elif answer["route"] != "wait" and key in outcome_times:
+            yield answer["request_time"] < outcome_times[key], answer
+
+
+def check_no_double_spend(record: Record) -> Cases:
+    yield from _check_groups(record, "same_slot", "same_balance")
+    for slot, count in Counter(tuple(entry["slot"]) for entry in record["ledger"]).items():
+        yield count == 1, slot
+    for address, entries in _group_entries(record["balance"], "address").items():
+        expected = _sum_changes(_list_changes(record, address))
+        for entry in entries:
+            actual = {asset: Decimal(amount) for asset, amount in entry["balances"].items() if Decimal(amount)}
+            yield actual == expected, (entry, expected)
+
+
+def check_one_final_prefix(record: Record) -> Cases:
+    hashes: dict[int, str] = {}
+    claims = [(block["height"], block["hash"]) for block in record["block"]]
+    claims += [(block["height"] - 1, block["parent_hash"]) for block in record["block"]]
+    claims += [(status["final_height"], status["final_hash"]) for status in record["node_status"]]
+    claims += [(answer["position"][0], answer["position"][2]) for answer in record["answer"] if answer["position"]]
+    for height, block_hash in claims:
+        yield hashes.setdefault(height, block_hash) == block_hash, (height, block_hash, hashes[height])
+
+
+def check_survives_restart(record: Record) -> Cases:
+    statuses = _group_entries(record["node_status"], "node")
+    for restart in record["restart"]:
+        for node_index in set(restart["nodes"]).intersection(HONEST_NODES):
+            pairs = [pair for pair in pairwise(statuses[node_index]) if pair[0]["time"] < restart["time"]]
+            before, after = pairs[-1]
+            is_kept = all(after[name] >= before[name] for name in ("final_height", "outcome_count"))
+            yield is_kept and after["time"] > restart["time"], (before, after)
+
+
+def check_finality_withheld(record: Record) -> Cases:
+    signing_times = {entry["id"]: entry["signing_time"] for entry in record["signed"]}
+    answers, statuses = _group_entries(record["answer"], "source"), _group_entries(record["node_status"], "node")
+    for fault in record["fault"]:
+        for node_index in fault["stalled_nodes"]:
+            for answer in answers[node_index]:
+                if fault["start_time"] < signing_times[answer["id"]] and answer["time"] < fault["time"]:
+                    is_pending = answer["status"] == "pending" and answer["reason"] in PENDING_REASONS
+                    yield is_pending or answer["status"] == "unknown", (fault["name"], answer)
+            for status in statuses[node_index]:
+                if fault["start_time"] + DETECTION_TIMEOUT < status["request_time"] and status["time"] < fault["time"]:
+                    yield status["withheld_reason"] in WITHHELD_REASONS, (fault["name"], status)
+
+
+def check_risk(record: Record) -> Cases:
+    for answer in record["answer"]:
+        if answer["position"]:
+            yield 0 < answer["risk"] <= record["header"][0]["risk_bound"], answer
+    for wait in record["risk_wait"]:
+        yield wait["risk"] <= wait["max_risk"], wait
+
+
+def check_idempotent_resend(record: Record) -> Cases:
+    yield from _check_groups(record, "transfer")
+    counts = Counter(leg[4] for entry in record["ledger"] for leg in entry["legs"])
+    for entry in _group_entries(record["signed"], "kind")["transfer"]:
+        yield counts[entry["group"]] == 1, entry
+
+
+def check_exit_codes(record: Record) -> Cases:
+    """Exit code 1 of `transfer` means not paid, so it is wrong for a saved transaction, all of which settle here."""
+    for command in record["command"]:
+        yield command["exit_code"] in ((0, 3) if command["is_signed"] else (0, 1, 3)), command
+
+
+def check_event_streams(record: Record) -> Cases:
+    recipient, followers = record["header"][0]["recipient"], _group_entries(record["payment"], "follower")
+    expected = [
+        [entry["id"], entry["position"], legs]
+        for entry in record["ledger"]
+        if entry["status"] == "final" and (legs := [leg for leg in entry["legs"] if leg[1] == recipient])
+    ]
+    for follower in FOLLOWER_EVENT_COUNTS:
+        yield len(followers[follower]) == len(expected), (follower, len(followers[follower]), len(expected))
+        for payment, expected_payment in zip(followers[follower], expected, strict=False):
+            yield [payment["id"], payment["position"], payment["legs"]] == expected_payment, payment
+
+
+def check_atomic_exchange(record: Record) -> Cases:
+    """`check_no_double_spend` compares the balances with these outcomes, and `check_bad_input` covers replays."""
+    yield from _check_groups(record, "exchange", "unfunded_maker", "unfunded_taker", "expired_offer")
+
+
+def check_receipts(record: Record) -> Cases:
+    ledger = _index_ledger(record)
+    for result in record["verification"]:
+        entry = ledger[result["id"]]
+        expected = [entry["id"], entry["position"][0], entry["position"][2], entry["legs"]]
+        yield (result["exit_code"], result["sdk_summary"]) == (0, expected), result
+
+
+def check_altered_receipts(record: Record) -> Cases:
+    for result in record["alteration"]:
+        yield (result["exit_code"], result["sdk_summary"]) == (1, None), result
+
+
+def check_pay_once(record: Record) -> Cases:
+    payment_ids = defaultdict(list)
+    for entry in _group_entries(record["ledger"], "status")["final"]:
+        for leg in entry["legs"]:
+            payment_ids[leg[4]].append(entry["id"])
+    for run in record["pay"]:
+        yield [row["reference"] for row in run["results"]] == run["references"], "the results file lacks rows"
+        for row in run["results"]:
+            ids = payment_ids[row["reference"]]
+            yield row["status"] in ("paid", "already_paid") and ids == [row["transaction_id"]], (row, ids)
+
+
+def check_statements(record: Record) -> Cases:
+    for statement in record["statement"]:
+        rows, closing_rows = statement["rows"], _group_entries(statement["rows"], "kind")["closing_balance"]
+        height = int(closing_rows[0]["height"])
+        expected = [change for change in _list_changes(record, statement["address"]) if change[0] <= height]
+        changes = [
+            (int(row["height"]), row["transaction_id"], row["asset"], Decimal(row["change"]))
+            for row in rows
+            if Decimal(row["change"])
+        ]
+        balances = {row["asset"]: Decimal(row["balance"]) for row in closing_rows if Decimal(row["balance"])}
+        yield sorted(changes) == sorted(expected) and balances == _sum_changes(expected), (statement["address"], height)
+
+
+def check_bad_input(record: Record) -> Cases:
+    for probe in record["bad_input"]:
+        yield probe["actual"] == probe["expected"] and bool(probe["message"]), probe
+
+
+def check_safe_defaults(record: Record) -> Cases:
+    for probe in record["default"]:
+        yield probe["actual"] == probe["expected"], probe
+
+
+def check_liveness(record: Record) -> Cases:
+    """The network recovers from each fault within the timeout, and no client operation ends with an exception."""
+    for recovery in record["recovery"]:
+        yield recovery["is_recovered"], recovery
+    for task in record["task"]:
+        yield task["error"] is None, task
+
+
+def check_load_history(record: Record) -> Cases:
+    for result in record["check_history"]:
+        yield (result["load_exit_code"], result["exit_code"]) == (0, 0), result
+
+
+def _check_groups(record: Record, *kinds: str) -> Cases:
+    """Each group has its expected results at every node, and the ledger holds the legs that were signed."""
+    ledger, signed = _index_ledger(record), _group_entries(record["signed"], "kind")
+    lookups = _group_entries(record["answer"], "route")["lookup"]
+    results = {(answer["source"], answer["id"]): answer["reason"] or answer["status"] for answer in lookups}
+    for kind in kinds:
+        yield bool(signed[kind]), f"no transaction of kind {kind}"
+        for name, group in _group_entries(signed[kind], "group").items():
+            for node_index in HONEST_NODES:
+                actual = sorted(results.get((node_index, entry["id"]), "no answer") for entry in group)
+                yield actual == EXPECTED_RESULTS[kind], (name, node_index, actual)
+            yield all(ledger[entry["id"]]["legs"] == entry["legs"] for entry in group if entry["id"] in ledger), group
+
+
+def _index_ledger(record: Record) -> dict[str, Json]:
+    return {entry["id"]: entry for entry in record["ledger"]}
+
+
+def _group_entries(entries: list[Json], field: str) -> dict[object, list[Json]]:
+    groups = defaultdict(list)
+    for entry in entries:
+        groups[entry[field]].append(entry)
+    return groups
+
+
+def _list_changes(record: Record, address: object) -> list[tuple[int, str, str, Decimal]]:
+    """Returns the height, transaction id, asset and amount of each change in the balances of `address`."""
+    changes = []
+    for entry in record["ledger"]:
+        amounts = [("NIL", -Decimal(entry["fee"]))] if entry["slot"][0] == address else []
+        for sender, recipient, asset, amount, _ in entry["legs"] if entry["status"] == "final" else []:
+            amounts += [
+                (asset, sign * Decimal(amount)) for party, sign in [(sender, -1), (recipient, 1)] if party == address
+            ]
+        changes += [(entry["position"][0], entry["id"], asset, amount) for asset, amount in amounts]
+    return changes
+
+
+def _sum_changes(changes: list[tuple[int, str, str, Decimal]]) -> dict[str, Decimal]:
+    totals = defaultdict[str, Decimal](Decimal)
+    for _, _, asset, amount in changes:
+        totals[asset] += amount
+    return {asset: total for asset, total in totals.items() if total}

@@ -1,0 +1,140 @@
+"""A devnet, its command-line tool, and the schedule of faults."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import urllib3
+
+from nilvara import Genesis
+
+from .record import Json, Recorder
+
+HONEST_NODE_COUNT = 8
+HONEST_NODES = range(HONEST_NODE_COUNT)
+RECOVERY_TIMEOUT = 60.0
+FAULT_DURATION = 30.0
+HTTP_POOL = urllib3.PoolManager(maxsize=16, retries=False, timeout=10)
+
+
+def wait_until(condition: Callable[[], object], timeout: float) -> bool:
+    """Returns whether `condition` became true within `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not condition():
+        if time.monotonic() > deadline:
+            return False
+        time.sleep(0.5)
+    return True
+
+
+class Network:
+    """Starts a devnet in `directory`. `exit_stack` ends every process that this object starts."""
+
+    def __init__(self, exit_stack: ExitStack, binary: Path, directory: Path, attack: str | None, seed: int) -> None:
+        self._exit_stack, self._binary = exit_stack, binary
+        self.directory, self.devnet_directory = directory, directory / "devnet"
+        self.genesis_file = self.devnet_directory / "genesis.json"
+        options: list[object] = ["--data-directory", self.devnet_directory, "--seed", seed]
+        options += ["--parameter", "epoch_length=20", "--parameter", "snapshot_interval=10"]
+        if attack:
+            options += ["--attacker-share", 0.25, "--attack", attack]
+        self.start_command("devnet.log", "devnet", "--nodes", HONEST_NODE_COUNT + bool(attack), *options)
+        wait_until((self.devnet_directory / "devnet.json").exists, 60)
+        self.nodes: list[Json] = json.loads((self.devnet_directory / "devnet.json").read_text())["nodes"]
+        self.urls: list[str] = [node["api_url"] for node in self.nodes if node["honest"]]
+        self.genesis = Genesis.from_file(self.genesis_file)
+
+    def start_command(self, log_name: str, *arguments: object) -> subprocess.Popen[bytes]:
+        with (self.directory / log_name).open("ab") as log_file:
+            process = subprocess.Popen([self._binary, *map(str, arguments)], stdout=log_file, stderr=log_file)
+        self._exit_stack.enter_context(process)
+        self._exit_stack.callback(process.send_signal, signal.SIGCONT)
+        self._exit_stack.callback(process.terminate)
+        return process
+
+    def run_command(self, *arguments: object, timeout: float = 600) -> subprocess.CompletedProcess[str]:
+        """Sends SIGKILL and raises `subprocess.TimeoutExpired` after `timeout` seconds."""
+        return subprocess.run([self._binary, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
+
+    def fetch_json(self, node_index: int, route: str, body: Json | None = None) -> Any:
+        """Returns None unless the node answers with HTTP 200."""
+        try:
+            response = HTTP_POOL.request("POST" if body else "GET", f"{self.urls[node_index]}/v1/{route}", json=body)
+        except urllib3.exceptions.HTTPError:
+            return None
+        return response.json() if response.status == 200 else None
+
+    def get_heights(self, field: str) -> list[int]:
+        return [(self.fetch_json(index, "status") or {field: 0})[field] for index in HONEST_NODES]
+
+    def wait_for_new_final_block(self) -> bool:
+        """Returns whether every honest node finalizes above the current highest tip within `RECOVERY_TIMEOUT`."""
+        wait_until(lambda: all(self.get_heights("tip_height")), RECOVERY_TIMEOUT)
+        tip_height = max(self.get_heights("tip_height"))
+        return wait_until(lambda: min(self.get_heights("final_height")) > tip_height, RECOVERY_TIMEOUT)
+
+    def set_link_fault(self, *arguments: object) -> None:
+        self.run_command("fault", "--devnet", self.devnet_directory, *arguments).check_returncode()
+
+    def signal_nodes(self, node_indexes: Iterable[int], signal_number: int) -> None:
+        for index in node_indexes:
+            os.kill(self.nodes[index]["pid"], signal_number)
+
+    def restart_nodes(self, node_indexes: Iterable[int]) -> None:
+        for node in (self.nodes[index] for index in node_indexes):
+            node["pid"] = self.start_command(node["log_file"], *node["command"][1:]).pid
+
+
+def inject_faults(network: Network, recorder: Recorder) -> None:
+    def hold_fault(name: str, duration: float, stalled_nodes: Iterable[int] = ()) -> None:
+        print(f"fault: {name}", flush=True)
+        start_time = time.monotonic()
+        time.sleep(duration)
+        recorder.write_entry("fault", name=name, start_time=start_time, stalled_nodes=list(stalled_nodes))
+
+    def record_recovery() -> None:
+        start_time = time.monotonic()
+        is_recovered = network.wait_for_new_final_block()
+        recorder.write_entry("recovery", is_recovered=is_recovered, duration=time.monotonic() - start_time)
+        time.sleep(5)
+
+    def kill_nodes(name: str, node_indexes: range) -> None:
+        network.signal_nodes(node_indexes, signal.SIGKILL)
+        hold_fault(name, 10)
+        recorder.write_entry("restart", nodes=list(node_indexes))
+
+    record_recovery()
+
+    kill_nodes("kill two nodes", range(2))
+    network.restart_nodes(range(2))
+    record_recovery()
+
+    network.signal_nodes([2, 5], signal.SIGSTOP)
+    hold_fault("pause two nodes", FAULT_DURATION)
+    network.signal_nodes([2, 5], signal.SIGCONT)
+    record_recovery()
+
+    for fault, stalled_nodes in [
+        ("partition 0-3", HONEST_NODES),
+        ("partition 6-7", [6, 7]),
+        ("delay 5s", HONEST_NODES),
+    ]:
+        network.set_link_fault(*fault.split())
+        hold_fault(fault, FAULT_DURATION, stalled_nodes)
+        network.set_link_fault("heal")
+        record_recovery()
+
+    # Each node restarts without peers, so its answers can come only from its own disk.
+    kill_nodes("kill all nodes", range(len(network.nodes)))
+    network.set_link_fault("partition", *HONEST_NODES)
+    network.restart_nodes(HONEST_NODES)
+    hold_fault("restart without peers", 15)
+    network.restart_nodes(range(HONEST_NODE_COUNT, len(network.nodes)))
+    network.set_link_fault("heal")
+    record_recovery()

@@ -1,0 +1,76 @@
+"""Read-only clients: status polls and payment followers during the run, and the final ledger after it."""
+
+import threading
+import time
+from contextlib import closing, suppress
+from itertools import count
+
+from nilvara import Client, Event
+
+from .brokers import Brokers
+from .network import HONEST_NODES
+from .record import Json
+
+
+def poll_node(brokers: Brokers, node_index: int, stop_event: threading.Event) -> None:
+    """Records the node's status, and every change in its answer for any signed transaction."""
+    last_answers: dict[str, list[object]] = {}
+    while not stop_event.wait(2):
+        request_time, ids = time.monotonic(), list(brokers.transaction_ids)
+        status = brokers.network.fetch_json(node_index, "status")
+        response = status and brokers.network.fetch_json(node_index, "transactions/lookup", {"ids": ids})
+        if not response:
+            continue
+        for view in response["results"]:
+            answer = [view["status"], view["reason"], view["position"]]
+            if last_answers.get(view["id"]) != answer:
+                last_answers[view["id"]] = answer
+                brokers.record_answer(node_index, "lookup", request_time, view)
+        status["outcome_count"] = sum(view["position"] is not None for view in response["results"])
+        brokers.recorder.write_entry("node_status", node=node_index, request_time=request_time, **status)
+
+
+def follow_payments(brokers: Brokers, events_per_client: int, stop_event: threading.Event) -> None:
+    """Follows the recipient's payments, and resumes from the cursor at other nodes after `events_per_client`."""
+    cursor = "1-0"
+    for index in count():
+        client: Client = brokers.create_client(index)
+        with closing(client.follow_payments(brokers.recipient, cursor)) as follower:
+            event_count = 0
+            while event_count < events_per_client:
+                if stop_event.is_set():
+                    return
+                with suppress(TimeoutError):
+                    event = follower.receive_event(1)
+                    cursor, event_count = event.cursor, event_count + 1
+                    brokers.recorder.write_entry("payment", follower=events_per_client, **_convert_event(event))
+
+
+def read_final_ledger(brokers: Brokers) -> None:
+    """Records every node's final blocks and balances, and the brokers' transactions from a scan of all blocks."""
+    network, recorder, addresses = brokers.network, brokers.recorder, set(brokers.addresses)
+    for height in range(1, min(network.get_heights("final_height")) + 1):
+        for node_index in HONEST_NODES:
+            block = network.fetch_json(node_index, f"blocks/{height}")
+            fields = {name: block[name] for name in ("height", "hash", "parent_hash")}
+            recorder.write_entry("block", node=node_index, **fields)
+        from_index, has_more = 0, True
+        while has_more:
+            route = f"blocks/{height}/transactions?from_index={from_index}&limit=1000"
+            page = network.fetch_json(height % len(HONEST_NODES), route)
+            from_index, has_more = from_index + len(page["events"]), page["has_more"]
+            for view in page["events"]:
+                if addresses & {view["sender"], *(leg["recipient"] for leg in view["transfers"])}:
+                    fields = _convert_event(Event.from_json(view, network.genesis))
+                    fee = network.genesis.currencies[0].to_major_units(view["fee"])
+                    slot = [view["sender"], view["lane"], view["sequence"]]
+                    recorder.write_entry("ledger", slot=slot, fee=fee, **fields)
+    for url in network.urls:
+        client = Client(url, network.genesis)
+        for address in addresses:
+            recorder.write_entry("balance", url=url, address=address, balances=client.get_balances(address))
+
+
+def _convert_event(event: Event) -> Json:
+    legs = [[leg.sender, leg.recipient, leg.asset, leg.amount, leg.reference] for leg in event.transfers]
+    return {name: getattr(event.outcome, name) for name in ("id", "status", "reason", "position")} | {"legs": legs}

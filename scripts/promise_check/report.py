@@ -1,0 +1,85 @@
+"""Runs each check on the record, and on a copy with an injected violation, which the check must detect."""
+
+from collections.abc import Callable
+
+from . import checks
+from .record import Json, Record
+
+Mutation = Callable[[list[Json]], list[Json]]
+
+
+def set_fields(condition: Callable[[Json], object] = bool, /, **fields: object) -> Mutation:
+    """Returns a mutation that changes the last entry that meets `condition`."""
+
+    def mutate_entries(entries: list[Json]) -> list[Json]:
+        target = next(filter(condition, reversed(entries)), None)
+        return [entry | fields if entry is target else entry for entry in entries]
+
+    return mutate_entries
+
+
+def repeat_payment(reference_prefix: str) -> Mutation:
+    def mutate_entries(entries: list[Json]) -> list[Json]:
+        matches = [entry for entry in entries if any(leg[4].startswith(reference_prefix) for leg in entry["legs"])]
+        return entries + [entry | {"id": "repeated"} for entry in matches[:1]]
+
+    return mutate_entries
+
+
+def reverse_heights(entries: list[Json]) -> list[Json]:
+    return [entry | {"final_height": -index} for index, entry in enumerate(entries)]
+
+
+def extend_faults(entries: list[Json]) -> list[Json]:
+    return [entry | {"time": entry["time"] + 60} for entry in entries]
+
+
+def drop_second_legs(entries: list[Json]) -> list[Json]:
+    return [entry | {"legs": entry["legs"][:1]} for entry in entries]
+
+
+# Each check, with the entry type that its mutation changes.
+CHECKS: list[tuple[Callable[[Record], checks.Cases], str, Mutation]] = [
+    (checks.check_never_reversed, "answer", set_fields(lambda answer: answer["position"], position=[1, 9, ""])),
+    (checks.check_no_double_spend, "answer", set_fields(lambda answer: answer["reason"] == "conflict", reason="final")),
+    (checks.check_one_final_prefix, "block", set_fields(hash="other")),
+    (checks.check_survives_restart, "node_status", reverse_heights),
+    (checks.check_finality_withheld, "fault", extend_faults),
+    (checks.check_risk, "risk_wait", set_fields(lambda wait: wait["max_risk"] == 1e-9, risk=2e-9)),
+    (checks.check_idempotent_resend, "ledger", repeat_payment("cli-")),
+    (checks.check_exit_codes, "command", set_fields(lambda command: command["is_signed"], exit_code=1)),
+    (checks.check_event_streams, "payment", lambda entries: entries[1:]),
+    (checks.check_atomic_exchange, "ledger", drop_second_legs),
+    (checks.check_receipts, "verification", set_fields(exit_code=1)),
+    (checks.check_altered_receipts, "alteration", set_fields(exit_code=0)),
+    (checks.check_pay_once, "ledger", repeat_payment("INV-")),
+    (checks.check_statements, "ledger", repeat_payment("sdk-")),
+    (checks.check_bad_input, "bad_input", set_fields(actual=500)),
+    (checks.check_safe_defaults, "default", set_fields(actual="other")),
+    (checks.check_liveness, "recovery", set_fields(is_recovered=False)),
+    (checks.check_load_history, "check_history", set_fields(exit_code=1)),
+]
+
+
+def print_report(record: Record) -> bool:
+    """Returns whether every check examined a case, found no violation, and detected its injected violation."""
+    is_passed = True
+    for check, entry_type, mutation in CHECKS:
+        cases = list(check(record))
+        violations = [evidence for holds, evidence in cases if not holds]
+        if violations:
+            verdict = f"FAILED with {len(violations)} violations"
+        elif not cases:
+            verdict = "FAILED: no evidence"
+        elif all(holds for holds, _ in check(record | {entry_type: mutation(record[entry_type])})):
+            verdict = "FAILED: misses an injected violation"
+        else:
+            verdict = "passed"
+        is_passed &= verdict == "passed"
+        print(f"{check.__name__.removeprefix('check_'):20} {len(cases):7} cases  {verdict}")
+        for evidence in violations[:5]:
+            print(f"    {evidence!s:.1000}")
+    print("recovery seconds:", *(f"{recovery['duration']:.0f}" for recovery in record["recovery"]))
+    for result in record["check_history"]:
+        print(result["output"])
+    return is_passed
