@@ -49,8 +49,8 @@ impl Race {
         if participant.tree().is_ancestor(&self.payment, &participant.consensus.get_confirmed_tip()) {
             self.confirmed_at.get_or_insert(now);
         }
-        // Every honest node has confirmed the payment at most Δ after the attacker's own view.
-        let is_confirmed = self.confirmed_at.is_some_and(|time| time + participant.delay_bound() <= now);
+        // With chosen delays, honest nodes may confirm over Δ after the attacker. An earlier release reverts nothing.
+        let is_confirmed = self.confirmed_at.is_some_and(|time| time + 2 * participant.delay_bound() <= now);
         let is_ahead = participant.count_hidden_votes(&rival) > participant.count_support(&self.payment);
         let expiry_height = self.rival.height() + participant.parameters().late_vote_heights * 3 / 4;
         let is_lost = participant.is_obsolete(rival_id) || participant.tree().tip().height() >= expiry_height;

@@ -24,11 +24,16 @@ fn run_and_check(options: &SimulationOptions) -> Report {
 
 #[test]
 fn transfers_stay_pending_with_a_reason_during_a_partition_or_an_excess_delay() {
-    for (fault, reason) in [("20s partition 0-1", "insufficient_signers"), ("20s delay 5s", "delay_exceeded")] {
+    // The fault lasts 60 s. A block that was confirmed at its start completes two rounds of signatures, each of which
+    // takes the added delay and under 0.5 s. Nothing may become final after that.
+    for (fault, reason, min_stall_seconds) in
+        [("20s partition 0-1", "insufficient_signers", 59.0), ("20s delay 5s", "delay_exceeded", 49.0)]
+    {
         let report = run_and_check(&create_options(80, &[fault]));
-        assert!(report.pending_transfer_count >= 60 * 4_000, "{fault}: {report:?}");
-        // A block from before the fault can still be prepared until the delay is noticed, and then takes two rounds.
-        assert!(report.withheld_reasons[reason] >= 45 && report.longest_stall_seconds >= 45.0, "{fault}: {report:?}");
+        assert!(report.longest_stall_seconds >= min_stall_seconds, "{fault}: {report:?}");
+        // A confirmation takes 2Δ, so the transfers of the last 4 s before the fault stay pending too.
+        assert!(report.pending_transfer_count >= 64 * 4_000, "{fault}: {report:?}");
+        assert!(report.withheld_reasons[reason] >= 45, "{fault}: {report:?}");
         assert!(report.latencies.compute_quantile(0.5).is_infinite());
 
         let report = run_and_check(&create_options(145, &[fault, "80s heal"]));

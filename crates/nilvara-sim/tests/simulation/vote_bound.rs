@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_risk::tune_thetas;
 use nilvara_sim::{
-    AttackerOptions, ConfirmationRule, DelayMode, Report, SimulationOptions,
+    AttackerOptions, ConfirmationRule, Report, SimulationOptions,
     attack::AttackKind,
     run_seeds,
     vote_bound::{AkBalancing, Diversion, Experiment, HiddenFork},
@@ -65,10 +65,9 @@ fn balancing_splits_ak_at_15_seconds_but_not_at_600() {
     assert_eq!(count_failures(&AkBalancing { block_interval_seconds: 600.0, ..attack }, 1_000), 0);
 }
 
-fn run_without_certificates(rule: ConfirmationRule, delay_mode: DelayMode, share: f64) -> Report {
+fn run_without_certificates(rule: ConfirmationRule, attack: AttackKind, share: f64) -> Report {
     let options = SimulationOptions {
-        attacker: Some(AttackerOptions::new(AttackKind::PrivateFork, share)),
-        delay_mode,
+        attacker: Some(AttackerOptions::new(attack, share)),
         max_duration: Duration::from_secs(90),
         has_certificates: false,
         rule,
@@ -82,13 +81,13 @@ fn run_without_certificates(rule: ConfirmationRule, delay_mode: DelayMode, share
 #[test]
 fn the_same_attacker_reverts_decisions_of_ak_but_no_confirmation() {
     let [ak, margin] = [ConfirmationRule::Ak, ConfirmationRule::Margin]
-        .map(|rule| run_without_certificates(rule, DelayMode::Chosen, 0.25));
+        .map(|rule| run_without_certificates(rule, AttackKind::PrivateFork, 0.25));
     assert!(ak.reverted_confirmation_count > 0, "{ak:?}");
     assert!(margin.reverted_confirmation_count == 0 && margin.confirmed_block_count > 20, "{margin:?}");
 }
 
 #[test]
 fn a_majority_attacker_reverts_confirmations() {
-    let report = run_without_certificates(ConfirmationRule::Margin, DelayMode::Ordinary, 0.55);
+    let report = run_without_certificates(ConfirmationRule::Margin, AttackKind::PrivateFork, 0.55);
     assert!(report.reverted_confirmation_count > 0, "{report:?}");
 }
