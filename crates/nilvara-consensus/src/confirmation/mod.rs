@@ -89,7 +89,7 @@ impl Confirmation {
     /// Records that the node may have missed votes before `now`. This revokes every confirmation.
     pub fn record_reconnection(&mut self, now: Duration) {
         self.anchors.record_reconnection();
-        self.rate_meter = RateMeter::default();
+        self.rate_meter.record_reconnection();
         self.blocks.clear();
         self.deadline = now;
     }
@@ -138,7 +138,7 @@ impl Confirmation {
             now,
             previous_time: self.evaluated_at,
             maturity,
-            measured_work_rate: self.rate_meter.get_work_rate(),
+            measured_work_rate: self.rate_meter.get_upper_work_rate(),
         };
         let final_height = tree.final_block().height();
         // Blocks up to a mature root with the smallest bound affect no result.
