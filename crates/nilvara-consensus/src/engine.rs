@@ -105,7 +105,8 @@ pub enum Input {
     },
     /// Consecutive blocks from disk or sync that the driver has verified as final, executed and stored. The first
     /// extends the engine's final block or one of its ancestors. They cause no [`Effect::Finalize`], but do cause
-    /// [`Effect::Snapshot`]. `certificate`, if present, is the commit certificate that finalized the last block.
+    /// [`Effect::Snapshot`]. `certificate`, if present, is the commit certificate that finalized the last block. Blocks
+    /// that continue a rival of the engine's final block halt finality instead.
     FinalBlocks {
         blocks: Vec<Arc<Block>>,
         certificate: Option<Certificate>,

@@ -149,6 +149,10 @@ impl Consensus {
     fn handle_final_blocks(&mut self, now: Now, blocks: &[Arc<Block>], certificate: Option<&Certificate>) {
         let final_height = self.tree().final_block().height();
         let blocks = &blocks[blocks.partition_point(|block| block.height() <= final_height)..];
+        // A rival can have become final in the engine while the driver was storing `blocks`.
+        if blocks.first().is_some_and(|block| block.parent() != self.tree().final_block().hash()) {
+            return self.finality.handle_conflicting_branch(certificate);
+        }
         let mut epochs = blocks.split_inclusive(|block| block.header().next_table_hash.is_some()).peekable();
         while let Some(blocks) = epochs.next() {
             for block in blocks {

@@ -60,6 +60,14 @@ impl Finality {
         }
     }
 
+    /// Halts finality because the verified `certificate` finalizes a branch that does not contain the final block.
+    pub fn handle_conflicting_branch(&mut self, certificate: Option<&Certificate>) {
+        match self.final_certificate.clone().zip(certificate.cloned()) {
+            Some(evidence) => self.halt_finality(evidence.into()),
+            None => self.is_halted = true,
+        }
+    }
+
     /// Halts finality if two commit certificates above the final block are known to conflict.
     pub(super) fn check_open_certificates(&mut self, chain: &impl ChainView) {
         if let Some(evidence) = self.find_open_conflict(chain) {

@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::chain::validation::{check_certificate_signatures, check_format, check_transition};
+use crate::{Consensus, Engine, Input, Now};
 
 fn validate_block(fixture: &mut Fixture, block: &Block) -> Result<(), BlockError> {
     let (chain, parent) = (&fixture.chain, &fixture.chain.states[&block.parent()]);
@@ -168,4 +169,21 @@ fn a_snapshot_and_a_replay_yield_the_same_state() {
         assert!(matches!(Fixture::from_snapshot(Some(snapshot)), Err(SetupError::SnapshotHash(_))));
     }
     assert_eq!(snapshot_count, 9);
+}
+
+#[test]
+fn synced_blocks_on_a_rival_of_the_final_block_halt_finality() {
+    let mut fixture = Fixture::new();
+    let genesis_block = fixture.get_tip();
+    let branches = [1, 2].map(|length| fixture.add_branch(&genesis_block, length));
+    let now = Now { monotonic: Duration::ZERO, wall_ms: 0 };
+    let mut engine = Consensus::new(create_setup(None), now).unwrap();
+    for blocks in branches.clone() {
+        let certificate = blocks.last().map(|block| fixture.create_certificate(block, Phase::Commit));
+        engine.handle_input(now, Input::FinalBlocks { blocks, certificate });
+    }
+    let mut effects = Vec::new();
+    engine.poll_effects(now, &mut effects);
+    assert!(effects.iter().any(|effect| matches!(effect, Effect::Halt { .. })));
+    assert_eq!(engine.get_status(now).final_hash, branches[0][0].hash());
 }
