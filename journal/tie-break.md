@@ -80,4 +80,4 @@ model checks were run again, without a conflict.
 
 Not solved: when every message takes 2 s, a height takes 5 to 7 s, and recovery from a partition is a sequence of
 about five such steps. Each silent turn of the attacker adds one, so some recoveries exceed 60 s. A second drawn signer
-per height might shorten that tail, and was not tried.
+per height might shorten that tail, and was not tried. `partition-recovery.md` has the causes that were found later.

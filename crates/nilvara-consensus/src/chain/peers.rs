@@ -93,6 +93,9 @@ impl Chain {
         blocks.map(TreeBlock::hash).chain(self.peers.get(&peer).and_then(|state| state.duplicate_block)).collect()
     }
 
+    /// Sends the branch up to the target, and continues with its best descendants. The peer's orphans above the target
+    /// can expire during the round trip, and each gap would cost another. See `journal/partition-recovery.md`.
+    ///
     /// Sends nothing if no known block is an ancestor of the target: the peer then needs final blocks from sync.
     pub(crate) fn handle_branch_request(&mut self, now: Duration, peer: PeerId, request: &BranchRequest) {
         let count = request.known.len();
@@ -107,8 +110,9 @@ impl Chain {
         };
         state.next_response_at = next_response_at;
         let branch: Vec<&TreeBlock> = self.tree.list_ancestors(target).collect();
-        let missing_count = branch.iter().position(|block| request.known.contains(&block.hash())).unwrap_or(0);
-        let batch = branch[..missing_count].iter().rev().take(BRANCH_BATCH_SIZE);
+        let Some(missing_count) = branch.iter().position(|block| request.known.contains(&block.hash())) else { return };
+        let descendants = iter::successors(self.tree.find_best_child(target), |block| self.tree.find_best_child(block));
+        let batch = branch[..missing_count].iter().rev().copied().chain(descendants).take(BRANCH_BATCH_SIZE);
         let messages = batch.map(|block| ConsensusMessage::Block(block.block().clone()));
         self.effects.extend(messages.map(|message| Effect::Send { peer, message }));
     }

@@ -80,8 +80,8 @@ pub struct Finality {
     own_index: Option<SignerIndex>,
     pool: AttestationPool,
     tie_breaks: TieBreaks,
-    /// The greatest height for which the tie-break signer was drawn.
-    drawn_height: Option<u64>,
+    /// The tip's height and the root at the last draw of the tie-break signer.
+    last_draw: Option<(u64, BlockId)>,
     stall: Option<Stall>,
 
     history: FinalHistory,
@@ -129,7 +129,7 @@ impl Finality {
             checkpoint,
             previous_checkpoint: None,
             tie_breaks: TieBreaks::default(),
-            drawn_height: None,
+            last_draw: None,
             stall: None,
             history: FinalHistory::new(final_block),
             final_certificate: None,
@@ -282,7 +282,7 @@ impl Finality {
         self.own_index = table.find_index(&self.keyring.public_key());
         self.pool = AttestationPool::new(table, self.history.get_height());
         self.tie_breaks = TieBreaks::default();
-        self.drawn_height = None;
+        self.last_draw = None;
         self.restore_relied_certificate();
         self.inbox.release_deferred();
     }

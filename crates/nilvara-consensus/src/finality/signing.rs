@@ -24,6 +24,10 @@ const CENSORED_BLOCK_COUNT: usize = 2;
 /// After this many stall timeouts a tie-break may select an overdue block, in case all blocks are.
 const OVERDUE_TIMEOUT_COUNT: u32 = 5;
 
+/// A tie-break this many heights above the tip is followed even if it does not extend the root. A signer that has
+/// prepared it could otherwise prepare nothing until the tip has passed it. See `journal/partition-recovery.md`.
+const MIN_RIVAL_LEAD_HEIGHTS: u64 = 3;
+
 const UNSIGNED: Signature = Signature([0; 64]);
 
 struct EpochView<'a, C> {
@@ -53,7 +57,7 @@ impl<C: ChainView> SafetyView for EpochView<'_, C> {
 /// A period in which every height has a tie-break.
 #[derive(Clone, Copy)]
 pub(super) struct Stall {
-    /// The tip's height at the start.
+    /// The tip's height at the start, or at the last time that the stall timeout was exceeded.
     end_height: u64,
     /// The last tie-break that this signer followed, and when its certificate is overdue.
     followed_tie_break: Option<(BlockId, Duration)>,
@@ -75,15 +79,20 @@ impl Finality {
         (rules.is_resumed() && self.own_index.is_some() && !self.is_syncing && !self.is_halted).then_some(rules)
     }
 
-    /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once the tip's height of that moment
-    /// is final. Returns whether the node is stalled. See `journal/tie-break.md`.
+    /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once `Stall::end_height` is final.
+    /// Returns whether the node is stalled. See `journal/tie-break.md` and `journal/partition-recovery.md`.
     fn update_stall(&mut self, now: Now, chain: &impl ChainView, tip: BlockId) -> bool {
         // A censor with a lead of two blocks outlasts every hold-out. See `journal/censorship.md`.
         let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
         let is_censored = ancestors.filter(|block| chain.is_overdue(&block.hash())).count() == CENSORED_BLOCK_COUNT;
         let final_height = self.history.get_height();
-        if is_censored || now.monotonic >= self.advanced_at + self.timeouts.stall {
-            self.stall.get_or_insert(Stall { end_height: tip.height, followed_tie_break: None });
+        let has_timed_out = now.monotonic >= self.advanced_at + self.timeouts.stall;
+        if is_censored || has_timed_out {
+            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, followed_tie_break: None });
+            // After a partition, blocks from before the fork become final first. They must not end the stall.
+            if has_timed_out {
+                stall.end_height = tip.height;
+            }
         } else if !final_height.is_multiple_of(self.checkpoint.epoch_length) {
             // A boundary ends no stall, because the new epoch discards the root.
             self.stall.take_if(|stall| final_height >= stall.end_height);
@@ -107,11 +116,14 @@ impl Finality {
         let contradicts_tip = |(block, overdue_at)| {
             now.monotonic <= overdue_at && is_descendant(chain, block, root) && !is_descendant(chain, tip, block)
         };
+        // A prepare on the known branch would use up the heights of a certified branch that is still being fetched.
+        let awaits_root = is_stalled && self.pool.list_certified_blocks().any(|block| block.height > root.height);
         if tip.height > root.height
+            && !awaits_root
             && is_eligible(tip)
             && self.stall.is_some_and(|stall| !stall.followed_tie_break.is_some_and(contradicts_tip))
         {
-            self.name_tie_break(now, tip, effects);
+            self.name_tie_break(now, chain, root, tip, effects);
         }
 
         // During a stall, preparing the own tip would use up the height that the tie-break needs.
@@ -119,11 +131,14 @@ impl Finality {
         let commit_tip = if self.sign_without_margin { root } else { confirmed };
         let is_unprepared = |block: &BlockId| block.height > state.prepared.height.max(self.history.get_height());
         let supported_blocks = self.pool.list_supported_blocks().take_while(is_unprepared);
-        let confirmed_blocks = list_ancestors(chain, prepare_tip.hash).map(BlockId::from).take_while(is_unprepared);
+        let confirmed_blocks = (list_ancestors(chain, prepare_tip.hash).map(BlockId::from))
+            .take_while(|block| !awaits_root && is_unprepared(block));
         let tie_break_block = self.tie_breaks.list_blocks().take_while(is_unprepared).find(|&block| {
             is_stalled
+                && !awaits_root
                 && block.height + self.max_tie_break_lag >= tip.height
-                && is_descendant(chain, block, root)
+                && is_validated(chain, block)
+                && (is_descendant(chain, block, root) || block.height >= tip.height + MIN_RIVAL_LEAD_HEIGHTS)
                 && is_eligible(block)
                 && (is_descendant(chain, block, confirmed) || is_descendant(chain, confirmed, block))
         });
@@ -194,10 +209,18 @@ impl Finality {
         effects.push(Effect::Persist { signing_state: record.encode(), blocks, messages });
     }
 
-    fn name_tie_break(&mut self, now: Now, tip: BlockId, effects: &mut Vec<Effect>) {
-        let is_new_height = Some(tip.height) > self.drawn_height;
-        self.drawn_height = self.drawn_height.max(Some(tip.height));
-        if is_new_height
+    /// Names `tip` in this signer's turn, unless the block that it has named at that height still extends `root`.
+    fn name_tie_break(
+        &mut self,
+        now: Now,
+        chain: &impl ChainView,
+        root: BlockId,
+        tip: BlockId,
+        effects: &mut Vec<Effect>,
+    ) {
+        let is_current = |named: BlockId| named.height == tip.height && is_descendant(chain, named, root);
+        if self.last_draw.replace((tip.height, root)) != Some((tip.height, root))
+            && !self.tie_breaks.list_blocks().any(is_current)
             && self.tie_breaks.is_useful(tip, tip.height)
             && draw_tie_break_signer(&self.checkpoint, tip.height) == Some(self.keyring.public_key())
         {

@@ -309,7 +309,8 @@ impl BlockTree {
         self.mark_stale(self.root_height);
     }
 
-    fn find_best_child<'a>(&'a self, block: &'a TreeBlock) -> Option<&'a TreeBlock> {
+    /// Returns the child that the fork choice steps to from `block`.
+    pub fn find_best_child<'a>(&'a self, block: &'a TreeBlock) -> Option<&'a TreeBlock> {
         self.list_children(block).filter(|child| child.validated_at.is_some() && !child.is_held_out).max_by_key(
             |child| {
                 (self.get_support(child), Reverse((child.block.body().votes.first().map(Vote::hash), child.hash())))

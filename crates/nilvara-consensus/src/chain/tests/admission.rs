@@ -197,6 +197,18 @@ fn branch_requests_are_limited_in_rate_and_size() {
 }
 
 #[test]
+fn a_branch_response_continues_above_its_target_for_one_batch() {
+    let mut fixture = Fixture::new();
+    let blocks = fixture.extend_tip(BRANCH_BATCH_SIZE + 2);
+    let request = BranchRequest { target: blocks[2].hash(), known: vec![blocks[0].hash()] };
+    fixture.chain.handle_branch_request(fixture.now, PEER, &request);
+    let mut requester = Fixture::new();
+    requester.receive_block(&blocks[0]);
+    deliver_messages(&mut fixture, &mut requester);
+    assert_eq!(requester.get_tip().hash(), blocks[BRANCH_BATCH_SIZE].hash());
+}
+
+#[test]
 fn a_stall_frees_old_votes_and_blocks_without_votes_but_keeps_all_support() {
     let mut fixture = Fixture::new();
     let blocks = fixture.extend_tip(20);

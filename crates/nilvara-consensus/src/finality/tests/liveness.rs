@@ -1,10 +1,12 @@
 //! When signers sign: latency, epochs and the tie-break.
 
+use std::sync::Arc;
+
 use nilvara_types::*;
 
 use super::{cluster::Cluster, node::*};
 use crate::{
-    EngineOptions,
+    Effect, EngineOptions, Now,
     finality::{BlockId, draw_tie_break_signer},
 };
 
@@ -127,7 +129,7 @@ fn attacker_that_equivocates_in_its_tie_break_turns_costs_only_those_turns() {
 }
 
 #[test]
-fn tie_breaks_continue_until_finality_advances() {
+fn tie_breaks_continue_until_the_blocks_from_before_the_first_advance_are_final() {
     let mut cluster = build_balanced_cluster(4, EngineOptions::default());
     let find_root = |cluster: &Cluster| cluster.nodes[0].finality.find_root(&cluster.nodes[0].chain);
     // The tie-break of height 12 moves the root.
@@ -136,8 +138,9 @@ fn tie_breaks_continue_until_finality_advances() {
     cluster.run_for(3_000);
     assert_ne!(find_root(&cluster), first_root);
     cluster.run_until_finality_advances(7_500);
-    cluster.run_for(1_000);
-    assert!(cluster.nodes.iter().all(|node| node.finality.stall.is_none()));
+    let tip_height = cluster.branch_tips[0].height();
+    cluster.run_until(7_500, |cluster| cluster.nodes.iter().all(|node| node.finality.stall.is_none()));
+    assert_eq!(cluster.nodes[0].get_final_height(), tip_height);
 }
 
 #[test]
@@ -171,6 +174,69 @@ fn signer_follows_a_third_of_the_weight_off_its_root() {
         cluster.run_for(50);
     }
     assert!(cluster.signed.contains(&(0, rival)));
+}
+
+/// Returns the node with the turn at `turn_height`, and a block at height 1 that it lacks. Its tip is at height 11, and
+/// it stalls at 12 s.
+fn build_stalled_node(turn_height: u64) -> (TestNode, Arc<Block>) {
+    let genesis = build_genesis(4, 10_000);
+    let checkpoint = Checkpoint::from_genesis(&genesis);
+    let index = checkpoint.table.find_index(&draw_tie_break_signer(&checkpoint, turn_height).unwrap()).unwrap();
+    let mut cluster = Cluster::new(4);
+    cluster.conditions.iter_mut().for_each(|conditions| conditions.confirmation_ms = None);
+    cluster.run_for(11_950);
+    (cluster.nodes.remove(index.into()), build_block(&genesis.build_block(), 7, Vec::new()))
+}
+
+fn certify_block(node: &mut TestNode, now: Now, block: &Arc<Block>) {
+    let other_indexes = (0..4).filter(|index| node.finality.own_index != Some(*index)).map(usize::from);
+    let certificate = build_certificate(node.finality.build_statement(block.into(), Phase::Prepare), other_indexes);
+    node.handle_message(now, PeerId(1), ConsensusMessage::Certificate(certificate));
+}
+
+fn poll_named_blocks(node: &mut TestNode, now: Now) -> Vec<Hash> {
+    let get_block = |effect| match effect {
+        Effect::Broadcast { message: ConsensusMessage::TieBreak(tie_break), .. } => Some(tie_break.block),
+        _ => None,
+    };
+    node.poll_effects(now).into_iter().filter_map(get_block).collect()
+}
+
+#[test]
+fn stalled_signer_names_nothing_while_it_lacks_a_certified_block() {
+    for (is_certified, expected_count) in [(false, 1), (true, 0)] {
+        let ((mut node, rival), now) = (build_stalled_node(11), build_now(12_000));
+        if is_certified {
+            certify_block(&mut node, now, &rival);
+        }
+        assert_eq!(poll_named_blocks(&mut node, now).len(), expected_count);
+    }
+}
+
+#[test]
+fn heights_below_an_abandoned_tip_have_tie_breaks_again() {
+    let ((mut node, rival), now) = (build_stalled_node(2), build_now(12_000));
+    node.poll_effects(now);
+    let child = build_block(&rival, 0, Vec::new());
+    [&rival, &child].into_iter().for_each(|block| node.chain.insert_block(block));
+    certify_block(&mut node, now, &rival);
+    assert_eq!(poll_named_blocks(&mut node, now), [child.hash()]);
+}
+
+#[test]
+fn tie_break_off_the_root_is_followed_only_three_heights_above_the_tip() {
+    for (tip_height, is_expected) in [(8, true), (9, false)] {
+        let ((mut node, mut block), now) = (build_stalled_node(11), build_now(12_000));
+        let tie_break = build_tie_break(node.finality.get_checkpoint(), BlockId { height: 11, hash: node.chain.tip });
+        certify_block(&mut node, now, &block);
+        for _ in 0..tip_height {
+            node.chain.insert_block(&block);
+            block = build_block(&block, 0, Vec::new());
+        }
+        node.handle_message(now, PeerId(1), tie_break);
+        node.poll_effects(now);
+        assert_eq!(node.finality.last_signed_height == Some(11), is_expected);
+    }
 }
 
 #[test]
