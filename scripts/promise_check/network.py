@@ -92,11 +92,18 @@ class Network:
 
 
 def inject_faults(network: Network, recorder: Recorder) -> None:
+    attackers = range(HONEST_NODE_COUNT, len(network.nodes))
+
     def hold_fault(name: str, duration: float, stalled_nodes: Iterable[int] = ()) -> None:
         print(f"fault: {name}", flush=True)
         start_time = time.monotonic()
         time.sleep(duration)
         recorder.write_entry("fault", name=name, start_time=start_time, stalled_nodes=list(stalled_nodes))
+
+    def hold_link_fault(fault: str, stalled_nodes: Iterable[int]) -> None:
+        network.set_link_fault(*fault.split())
+        hold_fault(fault, FAULT_DURATION, stalled_nodes)
+        network.set_link_fault("heal")
 
     def record_recovery() -> None:
         start_time = time.monotonic()
@@ -120,21 +127,26 @@ def inject_faults(network: Network, recorder: Recorder) -> None:
     network.signal_nodes([2, 5], signal.SIGCONT)
     record_recovery()
 
-    for fault, stalled_nodes in [
-        ("partition 0-3", HONEST_NODES),
-        ("partition 6-7", [6, 7]),
-        ("delay 5s", HONEST_NODES),
-    ]:
-        network.set_link_fault(*fault.split())
-        hold_fault(fault, FAULT_DURATION, stalled_nodes)
-        network.set_link_fault("heal")
+    hold_link_fault("partition 0-3", HONEST_NODES)
+    record_recovery()
+
+    # An attacker reaches both sides and serves final blocks, so the minority is cut off only while it is paused.
+    network.signal_nodes(attackers, signal.SIGSTOP)
+    hold_link_fault("partition 6-7", [6, 7])
+    network.signal_nodes(attackers, signal.SIGCONT)
+    record_recovery()
+    if attackers:
+        hold_link_fault("partition 6-7", [])
         record_recovery()
+
+    hold_link_fault("delay 5s", HONEST_NODES)
+    record_recovery()
 
     # Each node restarts without peers, so its answers can come only from its own disk.
     kill_nodes("kill all nodes", range(len(network.nodes)))
     network.set_link_fault("partition", *HONEST_NODES)
     network.restart_nodes(HONEST_NODES)
     hold_fault("restart without peers", 15)
-    network.restart_nodes(range(HONEST_NODE_COUNT, len(network.nodes)))
+    network.restart_nodes(attackers)
     network.set_link_fault("heal")
     record_recovery()
