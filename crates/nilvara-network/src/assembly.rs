@@ -114,7 +114,7 @@ impl Assembly {
                     break;
                 }
                 if let Some(index) = self.unmatched_keys.remove(&self.salt.compute_entry_key(encoding, entry)) {
-                    entry.renewal_count = 0;
+                    entry.mark_included();
                     self.fill_index(index as usize, &entry.item);
                 }
             }

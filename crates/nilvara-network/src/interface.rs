@@ -66,6 +66,7 @@ pub enum Command {
     FetchPayload { block: Arc<Block>, source: Option<PeerId> },
     PublishPayload { block: Arc<Block>, payload: Payload },
     PublishTransactions { transactions: Vec<Transaction>, source: Option<PeerId> },
+    ReleaseTransactions(Payload),
     Prune { final_height: u64 },
     DiscardBlocks(Vec<Hash>),
     Respond { peer: PeerId, request_id: RequestId, body: Vec<u8> },

@@ -16,6 +16,10 @@ pub type TreeId = u32;
 /// How long an item stays in the cache, unless the size limit evicts it.
 pub const RETENTION: Duration = Duration::from_secs(20);
 
+/// How many further retention periods a transaction stays after a payload has contained it, unless it becomes final.
+/// That block may lose, and each rival would otherwise be downloaded and verified anew. See `journal/fault-suite.md`.
+const INCLUDED_RENEWAL_COUNT: u8 = 6;
+
 const RECENT_COUNT: usize = 4096;
 
 pub trait Item: Clone + PartialEq {
@@ -87,8 +91,11 @@ pub struct Entry<T> {
     pub is_delivered: bool,
     /// Whether the node has verified the item and asked to relay it.
     pub is_published: bool,
-    /// Zero once a payload contains the item.
-    pub renewal_count: u8,
+    /// Whether a payload contains the item.
+    is_included: bool,
+    /// Whether a final block contains the item.
+    is_final: bool,
+    renewal_count: u8,
     insertion_ms: u64,
     /// When the item was last delivered or queued for relay.
     handling_ms: u64,
@@ -102,6 +109,10 @@ impl<T> Entry<T> {
 
     pub fn get_idle_time(&self, now: Duration) -> Duration {
         now.saturating_sub(Duration::from_millis(self.handling_ms))
+    }
+
+    pub fn mark_included(&mut self) {
+        (self.is_included, self.renewal_count) = (true, INCLUDED_RENEWAL_COUNT);
     }
 
     pub fn mark_handled(&mut self, now: Duration) {
@@ -164,6 +175,8 @@ impl<T: Item> ItemCache<T> {
                 holders: SlotSet::default(),
                 is_delivered: false,
                 is_published: false,
+                is_included: false,
+                is_final: false,
                 renewal_count: T::RENEWAL_COUNT,
                 insertion_ms: now.as_millis() as u64,
                 handling_ms: 0,
@@ -176,8 +189,15 @@ impl<T: Item> ItemCache<T> {
     /// Caches an item that a payload contains. Returns whether it is new.
     pub fn insert_included(&mut self, now: Duration, item: &T) -> bool {
         let (entry, is_new) = self.get_or_insert(now, item);
-        entry.renewal_count = 0;
+        entry.mark_included();
         is_new
+    }
+
+    /// Lets the item expire with its current retention period.
+    pub fn mark_final(&mut self, item: &T) {
+        if let Some(entry) = self.get_mut(item.compute_fingerprint() as ItemId) {
+            entry.is_final = true;
+        }
     }
 
     pub fn get_end_position(&self) -> u64 {
@@ -201,7 +221,7 @@ impl<T: Item> ItemCache<T> {
                 return;
             };
             self.first_position += 1;
-            if !is_full && entry.is_published && entry.renewal_count > 0 {
+            if !is_full && (entry.is_published || entry.is_included) && !entry.is_final && entry.renewal_count > 0 {
                 entry.renewal_count -= 1;
                 entry.insertion_ms = now.as_millis() as u64;
                 self.positions.insert(entry.fingerprint as ItemId, self.get_end_position());

@@ -117,6 +117,9 @@ impl Protocol {
                     self.transactions.publish_item(context, transaction, source.is_none());
                 }
             }
+            Command::ReleaseTransactions(payload) => {
+                payload.iter().for_each(|transaction| self.transactions.cache.mark_final(transaction));
+            }
             Command::Prune { final_height } => {
                 let retained_height = final_height.saturating_sub(RETAINED_FINAL_HEIGHTS);
                 self.blocks.remove_blocks_below(retained_height);

@@ -115,6 +115,11 @@ impl Network {
         self.submit_command(Command::PublishTransactions { transactions, source });
     }
 
+    /// Lets the transactions of a final block expire from the cache.
+    pub fn release_transactions(&self, payload: Payload) {
+        self.submit_command(Command::ReleaseTransactions(payload));
+    }
+
     /// Stops fetching payloads up to `final_height`, and evicts the blocks that lie several heights below it.
     pub fn prune(&self, final_height: u64) {
         self.submit_command(Command::Prune { final_height });

@@ -305,6 +305,25 @@ fn a_payload_is_rebuilt_from_gossiped_transactions() {
     }
 }
 
+#[test]
+fn a_rival_payload_is_rebuilt_from_the_cache_until_its_transactions_are_final() {
+    for (is_final, age_seconds, download_count) in [(false, 60, 0), (true, 30, 1000), (false, 160, 1000)] {
+        let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+        let mut transactions = create_transactions(0..1000);
+        // The other half arrives only in the payload.
+        submit_transactions(&mut simulation, 0, &transactions[..500]);
+        trace_run(&mut simulation, SECOND);
+        propagate_block(&mut simulation, &transactions, SECOND);
+        if is_final {
+            simulation.nodes[1].protocol.handle_command(Command::ReleaseTransactions(Arc::new(transactions.clone())));
+        }
+        trace_run(&mut simulation, age_seconds * SECOND);
+        transactions.reverse();
+        assert!(propagate_block(&mut simulation, &transactions, SECOND).has_payload(1, &transactions));
+        assert_eq!(count_received_transactions(&simulation), 1000 + download_count);
+    }
+}
+
 fn withhold_chunks(frame: &mut Frame) -> bool {
     if let Frame::Payload(_, PayloadFrame::Availability(availability)) = frame {
         *availability = Availability::Complete;

@@ -262,6 +262,7 @@ impl LedgerWorker {
         for (executed, _) in &batch.blocks {
             if executed.block.height() > self.ledger.final_height() {
                 self.snapshots.apply_final_block(&mut self.ledger, executed)?;
+                self.network.release_transactions(executed.payload.clone());
             }
         }
         // The engine lacks the batches of sync, and those of an engine that it has replaced.
