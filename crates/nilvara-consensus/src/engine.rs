@@ -117,6 +117,8 @@ pub enum Input {
     PeerDisconnected(PeerId),
     /// Whether the driver has proof that it is behind. An engine starts with `false`.
     Syncing(bool),
+    /// Whether the driver lacks the CPU time to relay and check payloads promptly. An engine starts with `false`.
+    Overloaded(bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

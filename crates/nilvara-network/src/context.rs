@@ -113,6 +113,7 @@ impl FromIterator<Slot> for SlotSet {
 
 pub struct Context {
     pub now: Duration,
+    pub is_overloaded: bool,
     pub rng: StdRng,
     pub actions: Vec<Action>,
     pub statistics: Statistics,
@@ -124,6 +125,7 @@ impl Context {
     pub fn new(rng: StdRng) -> Self {
         Self {
             now: Duration::ZERO,
+            is_overloaded: false,
             rng,
             actions: Vec::new(),
             statistics: Statistics::default(),

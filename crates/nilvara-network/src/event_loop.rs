@@ -18,7 +18,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Action, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, RequestError, RequestId, Statistics,
-    address_file::AddressFile, transport::Transport,
+    address_file::AddressFile, transport::Transport, utilization::Utilization,
 };
 
 /// An iteration that reads this much indicates a large transfer.
@@ -38,6 +38,7 @@ pub enum Instruction {
 pub struct Status {
     pub peers: Vec<PeerInfo>,
     pub statistics: Statistics,
+    pub utilization: Utilization,
 }
 
 pub struct EventLoop<F> {
@@ -59,6 +60,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             let now = start_time.elapsed();
             let previous_bytes = self.transport.get_statistics().received_bytes;
             self.protocol.set_time(now);
+            self.protocol.set_overloaded(status.lock().utilization.is_overloaded);
             self.transport.read_sockets(now, &mut self.protocol);
             for instruction in self.instructions.try_iter().take(self.instructions.len()) {
                 match instruction {
@@ -83,9 +85,10 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
                 address_file.save_if_due(now, self.protocol.list_addresses());
             }
 
-            let mut timeout = Duration::ZERO;
+            let wait_start = start_time.elapsed();
+            let (mut timeout, mut idle_time) = (Duration::ZERO, Duration::ZERO);
             if !self.transport.has_pending_work() {
-                let idle_time = self.protocol.get_poll_time().saturating_sub(start_time.elapsed());
+                idle_time = self.protocol.get_poll_time().saturating_sub(wait_start);
                 if statistics.received_bytes - previous_bytes >= LARGE_READ_BYTES || self.transport.needs_readiness(now)
                 {
                     timeout = idle_time.min(POLL_INTERVAL);
@@ -94,6 +97,8 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
                 }
             }
             self.transport.poll_readiness(timeout);
+            let end = start_time.elapsed();
+            status.lock().utilization.record_iteration(end - now, idle_time.min(end - wait_start));
         }
     }
 

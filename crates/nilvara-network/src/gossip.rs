@@ -24,6 +24,9 @@ const REPAIR_DELAY: Duration = Duration::from_millis(150);
 const ANNOUNCEMENT_FANOUT: usize = 4;
 /// Added to the round-trip time to give the timeout of a pull.
 const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
+/// An overloaded node multiplies [`REPAIR_DELAY`] and [`PULL_TIMEOUT_MARGIN`] by this. Its items are then late and not
+/// lost, so each repair would only add load. See `journal/fault-suite.md`.
+const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
 /// The limit on the missing items that one peer was the first to announce.
 const MAX_PULLS_PER_PEER: usize = 32_768;
 /// A new child gets the announcements of the items up to this age.
@@ -249,7 +252,8 @@ impl<T: Item> Gossip<T> {
             let announcers = SlotSet::from_iter([slot]);
             self.pulls.insert(id, Pull { first_announcer: slot, announcers, requested_slots: SlotSet::default() });
             let expects_push = self.trees.get_parent(tree).is_some_and(|parent| parent != slot);
-            self.pull_timers.push(Reverse((context.now + REPAIR_DELAY * u32::from(expects_push), id)));
+            self.pull_timers
+                .push(Reverse((context.now + scale_timeout(context, REPAIR_DELAY) * u32::from(expects_push), id)));
         }
     }
 
@@ -358,12 +362,17 @@ impl<T: Item> Gossip<T> {
         {
             pull.requested_slots.insert(slot);
             self.outbox.reserve_bytes(context, slot, REFERENCE_BYTES).requests.push(id);
-            self.pull_timers.push(Reverse((context.now + context.get_round_trip(slot) + PULL_TIMEOUT_MARGIN, id)));
+            let timeout = context.get_round_trip(slot) + scale_timeout(context, PULL_TIMEOUT_MARGIN);
+            self.pull_timers.push(Reverse((context.now + timeout, id)));
         } else {
             self.pull_counts[pull.first_announcer] -= 1;
             self.pulls.remove(&id);
         }
     }
+}
+
+fn scale_timeout(context: &Context, timeout: Duration) -> Duration {
+    if context.is_overloaded { OVERLOAD_TIMEOUT_FACTOR * timeout } else { timeout }
 }
 
 /// An item that the node refused some time ago, for example at a full mempool, is offered to it again.

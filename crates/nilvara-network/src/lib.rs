@@ -27,6 +27,7 @@ mod service;
 mod small_message;
 mod transport;
 mod tree_table;
+mod utilization;
 
 pub use address_book::{AddressScope, is_valid_address};
 pub use context::{Action, Link, NodeKey, Receipt};

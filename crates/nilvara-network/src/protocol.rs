@@ -341,6 +341,10 @@ impl Protocol {
         self.peer_manager.book.records.iter().map(|(address, record)| (address.as_str(), record.scope))
     }
 
+    pub(crate) fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.context.is_overloaded = is_overloaded;
+    }
+
     /// Returns the counters that do not concern sockets.
     pub fn get_statistics(&self) -> Statistics {
         Statistics {

@@ -160,6 +160,11 @@ impl Network {
         self.status.lock().statistics
     }
 
+    /// Returns whether the network thread has been busy for most of the last seconds.
+    pub fn is_overloaded(&self) -> bool {
+        self.status.lock().utilization.is_overloaded
+    }
+
     /// Returns the bound address, whose port differs from a configured port 0.
     pub fn get_listen_address(&self) -> SocketAddr {
         self.listen_address

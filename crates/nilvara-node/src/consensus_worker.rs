@@ -82,6 +82,7 @@ impl ConsensusWorker {
                 deadline = self.poll_engine(now)?;
             }
             if now.monotonic >= self.next_status_time {
+                self.engine.handle_input(now, Input::Overloaded(self.network.is_overloaded()));
                 self.publish_status(now);
             }
             deadline = deadline.min(self.miner.get_next_slice_time());

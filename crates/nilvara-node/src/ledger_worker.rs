@@ -28,6 +28,7 @@ const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
 /// The limit per interval for all nodes together, since each announcement crosses every link. A node's share is that of
 /// its clients among the waiting transactions. See `journal/fault-suite.md`.
 const MAX_REGOSSIP_COUNT: usize = 16_384;
+const MAX_OVERLOADED_REGOSSIP_COUNT: usize = 1_024;
 
 pub enum LedgerTask {
     BuildPayload(PayloadRequest),
@@ -335,9 +336,10 @@ impl LedgerWorker {
         self.ledger.evict_stale(now);
         let expected_wait =
             REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
-        let mut waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), MAX_REGOSSIP_COUNT);
+        let max_count = if self.network.is_overloaded() { MAX_OVERLOADED_REGOSSIP_COUNT } else { MAX_REGOSSIP_COUNT };
+        let mut waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), max_count);
         let waiting_count = self.context.ledger.get_mempool_usage().waiting_count;
-        waiting.truncate((waiting.len() * MAX_REGOSSIP_COUNT).div_ceil(waiting_count.max(1)));
+        waiting.truncate((waiting.len() * max_count).div_ceil(waiting_count.max(1)));
         if !waiting.is_empty() {
             self.network.publish_transactions(waiting, None);
         }

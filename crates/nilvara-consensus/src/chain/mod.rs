@@ -68,6 +68,7 @@ pub struct Chain {
     /// Above the delay bound, most leaders propose at every height and none of those blocks can become final. So the
     /// node neither proposes transactions nor expects them. See `journal/fault-suite.md`.
     is_delay_exceeded: bool,
+    is_overloaded: bool,
     /// Effects of inputs, until the next poll.
     effects: Vec<Effect>,
 }
@@ -97,6 +98,7 @@ impl Chain {
             next_sweep_at: now,
             is_syncing: false,
             is_delay_exceeded: false,
+            is_overloaded: false,
             effects: Vec::new(),
             genesis,
         })
@@ -158,6 +160,10 @@ impl Chain {
     /// Returns whether an honest leader with this node's view puts transactions into a child of `parent`.
     fn expects_transactions(&self, parent: &Hash) -> bool {
         !self.is_delay_exceeded && !self.is_child_stalled(parent)
+    }
+
+    pub(crate) fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
     }
 
     pub(crate) fn set_syncing(&mut self, is_syncing: bool) {

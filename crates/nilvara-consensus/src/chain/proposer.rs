@@ -9,6 +9,8 @@ use crate::{Effect, MiningJob, Omission, PayloadContent, PayloadRequest, Payload
 
 /// A node waits for a rival's payload this many times as long as it needed to validate the parent.
 const PAYLOAD_TIMEOUT_FACTOR: u32 = 2;
+/// An overloaded node defers to rivals for at most this many delay bounds.
+const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
 
 #[derive(Debug)]
 pub(super) struct Proposal {
@@ -35,6 +37,10 @@ impl Chain {
         ranked_count: usize,
     ) -> Option<Duration> {
         let quorum_at = *parent.vote_times().get(self.quorum_size() - 1)?;
+        Some(quorum_at.max(parent.validated_at()?) + self.compute_rank_timeout(parent, leader_vote, ranked_count))
+    }
+
+    fn compute_rank_timeout(&self, parent: &TreeBlock, leader_vote: &Vote, ranked_count: usize) -> Duration {
         let has_failed = |miner| {
             self.tree.list_children(parent).any(|child| {
                 child.block().header().leader == miner
@@ -48,8 +54,7 @@ impl Chain {
                 awaited_miners.push(miner);
             }
         }
-        let timeout = Duration::from_millis(self.parameters().leader_timeout_ms * awaited_miners.len() as u64);
-        Some(quorum_at.max(parent.validated_at()?) + timeout)
+        Duration::from_millis(self.parameters().leader_timeout_ms * awaited_miners.len() as u64)
     }
 
     /// Returns whether a proposal on `parent` may wait for another miner's. A leader that omits items could otherwise
@@ -74,6 +79,31 @@ impl Chain {
             .then(|| first_arrival + timeout.min(2 * self.delay_bound()))
     }
 
+    /// Returns until when an overloaded node adds no rival to the children of `parent`: until all are checked, and then
+    /// for the timeouts of its rank again, so that the leaders whose turns have passed do not propose at once. A withheld
+    /// payload causes no load, and so cannot start this wait. See `journal/fault-suite.md`.
+    fn compute_overload_deadline(&self, parent: &TreeBlock, own_vote: &Vote) -> Option<Duration> {
+        if !self.is_overloaded || self.propose_eagerly {
+            return None;
+        }
+        let children = || self.tree.list_children(parent).filter(|child| !child.is_payload_invalid());
+        let first_arrival = self.tree.list_children(parent).map(TreeBlock::received_at).min()?;
+        let limit = first_arrival + OVERLOAD_TIMEOUT_FACTOR * self.delay_bound();
+        // A node that catches up on another branch passes blocks that the other miners have long extended.
+        let parent_work = parent.votes().len() as u128 * u128::from(parent.vote_work());
+        let get_check_time =
+            |child: &TreeBlock| child.validated_at().filter(|_| self.tree.get_support(child) <= parent_work);
+        let checked_at = children().map(|child| get_check_time(child).unwrap_or(limit)).max()?;
+        Some(limit.min(checked_at + self.compute_rank_timeout(parent, own_vote, usize::MAX)))
+    }
+
+    /// Returns the end of the waits for rivals of a proposal on `parent` that `own_vote` leads.
+    fn compute_rival_deadline(&self, now: Duration, parent: &TreeBlock, own_vote: &Vote) -> Duration {
+        self.compute_payload_deadline(now, parent)
+            .max(self.compute_overload_deadline(parent, own_vote))
+            .unwrap_or_default()
+    }
+
     /// Requests a payload if it is this node's turn on the tip. Returns the time of that turn if it lies ahead.
     pub(super) fn poll_proposal(&mut self, now: Duration) -> Option<Duration> {
         let tip = self.tree.tip();
@@ -91,7 +121,7 @@ impl Chain {
             // The first quorum had another leader, whose block is probably in transit.
             turn_at = turn_at.max(tip.vote_times()[self.quorum_size() - 1] + self.delay_bound() / 4);
         }
-        turn_at = turn_at.max(self.compute_payload_deadline(now, tip).unwrap_or_default());
+        turn_at = turn_at.max(self.compute_rival_deadline(now, tip, &own_entry.vote));
         if turn_at > now {
             return Some(turn_at);
         }
@@ -121,7 +151,7 @@ impl Chain {
     ) {
         let Some(proposal) = self.proposal.take_if(|proposal| proposal.request_id == request_id) else { return };
         let tip = self.tree.tip();
-        if proposal.parent != tip.hash() || self.compute_payload_deadline(now, tip).is_some_and(|time| time > now) {
+        if proposal.parent != tip.hash() || self.compute_rival_deadline(now, tip, &proposal.body.votes[0]) > now {
             return;
         }
         let body = BlockBody { certificates, ..proposal.body };

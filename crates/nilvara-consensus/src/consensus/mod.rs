@@ -237,6 +237,7 @@ impl Engine for Consensus {
                 self.chain.handle_peer_disconnected(peer);
                 self.finality.handle_peer_disconnected(peer);
             }
+            Input::Overloaded(is_overloaded) => self.chain.set_overloaded(is_overloaded),
             Input::Syncing(is_syncing) => {
                 if self.chain.is_syncing() && !is_syncing {
                     self.confirmation.record_reconnection(time);

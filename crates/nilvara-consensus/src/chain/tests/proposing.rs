@@ -100,6 +100,56 @@ fn a_proposal_waits_for_a_rival_payload_twice_as_long_as_the_parent_took() {
 }
 
 #[test]
+fn an_overloaded_node_waits_for_an_unchecked_rival_up_to_a_limit() {
+    for (is_overloaded, verdict, expected_ms) in [
+        (false, None, 0),
+        (true, None, 15_000),
+        (true, Some(PayloadVerdict::Invalid), 0),
+        (true, Some(PayloadVerdict::Valid { omission: Omission::Overdue }), 0),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.chain.set_overloaded(is_overloaded);
+        let rival = build_on_slow_parent(&mut fixture, 100, Omission::Suspected);
+        receive_unchecked_block(&mut fixture, &rival);
+        fixture.advance_clock(5_000);
+        let variant = create_variant(&rival, 1);
+        receive_unchecked_block(&mut fixture, &variant);
+        for block in [&rival, &variant] {
+            verdict.inspect(|verdict| fixture.receive_verdict(block, *verdict));
+        }
+        assert_eq!(measure_proposal_delay(&mut fixture, &rival), expected_ms);
+    }
+}
+
+#[test]
+fn an_overloaded_node_restarts_the_timeouts_of_its_rank_after_a_rival_is_checked() {
+    let mut fixture = Fixture::new();
+    fixture.chain.set_overloaded(true);
+    let rival = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
+    receive_unchecked_block(&mut fixture, &rival);
+    receive_ranked_votes(&mut fixture, &[2, OWN]);
+    assert!(find_request(fixture.advance_clock(7_000)).is_none());
+    fixture.receive_verdict(&rival, PayloadVerdict::Valid { omission: Omission::Overdue });
+    assert!(find_request(fixture.advance_clock(1_999)).is_none());
+    assert!(find_request(fixture.advance_clock(1)).is_some());
+}
+
+#[test]
+fn an_overloaded_node_proposes_no_rival_to_a_child_with_more_support_than_the_votes_on_its_parent() {
+    for (vote_count, expects_request) in [(QUORUM_SIZE, true), (3 * QUORUM_SIZE, false)] {
+        let mut fixture = Fixture::new();
+        fixture.chain.set_overloaded(true);
+        let rival = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
+        fixture.receive_block_with_verdict(&rival, PayloadVerdict::Valid { omission: Omission::Overdue });
+        let votes = fixture.mine_votes(&rival, OTHER, vote_count);
+        fixture.receive_votes(&votes);
+        let mut effects = receive_ranked_votes(&mut fixture, &[OWN]);
+        effects.extend(fixture.advance_clock(5_000));
+        assert_eq!(find_request(effects).is_some(), expects_request);
+    }
+}
+
+#[test]
 fn a_variant_does_not_extend_the_payload_timeout() {
     for (verdict, expected_ms) in [(None, 500), (Some(PayloadVerdict::Valid { omission: Omission::Overdue }), 0)] {
         let mut fixture = Fixture::new();
