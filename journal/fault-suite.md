@@ -4,7 +4,7 @@ All figures are from real processes on loopback, with `nilvara fault-suite --see
 were used: dedicated ones with 8 virtual cores, and one with 32 that other work shared.
 
 **None of 110 histories had a violation, those of the failed scenarios included. Recovery from a stall still fails
-often when a node has only a quarter of a core.**
+at times when a node has only a quarter of a core.**
 
 ## The checker
 
@@ -53,14 +53,44 @@ its own transactions. Measuring omissions at arrival showed no clear gain, and w
 and its payload late.
 
 Waiting for unchecked siblings did best. Of its other two runs, one failed, and one was stopped with a growing backlog.
-It is not kept because an attacker could block proposals with two withheld payloads. The next thing to try is the same
-wait, but only while those payloads keep arriving or are queued for execution.
+It is not kept because an attacker could block proposals with two withheld payloads.
 
 Wrong guess: rescanning the transaction cache for each batch of short ids looked like the network thread's main cost,
 but was at most a tenth of the profile. Not tried: checking one sibling's payload at a time instead of all at once, and
 sending short ids only to peers that ask.
 
-## Results
+## Reacting to the node's own overload
+
+After a heal, the network thread took 55% of the CPU time. It ran or waited for a core over 95% of the time, against 17%
+to 26% before the heal. Execution took only 0.3 to 0.6 s per block, so waiting for the ledger's queue would not have
+helped. That busy share became the signal for overload. A withheld payload does not raise it.
+
+Each step includes the earlier ones. The runs had 32 nodes on 8 cores of the shared machine, and other work intruded on
+those cores, most of all in step 4.
+
+| Step | Change | All runs, with the time to recovery |
+|---|---|---|
+| 3 | | `delay` **failed**. `partition-half` 32.2 s, stopped 80 s after the heal with 188,000 transfers waiting |
+| 4 | A payload's transactions stay cached until they are final. They used to expire within 20 s, so later rivals were downloaded and verified again | `delay` **failed**. `partition-half` **failed** |
+| 5 | An overloaded leader waits for unchecked siblings, and then for its rank again | `partition-half` **failed**. `delay` 50.7 s, stopped with 339,000 waiting |
+| 6 | Under overload: pull timeouts ten times as long, a sixteenth of the repeated gossip, and no rival to a child with more support than the votes on its parent | `partition-half` 33.3 s and 28.0 s, `delay` 38.9 s, `partition-flapping` 29.2 s, `pause` 22.8 s. `partition-one-way` **failed** |
+
+The wrong guess was that rivals were the only loop. With step 5, one node still received 3.5 copies of each new
+transaction, because round trips of 0.1 to 0.6 s exceeded the gossip timeouts. And nodes that passed along the other side's
+branch built 13 full payloads at heights that were long decided. The parts of step 6 were not measured separately, and
+steps 4 and 5 showed no gain without it. In the failed run of step 6, a node switched to the other branch, and
+rivals at its low heights kept it there for a minute.
+
+Costs:
+
+- With a burst of 12,000 transfers/s in 30 s at 4,000, alternating runs had a p99 of 9.1, 9.3 and 9.5 s, against 10.2,
+  9.5 and 8.3 s before. Peak throughput was not measured again.
+- The simulator never reports overload, so it does not test these rules. One seed of `censor` and `cold-block`, with
+  ordinary and with chosen delays, gave the same transcripts as before.
+- An attacker that can keep the leaders' network threads busy can delay a block by `10Δ` with a withheld payload. That
+  was not measured.
+
+## Results before step 4
 
 32 nodes and 4,000 transfers/s at 7305d41. Recovery is the time until every node has finalized a new block. The load
 average is in parentheses. Each run had 180,000 to 700,000 transfers.
