@@ -70,10 +70,12 @@ those cores, most of all in step 4.
 
 | Step | Change | All runs, with the time to recovery |
 |---|---|---|
-| 3 | | `delay` **failed**. `partition-half` 32.2 s, stopped 80 s after the heal with 188,000 transfers waiting |
+| 3 | | `delay` **failed**. `partition-half` 32.2 s, stopped 80 s after the heal with 188,000 transfers waiting. `partition-half` 28.8 s † |
 | 4 | A payload's transactions stay cached until they are final. They used to expire within 20 s, so later rivals were downloaded and verified again | `delay` **failed**. `partition-half` **failed** |
 | 5 | An overloaded leader waits for unchecked siblings, and then for its rank again | `partition-half` **failed**. `delay` 50.7 s, stopped with 339,000 waiting |
-| 6 | Under overload: pull timeouts ten times as long, a sixteenth of the repeated gossip, and no rival to a child with more support than the votes on its parent | `partition-half` 33.3 s and 28.0 s, `delay` 38.9 s, `partition-flapping` 29.2 s, `pause` 22.8 s. `partition-one-way` **failed** |
+| 6 | Under overload: pull timeouts ten times as long, a sixteenth of the repeated gossip, and no rival to a child with more support than the votes on its parent | `partition-half` 33.3 s and 28.0 s, `delay` 38.9 s, `partition-flapping` 29.2 s, `pause` 22.8 s. `partition-one-way` **failed**, and 22.7 s † |
+
+† The last two runs, side by side on a quieter machine.
 
 The wrong guess was that rivals were the only loop. With step 5, one node still received 3.5 copies of each new
 transaction, because round trips of 0.1 to 0.6 s exceeded the gossip timeouts. And nodes that passed along the other side's
