@@ -222,6 +222,7 @@ impl Finality {
         self.tip_height = resolve_block(chain, chain.get_tip()).height;
         self.tie_breaks.prune_below(self.history.get_height(), self.tip_height);
         self.process_inbox(effects);
+        self.send_contested_certificates(effects);
         self.check_open_certificates(chain);
         self.request_missing_blocks(now, chain, effects);
         effects.append(&mut self.queued_effects);

@@ -54,6 +54,10 @@ impl AttestationPool {
             || self.certificates.contains_key(&Statement { phase: Phase::Commit, ..*statement })
     }
 
+    pub fn find_certificate(&self, statement: &Statement) -> Option<&Certificate> {
+        self.certificates.get(statement)
+    }
+
     /// Returns whether `attestation` is new and can still contribute to a certificate.
     pub fn is_useful(&self, attestation: &Attestation) -> bool {
         let statement = &attestation.statement;
@@ -65,6 +69,16 @@ impl AttestationPool {
             && heights.clone().all(|height| height != statement.height)
             && heights.filter(|&height| height > statement.height).count() < MAX_SIGNER_ATTESTATIONS
             && !self.is_certified(statement)
+    }
+
+    /// Returns the other statement of the same height and phase that the pool holds from the signer of `attestation`.
+    pub fn find_rival_statement(&self, Attestation { statement, signer_index, .. }: &Attestation) -> Option<Statement> {
+        let mut statements = self.signed_statements.get(usize::from(*signer_index))?.iter().copied();
+        statements.find(|signed| {
+            (signed.height, signed.phase) == (statement.height, statement.phase)
+                && signed.epoch == statement.epoch
+                && signed != statement
+        })
     }
 
     /// Returns whether the pool holds exactly this signature, which therefore is valid.

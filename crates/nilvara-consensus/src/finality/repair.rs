@@ -5,10 +5,16 @@ use std::{
     time::Duration,
 };
 
-use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase};
+use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase, Statement};
 
-use super::{ChainView, Finality};
-use crate::{Effect, Now};
+use super::{
+    ChainView, Finality,
+    verification::{Received, SignedMessage},
+};
+use crate::{Effect, LOCAL_PEER, Now};
+
+/// Beyond this many entries in `contested_statements`, a peer gets the certificate only in a resend.
+const MAX_CONTESTED_COUNT: usize = 1_024;
 
 #[derive(Default)]
 pub(super) struct RepairState {
@@ -19,6 +25,8 @@ pub(super) struct RepairState {
     next_resend_at: Duration,
     /// When each requested block may be requested again.
     request_expiries: BTreeMap<Hash, Duration>,
+    /// The statements of the pool for which a peer holds a rival attestation, and whether it was sent the certificate.
+    contested_statements: BTreeMap<(Statement, PeerId), bool>,
 }
 
 impl RepairState {
@@ -31,10 +39,34 @@ impl RepairState {
     pub fn remove_peer(&mut self, peer: PeerId) {
         self.peers.retain(|&other| other != peer);
         self.due_peers.retain(|&other| other != peer);
+        self.contested_statements.retain(|&(_, other), _| other != peer);
     }
 }
 
 impl Finality {
+    /// Records that the source drops the pool's attestation of an equivocating signer. `received` needs no
+    /// verification, because it affects only what its source is sent.
+    pub(super) fn record_rival_attestation(&mut self, received: &Received) {
+        if let SignedMessage::Attestation(attestation) = &received.message
+            && received.source != LOCAL_PEER
+            && let Some(statement) = self.pool.find_rival_statement(attestation)
+            && self.repair.contested_statements.len() < MAX_CONTESTED_COUNT
+        {
+            self.repair.contested_statements.entry((statement, received.source)).or_default();
+        }
+    }
+
+    /// Sends a certificate whole, once, to each peer that may be unable to assemble it.
+    pub(super) fn send_contested_certificates(&mut self, effects: &mut Vec<Effect>) {
+        self.repair.contested_statements.retain(|&(statement, peer), is_sent| {
+            if !*is_sent && let Some(certificate) = self.pool.find_certificate(&statement) {
+                effects.push(Effect::Send { peer, message: ConsensusMessage::Certificate(certificate.clone()) });
+                *is_sent = true;
+            }
+            statement.height > self.history.get_height()
+        });
+    }
+
     /// Sends the highest certificates and each signer's latest attestations to every new peer and, while finality is
     /// overdue, to one peer per delay bound.
     pub(super) fn resend_signatures(&mut self, now: Now, effects: &mut Vec<Effect>) {
@@ -42,7 +74,8 @@ impl Finality {
             && now.monotonic >= self.repair.next_resend_at
             && let Some(&peer) = self.repair.peers.front()
         {
-            self.repair.add_peer(peer);
+            self.repair.peers.rotate_left(1);
+            self.repair.due_peers.push(peer);
             self.repair.next_resend_at = now.monotonic + self.timeouts.delay_bound;
         }
         for peer in std::mem::take(&mut self.repair.due_peers) {

@@ -113,7 +113,10 @@ impl Finality {
         let mut offenders = Offenders::new();
         let mut messages = queue.messages.into_iter().peekable();
         while messages.peek().is_some() {
-            let is_useful = |received: &Received| self.check_useful(received, &mut offenders);
+            let is_useful = |received: &Received| {
+                self.record_rival_attestation(received);
+                self.check_useful(received, &mut offenders)
+            };
             let batch: Vec<_> = messages.by_ref().filter(is_useful).take(BATCH_SIZE).collect();
             self.process_batch(&batch, &mut offenders, effects);
         }
@@ -195,6 +198,8 @@ impl Finality {
         for received in batch {
             if self.check_useful(received, offenders) {
                 relay_message(received.source, self.accept_message(received), effects);
+            } else {
+                self.record_rival_attestation(received);
             }
         }
     }

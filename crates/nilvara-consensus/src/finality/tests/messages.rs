@@ -212,3 +212,22 @@ fn peers_get_the_latest_signatures_on_connection_and_during_a_stall() {
     assert_eq!(poll_sent_messages(20_000), expected);
     assert_eq!(poll_sent_messages(21_000), []);
 }
+
+#[test]
+fn peer_that_relays_a_rival_attestation_is_sent_the_certificate_once() {
+    for rival_position in 1..=3 {
+        let (mut node, blocks) = start_node(4);
+        let statement = node.finality.build_statement((&blocks[0]).into(), Phase::Prepare);
+        let rival = (OTHER_PEER, build_attestation(Statement { block: Hash::ZERO, ..statement }, 0));
+        let mut messages =
+            Vec::from_iter((0..3).map(|index| (PEER, build_attestation(statement, index))).chain([rival]));
+        messages.insert(rival_position, rival);
+        let mut effects = Vec::new();
+        for (source, attestation) in messages {
+            queue_attestation(&mut node, source, attestation);
+            effects.extend(node.poll_effects(build_now(0)));
+        }
+        effects.retain(|effect| matches!(effect, Effect::Send { .. }));
+        assert!(matches!(effects[..], [Effect::Send { peer: OTHER_PEER, message: ConsensusMessage::Certificate(_) }]));
+    }
+}
