@@ -35,3 +35,33 @@ None of these touches the safety rules or a format.
 The age of a vote on an unknown block cannot be verified. Anyone could replay the votes of pruned blocks, and so stop
 confirmation without any work. The rule would also not have helped, because the lagging nodes mined against the
 confirmations of nodes that lacked nothing. Change 4 uses a certificate as the evidence instead.
+
+## Results
+
+Simulated: `scripts/attack_campaign.py run --scenarios partition-chosen --seeds 8`, which makes 64 runs. A run's recovery
+is the longest over its heals. No run had a conflict. The changes were measured only in these pairs.
+
+| Version | First seed | Median recovery | Longest | Runs over 60 s | Outweighed | Overruled |
+|---|---|---|---|---|---|---|
+| Before | 0 | 47 s | 107 s | 7 | 1 of 32,461 | 28 |
+| Changes 1 and 2 | 0 | 44 s | 81 s | 6 | 0 of 32,395 | 18 |
+| Changes 1 to 4 | 0 | 45 s | 64 s | 1 | 0 of 32,352 | 12 |
+| Changes 1 to 4 | 100 | 43 s | 73 s | 3 | 2 of 32,383 | 7 |
+
+With changes 1 to 4, the other four scenarios met every target on seeds 0 and 1.
+
+The 60 s limit is still missed. With 2 s delays, signing resumes about 9 s after the heal, a height takes 5 s, and a block
+that a tie-break selects among split votes needs 15 to 20 s to be confirmed. The traced 64 s case also crossed an epoch
+boundary, which discards the root. The three cases from seed 100 on were not traced. Letting a drawn signer name an
+ancestor of its tip might save a turn or two, and was not tried.
+
+## A fifth defect: certificates that half the nodes cannot assemble
+
+The two outweighed blocks are from `equivocate`, seed 104, and need no partition. A node keeps one attestation per
+signer, height and phase. The attacker gave each half another one, so only one half reached a quorum, and it did not send
+the assembled certificate. The roots differed for over 9 s, which breaks the delay assumption. A peer that relays a rival
+attestation is now sent the certificate whole. Keeping two attestations per signer was rejected, because an attacker can
+sign three.
+
+`equivocate` on seeds 100 to 107 then had 0 of 4,046 blocks outweighed, and a longest recovery of 46 s. The change alters
+those runs from the first equivocation on, so this is weak evidence. A unit test covers the mechanism.
