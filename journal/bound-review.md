@@ -1,6 +1,6 @@
 # Review of the vote bound: the proof held, the code around it did not
 
-The proof in `docs/protocol-bound.md` was checked line by line against the code, by a model that had not written it. The
+The proof in `docs/protocol.md` was checked line by line against the code, by a model that had not written it. The
 algebra of step 1, both supermartingales, the `(1 + x)·exp(-x)` tail, the sum in step 3, the anchors and the unanimity
 shortcut are correct, and the code computes those formulas. The holes were in a premise: that every node counts every
 honest vote.

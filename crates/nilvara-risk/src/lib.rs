@@ -1,4 +1,4 @@
-//! Failure bounds and the check of genesis parameters against them. `docs/protocol-bound.md` has the proofs.
+//! Failure bounds and the check of genesis parameters against them. `docs/protocol.md` has the proofs.
 //!
 //! Every transcendental function comes from `libm`, so results are identical on all machines.
 

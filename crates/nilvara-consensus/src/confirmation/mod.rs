@@ -1,6 +1,6 @@
 //! Confirmation: whether a block's lead in votes exceeds what the attacker can have hidden.
 //!
-//! A child `B` of `P` on the best chain is confirmed when all of these hold. `docs/protocol-bound.md` has the proof.
+//! A child `B` of `P` on the best chain is confirmed when all of these hold. `docs/protocol.md` has the proof.
 //!
 //! 1. `P` is confirmed, or has been the root or its ancestor for `2Δ`.
 //! 2. The node has been connected since before `P` existed, which the `cutoff` module establishes.

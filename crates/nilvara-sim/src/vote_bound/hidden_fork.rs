@@ -1,4 +1,4 @@
-//! The attack that meets each inequality in step 1 of the proof in `docs/protocol-bound.md` with equality.
+//! The attack that meets each inequality in step 1 of the proof in `docs/protocol.md` with equality.
 //!
 //! - Honest miners run at the highest rate that the rate cap covers, and the attacker at its share of the total.
 //! - The attacker hides its votes on the parent, so it has a rival before the block exists. It wins every tie.

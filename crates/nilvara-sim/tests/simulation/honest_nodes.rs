@@ -6,7 +6,7 @@ use nilvara_consensus::{ConsensusStatus, InsecureKeyring};
 use nilvara_sim::{Cluster, DiskState, Fault, SimulationOptions};
 use nilvara_types::{Parameters, PendingReason, Profile};
 
-const NODE_COUNT: usize = 6;
+const HONEST_COUNT: usize = 6;
 
 /// Short epochs and snapshot intervals on the `fast` profile.
 fn create_options(seed: u64) -> SimulationOptions {
@@ -17,11 +17,11 @@ fn create_options(seed: u64) -> SimulationOptions {
         snapshot_interval: 10,
         ..Profile::Fast.to_parameters()
     };
-    SimulationOptions { parameters, ..SimulationOptions::new(Profile::Fast, NODE_COUNT, 1, seed) }
+    SimulationOptions { parameters, ..SimulationOptions::new(Profile::Fast, HONEST_COUNT, 1, seed) }
 }
 
 fn list_statuses(cluster: &Cluster) -> Vec<ConsensusStatus> {
-    (0..NODE_COUNT).map(|index| cluster.get_status(index)).collect()
+    (0..HONEST_COUNT).map(|index| cluster.get_status(index)).collect()
 }
 
 /// Asserts that every node finalizes a block above all current tips within `timeout_seconds`.
@@ -95,7 +95,7 @@ fn a_node_started_from_a_snapshot_follows_the_same_chain_and_signs_again() {
 fn finality_resumes_after_all_nodes_restart() {
     let mut cluster = Cluster::new(create_options(6)).unwrap();
     cluster.run_for(Duration::from_secs(45));
-    cluster.apply_fault(&Fault::Restart((0..NODE_COUNT).collect(), DiskState::Current));
+    cluster.apply_fault(&Fault::Restart((0..HONEST_COUNT).collect(), DiskState::Current));
     assert_finality_resumes(&mut cluster, 60);
 }
 
@@ -107,7 +107,7 @@ fn an_even_partition_withholds_finality_until_it_heals() {
         options.parameters.epoch_length = 150;
         let mut cluster = Cluster::new(options).unwrap();
         cluster.run_for(Duration::from_secs(20));
-        cluster.apply_fault(&Fault::Partition(vec![(0..NODE_COUNT / 2).collect()]));
+        cluster.apply_fault(&Fault::Partition(vec![(0..HONEST_COUNT / 2).collect()]));
         cluster.run_for(Duration::from_secs(2));
         let before = list_statuses(&cluster);
         cluster.run_for(Duration::from_secs(partition_seconds));
@@ -126,7 +126,7 @@ fn a_long_partition_pauses_the_chain_until_it_heals() {
     options.parameters.stall_heights = 20;
     let mut cluster = Cluster::new(options).unwrap();
     cluster.run_for(Duration::from_secs(20));
-    cluster.apply_fault(&Fault::Partition(vec![(0..NODE_COUNT / 2).collect()]));
+    cluster.apply_fault(&Fault::Partition(vec![(0..HONEST_COUNT / 2).collect()]));
     let [first, second] = [150, 100].map(|seconds| {
         cluster.run_for(Duration::from_secs(seconds));
         let tree = cluster.get_consensus(0).tree();
@@ -164,7 +164,7 @@ fn vote_work_follows_the_hash_rate() {
     for (factor, expected_work) in [(1.5, 88..=104), (0.6, 35..=42)] {
         let parameters = Parameters { initial_vote_work: 64, ..Profile::K51.to_parameters() };
         let mut cluster = Cluster::new(SimulationOptions { parameters, ..create_options(9) }).unwrap();
-        (0..NODE_COUNT).for_each(|index| cluster.scale_hash_rate(index, factor));
+        (0..HONEST_COUNT).for_each(|index| cluster.scale_hash_rate(index, factor));
         cluster.run_for(Duration::from_secs(5_000));
         let work = cluster.get_status(0).vote_work;
         assert!(expected_work.contains(&work), "vote work is {work} at {factor} times the hash rate");
