@@ -1,0 +1,102 @@
+# Independent check of the promises
+
+The history checker sees only the load generator's transfers. Exchanges, receipts, `pay`, statements and event streams
+had never run while nodes failed. `scripts/check_promises.py` covers them. It was written from the user documents and the
+Python SDK, without reading the node.
+
+## The promises
+
+Cases are those of the two runs at 797f970, without and with an attacker.
+
+| Promise | Check | Cases |
+|---|---|---|
+| A final transfer is never reversed or reordered | `never_reversed` | 4,291; 5,254 |
+| No two final transfers spend the same slot or balance, and all balances replay | `no_double_spend` | 6,007; 7,286 |
+| Honest nodes share one final prefix | `one_final_prefix` | 8,680; 10,158 |
+| What a node reported final survives its restart, also without peers | `survives_restart` | 10; 10 |
+| Nodes say pending, with a reason, in a partition or an excess delay | `finality_withheld` | 1,214; 945 |
+| Every outcome states a risk within the bound, or within a stricter `max_risk` | `risk` | 4,455; 5,462 |
+| A resend, or a killed and repeated `transfer`, settles once | `idempotent_resend` | 1,801; 2,201 |
+| `transfer` never says "not paid" for a transaction that can settle | `exit_codes` | 269; 337 |
+| An event stream neither skips nor repeats across nodes | `event_streams` | 9,290; 11,268 |
+| An exchange settles both legs or neither, and not after its expiry | `atomic_exchange` | 409; 499 |
+| A receipt verifies offline from the genesis or a checkpoint, with the CLI and Python | `receipts` | 189; 231 |
+| Any altered field of a receipt fails in both | `altered_receipts` | 684; 699 |
+| `pay` pays a row once, over killed, concurrent and overlapping runs | `pay_once` | 13,545; 16,555 |
+| A statement reconciles with the blocks | `statements` | 45; 55 |
+| Bad input, such as a replayed offer, gets a 4xx status and a message | `bad_input` | 27; 27 |
+| Key files have mode 600, others are refused, and the API listens on loopback | `safe_defaults` | 24; 25 |
+| Finality resumes within 60 s, and every client operation ends | `liveness` | 337; 408 |
+| The background load passes `check-history` | `load_history` | 308,232; 378,037 transactions |
+
+In every run, each check must also detect a violation that is injected
+into a copy of the record. That shows that the checks can fail. No run used a deliberately broken node.
+
+Not covered: power loss, pruned nodes, successor networks, the Rust SDK other than through the CLI, and whether a stated
+risk is true. A client that runs every 6 s on eight nodes finds only frequent races.
+
+## Runs
+
+Real processes on loopback, with eight honest nodes, on a shared 32-core AMD EPYC VM. These are all runs.
+
+| Build | Options | Result | Longest recovery |
+|---|---|---|---|
+| Development | `--rate 300` | 18 of 18 checks | 20 s |
+| Development | `--rate 300 --attack equivocate` | **`finality_withheld` failed**, in 48 cases | 20 s |
+| 797f970 | `--seed 2` | 18 of 18 | 20 s |
+| 797f970 | `--seed 2 --attack equivocate` | 18 of 18, with two warnings of `check-history` | 18 s |
+
+**The failure was a wrong test.** Two nodes on the minority side of a partition reported new transfers final. The
+attacker reaches both sides. It relays no consensus message, but it answers sync requests, and node 6 logged that it
+synchronized the majority's certified blocks. All hashes agreed. The script now pauses the attacker for that partition and
+keeps the assertion. It then repeats the partition with the attacker running, where all other checks apply. Both
+warnings belong to that second partition.
+
+The fault suite passed all 15 scenarios at the same commit, each in its only run
+([results](../docs/fault-testing.md#results)).
+
+Two small findings remain:
+
+- A repeated `exchange accept` that reaches no node exits with 1, although the exchange may have settled. `transfer`
+  exits with 3 there. Repeating it is safe.
+- `withheld_reason` can be `awaiting_block` or `awaiting_certificate`, which the API page lists only for transactions.
+
+## Review of three changed tests
+
+A replacement must be as strict as its original. The figures are simulated.
+
+**The stall limit (6315465) was weaker.** It went from 50 s to 45 s of a 60 s fault, for both cases. Over 20 seeds, the
+stall is 59.9 to 61.3 s in the partition and 49.2 to 60.3 s under a 5 s delay. The original was wrong only for the delay:
+a block that is confirmed at the start needs two signature rounds of over 5 s each. The limits are now 59 s and 49 s. The
+second is 1 s below the original, but the promise itself is asserted more strictly: 64 s of transfers must be pending,
+instead of 60 s.
+
+**The delay mode (6315465) hid a bug in an attacker.** The test shows that a 55% `private-fork` reverts confirmations,
+and is the control for "25% reverts none" under chosen delays. It had been moved to ordinary delays. With chosen delays,
+the attacker released its fork before any honest node had confirmed the payment.
+
+| Release after the attacker's own confirmation | Seeds of 10 with a revert |
+|---|---|
+| `Δ`, as before | 1 |
+| `Δ` + 0.1 s, or 0.25 s | 3 |
+| `Δ` + 0.5 s, or 1 s | 5 |
+| `2Δ`, kept | 8 |
+
+Over 30 seeds, reverts rose from 9 to 20 seeds with chosen delays, and from 13 to 14 with ordinary ones. The original test
+is restored. Its ordinary variant failed on its two seeds after the fix and was removed; `attacks.rs` has a test with
+ordinary delays. Both still depend on their seeds. At 25%, four runs had identical transcripts before and after.
+
+**The restart without peers (3ba5965) is as strict.** It compares the same blocks and balances, now read with
+`allow_stale`, and also asserts that the default query is refused while the node is syncing.
+
+## The simulator's exclusions
+
+`reverted_confirmation_count` leaves out three cases. `conflict_count`, which is the promise to users, leaves out none.
+
+| Exclusion | Judgment |
+|---|---|
+| A certificate overrules the confirmation | Justified: the theorem excludes a change of root. Counted separately |
+| The fork's parent predates the end of a fault | Justified: the delay bound must hold from the parent's creation. Counted separately |
+| The 10 s after a fault, and every fork older than any node's crash | Wider than the assumptions require. `docs/simulator.md` disclosed only a part, and now states all of it |
+
+The campaign script sets no limit on the two separate counts, so read them beside the count of outweighed blocks.
