@@ -1,6 +1,6 @@
 //! The node as the HTTP server sees it.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -9,7 +9,7 @@ use nilvara_http::{Backend, FinalityState, SubmitError};
 use nilvara_ledger::{Admission, LedgerReader};
 use nilvara_network::Network;
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, Genesis, Hash, PublicKey, Transaction};
+use nilvara_types::{Block, Genesis, Hash, PendingReason, PublicKey, Transaction};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
@@ -67,7 +67,9 @@ impl Backend for NodeBackend {
 
     fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {
         Box::pin(async move {
-            if self.context.is_syncing.load(Ordering::Relaxed) {
+            // In this state the API refuses account queries, so a client could not see an accepted transaction and
+            // would sign its sequence number again.
+            if self.get_consensus_status().withheld_reason == Some(PendingReason::Syncing) {
                 return vec![Err(SubmitError::Syncing); transactions.len()];
             }
             let prechecks: Vec<_> =

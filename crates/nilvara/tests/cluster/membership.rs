@@ -5,6 +5,7 @@ use std::{path::Path, time::Duration};
 use nilvara_client::NodeClient;
 use nilvara_config::NodeConfig;
 use nilvara_testbed::{AccountSet, Devnet, DevnetOptions, LoadOptions, run_load};
+use nilvara_types::{Operation, TransactionBody};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::{
@@ -46,6 +47,14 @@ async fn a_killed_node_returns_with_every_final_block_without_peers() {
     assert!(read_blocks(&client, final_height).await == blocks);
     assert_eq!(client.get_stored_account(&address).await.unwrap().balances, account.balances);
     assert!(client.get_account(&address).await.unwrap_err().to_string().contains("syncing"));
+
+    // A node that hides an account's pending sequence numbers must not add to them.
+    let key = AccountSet::read(directory.path()).unwrap().derive_key(0);
+    let operations = vec![Operation::Noop];
+    let body = TransactionBody { sender: address, lane: 9, sequence: 0, expiry_height: u64::MAX, fee: 10, operations };
+    let transaction = body.sign(&client.get_status().await.unwrap().network_id, &key).unwrap();
+    let statuses = client.submit_transactions(&[transaction]).await.unwrap();
+    assert_eq!(statuses[0].error.as_ref().map(|error| error.code), Some(nilvara_api::ErrorCode::Syncing));
 }
 
 #[tokio::test(flavor = "multi_thread")]
