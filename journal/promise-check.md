@@ -100,3 +100,13 @@ ordinary delays. Both still depend on their seeds. At 25%, four runs had identic
 | The 10 s after a fault, and every fork older than any node's crash | Wider than the assumptions require. `docs/simulator.md` disclosed only a part, and now states all of it |
 
 The campaign script sets no limit on the two separate counts, so read them beside the count of outweighed blocks.
+
+## A bug found after the check
+
+A CI run failed in `check_concurrent_identical_transfers`: two `transfer` commands returned the same id, so one payment
+settled and both reported success. By reading, a node that has just started refuses account queries as `syncing`, but
+accepted submissions. The second command could not see the first one's pending sequence number there, and gossip had not
+yet reached the other nodes. The node now refuses both under the same condition, which the peerless restart test asserts.
+
+Two identical payments can still become one if the second command cannot reach any node that holds the first. Distinct
+references turn that case into a reported conflict.
