@@ -9,6 +9,7 @@ the rows show where the bottleneck was; the linked entries have each change's ow
 | The same, `verification_delay` 60 ms, `min_transaction_age` 600 ms | 60 s | 10.6 / 19.8 s | 0.24 | 1.25 | ≤ 3 s |
 | 7305d41 | 120 s | 8.6 / 10.6 s | 0.15 | 1.04 | ≤ 0.9 s |
 | 797f970 | 600 s | 8.6 / 12.5 s | 0.16 | 1.05 | ≤ 1.25 s |
+| 797f970, another load seed | 600 s | 8.5 / 10.3 s | 0.16 | 1.04 | ≤ 0.9 s |
 
 The first version met the target at a steady load, with a p99 near 10 s, and missed it in a burst. The first guess was
 gossip timing, but the second row changed little. `vmstat` then showed the VMs about 5% idle during the burst. Blocks took
@@ -16,5 +17,5 @@ gossip timing, but the second row changed little. `vmstat` then showed the VMs a
 VMs saturated for 25 s after a 5 s burst. The fixes were less CPU per transfer ([signatures](signature-verification.md),
 [ledger and allocator](node-cpu.md), [network](network-cpu.md)) and fewer rivals ([proposing](proposing-policy.md)).
 
-The last row ran beside a second 800-node network on other VMs, possibly of the same hosts. Its worst burst had a p99 of
+The fourth row ran beside a second 800-node network on other VMs, possibly of the same hosts. Its worst burst had a p99 of
 14.5 s, and the other nine at most 11.9 s.
