@@ -19,3 +19,7 @@ VMs saturated for 25 s after a 5 s burst. The fixes were less CPU per transfer (
 
 The fourth row ran beside a second 800-node network on other VMs, possibly of the same hosts. Its worst burst had a p99 of
 14.5 s, and the other nine at most 11.9 s.
+
+Seven minutes after that run's load had ended, 575 nodes exited within a second, at final height 720. The second run
+reproduced it with the logs kept: eight nodes shared an 8 GiB disk, all wrote their 78 MB snapshot at the same height, and
+stopped with `ENOSPC`, as designed. Snapshots coincide on all nodes, so equally sized disks fill together.

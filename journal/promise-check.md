@@ -110,3 +110,6 @@ yet reached the other nodes. The node now refuses both under the same condition,
 
 Two identical payments can still become one if the second command cannot reach any node that holds the first. Distinct
 references turn that case into a reported conflict.
+
+After that fix (14282b5), its author reran the unchanged checks, once each: the script without an attacker passed 18 of
+18, and the fault suite 15 of 15 on 32 nodes at 4,000 transfers/s with seed 2.
