@@ -68,6 +68,7 @@ def record_run(options: argparse.Namespace, record_file: Path) -> None:
             brokers, risk_bound = Brokers(network, recorder, options.seed), network.genesis.parameters["risk_bound"]
             recorder.write_entry("header", version=RECORD_VERSION, recipient=brokers.recipient, risk_bound=risk_bound)
             command = ["load", "--devnet", network.devnet_directory, "--rate", options.rate, "--duration", "1h"]
+            command += ["--senders-per-broker", "1"]
             command += ["--conflict-share", 0.005, "--retry-share", 0.005, "--overdraft-share", 0.005]
             load = network.start_command("load.log", *command, "--seed", options.seed, "--history", history_file)
             run_clients(brokers)

@@ -4,9 +4,13 @@ use std::{collections::BTreeMap, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::{EdwardsPoint, Scalar, scalar::clamp_integer};
 use nilvara_config::{TableRow, read_table};
-use nilvara_types::{Amount, AssetId, Currency, NATIVE_ASSET, OpeningBalance, PublicKey, SecretKey, encode};
+use nilvara_types::{
+    Amount, AssetId, Currency, Hash, NATIVE_ASSET, OpeningBalance, PublicKey, SecretKey, Signature, encode,
+};
 use rayon::prelude::*;
+use sha2::{Digest, Sha512};
 
 use crate::{manifest::ACCOUNTS_FILE, system::write_atomically};
 
@@ -108,9 +112,20 @@ impl AccountSet {
         SecretKey::derive_insecure(&self.key_label, account_index)
     }
 
-    pub fn find_account(&self, account_index: u64) -> Option<&DevnetAccount> {
-        let offset = self.accounts.binary_search_by_key(&account_index, |account| account.index).ok()?;
-        Some(&self.accounts[offset])
+    /// Equals `derive_key(account.index).sign(message)` in half the time, because it does not recompute the address.
+    pub(crate) fn sign_message(&self, account: &DevnetAccount, message: &Hash) -> Signature {
+        let expanded_key = Sha512::digest(SecretKey::derive_insecure_seed(&self.key_label, account.index));
+        let [scalar_bytes, nonce_key] = [0, 1].map(|index| expanded_key.as_chunks().0[index]);
+        let nonce = Scalar::from_hash(Sha512::new_with_prefix(nonce_key).chain_update(message.0));
+        let nonce_point = EdwardsPoint::mul_base(&nonce).compress().0;
+        let challenge = Sha512::new_with_prefix(nonce_point).chain_update(account.address.0).chain_update(message.0);
+        let response = nonce + Scalar::from_hash(challenge) * Scalar::from_bytes_mod_order(clamp_integer(scalar_bytes));
+        Signature([nonce_point, response.to_bytes()].as_flattened().try_into().expect("two halves have 64 bytes"))
+    }
+
+    /// Returns an index into `accounts`.
+    pub(crate) fn find_offset(&self, account_index: u64) -> Option<usize> {
+        self.accounts.binary_search_by_key(&account_index, |account| account.index).ok()
     }
 
     pub(crate) fn list_opening_balances(&self) -> Vec<OpeningBalance> {
@@ -198,11 +213,20 @@ mod tests {
     #[test]
     fn import_merges_rows_and_adds_fee_funds() {
         let set = import_rows("7,1,usd,500\n2,0,JPY,9\n7,1,JPY,4\n7,1,NIL,1\n").unwrap();
-        let account = set.find_account(7).unwrap();
+        let account = &set.accounts[set.find_offset(7).unwrap()];
         assert_eq!(account.balances, [(NATIVE_ASSET, FEE_BALANCE + 1), (1, 500), (2, 4)]);
         assert_eq!(account.address, set.derive_key(7).public_key());
         assert_eq!(set.currencies[1], Currency { code: "JPY".into(), decimals: 0 });
-        assert_eq!(set.find_account(3), None);
+        assert_eq!(set.find_offset(3), None);
+    }
+
+    #[test]
+    fn signature_equals_that_of_the_derived_key() {
+        let set = AccountSet::generate(3, 64).unwrap();
+        for account in &set.accounts {
+            let message = Hash([account.index as u8; 32]);
+            assert_eq!(set.sign_message(account, &message), set.derive_key(account.index).sign(&message));
+        }
     }
 
     #[test]

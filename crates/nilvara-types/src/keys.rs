@@ -47,7 +47,12 @@ impl SecretKey {
 
     /// Derives a key that anyone can recompute from `label` and `index`. For devnets and tests only.
     pub fn derive_insecure(label: &str, index: u64) -> Self {
-        Self::from_seed(Hash::compute(Domain::KeyDerivation, &(label, index)).0)
+        Self::from_seed(Self::derive_insecure_seed(label, index))
+    }
+
+    /// Returns the seed of [`Self::derive_insecure`].
+    pub fn derive_insecure_seed(label: &str, index: u64) -> [u8; 32] {
+        Hash::compute(Domain::KeyDerivation, &(label, index)).0
     }
 
     pub fn to_seed(&self) -> [u8; 32] {

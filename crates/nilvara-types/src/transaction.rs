@@ -140,7 +140,16 @@ impl TransactionBody {
 
     /// Signs the body for `network_id`. `key` must belong to `sender`.
     pub fn sign(self, network_id: &NetworkId, key: &SecretKey) -> Result<Transaction, TransactionFormatError> {
-        let signature = key.sign(&compute_signing_hash(network_id, &self.compute_id()));
+        self.sign_with(network_id, |message| key.sign(message))
+    }
+
+    /// Signs the body for `network_id` with `sign_message`, which must return a signature of `sender`.
+    pub fn sign_with(
+        self,
+        network_id: &NetworkId,
+        sign_message: impl FnOnce(&Hash) -> Signature,
+    ) -> Result<Transaction, TransactionFormatError> {
+        let signature = sign_message(&compute_signing_hash(network_id, &self.compute_id()));
         Transaction::new(self, signature)
     }
 }

@@ -3,22 +3,20 @@
 use std::{
     collections::{BTreeMap, HashMap},
     path::Path,
-    sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use nilvara_config::{TableRow, read_table};
-use nilvara_types::{MAX_REFERENCE_BYTES, Operation, SecretKey, TransactionFormatError, Transfer};
+use nilvara_types::{MAX_REFERENCE_BYTES, Operation, TransactionFormatError, Transfer};
 
 use super::plan::{Delivery, Environment, Kind, Plan};
-use crate::DevnetAccount;
 
 const COLUMNS: [&str; 7] = ["time_ms", "sender_index", "recipient_index", "asset", "amount", "reference", "kind"];
 
 struct Row {
     number: usize,
-    sender_index: u64,
+    sender_offset: usize,
     transfer: Transfer,
     delivery: Delivery,
 }
@@ -40,13 +38,14 @@ pub(super) fn read_workload(path: &Path, environment: &Environment) -> Result<Ve
 }
 
 fn parse_row(row: &TableRow, environment: &Environment) -> Result<Row, String> {
-    let find_account = |column| -> Result<&DevnetAccount, String> {
+    let find_offset = |column| -> Result<usize, String> {
         let index = row.parse_cell(column)?;
-        environment.account_set.find_account(index).ok_or_else(|| format!("{column} {index} is not a devnet account"))
+        environment.account_set.find_offset(index).ok_or_else(|| format!("{column} {index} is not a devnet account"))
     };
     let send_time = Duration::from_millis(row.parse_cell("time_ms")?);
     environment.options.check_send_time(send_time).map_err(|error| error.to_string())?;
-    let (sender, recipient) = (find_account("sender_index")?, find_account("recipient_index")?);
+    let (accounts, sender_offset) = (&environment.account_set.accounts, find_offset("sender_index")?);
+    let (sender, recipient) = (&accounts[sender_offset], &accounts[find_offset("recipient_index")?]);
     let code = row.get_text("asset");
     let transfer = Transfer {
         recipient: recipient.address,
@@ -69,15 +68,15 @@ fn parse_row(row: &TableRow, environment: &Environment) -> Result<Row, String> {
     };
     let (sender_nodes, recipient_nodes) = (environment.get_node_group(sender), environment.get_node_group(recipient));
     let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes };
-    Ok(Row { number: row.number, sender_index: sender.index, transfer, delivery })
+    Ok(Row { number: row.number, sender_offset, transfer, delivery })
 }
 
 /// The maps hold indexes into `plans`.
 #[derive(Default)]
 struct Planner {
     plans: Vec<Plan>,
-    /// By sender index: the plan with its highest sequence number.
-    latest_plans: HashMap<u64, usize>,
+    /// By sender offset: the plan with its highest sequence number.
+    latest_plans: HashMap<usize, usize>,
     plans_by_reference: HashMap<String, usize>,
     /// By the reference without its suffix: the row number and the plan of a pair's first half.
     open_pairs: BTreeMap<String, (usize, usize)>,
@@ -96,9 +95,9 @@ impl Planner {
         }
 
         let (latest_index, operation) =
-            (self.latest_plans.get(&row.sender_index).copied(), Operation::Transfer(row.transfer));
-        let (key, mut sequence): (Arc<SecretKey>, u64) = match latest_index {
-            None => (Arc::new(environment.account_set.derive_key(row.sender_index)), 0),
+            (self.latest_plans.get(&row.sender_offset).copied(), Operation::Transfer(row.transfer));
+        let mut sequence = match latest_index {
+            None => 0,
             Some(index) => {
                 let latest = &mut self.plans[index];
                 if [latest.delivery.kind, delivery.kind] == [Kind::Normal; 2]
@@ -110,19 +109,20 @@ impl Planner {
                     self.plans_by_reference.insert(reference, index);
                     return Ok(());
                 }
-                (latest.key.clone(), latest.body.sequence + 1)
+                latest.body.sequence + 1
             }
         };
         let is_pair = delivery.kind == Kind::ConflictPair;
         if let Some(rival) = if is_pair { self.match_pair(&reference, row.number)? } else { None } {
-            ensure!(rival.body.sender == key.public_key(), "the two rows of a conflict pair have different senders");
+            ensure!(rival.sender_offset == row.sender_offset, "the two rows of a conflict pair have different senders");
             sequence = rival.body.sequence;
             delivery.sender_nodes = delivery.sender_nodes.get_opposite_group(environment.node_count);
         } else {
-            self.latest_plans.insert(row.sender_index, self.plans.len());
+            self.latest_plans.insert(row.sender_offset, self.plans.len());
         }
         self.plans_by_reference.insert(reference, self.plans.len());
-        self.plans.push(Plan { body: environment.build_body(&key, 0, sequence, vec![operation]), key, delivery });
+        let body = environment.build_body(row.sender_offset, 0, sequence, vec![operation]);
+        self.plans.push(Plan { body, sender_offset: row.sender_offset, delivery });
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use nilvara_types::{Amount, Operation, SecretKey, Transfer};
+use nilvara_types::{Amount, Operation, Transfer};
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
@@ -14,8 +14,6 @@ use rayon::prelude::*;
 
 use super::plan::{Delivery, Environment, Kind, MAX_BROKER_NODE_COUNT, NodeGroup, Plan};
 
-/// The busiest 5 of 300 brokers send half of the transfers.
-const BROKER_SKEW: f64 = 1.2;
 const MEDIAN_AMOUNT: f64 = 25_000.0;
 const AMOUNT_LOG_DEVIATION: f64 = 2.0;
 /// An amount is at most the opening balance divided by this, so that many runs fit in one devnet.
@@ -26,8 +24,13 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(20);
 
 struct Sender {
     account_offset: usize,
-    key: Arc<SecretKey>,
     next_sequences: [u64; MAX_BROKER_NODE_COUNT],
+}
+
+struct Broker {
+    /// From the richest down, which is also from the busiest down.
+    senders: Vec<Sender>,
+    sender_ranks: Zipf<f64>,
 }
 
 /// Yields plans by ascending send time.
@@ -36,8 +39,8 @@ pub(super) struct GeneratedWorkload {
     rate: f64,
     duration: Duration,
     random: ChaCha8Rng,
-    /// The senders of each broker, from the busiest broker down.
-    brokers: Vec<Vec<Sender>>,
+    /// From the busiest down.
+    brokers: Vec<Broker>,
     broker_ranks: Zipf<f64>,
     amounts: LogNormal<f64>,
     next_seconds: f64,
@@ -54,20 +57,20 @@ impl GeneratedWorkload {
             funded_offsets.entry(account.broker_index).or_default().push(offset);
         }
         ensure!(!funded_offsets.is_empty(), "no account of the devnet holds a currency other than the native asset");
-        let create_sender = |account_offset: usize| Sender {
-            account_offset,
-            key: Arc::new(environment.account_set.derive_key(accounts[account_offset].index)),
-            next_sequences: [0; MAX_BROKER_NODE_COUNT],
+        let options = &environment.options;
+        let create_sender = |account_offset| Sender { account_offset, next_sequences: [0; MAX_BROKER_NODE_COUNT] };
+        let create_broker = |(_, mut offsets): (u32, Vec<usize>)| {
+            let get_max_balance = |offset: usize| accounts[offset].balances[1..].iter().map(|entry| entry.1).max();
+            offsets.sort_by_cached_key(|&offset| Reverse(get_max_balance(offset)));
+            offsets.truncate(options.senders_per_broker.unwrap_or(usize::MAX));
+            let sender_ranks = Zipf::new(offsets.len() as f64, options.sender_skew)?;
+            Ok(Broker { senders: offsets.into_iter().map(create_sender).collect(), sender_ranks })
         };
-        let choose_senders = |(_, mut offsets): (u32, Vec<usize>)| {
-            offsets.sort_by_key(|&offset| Reverse(accounts[offset].balances[1..].iter().map(|entry| entry.1).max()));
-            offsets.into_iter().take(environment.options.senders_per_broker).map(create_sender).collect()
-        };
-        let mut brokers: Vec<Vec<Sender>> = funded_offsets.into_par_iter().map(choose_senders).collect();
-        let mut random = ChaCha8Rng::seed_from_u64(environment.options.seed);
+        let mut brokers: Vec<Broker> = funded_offsets.into_par_iter().map(create_broker).collect::<Result<_>>()?;
+        let mut random = ChaCha8Rng::seed_from_u64(options.seed);
         brokers.shuffle(&mut random);
         Ok(Self {
-            broker_ranks: Zipf::new(brokers.len() as f64, BROKER_SKEW)?,
+            broker_ranks: Zipf::new(brokers.len() as f64, options.broker_skew)?,
             amounts: LogNormal::new(MEDIAN_AMOUNT.ln(), AMOUNT_LOG_DEVIATION)?,
             environment,
             rate,
@@ -141,10 +144,10 @@ impl GeneratedWorkload {
     fn draw_plan(&mut self, send_time: Duration) -> Plan {
         let kind = self.draw_kind();
         let rank = (self.random.sample(self.broker_ranks) as usize).min(self.brokers.len());
-        let senders = &mut self.brokers[rank - 1];
-        let sender_offset = self.random.random_range(0..senders.len());
-        let sender = &mut senders[sender_offset];
-        let (account_offset, key) = (sender.account_offset, sender.key.clone());
+        let Broker { senders, sender_ranks } = &mut self.brokers[rank - 1];
+        let sender_rank = (self.random.sample(*sender_ranks) as usize).min(senders.len());
+        let sender = &mut senders[sender_rank - 1];
+        let account_offset = sender.account_offset;
         let sender_nodes = self.environment.get_node_group(&self.environment.account_set.accounts[account_offset]);
         let sender_nodes = sender_nodes.rotate_preference(self.random.random());
         let next_sequence = &mut sender.next_sequences[usize::from(sender_nodes.preferred_offset)];
@@ -152,8 +155,9 @@ impl GeneratedWorkload {
 
         let mut build_plan = |kind| {
             let (operations, recipient_nodes) = self.draw_transfers(account_offset, kind);
-            let body = self.environment.build_body(&key, sender_nodes.preferred_offset, sequence, operations);
-            Plan { body, key: key.clone(), delivery: Delivery { kind, send_time, sender_nodes, recipient_nodes } }
+            let body = self.environment.build_body(account_offset, sender_nodes.preferred_offset, sequence, operations);
+            let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes };
+            Plan { body, sender_offset: account_offset, delivery }
         };
         let plan = build_plan(if kind == Kind::RetrySame { Kind::Normal } else { kind });
         let deferred_plan = match kind {
@@ -205,11 +209,28 @@ mod tests {
         assert_eq!(plans.len(), 10_000);
         assert_eq!(plans[9_999].body, generate_plans(|_| ())[9_999].body);
         assert_ne!(plans[9_999].body, generate_plans(|options| options.seed = 1)[9_999].body);
+        let broker_counts = count_plans(&plans, |plan| plan.sender_offset % 300);
+        assert!((4_800..5_400).contains(&broker_counts[..5].iter().sum::<usize>()));
+    }
+
+    /// Returns the number of plans per key, descending.
+    fn count_plans(plans: &[Plan], get_key: impl Fn(&Plan) -> usize) -> Vec<usize> {
         let mut counts = BTreeMap::<_, usize>::new();
-        plans.iter().for_each(|plan| *counts.entry(plan.body.sender).or_default() += 1);
+        plans.iter().for_each(|plan| *counts.entry(get_key(plan)).or_default() += 1);
         let mut counts: Vec<_> = counts.into_values().collect();
-        counts.sort_unstable();
-        assert!((4_800..5_400).contains(&counts.iter().rev().take(5).sum::<usize>()));
+        counts.sort_unstable_by_key(|&count| Reverse(count));
+        counts
+    }
+
+    #[test]
+    fn options_select_the_distribution_of_senders() {
+        // Each broker has two accounts, and the richer one is among the first 300.
+        let count_richest = |plans: Vec<Plan>| plans.iter().filter(|plan| plan.sender_offset < 300).count();
+        assert!((6_500..6_850).contains(&count_richest(generate_plans(|_| ()))));
+        assert_eq!(count_richest(generate_plans(|options| options.senders_per_broker = Some(1))), 10_000);
+        let plans = generate_plans(|options| (options.broker_skew, options.sender_skew) = (0.0, 0.0));
+        let sender_counts = count_plans(&plans, |plan| plan.sender_offset);
+        assert!(sender_counts.len() == 600 && sender_counts[0] < 40, "{sender_counts:?}");
     }
 
     #[test]

@@ -12,6 +12,7 @@ use humantime::parse_duration;
 use nilvara_types::MAX_OPERATIONS;
 
 const MAX_RATE: f64 = 1e7;
+const MAX_SKEW: f64 = 10.0;
 const MAX_DURATION: Duration = Duration::from_secs(7 * 86_400);
 const MAX_INTERVAL_COUNT: u32 = 10_000;
 
@@ -36,9 +37,15 @@ pub struct LoadOptions {
     /// Determines senders, recipients and amounts.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
-    /// How many of its accounts each broker sends from.
-    #[arg(long, value_name = "N", default_value_t = 1, conflicts_with = "transfers_file")]
-    pub senders_per_broker: usize,
+    /// Limits each broker to its N richest accounts as senders. Default: all that hold a currency.
+    #[arg(long, value_name = "N", conflicts_with = "transfers_file")]
+    pub senders_per_broker: Option<usize>,
+    /// The Zipf exponent over the brokers. 0 is uniform; at 1.2, five of 300 send half.
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.2, conflicts_with = "transfers_file")]
+    pub broker_skew: f64,
+    /// The Zipf exponent over a broker's senders. 0 is uniform; at 1, 43 of 3,333 send half.
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0, conflicts_with = "transfers_file")]
+    pub sender_skew: f64,
     /// Transfers per second during a burst.
     #[arg(long, conflicts_with = "transfers_file")]
     pub burst_rate: Option<f64>,
@@ -118,7 +125,10 @@ impl LoadOptions {
             (1..=MAX_OPERATIONS).contains(&count),
             "--transfers-per-transaction is {count}, expected 1 to {MAX_OPERATIONS}"
         );
-        ensure!(self.senders_per_broker > 0, "--senders-per-broker is 0, expected at least 1");
+        for (name, skew) in [("broker-skew", self.broker_skew), ("sender-skew", self.sender_skew)] {
+            ensure!((0.0..=MAX_SKEW).contains(&skew), "--{name} is {skew}, expected 0 to {MAX_SKEW}");
+        }
+        ensure!(self.senders_per_broker != Some(0), "--senders-per-broker is 0, expected at least 1");
         self.check_send_time(self.duration.unwrap_or_default())
     }
 

@@ -1,8 +1,8 @@
 //! What a workload yields: unsigned transactions with their send times and nodes.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use nilvara_types::{Genesis, Operation, SecretKey, TransactionBody};
+use nilvara_types::{Genesis, Operation, TransactionBody};
 use serde::Serialize;
 
 use super::LoadOptions;
@@ -26,7 +26,8 @@ pub(super) enum Kind {
 #[derive(Clone, Debug)]
 pub(super) struct Plan {
     pub body: TransactionBody,
-    pub key: Arc<SecretKey>,
+    /// An index into the accounts of the devnet.
+    pub sender_offset: usize,
     pub delivery: Delivery,
 }
 
@@ -107,13 +108,13 @@ impl Environment {
 
     pub fn build_body(
         &self,
-        key: &SecretKey,
+        sender_offset: usize,
         lane_offset: u8,
         sequence: u64,
         operations: Vec<Operation>,
     ) -> TransactionBody {
         TransactionBody {
-            sender: key.public_key(),
+            sender: self.account_set.accounts[sender_offset].address,
             lane: self.first_lane + u16::from(lane_offset),
             sequence,
             expiry_height: u64::MAX,
@@ -125,6 +126,8 @@ impl Environment {
 
 #[cfg(test)]
 pub(super) mod tests {
+    use std::sync::Arc;
+
     use nilvara_types::Profile;
 
     use super::*;

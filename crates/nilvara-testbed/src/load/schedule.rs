@@ -83,9 +83,6 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
 
 fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<oneshot::Receiver<Batch>>) {
     let network_id = run.environment.genesis.compute_network_id();
-    let sign_plan = move |Plan { body, key, delivery }| {
-        (body.sign(&network_id, &key).expect("a workload yields well-formed bodies"), delivery)
-    };
     let mut items = std::iter::from_fn(|| workload.take_next(run.is_backlog_full.load(Ordering::Relaxed))).peekable();
     while let Some(end_time) = items.peek().map(|item| item.0 + BATCH_DURATION) {
         let (mut batch, mut plans) = (Batch::default(), Vec::new());
@@ -100,7 +97,14 @@ fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<onesh
         if batches.blocking_send(signing_job).is_err() {
             return;
         }
+        let environment = run.environment.clone();
         rayon::spawn_fifo(move || {
+            let account_set = &environment.account_set;
+            let sign_plan = |Plan { body, sender_offset, delivery }| {
+                let sender = &account_set.accounts[sender_offset];
+                let transaction = body.sign_with(&network_id, |message| account_set.sign_message(sender, message));
+                (transaction.expect("a workload yields well-formed bodies"), delivery)
+            };
             batch.transactions = plans.into_iter().map(sign_plan).collect();
             result_sender.send(batch).ok();
         });

@@ -103,6 +103,8 @@ fn build_load_options(options: &SuiteOptions, scenario: Scenario, directory: &Pa
         conflict_share: 0.005,
         retry_share: 0.005,
         overdraft_share: 0.005,
+        // In a long lane, each transaction that a fault loses blocks many others.
+        senders_per_broker: Some(1),
         burst_rate: (scenario == Scenario::CatchUp).then_some(3.0 * rate),
         burst_interval: Duration::from_secs(20),
         history_file: Some(directory.join(HISTORY_FILE)),
