@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_consensus::{Engine, EngineSetup, Now};
-use nilvara_types::{ConsensusMessage, PeerId};
+use nilvara_types::{ConsensusMessage, PeerId, Phase};
 
 /// One honest message on its way to one honest node.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +31,8 @@ pub struct Conditions {
     pub sides: Vec<usize>,
     /// Added to every honest link.
     pub extra_delay: Duration,
+    /// The network loses the signatures of this phase and the later one.
+    pub first_dropped_phase: Option<Phase>,
     /// Whether the transfer rate is above its initial value.
     pub is_load_spike: bool,
 }

@@ -3,6 +3,7 @@
 use std::{str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
+use nilvara_types::Phase;
 
 const MAX_EXTRA_DELAY: Duration = Duration::from_secs(60);
 const MAX_TRANSFER_RATE: u32 = 1_000_000;
@@ -27,7 +28,11 @@ pub enum Fault {
     /// Adds between half of this time and all of it to each later payload check of an honest node, as CPU overload
     /// does.
     PayloadDelay(Duration),
-    /// Ends the partition and [`Fault::Delay`].
+    /// Adds this time to each later payload check of the nodes.
+    NodePayloadDelay(Vec<usize>, Duration),
+    /// Loses the attestations and certificates of this phase and the later one. Heartbeats still arrive.
+    DropAttestations(Phase),
+    /// Ends the partition, [`Fault::Delay`] and [`Fault::DropAttestations`].
     Heal,
     /// Sets the transfers per second.
     Load(u32),
@@ -45,13 +50,18 @@ impl Fault {
         let mut indexes = match self {
             Self::Partition(sides) => sides.concat(),
             Self::Crash(nodes) | Self::Backup(nodes) | Self::Restart(nodes, _) | Self::Clock(nodes, _) => nodes.clone(),
-            Self::Delay(delay) | Self::PayloadDelay(delay) if *delay > MAX_EXTRA_DELAY => {
+            Self::Delay(delay) | Self::PayloadDelay(delay) | Self::NodePayloadDelay(_, delay)
+                if *delay > MAX_EXTRA_DELAY =>
+            {
                 bail!("delay is {delay:?}, the limit is {MAX_EXTRA_DELAY:?}")
             }
             Self::Load(rate) if *rate > MAX_TRANSFER_RATE => {
                 bail!("the transfer rate is {rate}, the limit is {MAX_TRANSFER_RATE}")
             }
-            Self::Delay(_) | Self::PayloadDelay(_) | Self::Load(_) | Self::Heal => Vec::new(),
+            Self::NodePayloadDelay(nodes, _) => nodes.clone(),
+            Self::Delay(_) | Self::PayloadDelay(_) | Self::DropAttestations(_) | Self::Load(_) | Self::Heal => {
+                Vec::new()
+            }
         };
         indexes.sort_unstable();
         if let Some(pair) = indexes.windows(2).find(|pair| pair[0] == pair[1]) {
@@ -103,6 +113,9 @@ impl FromStr for ScheduledFault {
             }
             ["delay", delay] => Fault::Delay(parse_duration(delay)?),
             ["payload-delay", delay] => Fault::PayloadDelay(parse_duration(delay)?),
+            ["payload-delay", delay, nodes] => Fault::NodePayloadDelay(parse_nodes(nodes)?, parse_duration(delay)?),
+            ["drop-attestations"] => Fault::DropAttestations(Phase::Prepare),
+            ["drop-commits"] => Fault::DropAttestations(Phase::Commit),
             ["heal"] => Fault::Heal,
             ["load", rate] => Fault::Load(rate.parse().with_context(|| format!("{rate:?} is not a transfer rate"))?),
             ["crash", nodes] => Fault::Crash(parse_nodes(nodes)?),
@@ -114,8 +127,9 @@ impl FromStr for ScheduledFault {
             ["restart", nodes, "empty"] => Fault::Restart(parse_nodes(nodes)?, DiskState::Empty),
             ["clock", nodes, step] => Fault::Clock(parse_nodes(nodes)?, parse_clock_step(step)?),
             _ => bail!(
-                "expected a time and one of: partition NODES..., delay DURATION, payload-delay DURATION, heal, \
-                 load RATE, crash NODES, backup NODES, restart NODES [current|old|empty], clock NODES [-]DURATION"
+                "expected a time and one of: partition NODES..., delay DURATION, payload-delay DURATION [NODES], \
+                 drop-attestations, drop-commits, heal, load RATE, crash NODES, backup NODES, \
+                 restart NODES [current|old|empty], clock NODES [-]DURATION"
             ),
         };
         Ok(Self { time, fault })

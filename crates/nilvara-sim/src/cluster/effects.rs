@@ -93,7 +93,7 @@ impl Cluster {
         let extra_delay = match self.is_honest(index) && !self.payload_delay.is_zero() {
             true => self.payload_delay.mul_f64(self.random.random_range(0.5..1.0)),
             false => Duration::ZERO,
-        };
+        } + self.nodes[index].payload_delay;
         let process = self.get_process(index);
         let checked_at = if payload.cold_count > 0 {
             process.verifier_idle_at = process.verifier_idle_at.max(now + download_time) + payload.compute_check_time();

@@ -23,7 +23,12 @@ impl Cluster {
             }
             Fault::Delay(delay) => self.conditions.extra_delay = *delay,
             Fault::PayloadDelay(delay) => self.payload_delay = *delay,
+            Fault::NodePayloadDelay(indexes, delay) => {
+                indexes.iter().for_each(|index| self.nodes[*index].payload_delay = *delay);
+            }
+            Fault::DropAttestations(phase) => self.conditions.first_dropped_phase = Some(*phase),
             Fault::Heal => {
+                self.conditions.first_dropped_phase = None;
                 self.conditions.extra_delay = Duration::ZERO;
                 self.set_sides(Vec::new());
             }
@@ -53,7 +58,9 @@ impl Cluster {
             }
         }
         if self.conditions != old_conditions {
-            let is_faulty = !self.conditions.sides.is_empty() || !self.conditions.extra_delay.is_zero();
+            let is_faulty = !self.conditions.sides.is_empty()
+                || !self.conditions.extra_delay.is_zero()
+                || self.conditions.first_dropped_phase.is_some();
             self.checker.record_network_state(self.now, is_faulty);
             let node = self.nodes.last_mut().expect("a cluster has a node");
             if let (now, Some(attacker)) = (node.read_clocks(self.now), node.get_attacker()) {

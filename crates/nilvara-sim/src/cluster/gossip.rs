@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
-use nilvara_types::{ConsensusMessage, Hash, PeerId, Signature, Statement};
+use nilvara_types::{Attestation, Certificate, ConsensusMessage, Hash, PeerId, Signature, Statement};
 use rand::RngExt;
 
 use super::Cluster;
@@ -120,7 +120,11 @@ impl Cluster {
     fn transmit_message(&mut self, sender: usize, recipients: std::ops::Range<usize>, message: ConsensusMessage) {
         match &message {
             ConsensusMessage::Block(block) => self.workload.bind_block(block),
-            ConsensusMessage::Attestation(_) | ConsensusMessage::Certificate(_) if !self.options.has_certificates => {
+            ConsensusMessage::Attestation(Attestation { statement, .. })
+            | ConsensusMessage::Certificate(Certificate { statement, .. })
+                if !self.options.has_certificates
+                    || self.conditions.first_dropped_phase.is_some_and(|phase| statement.phase >= phase) =>
+            {
                 return;
             }
             _ => {}

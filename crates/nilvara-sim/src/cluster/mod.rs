@@ -102,6 +102,7 @@ impl Cluster {
             hash_rate: parameters.get_vote_rate() * parameters.initial_vote_work as f64 * get_share(index),
             mining_distance: draw_exponential(&mut random),
             clock_offset_ms: 0,
+            payload_delay: Duration::ZERO,
             disk: Disk::new(),
             backup: Disk::new(),
             process: None,

@@ -69,6 +69,7 @@ pub(super) struct Node {
     /// The exponentially distributed distance to the next vote, in expected votes.
     pub mining_distance: f64,
     pub clock_offset_ms: i64,
+    pub payload_delay: Duration,
     pub disk: Disk,
     pub backup: Disk,
     /// `None` while the node is down.
