@@ -56,11 +56,27 @@ the rows' lanes, which the store indexes, so `GET /v1/accounts/{address}/lanes/{
 That left a wrong default: a row paid with `nilvara transfer` was paid again, unless an option restored the full scan.
 The same index serves the wallet lanes, so `pay` now reads those too. The cost is zero for an account that only uses
 `pay`, and does not depend on incoming transfers. With 200,000 sent transfers, half of them singly signed, a dry run of
-one row took 2.6, 2.8 and 3.2 s, against 31, 20 and 32 ms with `--ignore-other-transfers`. A transfer that is still
-pending in a wallet lane stays invisible, because the compare-and-swap covers only the row's own lane.
+one row took 2.6, 2.8 and 3.2 s, against 31, 20 and 32 ms with `--ignore-other-transfers`.
 
 A large file still reads all earlier bulk payments of the account, at about 4 µs each. `--from-height` bounds that. A
 local cache of the lanes would remove it, and was not built.
+
+## Pending transfers
+
+The compare-and-swap covers only the row's own lane, so `transfer --no-wait` followed by `pay` paid the row twice. The
+regression test showed a balance of 200 instead of 100.
+
+| Option | Result |
+|---|---|
+| Cancel with no-ops in the wallet lanes | Cancels unrelated payments, and cannot cover lanes that no node has seen |
+| Send every transfer in its row's lane | Needs no visibility, but ends sequence order and batching, and limits a wallet to 1,024 open transactions |
+| A set of paid references in the ledger | Exact, but the state grows with every transfer: 5.5 GB a day at 4,000/s and 16 bytes each (computed) |
+| Wait for the pending transactions that the nodes report | Misses one that another node has just accepted |
+| **Wait for the delay bound, then for those transactions** | Chosen |
+
+The 2 s overlap with reading the history, and a run with no unpaid row or a dry run skips them. The set to wait for is
+fixed once, so an account that sends continuously costs one finality round. A transfer on the far side of a partition
+remains invisible. Only the second or third option would cover it.
 
 ## Amounts
 

@@ -36,6 +36,29 @@ Two `transfer` commands that start together read the same sequence number. If th
 and both report `final` for one payment. The command now locks the key file until a node has accepted the transaction.
 Commands on different machines still need different lanes.
 
+The lock was not enough. It helps only if the second command reaches a node that holds the first, and SDK wallets have no
+lock. With two nodes that do not gossip, both callers still got `final` for one payment. The cause is that two payments
+had one id, so the id had to change.
+
+| Option | Result |
+|---|---|
+| A random lane per command | Collides once in 31,744, and adds a state row per payment |
+| Random low bits in the fee or the expiry | A few bits only, and changes what the user asked for |
+| A suffix on the reference | Alters the user's text, and `pay` would not recognize the row |
+| A nonce operation | Costs a fee, and one of the 256 operations |
+| **A 64-bit nonce in transaction version 2** | Chosen: 8 bytes on 174. The loser reads as `conflict` on any node |
+
+Version 1 keeps its bytes and ids, and remains the format wherever signing again must give the same id: gap fillers,
+`pay` and exchanges. An exchange with a nonce is invalid. Otherwise the taker could settle under another id, while the
+maker reads `conflict`. The wallet does not sign again after a conflict, because a conflict is also how a user cancels.
+
+## Repeated acceptances
+
+`exchange accept` keeps no state, so it cannot tell a first run from a repetition. It exited with 1, "not settled", when
+no node answered. Now only proof gives that code: a rejection, an invalid offer, or an expiry height that is final. The
+same reading found two more false answers: the expiry was compared with the tip, which can be replaced, and a lagging node
+made a settled offer's sequence number look invalid.
+
 ## Signing cost
 
 `cargo run --release -p nilvara-http --example api_benchmark`, one core of a loaded AMD EPYC VM, 100,000 transfers: 35,000

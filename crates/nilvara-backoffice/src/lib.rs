@@ -2,6 +2,7 @@
 
 mod payment_file;
 mod payment_run;
+mod pending_transfers;
 mod predecessor;
 mod reference;
 mod sent_history;
@@ -9,6 +10,7 @@ mod statement;
 
 pub use payment_file::*;
 pub use payment_run::*;
+pub use pending_transfers::PendingTransferError;
 pub use predecessor::*;
 pub use reference::ReferenceFormat;
 pub use statement::*;

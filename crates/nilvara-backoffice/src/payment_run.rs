@@ -12,10 +12,11 @@ use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{MAX_OPERATIONS, NATIVE_ASSET, Operation, SecretKey, Transaction, TransactionBody};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
 use crate::{
     Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors,
+    pending_transfers::wait_for_pending_transfers,
     reference::PaymentKey,
     sent_history::{SettledTransaction, scan_settled_transactions},
 };
@@ -29,11 +30,21 @@ pub struct HistoryScope {
     pub from_height: u64,
     /// Also reads the wallet lanes, and so recognizes a row that `transfer` or an SDK has paid. Default true.
     pub includes_other_lanes: bool,
+    /// With `includes_other_lanes`, first waits for the network's delay bound, so that a transfer which another node has
+    /// just accepted arrives. Default true. A run that will send nothing can omit it.
+    pub awaits_propagation: bool,
+    /// With `includes_other_lanes`, how long to wait for the outcomes of pending transfers. Default 5 minutes.
+    pub pending_timeout: Duration,
 }
 
 impl Default for HistoryScope {
     fn default() -> Self {
-        Self { from_height: 1, includes_other_lanes: true }
+        Self {
+            from_height: 1,
+            includes_other_lanes: true,
+            awaits_propagation: true,
+            pending_timeout: WaitOptions::default().timeout,
+        }
     }
 }
 
@@ -50,7 +61,8 @@ pub struct PaymentRun {
 }
 
 impl PaymentRun {
-    /// Marks the payments that the history contains, and checks the balances. Sends nothing.
+    /// Marks the payments that the history contains once the pending transfers have outcomes, and checks the balances.
+    /// Sends nothing.
     pub async fn prepare(
         client: Client,
         key: SecretKey,
@@ -59,7 +71,8 @@ impl PaymentRun {
         predecessors: &Predecessors,
     ) -> Result<Self> {
         predecessors.check_coverage(client.genesis(), &key.public_key())?;
-        let account = client.get_account(&key.public_key()).await?;
+        let propagation_deadline = Instant::now() + Duration::from_millis(client.genesis().parameters.delay_bound_ms);
+        let mut account = client.get_account(&key.public_key()).await?;
         let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
         let mut run = Self { client, key, file, scope, next_sequences: HashMap::default() };
@@ -68,6 +81,13 @@ impl PaymentRun {
             run.record_transaction(transaction, PaymentStatus::PaidOnPredecessor, None, &mut errors);
         }
         run.read_history(&account, errors).await?;
+        if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
+            if scope.awaits_propagation {
+                sleep_until(propagation_deadline).await;
+            }
+            account = wait_for_pending_transfers(&run.client, &account.address, scope.pending_timeout).await?;
+            run.read_history(&account, RowErrors::new()).await?;
+        }
         run.check_balances(&account)?;
         Ok(run)
     }
@@ -125,7 +145,7 @@ impl PaymentRun {
             let transfers = indexes.iter().map(|&index| self.file.payments[index].transfer.clone());
             let operations = transfers.map(Operation::Transfer).collect();
             let fee = self.client.genesis().operation_fee.saturating_mul(indexes.len() as u64);
-            let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations };
+            let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce: None };
             transactions.push(body.sign(self.client.network_id(), &self.key)?);
         }
         Ok((transactions, batches.into_values().collect()))

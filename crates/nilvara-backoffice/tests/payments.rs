@@ -26,8 +26,13 @@ fn format_rows(indexes: impl IntoIterator<Item = u64>) -> String {
     indexes.into_iter().map(format_row).collect()
 }
 
+/// Test nodes do not gossip.
+fn create_scope() -> HistoryScope {
+    HistoryScope { awaits_propagation: false, ..HistoryScope::default() }
+}
+
 async fn prepare_run(nodes: &[&TestNode], rows: &str) -> Result<PaymentRun> {
-    prepare_scoped_run(nodes, rows, HistoryScope::default()).await
+    prepare_scoped_run(nodes, rows, create_scope()).await
 }
 
 async fn prepare_scoped_run(nodes: &[&TestNode], rows: &str, scope: HistoryScope) -> Result<PaymentRun> {
@@ -52,16 +57,7 @@ async fn get_error(node: &TestNode, rows: &str) -> String {
 
 /// Returns the numbers of payments that are paid, already paid and rejected.
 async fn settle_run(node: &TestNode, run: &mut PaymentRun) -> [usize; 3] {
-    let finalize_blocks = async {
-        loop {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-            node.finalize_mempool();
-        }
-    };
-    tokio::select! {
-        result = run.settle_payments(WaitOptions::default(), |_, _| {}) => result.unwrap(),
-        _ = finalize_blocks => {}
-    }
+    node.finalize_until(run.settle_payments(WaitOptions::default(), |_, _| {})).await.unwrap();
     let statuses = [PaymentStatus::Paid, PaymentStatus::AlreadyPaid, PaymentStatus::Rejected];
     statuses.map(|status| run.file().count_payments(status))
 }
@@ -144,7 +140,7 @@ async fn lagging_and_pruned_nodes_hide_no_payment() {
     lagging_node.install_snapshot(&node);
     assert!(get_error(&lagging_node, &rows).await.contains("cannot read the account's history"));
     assert_eq!(pay_rows(&lagging_node, &format_rows(3..4)).await, [1, 0, 0]);
-    let scope = HistoryScope { from_height: EPOCH_LENGTH + 1, includes_other_lanes: false };
+    let scope = HistoryScope { from_height: EPOCH_LENGTH + 1, includes_other_lanes: false, ..create_scope() };
     for node in [&node, &lagging_node] {
         let run = prepare_scoped_run(&[node, &lagging_node], &format_rows(0..4), scope).await.unwrap();
         assert_eq!(run.file().count_payments(PaymentStatus::AlreadyPaid), 1);
@@ -158,6 +154,38 @@ async fn a_single_transfer_is_recognized_by_default() {
     node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
     let mut run = prepare_run(&[&node], &format_rows(0..2)).await.unwrap();
     assert_eq!(settle_run(&node, &mut run).await, [1, 1, 0]);
+}
+
+#[tokio::test]
+async fn pending_transfers_on_any_reachable_node_are_awaited() {
+    let (node, other_node) = (TestNode::start(), TestNode::start());
+    // Row 0 settles, and row 1 is rejected.
+    let transactions = [(0, 100), (1, u64::MAX)].map(|(index, amount)| {
+        let reference = format!("INV-{index}");
+        node.sign_transfer(0, index, Transfer { reference, ..create_transfer(FIRST_RECIPIENT + index, amount) })
+    });
+    create_client(&[&other_node]).submit_transactions(&transactions, Duration::from_secs(60)).await.unwrap();
+    let finalize_transfers = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        node.finalize_transactions(&transactions);
+    };
+    let (nodes, rows) = ([&node, &other_node], format_rows(0..2));
+    let mut run = tokio::join!(prepare_run(&nodes, &rows), finalize_transfers).0.unwrap();
+    assert_eq!(settle_run(&node, &mut run).await, [1, 1, 0]);
+    assert_paid_once(&node, 2).await;
+}
+
+#[tokio::test]
+async fn a_transfer_that_is_still_propagating_is_recognized_by_default() {
+    let (node, rows) = (TestNode::start(), format_rows(0..1));
+    let deliver_transfer = async {
+        tokio::time::sleep(Duration::from_millis(node.genesis().parameters.delay_bound_ms / 2)).await;
+        let transfer = Transfer { reference: "INV-0".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+        node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
+    };
+    let nodes = [&node];
+    let run = tokio::join!(deliver_transfer, prepare_scoped_run(&nodes, &rows, HistoryScope::default())).1.unwrap();
+    assert_eq!(run.file().count_payments(PaymentStatus::AlreadyPaid), 1);
 }
 
 #[tokio::test]
@@ -295,7 +323,7 @@ async fn a_second_successor_needs_both_histories_and_pays_only_the_remaining_row
 
     let prepare = async |node, histories, allows_missing_history| {
         let predecessors = Predecessors { histories, allows_missing_history };
-        prepare_successor_run(&[node], &format_rows(0..3), HistoryScope::default(), &predecessors).await
+        prepare_successor_run(&[node], &format_rows(0..3), create_scope(), &predecessors).await
     };
     for (node, histories, expected) in [
         (&third, vec![], "continues one that ended"),

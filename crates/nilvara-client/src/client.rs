@@ -97,9 +97,14 @@ impl Client {
         self.call_any_node(|node| async move { node.get_status().await }).await
     }
 
+    /// Returns the answer of each reachable node, and at least one.
+    pub async fn list_account_views(&self, address: &PublicKey) -> Result<Vec<Account>> {
+        self.call_all_nodes(|node| async move { node.get_account(address).await }).await
+    }
+
     /// Returns the answer with the highest final height.
     pub async fn get_account(&self, address: &PublicKey) -> Result<Account> {
-        let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
+        let accounts = self.list_account_views(address).await?;
         Ok(accounts.into_iter().max_by_key(|account| account.height).expect("at least one node has answered"))
     }
 

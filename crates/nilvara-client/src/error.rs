@@ -1,7 +1,7 @@
 //! Errors.
 
 use nilvara_api::{ApiError, ErrorCode};
-use nilvara_types::{NetworkId, ParseError, TransactionFormatError};
+use nilvara_types::{NetworkId, ParseError, TransactionFormatError, TransactionId};
 
 use crate::{FIRST_BULK_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError};
 
@@ -19,6 +19,9 @@ pub enum Error {
     Receipt(#[from] ReceiptError),
     #[error(transparent)]
     Offer(#[from] OfferError),
+    /// This call signed nothing, but cannot rule out an earlier acceptance of the offer. Accept it again later.
+    #[error("the outcome of transaction {id} is unknown: {cause}")]
+    UnresolvedAcceptance { id: TransactionId, cause: Box<Error> },
     #[error("lane is {0}, expected less than {FIRST_BULK_LANE}; higher lanes are for bulk payments and exchanges")]
     ReservedLane(u16),
     #[error(

@@ -77,6 +77,8 @@ pub enum OfferError {
     WrongTaker(PublicKey),
     #[error("the offer expired at height {expiry_height}; the chain is at height {tip_height}")]
     Expired { expiry_height: u64, tip_height: u64 },
+    #[error("the offer expired at height {expiry_height}, which is not final yet; the final height is {final_height}")]
+    ExpiryNotFinal { expiry_height: u64, final_height: u64 },
 }
 
 impl Offer {
@@ -103,6 +105,7 @@ impl Offer {
             expiry_height: terms.expiry_height,
             fee: genesis.operation_fee,
             operations: vec![Operation::Exchange(Box::new(Exchange { terms, maker_signature: signature }))],
+            nonce: None,
         };
         body.check_format()?;
         Ok(body)
@@ -150,21 +153,34 @@ impl Client {
     }
 
     /// Signs the transaction that accepts `offer`, for [`Self::settle_transactions`]. Sends nothing. Accepting an offer
-    /// again gives the same transaction.
+    /// again gives the same transaction. Fails with [`Error::UnresolvedAcceptance`] if an earlier acceptance may settle.
     pub async fn sign_acceptance(&self, taker_key: &SecretKey, offer: &Offer) -> Result<Transaction, Error> {
         let body = offer.verify(self.genesis())?;
         if body.sender != taker_key.public_key() {
             return Err(OfferError::WrongTaker(body.sender).into());
         }
-        // An offer that was already accepted must get its outcome, even after its expiry height.
+        match self.check_acceptance(&body).await {
+            Ok(()) => Ok(body.sign(self.network_id(), taker_key)?),
+            Err(error @ Error::Offer(OfferError::Expired { .. })) => Err(error),
+            Err(error) => Err(Error::UnresolvedAcceptance { id: body.compute_id(), cause: error.into() }),
+        }
+    }
+
+    /// An offer that was already accepted passes, so that it gets its outcome even after its expiry height.
+    async fn check_acceptance(&self, body: &TransactionBody) -> Result<(), Error> {
+        let TransactionBody { sequence, expiry_height, .. } = *body;
         let tip_height = self.compute_expiry_height(Duration::ZERO).await?;
-        let next_sequence = self.get_lane_state(&body.sender, body.lane).await?.next_free_sequence;
-        if body.sequence > next_sequence {
-            return Err(OfferError::FutureSequence { sequence: body.sequence, next_sequence }.into());
-        }
-        if body.sequence == next_sequence && tip_height >= offer.expiry_height {
-            return Err(OfferError::Expired { expiry_height: offer.expiry_height, tip_height }.into());
-        }
-        Ok(body.sign(self.network_id(), taker_key)?)
+        let state = self.get_lane_state(&body.sender, body.lane).await?;
+        let (next_sequence, final_height) = (state.next_free_sequence, state.final_height);
+        let error = if sequence > next_sequence {
+            OfferError::FutureSequence { sequence, next_sequence }
+        } else if sequence == next_sequence && final_height >= expiry_height {
+            OfferError::Expired { expiry_height, tip_height }
+        } else if sequence == next_sequence && tip_height >= expiry_height {
+            OfferError::ExpiryNotFinal { expiry_height, final_height }
+        } else {
+            return Ok(());
+        };
+        Err(error.into())
     }
 }

@@ -94,7 +94,8 @@ impl Wallet {
         let expiry_height = self.get_expiry_height().await?;
         let mut next_sequence = self.next_sequence.lock();
         let sign_batch = |(sequence, batch): (u64, &[Transfer])| {
-            self.sign_operations(sequence, expiry_height, batch.iter().cloned().map(Operation::Transfer).collect())
+            let operations = batch.iter().cloned().map(Operation::Transfer).collect();
+            self.sign_operations(sequence, expiry_height, operations, Some(rand::random()))
         };
         let batches = (*next_sequence..).zip(transfers.chunks(transfers_per_transaction));
         let transactions = batches.map(sign_batch).collect::<Result<Vec<_>, _>>()?;
@@ -147,14 +148,14 @@ impl Wallet {
         Ok(())
     }
 
-    /// A filler never expires, so every attempt to fill one sequence number has the same id.
+    /// A filler has no expiry and no nonce, so every attempt to fill one sequence number has the same id.
     fn sign_fillers(&self, gaps: Vec<Range<u64>>) -> Result<Vec<Transaction>, TransactionFormatError> {
         let next_sequence = *self.next_sequence.lock();
         let active: HashSet<u64> =
             self.active_sequences.lock().iter().filter_map(Weak::upgrade).flat_map(|list| list.to_vec()).collect();
         let missing = gaps.into_iter().flatten().take_while(|&sequence| sequence < next_sequence);
         let abandoned = missing.filter(|sequence| !active.contains(sequence)).take(MAX_BATCH_LENGTH);
-        abandoned.map(|sequence| self.sign_operations(sequence, u64::MAX, vec![Operation::Noop])).collect()
+        abandoned.map(|sequence| self.sign_operations(sequence, u64::MAX, vec![Operation::Noop], None)).collect()
     }
 
     async fn get_expiry_height(&self) -> Result<u64, RequestError> {
@@ -174,16 +175,25 @@ impl Wallet {
         sequence: u64,
         expiry_height: u64,
         operations: Vec<Operation>,
+        nonce: Option<u64>,
     ) -> Result<Transaction, TransactionFormatError> {
         let fee = self.client.genesis().operation_fee.saturating_mul(operations.len() as u64);
-        let body =
-            TransactionBody { sender: self.address(), lane: self.lane, sequence, expiry_height, fee, operations };
+        let body = TransactionBody {
+            sender: self.address(),
+            lane: self.lane,
+            sequence,
+            expiry_height,
+            fee,
+            operations,
+            nonce,
+        };
         body.sign(self.client.network_id(), &self.key)
     }
 }
 
 /// One lane, merged over the reachable nodes.
 pub(crate) struct LaneState {
+    pub final_height: u64,
     /// Above every final or pending sequence number.
     pub next_free_sequence: u64,
     /// The lower sequence numbers that are neither final nor pending.
@@ -192,7 +202,7 @@ pub(crate) struct LaneState {
 
 impl Client {
     pub(crate) async fn get_lane_state(&self, address: &PublicKey, lane: u16) -> Result<LaneState, RequestError> {
-        let accounts = self.call_all_nodes(|node| async move { node.get_account(address).await }).await?;
+        let accounts = self.list_account_views(address).await?;
         let views = accounts.iter().flat_map(|account| &account.lanes).filter(|view| view.lane == lane);
         let mut next_free_sequence = views.clone().map(|view| view.next_sequence).max().unwrap_or_default();
         let mut pending_ranges: Vec<_> = views.flat_map(|view| &view.pending_sequences).collect();
@@ -204,6 +214,7 @@ impl Client {
             }
             next_free_sequence = next_free_sequence.max(range.last.saturating_add(1));
         }
-        Ok(LaneState { next_free_sequence, gaps })
+        let final_height = accounts.iter().map(|account| account.height).max().unwrap_or_default();
+        Ok(LaneState { final_height, next_free_sequence, gaps })
     }
 }

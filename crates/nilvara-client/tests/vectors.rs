@@ -26,6 +26,7 @@ struct TransactionVector {
     expiry_height: u64,
     /// The recipient, asset, amount and reference of a transfer, or null for a no-op.
     operations: Vec<Option<(PublicKey, String, String, String)>>,
+    nonce: Option<u64>,
     id: TransactionId,
     encoding: Encoded<Transaction>,
 }
@@ -57,10 +58,10 @@ fn addresses_and_transactions_match() {
         let (asset, amount) = genesis.parse_amount(&code, &amount).unwrap();
         Operation::Transfer(Transfer { recipient, asset, amount, reference })
     };
-    for TransactionVector { lane, sequence, expiry_height, operations, id, encoding } in transactions {
+    for TransactionVector { lane, sequence, expiry_height, operations, nonce, id, encoding } in transactions {
         let fee = genesis.operation_fee * operations.len() as u64;
         let operations = operations.into_iter().map(|fields| fields.map_or(Operation::Noop, create_transfer)).collect();
-        let body = TransactionBody { sender: address, lane, sequence, expiry_height, fee, operations };
+        let body = TransactionBody { sender: address, lane, sequence, expiry_height, fee, operations, nonce };
         assert_eq!(body.compute_id(), id);
         assert_eq!(body.sign(&network_id, &key).unwrap(), encoding.0);
     }

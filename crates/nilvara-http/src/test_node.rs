@@ -148,12 +148,30 @@ impl TestNode {
         self.backend.finality.send_modify(|state| state.lower_risk(height, vote_risk));
     }
 
+    /// Finalizes the pending transactions repeatedly until `future` completes.
+    pub async fn finalize_until<T>(&self, future: impl Future<Output = T>) -> T {
+        let mut future = std::pin::pin!(future);
+        loop {
+            match tokio::time::timeout(std::time::Duration::from_millis(50), &mut future).await {
+                Ok(value) => return value,
+                Err(_) => self.finalize_mempool(),
+            };
+        }
+    }
+
     /// Signs `transfer` in lane 0 of account `sender_index`, without expiry.
     pub fn sign_transfer(&self, sender_index: u64, sequence: u64, transfer: Transfer) -> Transaction {
         let (key, fee) = (derive_account_key(sender_index), self.genesis().operation_fee);
         let operations = vec![Operation::Transfer(transfer)];
-        let body =
-            TransactionBody { sender: key.public_key(), lane: 0, sequence, expiry_height: u64::MAX, fee, operations };
+        let body = TransactionBody {
+            sender: key.public_key(),
+            lane: 0,
+            sequence,
+            expiry_height: u64::MAX,
+            fee,
+            operations,
+            nonce: None,
+        };
         body.sign(&self.backend.network_id, &key).unwrap()
     }
 
@@ -243,7 +261,8 @@ impl TestNode {
 /// Returns `count` consecutive transfers from account 0 to account 1. Their signatures are invalid, which is faster.
 pub fn create_unsigned_transfers(count: u64) -> Vec<Transaction> {
     let (sender, operations) = (derive_address(0), vec![Operation::Transfer(create_transfer(1, 1))]);
-    let body = TransactionBody { sender, lane: 0, sequence: 0, expiry_height: u64::MAX, fee: 10, operations };
+    let body =
+        TransactionBody { sender, lane: 0, sequence: 0, expiry_height: u64::MAX, fee: 10, operations, nonce: None };
     let create_transaction =
         |sequence| Transaction::new(TransactionBody { sequence, ..body.clone() }, Signature([0; 64]));
     (0..count).map(create_transaction).collect::<Result<_, _>>().unwrap()

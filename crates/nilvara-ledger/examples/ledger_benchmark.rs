@@ -65,6 +65,7 @@ fn create_transaction(arguments: &Arguments, sequences: &mut [u64], rng: &mut Ch
         expiry_height: u64::MAX,
         fee: 10 * arguments.transfers_per_transaction as u64,
         operations: operations.collect(),
+        nonce: None,
     };
     sequences[sender] += 1;
     Transaction::new(body, Signature([0; 64])).unwrap()

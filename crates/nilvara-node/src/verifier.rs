@@ -258,7 +258,7 @@ mod tests {
     fn sign_transaction(sequence: u64, network_id: &NetworkId) -> Transaction {
         let key = SecretKey::derive_insecure("verifier", 0);
         let (sender, operations) = (key.public_key(), vec![Operation::Noop]);
-        TransactionBody { sender, lane: 0, sequence, expiry_height: 9, fee: 1, operations }
+        TransactionBody { sender, lane: 0, sequence, expiry_height: 9, fee: 1, operations, nonce: None }
             .sign(network_id, &key)
             .unwrap()
     }

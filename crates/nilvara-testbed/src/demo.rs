@@ -102,6 +102,7 @@ fn sign_payment(payment: &Payment, genesis: &Genesis, accounts: &AccountSet) -> 
         expiry_height: u64::MAX,
         fee: genesis.operation_fee,
         operations: vec![Operation::Transfer(transfer)],
+        nonce: None,
     };
     Ok(body.sign(&genesis.compute_network_id(), &key)?)
 }

@@ -13,7 +13,15 @@ fn create_transaction(sender_index: u64, sequence: u64) -> Transaction {
     let transfer =
         Transfer { recipient: PublicKey([1; 32]), asset: 1, amount: 1, reference: "INVOICE-00000001".into() };
     let operations = vec![Operation::Transfer(transfer)];
-    let body = TransactionBody { sender: key.public_key(), lane: 0, sequence, expiry_height: 1, fee: 10, operations };
+    let body = TransactionBody {
+        sender: key.public_key(),
+        lane: 0,
+        sequence,
+        expiry_height: 1,
+        fee: 10,
+        operations,
+        nonce: None,
+    };
     body.sign(&Hash::ZERO, &key).unwrap()
 }
 

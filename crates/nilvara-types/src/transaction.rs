@@ -12,7 +12,8 @@ use crate::{
     hash::Hash, verify_batch,
 };
 
-const TRANSACTION_VERSION: u8 = 1;
+const VERSION_WITHOUT_NONCE: u8 = 1;
+const VERSION_WITH_NONCE: u8 = 2;
 pub const MAX_OPERATIONS: usize = 256;
 pub const MAX_REFERENCE_BYTES: usize = 140;
 
@@ -68,7 +69,7 @@ pub enum Operation {
 }
 
 /// The signed part of a transaction. Either all of its operations settle or none does.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TransactionBody {
     pub sender: PublicKey,
     pub lane: u16,
@@ -78,14 +79,16 @@ pub struct TransactionBody {
     pub expiry_height: u64,
     /// The fee for the whole transaction, in the native asset.
     pub fee: Amount,
-    #[borsh(deserialize_with = "decode_operations")]
     pub operations: Vec<Operation>,
+    /// A random number that gives equal payments for one slot different ids, so that only one of them reads as final.
+    /// `None` where signing again must give the same id.
+    pub nonce: Option<u64>,
 }
 
 /// A rule that a transaction breaks regardless of the ledger's state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransactionFormatError {
-    #[error("transaction version is {0}, expected {TRANSACTION_VERSION}")]
+    #[error("transaction version is {0}, expected {VERSION_WITHOUT_NONCE} or {VERSION_WITH_NONCE}")]
     Version(u8),
     #[error("transaction has {0} operations, expected 1 to {MAX_OPERATIONS}")]
     OperationCount(usize),
@@ -97,6 +100,8 @@ pub enum TransactionFormatError {
     ExchangeNotAlone,
     #[error("the exchange's taker, taker_lane and taker_sequence differ from the sender, lane and sequence")]
     ExchangeSlotMismatch,
+    #[error("an exchange must have no nonce, because its terms alone determine the transaction id")]
+    ExchangeWithNonce,
 }
 
 impl TransactionBody {
@@ -117,6 +122,9 @@ impl TransactionBody {
                     {
                         return Err(TransactionFormatError::ExchangeSlotMismatch);
                     }
+                    if self.nonce.is_some() {
+                        return Err(TransactionFormatError::ExchangeWithNonce);
+                    }
                     (&terms.reference, terms.maker_amount.min(terms.taker_amount))
                 }
             };
@@ -134,7 +142,7 @@ impl TransactionBody {
         TransactionId {
             lane_key: LaneKey::new(&self.sender, self.lane),
             sequence: self.sequence,
-            digest: Hash::compute(Domain::TransactionBody, &(TRANSACTION_VERSION, self)),
+            digest: Hash::compute(Domain::TransactionBody, self),
         }
     }
 
@@ -170,7 +178,7 @@ struct TransactionData {
 
 /// A well-formed transaction whose signatures may not have been verified yet. Clones share one allocation.
 ///
-/// The encoding is the version byte, the body and the signature.
+/// The encoding is the body and the signature.
 #[derive(Clone, Debug)]
 pub struct Transaction(Arc<TransactionData>);
 
@@ -179,8 +187,7 @@ impl Transaction {
         body.check_format()?;
         let id = body.compute_id();
         let witness_hash = Hash::compute(Domain::TransactionWitness, &(id.digest, signature));
-        let encoded_length =
-            borsh::object_length(&(TRANSACTION_VERSION, &body, signature)).expect("a checked body has an encoding");
+        let encoded_length = borsh::object_length(&(&body, signature)).expect("a checked body has an encoding");
         let verified_network = OnceLock::new();
         Ok(Self(Arc::new(TransactionData { body, signature, id, witness_hash, encoded_length, verified_network })))
     }
@@ -250,7 +257,7 @@ impl Eq for Transaction {}
 
 impl BorshSerialize for Transaction {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (TRANSACTION_VERSION, self.body(), self.signature()).serialize(writer)
+        (self.body(), self.signature()).serialize(writer)
     }
 }
 
@@ -283,12 +290,30 @@ fn decode_operations(reader: &mut impl io::Read) -> io::Result<Vec<Operation>> {
     Ok(operations)
 }
 
-impl BorshDeserialize for Transaction {
+impl BorshSerialize for TransactionBody {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { sender, lane, sequence, expiry_height, fee, operations, nonce } = self;
+        let version = if nonce.is_some() { VERSION_WITH_NONCE } else { VERSION_WITHOUT_NONCE };
+        (version, sender, lane, sequence, expiry_height, fee, operations).serialize(writer)?;
+        nonce.map_or(Ok(()), |nonce| nonce.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for TransactionBody {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let version = u8::deserialize_reader(reader)?;
-        if version != TRANSACTION_VERSION {
+        if !matches!(version, VERSION_WITHOUT_NONCE | VERSION_WITH_NONCE) {
             return Err(convert_error(TransactionFormatError::Version(version)));
         }
+        let (sender, lane, sequence, expiry_height, fee) = BorshDeserialize::deserialize_reader(reader)?;
+        let operations = decode_operations(reader)?;
+        let nonce = (version == VERSION_WITH_NONCE).then(|| u64::deserialize_reader(reader)).transpose()?;
+        Ok(Self { sender, lane, sequence, expiry_height, fee, operations, nonce })
+    }
+}
+
+impl BorshDeserialize for Transaction {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (body, signature) = BorshDeserialize::deserialize_reader(reader)?;
         Self::new(body, signature).map_err(convert_error)
     }

@@ -36,3 +36,13 @@ pub fn create_file(path: &Path, content: &[u8]) -> Result<()> {
     };
     write_file().with_context(|| format!("cannot create {}", path.display()))
 }
+
+/// Waits for the lock that `transfer` holds from choosing a sequence number until a node has its transaction.
+pub fn lock_key_file(path: &Path) -> Result<File> {
+    let file = File::open(path)?;
+    if file.try_lock().is_err() {
+        eprintln!("Waiting for another command that is sending a transfer with {}", path.display());
+        file.lock().with_context(|| format!("cannot lock {}", path.display()))?;
+    }
+    Ok(file)
+}

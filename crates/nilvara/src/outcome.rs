@@ -19,6 +19,11 @@ impl UnresolvedOutcome {
 #[error("the transaction is {0}, so the payment was not made")]
 pub struct Rejection(String);
 
+/// Converts the failure of a command whose transaction an earlier run may have delivered.
+pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<Rejection>() || error.is::<UnresolvedOutcome>() { error } else { UnresolvedOutcome(error).into() }
+}
+
 /// Prints the last known status. Fails if the transaction was rejected or refused, or if the wait failed.
 pub fn report_outcome(output: Output, result: Result<Vec<TransactionStatus>, SettlementError>) -> Result<()> {
     let status = result.as_ref().unwrap_or_else(|error| &error.statuses)[0].clone();

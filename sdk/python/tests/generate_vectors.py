@@ -43,12 +43,18 @@ def list_signature_vectors() -> list[dict[str, Any]]:
 
 
 def build_transaction_vector(
-    genesis: Genesis, lane: int, sequence: int, expiry_height: int, operations: list[Any], **_: Any
+    genesis: Genesis,
+    lane: int,
+    sequence: int,
+    expiry_height: int,
+    operations: list[Any],
+    nonce: int | None = None,
+    **_: Any,
 ) -> dict[str, Any]:
     encodings = [Transfer(*fields).to_operation(genesis) if fields else NOOP_TAG for fields in operations]
-    transaction = sign_transaction(genesis, KEY, lane, sequence, expiry_height, encodings)
+    transaction = sign_transaction(genesis, KEY, lane, sequence, expiry_height, encodings, nonce)
     inputs = {"lane": lane, "sequence": sequence, "expiry_height": expiry_height, "operations": operations}
-    return inputs | {"id": transaction.id, "encoding": transaction.to_hex()}
+    return inputs | {"nonce": nonce, "id": transaction.id, "encoding": transaction.to_hex()}
 
 
 def build_vectors(devnet: Devnet) -> dict[str, Any]:
@@ -72,6 +78,7 @@ def build_vectors(devnet: Devnet) -> dict[str, Any]:
         "transactions": [
             build_transaction_vector(genesis, 0, 0, 3600, transfers[:1]),
             build_transaction_vector(genesis, 65_535, 2**53 + 1, 2**64 - 1, [*transfers, None]),
+            build_transaction_vector(genesis, 0, 0, 3600, transfers[:1], 2**63 + 5),
         ],
         "signatures": list_signature_vectors(),
         "offer": json.loads(offer.to_json()),

@@ -149,3 +149,24 @@ def test_invalid_requests_name_the_cause_and_leave_no_gap(devnet: Devnet) -> Non
         Wallet(devnet.client, SecretKey(os.urandom(32))).send_transfer(transfer)
     with pytest.raises(RequestError, match="serves network"):
         Client(devnet.urls, Genesis(devnet.client.genesis.document | {"name": "other"})).get_latest_cursor()
+
+
+def test_identical_payments_of_two_wallets_never_share_an_outcome(devnet: Devnet) -> None:
+    wallets, transfer = (
+        [Wallet(devnet.client, devnet.keys[0], 5) for _ in range(4)],
+        Transfer(create_address(), "USD", 1),
+    )
+    outcomes = wallets[0].settle_transactions([wallet.sign_transfers([transfer])[0] for wallet in wallets])
+    assert sorted(outcome.reason or outcome.status for outcome in outcomes) == ["conflict"] * 3 + ["final"]
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_repeated_acceptance_that_reaches_no_node_is_unresolved(devnet: Devnet) -> None:
+    maker = Wallet(devnet.client, devnet.keys[1])
+    with run_faulty_proxy(devnet.urls[0]) as proxy_url:
+        taker = Wallet(Client([proxy_url]), devnet.keys[2])
+    offer = maker.sign_offer(taker.address, pay=("USD", 1), receive=("EUR", 1))
+    outcome = Wallet(devnet.client, devnet.keys[2]).accept_offer(offer)
+    with pytest.raises(UnresolvedError, match="no valid response") as failure:
+        taker.accept_offer(offer)
+    assert [status.id for status in failure.value.statuses] == [outcome.id]

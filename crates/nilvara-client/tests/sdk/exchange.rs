@@ -7,7 +7,7 @@ use nilvara_client::{
 };
 use nilvara_http::test_node::*;
 
-use crate::{WAIT, create_client, finalize_until, get_balance_change, receipt::list_alterations};
+use crate::{WAIT, create_client, get_balance_change, receipt::list_alterations};
 
 /// Account 0 offers 100 minor units of USD to account 1, for `height_count` heights.
 async fn sign_offer(client: &Client, taker_amount: Amount, height_count: u64) -> Offer {
@@ -22,7 +22,7 @@ async fn sign_offer(client: &Client, taker_amount: Amount, height_count: u64) ->
 }
 
 async fn settle_transaction(node: &TestNode, client: &Client, transaction: Transaction) -> String {
-    finalize_until(node, client.settle_transactions(&[transaction], WAIT, |_| {})).await.unwrap()[0].describe_state()
+    node.finalize_until(client.settle_transactions(&[transaction], WAIT, |_| {})).await.unwrap()[0].describe_state()
 }
 
 /// Returns the changes of the maker's USD and EUR, and then of the taker's.
@@ -89,4 +89,22 @@ async fn altered_or_misdirected_offers_are_refused() {
         Encoded(derive_account_key(0).sign(&exchange.terms.compute_signing_hash(client.network_id())));
     let result = Offer { taker_lane: 0, maker_signature, ..offer }.verify(node.genesis());
     assert!(matches!(result, Err(Error::Offer(OfferError::PaymentLane(0)))));
+}
+
+#[tokio::test]
+async fn acceptance_is_unresolved_while_an_earlier_one_may_settle() {
+    let (node, taker_key) = (TestNode::start(), derive_account_key(1));
+    let client = create_client(&[&node]);
+    let offer = sign_offer(&client, 92, 1).await;
+    let assert_unresolved = async |expected_text| {
+        let error = client.sign_acceptance(&taker_key, &offer).await.unwrap_err();
+        assert!(
+            matches!(error, Error::UnresolvedAcceptance { .. }) && error.to_string().contains(expected_text),
+            "{error}"
+        );
+    };
+    node.update_consensus(|status| status.tip_height = offer.expiry_height);
+    assert_unresolved("not final yet").await;
+    node.stop_server();
+    assert_unresolved("no valid response").await;
 }

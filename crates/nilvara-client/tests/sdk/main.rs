@@ -16,17 +16,6 @@ fn create_client(nodes: &[&TestNode]) -> Client {
     Client::new(nodes.iter().map(|node| node.url()), nodes.last().unwrap().genesis().clone()).unwrap()
 }
 
-/// Finalizes the pending transactions of `node` repeatedly until `future` completes.
-async fn finalize_until<T>(node: &TestNode, future: impl Future<Output = T> + Send) -> T {
-    let mut future = std::pin::pin!(future);
-    loop {
-        match tokio::time::timeout(Duration::from_millis(50), &mut future).await {
-            Ok(value) => return value,
-            Err(_) => node.finalize_mempool(),
-        };
-    }
-}
-
 async fn get_balance_change(client: &Client, account_index: u64, code: &str) -> i64 {
     let account = client.get_account(&derive_address(account_index)).await.unwrap();
     account.balances[code] as i64 - OPENING_BALANCE as i64

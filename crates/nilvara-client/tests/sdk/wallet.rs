@@ -8,7 +8,7 @@ use nilvara_client::{
 };
 use nilvara_http::{SubmitError, test_node::*};
 
-use crate::{WAIT, create_client, finalize_until, get_balance_change};
+use crate::{WAIT, create_client, get_balance_change};
 
 async fn open_wallet(client: &Client) -> Wallet {
     Wallet::open(client.clone(), derive_account_key(0), 0).await.unwrap()
@@ -27,7 +27,7 @@ async fn lost_transaction_of_a_burst_is_resent() {
     let client = create_client(&[&node]);
     let wallet = open_wallet(&client).await;
     let payments = (1..=20).map(|amount| wallet.send_transfer(create_transfer(1, amount), WAIT));
-    let outcomes = finalize_until(&node, try_join_all(payments)).await.unwrap();
+    let outcomes = node.finalize_until(try_join_all(payments)).await.unwrap();
     assert!(outcomes.iter().all(|outcome| outcome.status == Status::Final), "{outcomes:?}");
     assert_eq!(get_balance_change(&client, 1, "USD").await, 210);
 }
@@ -45,7 +45,7 @@ async fn gap_left_by_a_crash_is_filled_and_its_transaction_cancelled() {
     client.submit_transactions(&signed, WAIT.timeout).await.unwrap();
 
     let wallet = open_wallet(&client).await;
-    let outcome = finalize_until(&node, wallet.send_transfer(create_transfer(1, 8), WAIT)).await.unwrap();
+    let outcome = node.finalize_until(wallet.send_transfer(create_transfer(1, 8), WAIT)).await.unwrap();
     assert_eq!((outcome.status, outcome.id.sequence), (Status::Final, 3));
     let outcomes = wallet.settle_transactions(&[lost], WAIT, |_| {}).await.unwrap();
     assert_eq!(outcomes[0].reason, Some(Reason::Conflict));
@@ -64,7 +64,7 @@ async fn settlement_passes_over_dead_foreign_overloaded_and_isolated_nodes() {
         .with_failover_timeout(Duration::from_secs(1));
 
     let wallet = open_wallet(&client).await;
-    let outcome = finalize_until(&healthy, wallet.send_transfer(create_transfer(1, 5), WAIT)).await.unwrap();
+    let outcome = healthy.finalize_until(wallet.send_transfer(create_transfer(1, 5), WAIT)).await.unwrap();
     assert_eq!((outcome.status, outcome.id.sequence), (Status::Final, 0));
     assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
     assert_eq!(isolated.finalize_mempool().payload[0].id(), &outcome.id);
@@ -97,7 +97,7 @@ async fn batches_above_the_body_limit_are_split() {
     let transactions = wallet.sign_transfers(&transfers, 256).await.unwrap();
     let mut last_progress = SettlementProgress::default();
     let settlement = wallet.settle_transactions(&transactions, WAIT, |progress| last_progress = progress);
-    finalize_until(&node, settlement).await.unwrap();
+    node.finalize_until(settlement).await.unwrap();
     assert_eq!(last_progress, SettlementProgress { accepted_count: 101, outcome_count: 101 });
     assert_eq!(get_balance_change(&client, 1, "USD").await, 25_601);
 }
@@ -150,4 +150,20 @@ async fn sequence_and_expiry_come_from_a_node_that_has_caught_up() {
     let (account, expiry_height, ()) =
         tokio::join!(client.get_account(&address), client.compute_expiry_height(Duration::ZERO), finish_sync);
     assert_eq!((account.unwrap().lanes.len(), expiry_height.unwrap()), (1, 1));
+}
+
+#[tokio::test]
+async fn identical_payments_through_disconnected_nodes_never_share_an_outcome() {
+    let nodes = [TestNode::start(), TestNode::start()];
+    let clients = nodes.each_ref().map(|node| create_client(&[node]));
+    let mut transactions = Vec::new();
+    for client in &clients {
+        let signed = open_wallet(client).await.sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap();
+        client.submit_transactions(&signed, WAIT.timeout).await.unwrap();
+        transactions.extend(signed);
+    }
+    let outcomes = nodes[0].finalize_until(clients[0].settle_transactions(&transactions, WAIT, |_| {})).await;
+    let states: Vec<_> = outcomes.unwrap().iter().map(|outcome| outcome.describe_state()).collect();
+    assert_eq!(states, ["final", "rejected (conflict)"]);
+    assert_eq!(get_balance_change(&clients[0], 1, "USD").await, 5);
 }

@@ -23,7 +23,7 @@ pub fn create_transfer(recipient: u32, asset: AssetId, amount: Amount) -> Operat
 
 pub fn create_transaction(sender: u32, lane: u16, sequence: u64, operations: &[Operation]) -> Transaction {
     let (sender, fee, operations) = (derive_key(sender), FEE * operations.len() as u64, operations.to_vec());
-    let body = TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations };
+    let body = TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations, nonce: None };
     Transaction::new(body, Signature([0; 64])).unwrap()
 }
 

@@ -16,7 +16,7 @@ pub fn create_transaction(sender_index: u64, sequence: u64, operation_count: usi
     let reference = "r".repeat(if operation_count == 1 { 8 } else { 136 });
     let transfer = Operation::Transfer(Transfer { recipient: create_key(sequence), asset: 1, amount: 1, reference });
     let (sender, operations) = (create_key(sender_index), vec![transfer; operation_count]);
-    let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 1000, fee: 1, operations };
+    let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 1000, fee: 1, operations, nonce: None };
     Transaction::new(body, Signature([7; 64])).unwrap()
 }
 

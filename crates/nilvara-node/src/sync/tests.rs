@@ -57,6 +57,7 @@ pub fn build_history(final_height: u64) -> Fixture {
             expiry_height: 2,
             fee: 10,
             operations: vec![Operation::Transfer(transfer)],
+            nonce: None,
         };
         let transactions = [body.sign(&genesis.compute_network_id(), &key).unwrap()];
         let built = ledger.build_payload(ledger.final_hash(), height, &[], Selection::Given(&transactions)).unwrap();

@@ -59,7 +59,15 @@ impl AttackerAccount {
 fn build_body(recipient: PublicKey, amount: Amount) -> TransactionBody {
     let transfer = Transfer { recipient, asset: NATIVE_ASSET, amount, reference: "attacker".into() };
     let operations = vec![Operation::Transfer(transfer)];
-    TransactionBody { sender: PublicKey::default(), lane: 0, sequence: 0, expiry_height: u64::MAX, fee: 0, operations }
+    TransactionBody {
+        sender: PublicKey::default(),
+        lane: 0,
+        sequence: 0,
+        expiry_height: u64::MAX,
+        fee: 0,
+        operations,
+        nonce: None,
+    }
 }
 
 fn build_placeholder(transaction_count: usize) -> Payload {

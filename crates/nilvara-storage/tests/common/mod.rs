@@ -39,7 +39,15 @@ pub fn create_block(parent: &Block, transaction_count: u32) -> ExecutedBlock {
         let (recipient, reference) = (create_account(1000 + height % 7), "r".repeat(index as usize % 100));
         let operations = vec![Operation::Transfer(Transfer { recipient, asset: 0, amount: 1, reference })];
         let sender = create_account(index.into());
-        let body = TransactionBody { sender, lane: 0, sequence: height, expiry_height: height, fee: 1, operations };
+        let body = TransactionBody {
+            sender,
+            lane: 0,
+            sequence: height,
+            expiry_height: height,
+            fee: 1,
+            operations,
+            nonce: None,
+        };
         Transaction::new(body, Signature([7; 64])).unwrap()
     };
     let reasons = [RejectionReason::InsufficientFunds, RejectionReason::Expired].into_iter().cycle();

@@ -120,6 +120,7 @@ impl Environment {
             expiry_height: u64::MAX,
             fee: self.genesis.operation_fee * operations.len() as u64,
             operations,
+            nonce: None,
         }
     }
 }

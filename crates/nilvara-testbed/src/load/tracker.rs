@@ -361,7 +361,7 @@ mod tests {
     /// The sender has nodes 0 and 1, and the recipient has 2 and 3. Node 0 accepts the transaction at time 0.
     fn submit_transaction(tracker: &mut Tracker, sequence: u64, fee: u64, kind: Kind) -> TransactionId {
         let (sender, operations) = (PublicKey::default(), vec![Operation::Noop]);
-        let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee, operations };
+        let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 0, fee, operations, nonce: None };
         let id = body.compute_id();
         let [sender_nodes, recipient_nodes] =
             [0, 2].map(|first_index| NodeGroup { first_index, size: 2, preferred_offset: 0 });

@@ -13,7 +13,15 @@ fn create_transfer(amount: Amount, reference: &str) -> Operation {
 }
 
 fn create_body(operations: Vec<Operation>) -> TransactionBody {
-    TransactionBody { sender: create_key(1).public_key(), lane: 3, sequence: 4, expiry_height: 5, fee: 10, operations }
+    TransactionBody {
+        sender: create_key(1).public_key(),
+        lane: 3,
+        sequence: 4,
+        expiry_height: 5,
+        fee: 10,
+        operations,
+        nonce: None,
+    }
 }
 
 fn create_transaction(operation: Operation) -> Transaction {
@@ -75,8 +83,10 @@ fn encodings_and_hashes_are_pinned() {
 
 #[test]
 fn no_truncated_or_altered_encoding_verifies() {
-    for operation in [create_transfer(1, "reference"), create_exchange(4, &create_key(2))] {
-        let bytes = encode(&create_transaction(operation));
+    let (transfer, exchange) = (create_transfer(1, "reference"), create_exchange(4, &create_key(2)));
+    for (operation, nonce) in [(transfer.clone(), None), (transfer, Some(0)), (exchange, None)] {
+        let body = TransactionBody { nonce, ..create_body(vec![operation]) };
+        let bytes = encode(&body.sign(&NETWORK_ID, &create_key(1)).unwrap());
         let is_accepted =
             |bytes: &[u8]| borsh::from_slice(bytes).is_ok_and(|decoded| verify_transactions(&NETWORK_ID, &[decoded]));
         assert!(is_accepted(&bytes));
@@ -125,4 +135,6 @@ fn each_format_rule_has_its_error() {
     ] {
         assert_eq!(Transaction::new(create_body(operations), Signature([0; 64])), Err(expected));
     }
+    let body = TransactionBody { nonce: Some(0), ..create_body(vec![create_exchange(4, &create_key(2))]) };
+    assert_eq!(body.check_format(), Err(TransactionFormatError::ExchangeWithNonce));
 }

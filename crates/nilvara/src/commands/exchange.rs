@@ -4,7 +4,7 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use clap::ArgAction;
-use nilvara_client::{Client, Offer, OfferRequest};
+use nilvara_client::{Client, Error, Offer, OfferError, OfferRequest};
 use nilvara_config::{parse_written_amount, read_key_file};
 use nilvara_types::PublicKey;
 use serde_json::json;
@@ -12,7 +12,7 @@ use serde_json::json;
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
     files::{create_versioned_file, read_versioned_file},
-    outcome::report_outcome,
+    outcome::{mark_unresolved, report_outcome},
     output::{Output, format_amount, format_fields, list_status_fields},
 };
 
@@ -36,6 +36,7 @@ enum Command {
         nodes: NodeArguments,
     },
     /// Settles both legs of an offer, as its taker. Repeating the command never settles it twice.
+    #[command(after_help = "Exit codes: 0 final, 1 not settled, 3 outcome unknown (repeat the command).")]
     Accept {
         /// The offer file.
         file: PathBuf,
@@ -86,11 +87,24 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
         }
         Command::Accept { file, key_file, wait, nodes } => {
             let (offer, key) = (read_versioned_file(&file)?, read_key_file(&key_file)?);
-            let client = nodes.connect_client().await?;
-            let transaction = client.sign_acceptance(&key, &offer).await?;
-            eprintln!("Sending transaction {}", transaction.id());
-            report_outcome(output, client.settle_transactions(&[transaction], wait.to_options(), |_| {}).await)
+            let accept_offer = async {
+                let client = nodes.connect_client().await?;
+                let transaction = client.sign_acceptance(&key, &offer).await?;
+                eprintln!("Sending transaction {}", transaction.id());
+                report_outcome(output, client.settle_transactions(&[transaction], wait.to_options(), |_| {}).await)
+            };
+            // Any run may be a repetition, because the offer alone determines the transaction.
+            accept_offer.await.map_err(|error| if is_offer_unusable(&error) { error } else { mark_unresolved(error) })
         }
+    }
+}
+
+/// Returns whether `error` shows that no run with this offer and key can have settled.
+fn is_offer_unusable(error: &anyhow::Error) -> bool {
+    match error.downcast_ref() {
+        Some(Error::Offer(error)) => !matches!(error, OfferError::WrongNetwork { .. }),
+        Some(Error::Parse(_) | Error::Format(_)) => true,
+        _ => false,
     }
 }
 

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nilvara_backoffice::{
-    ChecksummedFile, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PredecessorHistory, Predecessors,
+    ChecksummedFile, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PendingTransferError, PredecessorHistory,
+    Predecessors,
 };
 use nilvara_config::read_key_file;
 use nilvara_types::Genesis;
@@ -14,6 +15,7 @@ use serde_json::json;
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
     csv_output::{CsvFile, ReferenceArguments},
+    files::lock_key_file,
     outcome::UnresolvedOutcome,
     output::{Output, format_fields},
 };
@@ -37,8 +39,9 @@ pub struct Arguments {
     /// Ignores the history below this height, as a pruned node requires. A row that was paid below it is paid again.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
-    /// Does not read what `transfer` and the SDKs have sent, which saves time on a busy account. Off because a row that
-    /// they paid is then paid again. Use it if they never pay these rows. See journal/bulk-payments.md.
+    /// Neither reads nor waits for what `transfer` and the SDKs have sent, which saves the delay bound (2 s), and more on
+    /// a busy account. Off because a row that they paid is then paid again. Use it if they never pay these rows. See
+    /// journal/bulk-payments.md.
     #[arg(long)]
     ignore_other_transfers: bool,
     /// On a successor network: the sender's file from `successor history`, once for each replaced network.
@@ -73,16 +76,26 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             .collect::<Result<_>>()?,
         allows_missing_history: arguments.allow_missing_predecessor,
     };
+    if !arguments.ignore_other_transfers {
+        drop(lock_key_file(&arguments.key_file)?);
+    }
 
     let progress_bar = ProgressBar::new(file.payments().len() as u64)
         .with_style(ProgressStyle::with_template("{elapsed:>3} {wide_bar} {human_pos}/{human_len} final, {msg}")?)
-        .with_message("reading the history")
+        .with_message("checking earlier and pending transfers")
         .with_finish(ProgressFinish::AndClear);
     progress_bar.enable_steady_tick(Duration::from_millis(200));
-    let scope =
-        HistoryScope { from_height: arguments.from_height, includes_other_lanes: !arguments.ignore_other_transfers };
+    let scope = HistoryScope {
+        from_height: arguments.from_height,
+        includes_other_lanes: !arguments.ignore_other_transfers,
+        awaits_propagation: !arguments.dry_run,
+        pending_timeout: arguments.wait.to_options().timeout,
+    };
     let preparation = PaymentRun::prepare(client.clone(), key, file, scope, &predecessors);
-    let mut run = preparation.await.context("nothing was sent")?;
+    let mut run = preparation
+        .await
+        .context("nothing was sent")
+        .map_err(|error| if error.is::<PendingTransferError>() { UnresolvedOutcome(error).into() } else { error })?;
     let report_progress = |accepted_count, outcome_count| {
         progress_bar.set_message(format!("{accepted_count} accepted"));
         progress_bar.set_position(outcome_count as u64);

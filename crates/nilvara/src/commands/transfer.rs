@@ -1,12 +1,11 @@
 //! `nilvara transfer`.
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use nilvara_api::Encoded;
 use nilvara_client::{Client, VersionedFile, Wallet};
 use nilvara_config::{parse_written_amount, read_key_file};
@@ -15,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
-    files::{create_versioned_file, read_versioned_file},
-    outcome::{Rejection, UnresolvedOutcome, report_outcome},
+    files::{create_versioned_file, lock_key_file, read_versioned_file},
+    outcome::{UnresolvedOutcome, mark_unresolved, report_outcome},
     output::Output,
 };
 
@@ -74,21 +73,14 @@ impl VersionedFile for TransactionFile {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
     let is_resend = arguments.transaction_file.as_deref().is_some_and(Path::exists);
-    match send_transfer(&arguments).await {
-        // An earlier run may have delivered the saved transaction, whatever has failed now.
-        Err(error) if is_resend && !error.is::<Rejection>() && !error.is::<UnresolvedOutcome>() => {
-            Err(UnresolvedOutcome(error).into())
-        }
-        result => result,
-    }
+    send_transfer(&arguments).await.map_err(|error| if is_resend { mark_unresolved(error) } else { error })
 }
 
 async fn send_transfer(arguments: &Arguments) -> Result<()> {
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
     // Concurrent commands with one key would otherwise sign the same sequence number.
-    let key_lock = File::open(&arguments.key_file)?;
-    key_lock.lock().context("cannot lock the key file")?;
+    let key_lock = lock_key_file(&arguments.key_file)?;
     let wallet = Wallet::open(client.clone(), key, arguments.lane).await?.with_validity(arguments.expires_in);
     let transactions = [prepare_transaction(arguments, &client, &wallet).await?];
     eprintln!("Sending transaction {}", transactions[0].id());

@@ -51,7 +51,15 @@ async fn a_killed_node_returns_with_every_final_block_without_peers() {
     // A node that hides an account's pending sequence numbers must not add to them.
     let key = AccountSet::read(directory.path()).unwrap().derive_key(0);
     let operations = vec![Operation::Noop];
-    let body = TransactionBody { sender: address, lane: 9, sequence: 0, expiry_height: u64::MAX, fee: 10, operations };
+    let body = TransactionBody {
+        sender: address,
+        lane: 9,
+        sequence: 0,
+        expiry_height: u64::MAX,
+        fee: 10,
+        operations,
+        nonce: None,
+    };
     let transaction = body.sign(&client.get_status().await.unwrap().network_id, &key).unwrap();
     let statuses = client.submit_transactions(&[transaction]).await.unwrap();
     assert_eq!(statuses[0].error.as_ref().map(|error| error.code), Some(nilvara_api::ErrorCode::Syncing));

@@ -8,7 +8,6 @@ from typing import Any, Literal, NamedTuple, Self
 
 from ._address import format_address, parse_address
 from ._encoding import (
-    FORMAT_VERSION,
     Domain,
     Json,
     Reader,
@@ -23,6 +22,8 @@ from .errors import InvalidInputError, verify_condition
 from .genesis import Amount, Genesis
 from .keys import SecretKey
 
+VERSION_WITHOUT_NONCE, VERSION_WITH_NONCE = 1, 2
+NONCE_LENGTH = 8
 MAX_OPERATIONS = 256
 MAX_REFERENCE_BYTES = 140
 SIGNATURE_LENGTH = 64
@@ -110,17 +111,31 @@ def compute_authorization_hash(genesis: Genesis, terms: bytes) -> bytes:
 
 
 def encode_body(
-    genesis: Genesis, sender: bytes, lane: int, sequence: int, expiry_height: int, operations: Sequence[bytes]
+    genesis: Genesis,
+    sender: bytes,
+    lane: int,
+    sequence: int,
+    expiry_height: int,
+    operations: Sequence[bytes],
+    nonce: int | None = None,
 ) -> bytes:
     """Returns the signed part of a transaction with the minimum fee."""
     fee = genesis.operation_fee * len(operations)
-    return HEADER_LAYOUT.pack(FORMAT_VERSION, sender, lane, sequence, expiry_height, fee) + encode_list(operations)
+    version = VERSION_WITHOUT_NONCE if nonce is None else VERSION_WITH_NONCE
+    body = HEADER_LAYOUT.pack(version, sender, lane, sequence, expiry_height, fee) + encode_list(operations)
+    return body if nonce is None else body + nonce.to_bytes(NONCE_LENGTH, "little")
 
 
 def sign_transaction(
-    genesis: Genesis, key: SecretKey, lane: int, sequence: int, expiry_height: int, operations: Sequence[bytes]
+    genesis: Genesis,
+    key: SecretKey,
+    lane: int,
+    sequence: int,
+    expiry_height: int,
+    operations: Sequence[bytes],
+    nonce: int | None = None,
 ) -> Transaction:
-    body = encode_body(genesis, key.public_key, lane, sequence, expiry_height, operations)
+    body = encode_body(genesis, key.public_key, lane, sequence, expiry_height, operations, nonce)
     transaction_id, message = hash_body(genesis, body)
     return Transaction(transaction_id, key.public_key, lane, sequence, body + key.sign_message(message))
 
@@ -129,11 +144,16 @@ def read_transaction(reader: Reader, genesis: Genesis) -> tuple[Transaction, lis
     """Verifies the signatures, and also returns the JSON form of each leg."""
     start_offset, views = reader.offset, []
     version, sender, lane, sequence, _, _ = reader.read_fields(HEADER_LAYOUT)
-    verify_condition(version == FORMAT_VERSION, f"transaction version is {version}, expected {FORMAT_VERSION}")
+    verify_condition(
+        version in (VERSION_WITHOUT_NONCE, VERSION_WITH_NONCE),
+        f"transaction version is {version}, expected {VERSION_WITHOUT_NONCE} or {VERSION_WITH_NONCE}",
+    )
     operation_count = reader.read_integer(4)
     check_operation_count("operation_count", operation_count)
     for index in range(operation_count):
         views += [{"operation_index": index, **view} for view in _read_operation(reader, genesis, sender)]
+    if version == VERSION_WITH_NONCE:
+        reader.read_bytes(NONCE_LENGTH)
     transaction_id, message = hash_body(genesis, reader.get_bytes_since(start_offset))
     is_signed = is_valid_signature(sender, message, reader.read_bytes(SIGNATURE_LENGTH))
     verify_condition(is_signed, "the sender's signature is invalid for this network")

@@ -10,10 +10,10 @@ from dataclasses import replace
 from itertools import chain, islice, takewhile
 
 from ._address import parse_address
-from ._encoding import MAX_U64
+from ._encoding import MAX_U64, Json
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement, StatusCallback, check_max_risk
 from .client import Client
-from .errors import InvalidInputError, RejectedError, RequestError, verify_condition
+from .errors import InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
 from .exchange import EXCHANGE_LANES, Offer, OfferLeg
 from .genesis import Amount
 from .keys import SecretKey
@@ -81,7 +81,9 @@ class Wallet:
                 self._tip_height, self._tip_time = self._get_tip_height(), time.monotonic()
             expiry_height = self._tip_height + self._count_heights(self._validity)
             transactions = [
-                self._sign_operations(sequence, expiry_height, operations[start : start + transfers_per_transaction])
+                self._sign_operations(
+                    sequence, expiry_height, operations[start : start + transfers_per_transaction], secrets.randbits(64)
+                )
                 for sequence, start in enumerate(starts, self._next_sequence)
             ]
             self._next_sequence += len(transactions)
@@ -153,12 +155,32 @@ class Wallet:
         offer = Offer.from_json(offer.to_json(), self._genesis)
         verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
         lane, sequence, expiry_height = offer.taker_lane, offer.taker_sequence, offer.expiry_height
-        tip_height, (next_sequence, _) = self._get_tip_height(), self._get_lane_state(self.address, lane)
-        verify_condition(sequence <= next_sequence, f"taker_sequence is {sequence}, expected {next_sequence}")
-        is_acceptable = sequence < next_sequence or tip_height < expiry_height
-        verify_condition(is_acceptable, f"the offer expired at height {expiry_height}; the chain is at {tip_height}")
+        self._check_acceptance(offer)
         transaction = sign_transaction(self._genesis, self._key, lane, sequence, expiry_height, [offer.to_operation()])
         return self._settle_transaction(transaction, timeout, max_risk, on_status)
+
+    def _check_acceptance(self, offer: Offer) -> None:
+        """An offer that was already accepted passes, so that it gets its outcome even after its expiry height."""
+
+        def create_error(cause: str) -> UnresolvedError:
+            status = TransactionStatus(offer.compute_transaction_id(), "unknown", "not_seen")
+            message = f"the outcome of transaction {status.id} is unknown: {cause}. Accept the same offer again"
+            return UnresolvedError(message, [status], [])
+
+        try:
+            statuses = self._pool.fetch_from_all("status")
+            accounts = self._pool.fetch_from_all(f"accounts/{self.address}")
+        except RequestError as error:
+            raise create_error(str(error)) from error
+        next_sequence, _ = _merge_lane_views(accounts, offer.taker_lane)
+        if offer.taker_sequence > next_sequence:
+            raise create_error(f"taker_sequence is {offer.taker_sequence}, expected {next_sequence}")
+        if offer.taker_sequence == next_sequence:
+            final_height = max(account["height"] for account in accounts)
+            cause = f"the offer expired at height {offer.expiry_height}; the final height is {final_height}"
+            verify_condition(final_height < offer.expiry_height, cause)
+            if any(status["tip_height"] >= offer.expiry_height for status in statuses):
+                raise create_error(cause)
 
     def _settle_transaction(
         self, transaction: Transaction, timeout: float, max_risk: float, on_status: StatusCallback | None
@@ -180,21 +202,12 @@ class Wallet:
                 active, next_sequence = set(chain(*self._active_sequences.values())), self._next_sequence
             missing = takewhile(lambda sequence: sequence < next_sequence, chain(*gaps))
             abandoned = islice((sequence for sequence in missing if sequence not in active), MAX_BATCH_LENGTH)
-            # A no-op never expires, so every attempt to fill one sequence number has the same id.
+            # A no-op has no expiry and no nonce, so every attempt to fill one sequence number has the same id.
             if noops := [self._sign_operations(sequence, MAX_U64, [NOOP_TAG]).encoding for sequence in abandoned]:
                 self._pool.current_node.fetch_json("transactions", body=b"".join(noops), timeout=GAP_CHECK_INTERVAL)
 
     def _get_lane_state(self, address: str, lane: int) -> tuple[int, list[range]]:
-        """Returns the next free sequence number, and the lower ones that no reachable node has, final or pending."""
-        accounts = self._pool.fetch_from_all(f"accounts/{address}")
-        views = [view for account in accounts for view in account["lanes"] if view["lane"] == lane]
-        next_sequence, gaps = max((view["next_sequence"] for view in views), default=0), []
-        ranges = [(pending["first"], pending["last"]) for view in views for pending in view["pending_sequences"]]
-        for first, last in sorted(ranges):
-            if first > next_sequence:
-                gaps.append(range(next_sequence, first))
-            next_sequence = max(next_sequence, last + 1)
-        return next_sequence, gaps
+        return _merge_lane_views(self._pool.fetch_from_all(f"accounts/{address}"), lane)
 
     def _get_tip_height(self) -> int:
         return int(max(status["tip_height"] for status in self._pool.fetch_from_all("status")))
@@ -204,5 +217,19 @@ class Wallet:
             raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds below 2^32")
         return math.ceil(validity * 1000 / int(self._genesis.parameters["block_interval_ms"]))
 
-    def _sign_operations(self, sequence: int, expiry_height: int, operations: Sequence[bytes]) -> Transaction:
-        return sign_transaction(self._genesis, self._key, self.lane, sequence, expiry_height, operations)
+    def _sign_operations(
+        self, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int | None = None
+    ) -> Transaction:
+        return sign_transaction(self._genesis, self._key, self.lane, sequence, expiry_height, operations, nonce)
+
+
+def _merge_lane_views(accounts: list[Json], lane: int) -> tuple[int, list[range]]:
+    """Returns the next free sequence number, and the lower ones that no reachable node has, final or pending."""
+    views = [view for account in accounts for view in account["lanes"] if view["lane"] == lane]
+    next_sequence, gaps = max((view["next_sequence"] for view in views), default=0), []
+    ranges = [(pending["first"], pending["last"]) for view in views for pending in view["pending_sequences"]]
+    for first, last in sorted(ranges):
+        if first > next_sequence:
+            gaps.append(range(next_sequence, first))
+        next_sequence = max(next_sequence, last + 1)
+    return next_sequence, gaps

@@ -1,0 +1,65 @@
+//! Repeated and concurrent commands, against servers that do not gossip and whose blocks each test controls.
+
+use nilvara_config::write_key_file;
+use nilvara_http::test_node::{TestNode, derive_account_key, derive_address};
+use tempfile::TempDir;
+
+use crate::{CommandOutput, run_command};
+
+fn create_key_directory() -> TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    for index in 0..2 {
+        write_key_file(&directory.path().join(format!("{index}.key")), &derive_account_key(index)).unwrap();
+    }
+    directory
+}
+
+async fn run_on_node(directory: &TempDir, node: &TestNode, arguments: &str) -> CommandOutput {
+    run_command(directory.path(), &format!("{arguments} --node {} --json", node.url())).await
+}
+
+async fn run_with_blocks(directory: &TempDir, node: &TestNode, arguments: &str) -> CommandOutput {
+    node.finalize_until(run_on_node(directory, node, arguments)).await
+}
+
+fn format_transfer_arguments() -> String {
+    format!("transfer --key 0.key --to {} --amount 1 --asset USD --reference INV-1", derive_address(10))
+}
+
+#[tokio::test]
+async fn identical_transfers_through_disconnected_nodes_report_one_success() {
+    let (directory, nodes) = (create_key_directory(), [TestNode::start(), TestNode::start()]);
+    let commands = [0, 1].map(|index| format!("{} --transaction-file {index}.json", format_transfer_arguments()));
+    for (node, arguments) in nodes.iter().zip(&commands) {
+        run_on_node(&directory, node, &format!("{arguments} --no-wait")).await.parse_json(0);
+    }
+    assert_eq!(run_with_blocks(&directory, &nodes[0], &commands[0]).await.parse_json(0)["status"], "final");
+    assert_eq!(run_with_blocks(&directory, &nodes[0], &commands[1]).await.parse_json(1)["reason"], "conflict");
+}
+
+#[tokio::test]
+async fn pay_sends_nothing_until_a_pending_transfer_has_an_outcome() {
+    let (directory, node, recipient) = (create_key_directory(), TestNode::start(), derive_address(10));
+    let content = format!("recipient,asset,amount,reference\n{recipient},USD,1,INV-1\n");
+    std::fs::write(directory.path().join("rows.csv"), content).unwrap();
+    run_on_node(&directory, &node, &format!("{} --no-wait", format_transfer_arguments())).await.parse_json(0);
+    let output = run_on_node(&directory, &node, "pay rows.csv --key 0.key --timeout 500ms").await;
+    assert_eq!(output.exit_code, 3, "{}", output.stderr);
+    let summary = run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0);
+    let account = run_on_node(&directory, &node, &format!("balance {recipient}")).await.parse_json(0);
+    assert_eq!(account["balances"]["USD"], "100");
+    assert_eq!(summary["already_paid_count"], 1);
+}
+
+#[tokio::test]
+async fn repeated_acceptance_that_reaches_no_node_has_an_unknown_outcome() {
+    let (directory, node, taker) = (create_key_directory(), TestNode::start(), derive_address(1));
+    let arguments = format!("exchange offer --key 0.key --taker {taker} --pay 1 USD --receive 1 EUR --output 1.json");
+    run_on_node(&directory, &node, &arguments).await.parse_json(0);
+    run_with_blocks(&directory, &node, "exchange accept 1.json --key 1.key").await.parse_json(0);
+    assert_eq!(run_on_node(&directory, &node, "exchange accept 1.json --key 0.key").await.exit_code, 1);
+    node.stop_server();
+    for node in [node, TestNode::start_with("other", Default::default())] {
+        assert_eq!(run_on_node(&directory, &node, "exchange accept 1.json --key 1.key").await.exit_code, 3);
+    }
+}
