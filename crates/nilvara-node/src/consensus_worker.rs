@@ -13,10 +13,14 @@ use nilvara_ledger::BuiltPayload;
 use nilvara_network::Network;
 use nilvara_types::{ConsensusMessage, PeerId, PendingReason};
 
-use crate::{EngineFactory, context::Context, ledger_worker::LedgerTask, miner::Miner, storage_worker::halt_finality};
+use crate::{
+    EngineFactory, context::Context, ledger_worker::LedgerTask, miner::Miner, storage_worker::halt_finality,
+    task_timer::time_task,
+};
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 
+#[derive(strum::IntoStaticStr)]
 pub enum ConsensusTask {
     Input(Input),
     Messages(Vec<(PeerId, ConsensusMessage)>),
@@ -73,7 +77,7 @@ impl ConsensusWorker {
             let queued_count = tasks.len();
             let now = self.context.read_clocks();
             for task in first_task.into_iter().chain(tasks.try_iter().take(queued_count)) {
-                self.handle_task(now, task)?;
+                time_task((&task).into(), || self.handle_task(now, task))?;
             }
             deadline = self.poll_engine(now)?;
             let votes = self.miner.mine_votes(now);
@@ -122,7 +126,7 @@ impl ConsensusWorker {
 
     fn poll_engine(&mut self, now: Now) -> anyhow::Result<Duration> {
         let mut effects = Vec::new();
-        let deadline = self.engine.poll_effects(now, &mut effects);
+        let deadline = time_task("Poll", || self.engine.poll_effects(now, &mut effects));
         effects.into_iter().try_for_each(|effect| self.start_effect(now, effect))?;
         self.built_payloads.clear();
         Ok(deadline)

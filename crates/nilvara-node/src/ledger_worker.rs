@@ -20,6 +20,7 @@ use crate::{
     snapshots::SnapshotAssembler,
     storage_worker::{Completion, StorageTask},
     sync::{FinalBatch, VerifiedSnapshot},
+    task_timer::time_task,
     verifier::{Submission, Submitter},
 };
 
@@ -30,6 +31,7 @@ const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REGOSSIP_COUNT: usize = 16_384;
 const MAX_OVERLOADED_REGOSSIP_COUNT: usize = 1_024;
 
+#[derive(strum::IntoStaticStr)]
 pub enum LedgerTask {
     BuildPayload(PayloadRequest),
     BindPayload {
@@ -106,9 +108,15 @@ impl LedgerWorker {
         let ticker = crossbeam_channel::tick(REGOSSIP_INTERVAL);
         loop {
             select_biased! {
-                recv(tasks) -> task => self.handle_task(task?)?,
-                recv(ticker) -> _ => self.maintain_mempool(),
-                recv(submissions) -> batch => batch?.into_iter().for_each(|submission| self.admit_submission(submission)),
+                recv(tasks) -> task => {
+                    let task = task?;
+                    time_task((&task).into(), || self.handle_task(task))?;
+                }
+                recv(ticker) -> _ => time_task("MaintainMempool", || self.maintain_mempool()),
+                recv(submissions) -> batch => {
+                    let batch = batch?.into_iter();
+                    time_task("Admit", || batch.for_each(|submission| self.admit_submission(submission)));
+                }
             }
         }
     }

@@ -12,6 +12,7 @@ mod snapshots;
 mod storage_worker;
 mod successor;
 mod sync;
+mod task_timer;
 mod verifier;
 
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};

@@ -15,6 +15,7 @@ use crate::{
     context::Context,
     ledger_worker::LedgerTask,
     sync::{FinalBatch, VerifiedSnapshot},
+    task_timer::time_task,
 };
 
 /// Tells sync that its data is durable and applied.
@@ -56,12 +57,13 @@ impl StorageWorker {
     /// Commits all queued tasks together. Returns at [`StorageTask::Stop`] or at the first failed write.
     pub fn run_tasks(mut self, tasks: &Receiver<StorageTask>) -> anyhow::Result<()> {
         while !self.is_stopping {
-            self.append_task(tasks.recv()?)?;
-            tasks.try_iter().take(tasks.len()).try_for_each(|task| self.append_task(task))?;
-            self.store.commit()?;
+            let mut group = [tasks.recv()?].into_iter().chain(tasks.try_iter().take(tasks.len()));
+            time_task("Append", || group.try_for_each(|task| self.append_task(task)))?;
+            time_task("Commit", || self.store.commit())?;
             self.release_results();
             if let Some(retained_heights) = self.context.config.storage.retained_heights {
-                self.store.prune_below(self.context.store.get_final_height().saturating_sub(retained_heights))?;
+                let height = self.context.store.get_final_height().saturating_sub(retained_heights);
+                time_task("Prune", || self.store.prune_below(height))?;
             }
         }
         Ok(())
