@@ -42,3 +42,4 @@ tests:
           - {labels: '{alertname="NilvaraFewPeers"}', value: 1}
           - {labels: '{alertname="NilvaraMempoolNearlyFull"}', value: 1}
           - {labels: '{alertname="NilvaraLowDiskSpace"}', value: 1}
+          - {labels: '{alertname="NilvaraDiskFilling"}', value: 1}

@@ -51,3 +51,8 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Under 50 GB is free; an index merge needs up to 35 GB"}
+      - alert: NilvaraDiskFilling
+        expr: predict_linear(nilvara_disk_available_bytes[6h], 3 * 86400) < 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The disk will be full within three days, at the same time as equal disks of other nodes"}

@@ -159,9 +159,10 @@ impl SnapshotExport {
     }
 
     /// Returns the chunks in index order. Encodes each on demand, and releases the copied values as it advances.
-    pub fn into_chunks(self) -> impl Iterator<Item = Vec<u8>> + Send + 'static {
+    pub fn into_chunks(self) -> impl ExactSizeIterator<Item = Vec<u8>> + Send + 'static {
         let mut value_chunks = self.value_chunks.into_iter();
-        list_chunk_ranges(self.manifest.count_rows()).map(move |range| match range.0 {
+        let ranges: Vec<_> = list_chunk_ranges(self.manifest.count_rows()).collect();
+        ranges.into_iter().map(move |range| match range.0 {
             Column::CellValues => value_chunks.next().expect("every chunk of values was copied"),
             Column::AccountKeys | Column::CellKeys => encode_rows(&self.tables.read(), range),
         })

@@ -3,6 +3,7 @@
 mod backend;
 mod consensus_worker;
 mod context;
+mod disk_monitor;
 mod ledger_worker;
 mod metrics;
 mod miner;

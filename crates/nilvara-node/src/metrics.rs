@@ -72,7 +72,7 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
     let (signing, traffic, mempool) = (&status.signing, network.get_statistics(), context.ledger.get_mempool_usage());
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let rival_count = status.blocks.iter().filter(|block| !block.is_on_best_chain).count();
-    let file_system = rustix::fs::statvfs(&context.config.data_directory);
+    let available_bytes = nilvara_storage::read_available_bytes(&context.config.data_directory);
     let gauges = [
         (
             "process_resident_memory_bytes",
@@ -104,7 +104,7 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
         (
             "nilvara_disk_available_bytes",
             "Free space in the file system of the data directory",
-            file_system.map_or(f64::NAN, |usage| usage.f_bavail as f64 * usage.f_frsize as f64),
+            available_bytes.map_or(f64::NAN, |byte_count| byte_count as f64),
         ),
         ("nilvara_pending_transactions", "Admitted transactions that are not final", mempool.pending_count as f64),
         ("nilvara_waiting_transactions", "Admitted transactions that no block contains", mempool.waiting_count as f64),

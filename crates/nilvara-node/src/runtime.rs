@@ -26,6 +26,7 @@ use crate::{
     backend::NodeBackend,
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
+    disk_monitor::monitor_disk_space,
     ledger_worker::LedgerWorker,
     recovery::recover_state,
     storage_worker::{StorageTask, StorageWorker},
@@ -79,7 +80,8 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let mut key = read_key_file(&config.key_file)?;
-    let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), StoreOptions::default())?;
+    let store_options = StoreOptions { initialize_thread: lower_thread_priority, ..StoreOptions::default() };
+    let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), store_options)?;
     let signing_record = recovered.signing_state.as_deref().map(SigningRecord::decode).transpose()?;
     if signing_record.is_some_and(|record| record.state.epoch == RETIRED_EPOCH) {
         tracing::warn!("the key has retired from this network; the node serves its history and signs no block");
@@ -172,6 +174,7 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
         .enable_all()
         .build()?;
     runtime.spawn(sync::serve_requests(context.clone(), network.clone(), request_receiver));
+    runtime.spawn(monitor_disk_space(config.data_directory.clone()));
     let result = runtime.block_on(serve_until_stopped(&context, &network, failure_receiver));
     network.stop();
     runtime.shutdown_background();

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File, TryLockError},
+    io,
     path::{Path, PathBuf},
 };
 
@@ -104,6 +105,21 @@ fn sync_path(path: &Path) -> Result<()> {
 
 pub fn sync_parent_directory(path: &Path) -> Result<()> {
     path.parent().map_or(Ok(()), sync_path)
+}
+
+/// Returns the free space in the file system of `path`.
+pub fn read_available_bytes(path: &Path) -> Result<u64> {
+    let usage = rustix::fs::statvfs(path).map_err(io::Error::from).with_path(path)?;
+    Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+}
+
+pub fn require_available_bytes(path: &Path, required_bytes: u64) -> Result<()> {
+    let available_bytes = read_available_bytes(path)?;
+    if available_bytes < required_bytes {
+        let cause = format!("{available_bytes} bytes are free, expected at least {required_bytes}");
+        return Err(io::Error::new(io::ErrorKind::StorageFull, cause)).with_path(path);
+    }
+    Ok(())
 }
 
 pub fn list_files(directory: &Path, extension: &str) -> Result<Vec<PathBuf>> {

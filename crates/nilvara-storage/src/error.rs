@@ -30,6 +30,13 @@ pub enum StorageError {
     Poisoned(String),
 }
 
+impl StorageError {
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))
+    }
+}
+
 pub(crate) trait PathContext<T> {
     fn with_path(self, path: &Path) -> Result<T>;
 }

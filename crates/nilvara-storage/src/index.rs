@@ -22,7 +22,7 @@ use siphasher::sip::SipHasher13;
 
 use crate::{
     Result, StorageError, StoreOptions,
-    directory::list_files,
+    directory::{list_files, require_available_bytes},
     error::PathContext,
     history::History,
     index_run::{Entry, MAX_HEIGHT, RUN_EXTENSION, Run, RunHeader, select_entries},
@@ -196,7 +196,7 @@ impl Index {
     }
 
     /// Deletes the runs below `first_height`, and merges until no level has [`MERGE_WIDTH`] consecutive runs.
-    fn compact_runs(&self, first_height: u64, max_level: u8) -> Result<()> {
+    fn compact_runs(&self, first_height: u64, max_level: u8, reserved_bytes: u64) -> Result<()> {
         let pruned_count = self.get_view().runs.partition_point(|run| run.header.last_height < first_height);
         self.replace_runs(0, pruned_count, None)?;
         let is_mergeable = |runs: &[Arc<Run>]| {
@@ -207,20 +207,26 @@ impl Index {
             let Some((start, inputs)) = runs.windows(MERGE_WIDTH).find_position(|runs| is_mergeable(runs)) else {
                 return Ok(());
             };
-            match self.merge_runs(inputs) {
+            match self.merge_runs(inputs, reserved_bytes) {
+                Err(error) if error.is_out_of_space() => {
+                    tracing::warn!(%error, "postponed an index merge for lack of disk space");
+                    return Ok(());
+                }
                 Err(_) if self.is_closing.load(Ordering::Relaxed) => return Ok(()),
                 merged => self.replace_runs(start, MERGE_WIDTH, Some(merged?))?,
             }
         }
     }
 
-    fn merge_runs(&self, inputs: &[Arc<Run>]) -> Result<Run> {
+    fn merge_runs(&self, inputs: &[Arc<Run>], reserved_bytes: u64) -> Result<Run> {
         let header = RunHeader {
             last_height: inputs[inputs.len() - 1].header.last_height,
             level: inputs[0].header.level + 1,
             entry_count: inputs.iter().map(|run| run.header.entry_count).sum(),
             ..inputs[0].header
         };
+        let output_bytes = header.entry_count * size_of::<Entry>() as u64;
+        require_available_bytes(&self.directory, reserved_bytes.saturating_add(output_bytes))?;
         let read_error = Cell::new(None);
         let unwrap_batch = |batch: Result<Vec<Entry>>| batch.map_err(|error| read_error.set(Some(error))).ok();
         let entries = inputs.iter().map(|run| Box::new(run.read_batches().map_while(unwrap_batch).flatten())).kmerge();
@@ -228,6 +234,7 @@ impl Index {
             if self.is_closing.load(Ordering::Relaxed) {
                 return Err(io::Error::other("the store is closing")).with_path(&self.directory);
             }
+            require_available_bytes(&self.directory, reserved_bytes)?;
             read_error.take().map_or(Ok(()), Err)
         })
     }
@@ -248,13 +255,13 @@ pub struct IndexWriter {
 
 impl IndexWriter {
     pub fn spawn(index: Arc<Index>, history: Arc<History>, options: &StoreOptions, failure: &WriteFailure) -> Self {
-        let StoreOptions { index_flush_entry_count, max_index_level, .. } = *options;
+        let StoreOptions { index_flush_entry_count, max_index_level, reserved_bytes, .. } = *options;
         let (merged_index, flushed_index) = (index.clone(), index.clone());
-        let merger = Worker::spawn("index-merge", 1, failure.clone(), move |()| {
+        let merger = Worker::spawn("index-merge", 1, options, failure.clone(), move |()| {
             let first_height = history.view.read().get_first_height();
-            merged_index.compact_runs(first_height, max_index_level)
+            merged_index.compact_runs(first_height, max_index_level, reserved_bytes)
         });
-        let flusher = Worker::spawn("index-flush", MAX_QUEUED_BLOCKS, failure.clone(), move |height| {
+        let flusher = Worker::spawn("index-flush", MAX_QUEUED_BLOCKS, options, failure.clone(), move |height| {
             if flushed_index.flush_blocks(height, index_flush_entry_count)? {
                 merger.replace_job(());
             }

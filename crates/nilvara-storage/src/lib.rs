@@ -19,7 +19,7 @@ mod snapshot;
 mod store;
 mod worker;
 
-pub use directory::initialize_signing_state;
+pub use directory::{initialize_signing_state, read_available_bytes};
 pub use error::{Result, StorageError};
 pub use model::*;
 pub use reader::StoreReader;

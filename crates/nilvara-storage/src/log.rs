@@ -257,14 +257,15 @@ impl Log {
         Ok(())
     }
 
-    /// Deletes the segments that no height at or above `height` needs.
-    pub fn prune_below(&mut self, height: u64) -> Result<()> {
+    /// Makes the segments that no height at or above `height` needs unreadable. If there are any, returns the segment
+    /// number below which the files can be deleted.
+    pub fn prune_below(&mut self, height: u64) -> Result<Option<u64>> {
         let view = self.history.view.read();
         let pruned_count = view.count_segments_through(height).saturating_sub(1);
         let first_readable = view.segments[pruned_count];
         drop(view);
         if pruned_count == 0 {
-            return Ok(());
+            return Ok(None);
         }
         let file = self.history.open_segment(first_readable)?;
         let state: LogState = file.decode_extent(file.read_header(FIRST_RECORD_OFFSET)?.1)?;
@@ -273,6 +274,6 @@ impl Log {
         let bound = PruningBound { first_readable_number: first_readable.number, first_kept_number };
         write_value_file(&self.history.directory.join(PRUNING_FILE), &bound)?;
         self.history.view.write().segments.drain(..pruned_count);
-        self.history.remove_segments_below(first_kept_number)
+        Ok(Some(first_kept_number))
     }
 }

@@ -15,11 +15,21 @@ pub struct StoreOptions {
     /// to about 35 GB. With 0 the index saves some CPU, but a look-up slows down in proportion to the history, which
     /// suits only a short retention. See `journal/storage.md`.
     pub max_index_level: u8,
+    /// The free space that snapshots and index merges leave to the log. They are skipped rather than use it.
+    pub reserved_bytes: u64,
+    /// Runs first in each background thread.
+    pub initialize_thread: fn(),
 }
 
 impl Default for StoreOptions {
     fn default() -> Self {
-        Self { segment_bytes: 64 << 20, index_flush_entry_count: 1 << 19, max_index_level: 4 }
+        Self {
+            segment_bytes: 64 << 20,
+            index_flush_entry_count: 1 << 19,
+            max_index_level: 4,
+            reserved_bytes: 256 << 20,
+            initialize_thread: || (),
+        }
     }
 }
 

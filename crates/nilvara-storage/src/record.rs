@@ -242,9 +242,11 @@ pub fn write_atomically(path: &Path, write: impl FnOnce(&mut RecordWriter) -> Re
     let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
     let file = RecordFile { file: File::create(&temporary_path).with_path(&temporary_path)?, path: temporary_path };
     let mut writer = RecordWriter { max_unsynced_bytes: BACKGROUND_SYNC_BYTES, ..RecordWriter::new(file, 0) };
-    write(&mut writer)?;
-    writer.sync_data()?;
-    fs::rename(&writer.file.path, path).with_path(path)?;
+    write(&mut writer)
+        .and_then(|()| writer.sync_data())
+        .and_then(|()| fs::rename(&writer.file.path, path).with_path(path))
+        // If the removal fails too, the next start-up repeats it.
+        .inspect_err(|_| drop(writer.file.remove_file()))?;
     sync_parent_directory(path)
 }
 

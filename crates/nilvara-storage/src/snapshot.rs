@@ -3,19 +3,25 @@
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
+use crossbeam_channel::Receiver;
 use nilvara_types::encode;
 use parking_lot::RwLock;
 
 use crate::{
     Result, SnapshotMetadata,
-    directory::list_files,
+    directory::{list_files, require_available_bytes},
     record::{Extent, RecordFile, RecordKind, write_atomically},
 };
 
 const SNAPSHOT_EXTENSION: &str = "snapshot";
 const KEPT_SNAPSHOT_COUNT: usize = 2;
+/// All nodes write a snapshot at the same height, so at full speed it would slow the same blocks on every node. The
+/// writer sleeps before each chunk, for `MAX_TOTAL_DELAY` at most. See `journal/thread-stalls.md`.
+const MAX_CHUNK_DELAY: Duration = Duration::from_millis(100);
+const MAX_TOTAL_DELAY: Duration = Duration::from_secs(10);
 
 /// A durable snapshot. It stays readable after newer snapshots have replaced it.
 pub struct Snapshot {
@@ -77,16 +83,40 @@ impl SnapshotSet {
         Ok(set)
     }
 
+    /// Writes and publishes a snapshot of the node's own state, at full speed only once `close_signal` is disconnected.
+    /// The log can recompute that state, so a snapshot that would leave less than `reserved_bytes` free is skipped.
+    pub fn write_paced_snapshot(
+        &self,
+        metadata: &SnapshotMetadata,
+        chunks: impl ExactSizeIterator<Item = Vec<u8>>,
+        reserved_bytes: u64,
+        close_signal: &Receiver<()>,
+    ) -> Result<()> {
+        let chunk_delay = MAX_CHUNK_DELAY.min(MAX_TOTAL_DELAY / chunks.len().max(1) as u32);
+        let chunks = chunks.map(|chunk| {
+            close_signal.recv_timeout(chunk_delay).ok();
+            require_available_bytes(&self.directory, reserved_bytes).map(|()| chunk)
+        });
+        match self.write_snapshot(metadata, chunks) {
+            Err(error) if error.is_out_of_space() => {
+                tracing::warn!(height = metadata.block.height(), %error, "skipped a snapshot for lack of disk space");
+                // This frees space for the next snapshot, and lets pruning advance.
+                self.remove_oldest(KEPT_SNAPSHOT_COUNT - 1)
+            }
+            snapshot => self.publish_snapshot(snapshot?),
+        }
+    }
+
     pub fn write_snapshot(
         &self,
         metadata: &SnapshotMetadata,
-        chunks: impl Iterator<Item = Vec<u8>>,
+        chunks: impl Iterator<Item = Result<Vec<u8>>>,
     ) -> Result<Snapshot> {
         let height = metadata.block.height();
         let path = self.directory.join(format!("{height:012}.{SNAPSHOT_EXTENSION}"));
         write_atomically(&path, |writer| {
-            for content in [encode(&height), encode(metadata)].into_iter().chain(chunks) {
-                writer.append_record(RecordKind::Value, &content)?;
+            for content in [encode(&height), encode(metadata)].into_iter().map(Ok).chain(chunks) {
+                writer.append_record(RecordKind::Value, &content?)?;
             }
             writer.append_record(RecordKind::Commit, &[]).map(drop)
         })?;
@@ -98,7 +128,14 @@ impl SnapshotSet {
         let mut snapshots = self.snapshots.write();
         snapshots.push(Arc::new(snapshot));
         snapshots.sort_by_key(|snapshot| snapshot.height);
-        let evicted = (snapshots.len() > KEPT_SNAPSHOT_COUNT).then(|| snapshots.remove(0));
+        drop(snapshots);
+        self.remove_oldest(KEPT_SNAPSHOT_COUNT)
+    }
+
+    /// Deletes the oldest snapshot if there are more than `kept_count`.
+    fn remove_oldest(&self, kept_count: usize) -> Result<()> {
+        let mut snapshots = self.snapshots.write();
+        let evicted = (snapshots.len() > kept_count).then(|| snapshots.remove(0));
         drop(snapshots);
         evicted.map_or(Ok(()), |snapshot| snapshot.file.remove_file())
     }

@@ -2,6 +2,7 @@
 
 use std::{path::Path, sync::Arc};
 
+use crossbeam_channel::Sender;
 use nilvara_types::{
     Block, BlockRisk, Certificate, EpochProof, ExecutedBlock, FinalityProof, Genesis, Payload, PublicKey, SignerTable,
 };
@@ -16,7 +17,7 @@ use crate::{
     worker::{Worker, WriteFailure},
 };
 
-type SnapshotJob = (SnapshotMetadata, Box<dyn Iterator<Item = Vec<u8>> + Send>);
+type SnapshotJob = (SnapshotMetadata, Box<dyn ExactSizeIterator<Item = Vec<u8>> + Send>);
 
 /// Appended records become durable and readable together at [`Store::commit`], or not at all.
 ///
@@ -33,7 +34,11 @@ pub struct Store {
     index_writer: IndexWriter,
     /// The height of the latest snapshot that is stored or queued.
     snapshot_height: u64,
+    /// Declared before `snapshot_writer`, so that dropping it ends that thread's pacing before the join.
+    _close_sender: Sender<()>,
     snapshot_writer: Worker<SnapshotJob>,
+    /// Deletes the segments below a number.
+    segment_remover: Worker<u64>,
     /// Declared last, so that the lock outlives the background threads.
     directory: DataDirectory,
 }
@@ -76,15 +81,21 @@ impl Store {
             epoch_length: genesis.parameters.epoch_length,
         };
         let failure = WriteFailure::default();
+        let (close_sender, close_signal) = crossbeam_channel::bounded(0);
+        let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes);
+        let write_snapshot = move |(metadata, chunks): SnapshotJob| {
+            snapshot_set.write_paced_snapshot(&metadata, chunks, reserved_bytes, &close_signal)
+        };
+        let remove_segments = move |number| history.remove_segments_below(number);
         let mut store = Self {
             key: *key,
             segment_bytes: options.segment_bytes,
             uncommitted_payloads: Vec::new(),
             index_writer: IndexWriter::spawn(index, log.history.clone(), &options, &failure),
             snapshot_height: reader.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()),
-            snapshot_writer: Worker::spawn("snapshot", 1, failure.clone(), move |(metadata, chunks): SnapshotJob| {
-                snapshot_set.publish_snapshot(snapshot_set.write_snapshot(&metadata, chunks)?)
-            }),
+            _close_sender: close_sender,
+            snapshot_writer: Worker::spawn("snapshot", 1, &options, failure.clone(), write_snapshot),
+            segment_remover: Worker::spawn("prune", 1, &options, failure.clone(), remove_segments),
             log,
             reader,
             failure,
@@ -221,11 +232,12 @@ impl Store {
     }
 
     /// Commits, and queues the snapshot of a final block for a background thread, which drains `chunks`. It replaces a
-    /// queued snapshot that has not started, and is ignored unless it is newer than all others.
+    /// queued snapshot that has not started, and is ignored unless it is newer than all others. Lack of disk space
+    /// skips it without an error.
     pub fn write_snapshot(
         &mut self,
         metadata: SnapshotMetadata,
-        chunks: impl Iterator<Item = Vec<u8>> + Send + 'static,
+        chunks: impl ExactSizeIterator<Item = Vec<u8>> + Send + 'static,
     ) -> Result<()> {
         let (height, final_height) = (metadata.block.height(), self.log.state.final_height);
         require_valid(height <= final_height, || {
@@ -268,7 +280,7 @@ impl Store {
             for (epoch, epoch_proof) in new_epoch_proofs {
                 write_value_file(&store.reader.get_epoch_path(epoch), epoch_proof)?;
             }
-            let snapshot = store.reader.snapshot_set.write_snapshot(metadata, chunks)?;
+            let snapshot = store.reader.snapshot_set.write_snapshot(metadata, chunks.map(Ok))?;
             store.log.skip_to_block(&metadata.block, risk, proof)?;
             store.snapshot_height = height;
             store.reader.snapshot_set.publish_snapshot(snapshot)
@@ -276,9 +288,14 @@ impl Store {
     }
 
     /// Deletes whole segments below `height`, but keeps every block from the older stored snapshot on. Deletes nothing
-    /// before the first snapshot. Cheap when no segment qualifies.
+    /// before the first snapshot. Cheap when no segment qualifies. A background thread removes the files.
     pub fn prune_below(&mut self, height: u64) -> Result<()> {
         let snapshot_height = self.reader.snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
-        self.guard_write(|store| store.log.prune_below(height.min(snapshot_height)))
+        self.guard_write(|store| {
+            if let Some(first_kept_number) = store.log.prune_below(height.min(snapshot_height))? {
+                store.segment_remover.replace_job(first_kept_number);
+            }
+            Ok(())
+        })
     }
 }

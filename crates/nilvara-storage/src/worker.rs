@@ -7,7 +7,7 @@ use std::{
 
 use crossbeam_channel::{Receiver, Sender, bounded};
 
-use crate::{Result, StorageError};
+use crate::{Result, StorageError, StoreOptions};
 
 /// The first failed write of any thread. After a failed fsync the kernel may have dropped the dirty pages, so a later
 /// fsync that succeeds proves nothing.
@@ -40,12 +40,14 @@ impl<Job: Send + 'static> Worker<Job> {
     pub fn spawn(
         name: &str,
         queue_capacity: usize,
+        options: &StoreOptions,
         failure: WriteFailure,
         mut run_job: impl FnMut(Job) -> Result<()> + Send + 'static,
     ) -> Self {
         let (sender, receiver) = bounded(queue_capacity);
-        let jobs = receiver.clone();
+        let (jobs, initialize_thread) = (receiver.clone(), options.initialize_thread);
         let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            initialize_thread();
             while let Ok(Some(job)) = jobs.recv() {
                 // The writer's next call returns the recorded error.
                 failure.guard_write(|| run_job(job)).ok();

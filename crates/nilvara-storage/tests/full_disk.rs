@@ -4,7 +4,7 @@
 
 mod common;
 
-use std::{env, process::Command};
+use std::{env, fs, process::Command, sync::mpsc};
 
 use common::*;
 use nilvara_storage::{StorageError, StoreOptions};
@@ -12,7 +12,7 @@ use nilvara_storage::{StorageError, StoreOptions};
 const CHILD_VARIABLE: &str = "NILVARA_TEST_FILE_SIZE_LIMITED";
 
 #[test]
-fn failed_write_stops_all_writes_and_loses_nothing_committed() {
+fn only_a_failed_log_write_stops_all_writes_and_loses_nothing_committed() {
     if env::var_os(CHILD_VARIABLE).is_none() {
         let mut child = Command::new("sh");
         child.args(["-c", r#"trap "" XFSZ; ulimit -f 64; exec "$0""#]).arg(env::current_exe().unwrap());
@@ -23,7 +23,16 @@ fn failed_write_stops_all_writes_and_loses_nothing_committed() {
     }
     let fixture = Fixture::new(100, 6, StoreOptions::default());
     let (mut store, _) = fixture.open_store().unwrap();
-    let error = fixture.commit_heights(&mut store, 1..=100).unwrap_err();
+    fixture.commit_heights(&mut store, 1..=2).unwrap();
+    let (started_sender, started_receiver) = mpsc::channel();
+    let oversized_chunks = [vec![0; 1 << 20]].into_iter().inspect(move |_| started_sender.send(()).unwrap());
+    store.write_snapshot(fixture.create_metadata(1), oversized_chunks).unwrap();
+    started_receiver.recv().unwrap();
+    store.write_snapshot(fixture.create_metadata(2), create_chunks(2).into_iter()).unwrap();
+    wait_until(|| store.create_reader().get_snapshot(2).is_some());
+    assert_eq!(fs::read_dir(fixture.path().join("snapshots")).unwrap().count(), 1);
+
+    let error = fixture.commit_heights(&mut store, 3..=100).unwrap_err();
     assert!(matches!(&error, StorageError::Io { path, .. } if path.starts_with(fixture.path())), "{error}");
     let reader = store.create_reader();
     let final_height = reader.get_final_height();

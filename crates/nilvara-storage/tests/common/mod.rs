@@ -8,6 +8,8 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
+    thread,
+    time::{Duration, Instant},
 };
 
 use nilvara_storage::{Lookup, Recovered, Result, SnapshotMetadata, Store, StoreOptions, StoreReader};
@@ -17,8 +19,21 @@ use tempfile::TempDir;
 pub const EPOCH_LENGTH: u64 = 20;
 
 /// A few blocks per segment, and about one block per index run.
-pub const SMALL_FILES: StoreOptions =
-    StoreOptions { segment_bytes: 16 << 10, index_flush_entry_count: 8, max_index_level: 4 };
+pub const SMALL_FILES: StoreOptions = StoreOptions {
+    segment_bytes: 16 << 10,
+    index_flush_entry_count: 8,
+    max_index_level: 4,
+    reserved_bytes: 0,
+    initialize_thread: || (),
+};
+
+pub fn wait_until(mut condition: impl FnMut() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timeout");
+        thread::sleep(Duration::from_millis(1));
+    }
+}
 
 pub fn create_account(number: u64) -> PublicKey {
     PublicKey(Hash::compute(Domain::KeyDerivation, &number).0)

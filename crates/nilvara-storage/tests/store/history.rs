@@ -1,22 +1,11 @@
 //! Reads, the index, snapshots and pruning.
 
-use std::{
-    fs, thread,
-    time::{Duration, Instant},
-};
+use std::{fs, thread};
 
 use nilvara_storage::{Lookup, StorageError, StoreOptions, StoreReader};
 use nilvara_types::{LaneKey, encode};
 
 use crate::common::*;
-
-fn wait_until(mut condition: impl FnMut() -> bool) {
-    let deadline = Instant::now() + Duration::from_secs(120);
-    while !condition() {
-        assert!(Instant::now() < deadline, "timeout");
-        thread::sleep(Duration::from_millis(1));
-    }
-}
 
 fn assert_snapshot(fixture: &Fixture, reader: &StoreReader, height: u64) {
     let snapshot = reader.get_snapshot(height).unwrap();
@@ -159,7 +148,7 @@ fn pruning_keeps_two_snapshots_their_blocks_and_all_epoch_proofs() {
     store.prune_below(20).unwrap();
     fixture.assert_held(&reader, 20..=60);
     store.prune_below(60).unwrap();
-    assert!(fixture.list_files("log", "log").len() < segment_count * 2 / 3);
+    wait_until(|| fixture.list_files("log", "log").len() < segment_count * 2 / 3);
     drop(store);
 
     let (store, recovered) = fixture.open_store().unwrap();
@@ -243,4 +232,29 @@ fn failed_background_write_stops_the_writer() {
     fs::remove_dir(fixture.path().join("snapshots")).unwrap();
     store.write_snapshot(fixture.create_metadata(1), std::iter::empty()).unwrap();
     wait_until(|| matches!(store.commit(), Err(StorageError::Poisoned(cause)) if cause.contains("snapshot")));
+}
+
+#[test]
+fn snapshots_and_merges_leave_the_reserved_space_to_the_log() {
+    let mut fixture = Fixture::new(40, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=3).unwrap();
+    for height in [1, 2] {
+        store.write_snapshot(fixture.create_metadata(height), create_chunks(height).into_iter()).unwrap();
+        wait_until(|| store.create_reader().get_snapshot(height).is_some());
+    }
+    drop(store);
+
+    fixture.options.reserved_bytes = u64::MAX;
+    let (mut store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    store.write_snapshot(fixture.create_metadata(3), create_chunks(3).into_iter()).unwrap();
+    wait_until(|| reader.get_snapshot(1).is_none());
+    fixture.commit_heights(&mut store, 4..=40).unwrap();
+    wait_until(|| fixture.list_files("index", "run").len() == 40);
+    store.commit().unwrap();
+    drop(store);
+    assert_eq!(fs::read_dir(fixture.path().join("snapshots")).unwrap().count(), 1);
+    assert_snapshot(&fixture, &reader, 2);
+    fixture.assert_held(&reader, 1..=40);
 }
