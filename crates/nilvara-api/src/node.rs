@@ -14,7 +14,8 @@ pub struct NodeStatus {
     #[schema(value_type = String)]
     pub final_hash: Hash,
     pub tip_height: u64,
-    /// Null while finality advances.
+    /// Null while finality advances, and otherwise a reason of the status `pending`. An `awaiting_` value means that no
+    /// block has become final recently, and names what the next one lacks.
     pub withheld_reason: Option<Reason>,
     /// The lowest height whose transactions this node stores.
     pub first_stored_height: u64,

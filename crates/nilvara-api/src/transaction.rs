@@ -32,38 +32,31 @@ impl Status {
     }
 }
 
-/// Why a transaction is unknown, pending or rejected.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Reason {
-    NotSeen,
-    /// The sequence number was consumed in a block that this node does not store.
-    HistoryUnavailable,
-    AwaitingBlock,
-    AwaitingVotes,
-    AwaitingCertificate,
-    RivalVotes,
-    DelayExceeded,
-    InsufficientSigners,
-    Syncing,
-    InsufficientFunds,
-    Expired,
-    Conflict,
-}
-
-impl From<PendingReason> for Reason {
-    fn from(reason: PendingReason) -> Self {
-        match reason {
-            PendingReason::AwaitingBlock => Self::AwaitingBlock,
-            PendingReason::AwaitingVotes => Self::AwaitingVotes,
-            PendingReason::AwaitingCertificate => Self::AwaitingCertificate,
-            PendingReason::RivalVotes => Self::RivalVotes,
-            PendingReason::DelayExceeded => Self::DelayExceeded,
-            PendingReason::InsufficientSigners => Self::InsufficientSigners,
-            PendingReason::Syncing => Self::Syncing,
+macro_rules! define_reason {
+    ($($pending_variant:ident),+) => {
+        /// Why a transaction is unknown, pending or rejected.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Reason {
+            NotSeen,
+            /// The sequence number was consumed in a block that this node does not store.
+            HistoryUnavailable,
+            $($pending_variant,)+
+            InsufficientFunds,
+            Expired,
+            Conflict,
         }
-    }
+
+        impl From<PendingReason> for Reason {
+            fn from(reason: PendingReason) -> Self {
+                match reason {
+                    $(PendingReason::$pending_variant => Self::$pending_variant,)+
+                }
+            }
+        }
+    };
 }
+nilvara_types::expand_pending_reasons!(define_reason);
 
 impl From<RejectionReason> for Reason {
     fn from(reason: RejectionReason) -> Self {

@@ -109,7 +109,7 @@ fn read_outcome(context: &Context, id: &TransactionId) -> Result<Record> {
 }
 
 fn compute_pending_reason(consensus: &ConsensusStatus, pending: &PendingTransaction) -> PendingReason {
-    if let Some(reason) = consensus.withheld_reason {
+    if let Some(reason) = consensus.withheld_reason.filter(|reason| !reason.is_stage()) {
         return reason;
     }
     if pending.blocks.is_empty() {

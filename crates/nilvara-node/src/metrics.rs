@@ -22,15 +22,6 @@ const DELAY_BUCKETS: [f64; 19] =
     [0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 30.0];
 const CONFIRMATION_BUCKETS: [f64; 19] =
     [4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 11.0, 12.0, 13.0, 14.0, 15.0, 17.5, 20.0, 25.0, 30.0, 40.0, 60.0, 120.0];
-const REASON_LABELS: [(PendingReason, &str); 7] = [
-    (PendingReason::AwaitingBlock, "awaiting_block"),
-    (PendingReason::AwaitingVotes, "awaiting_votes"),
-    (PendingReason::AwaitingCertificate, "awaiting_certificate"),
-    (PendingReason::RivalVotes, "rival_votes"),
-    (PendingReason::DelayExceeded, "delay_exceeded"),
-    (PendingReason::InsufficientSigners, "insufficient_signers"),
-    (PendingReason::Syncing, "syncing"),
-];
 
 pub struct Histograms {
     vote_delay: Histogram,
@@ -148,9 +139,11 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
             &context.histograms.confirmation,
         ),
     ];
-    let withheld = Family::<[(&str, &str); 1], Gauge<f64, AtomicU64>>::default();
-    for (reason, label) in REASON_LABELS {
-        withheld.get_or_create(&[("reason", label)]).set(f64::from(status.withheld_reason == Some(reason)));
+    let withheld = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+    for &reason in PendingReason::ALL {
+        withheld
+            .get_or_create(&[("reason", reason.to_string())])
+            .set(f64::from(status.withheld_reason == Some(reason)));
     }
 
     let mut registry = Registry::default();

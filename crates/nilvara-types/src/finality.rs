@@ -1,6 +1,6 @@
 //! What a node reports about final and pending blocks.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -20,17 +20,43 @@ impl BlockRisk {
     }
 }
 
-/// Why a transaction is not final yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum PendingReason {
-    AwaitingBlock,
-    AwaitingVotes,
-    AwaitingCertificate,
-    RivalVotes,
-    DelayExceeded,
-    InsufficientSigners,
-    Syncing,
+/// Invokes the macro `$define` with the variants of [`PendingReason`], so that a wider enum can include them.
+#[macro_export]
+macro_rules! expand_pending_reasons {
+    ($define:ident) => {
+        $define! {
+            AwaitingBlock, AwaitingVotes, AwaitingCertificate, RivalVotes, DelayExceeded, InsufficientSigners, Syncing
+        }
+    };
+}
+
+macro_rules! define_pending_reason {
+    ($($variant:ident),+) => {
+        /// Why a transaction is not final yet, or why a node's final height does not advance.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+        #[serde(rename_all = "snake_case")]
+        pub enum PendingReason {
+            $($variant),+
+        }
+
+        impl PendingReason {
+            pub const ALL: &[Self] = &[$(Self::$variant),+];
+        }
+    };
+}
+expand_pending_reasons!(define_pending_reason);
+
+impl PendingReason {
+    /// Returns whether this is a stage that each transaction passes, as opposed to a condition of the whole node.
+    pub fn is_stage(self) -> bool {
+        matches!(self, Self::AwaitingBlock | Self::AwaitingVotes | Self::AwaitingCertificate)
+    }
+}
+
+impl fmt::Display for PendingReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
 }
 
 /// A block with its transactions and their results.

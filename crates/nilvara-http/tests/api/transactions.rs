@@ -31,6 +31,9 @@ async fn each_pending_stage_has_a_reason_and_the_outcome_has_its_risk() {
     let (http_status, body) = post_json(&node, json!({ "transaction": Encoded(&transaction) })).await;
     let expected = json!({ "id": transaction.id(), "status": "pending", "reason": "awaiting_block", "position": null, "risk": null });
     assert_eq!((http_status, body), (200, json!({ "results": [expected] })));
+    // The stage of a stalled node's next block says nothing about this transaction.
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::AwaitingCertificate));
+    assert_eq!(get_state().await, "pending (awaiting_block)");
 
     let executed = node.propose_block(Selection::Given(std::slice::from_ref(&transaction)));
     let block_status = TentativeBlockStatus {
