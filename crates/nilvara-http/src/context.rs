@@ -8,17 +8,24 @@ use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
 use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId, PendingReason};
 use parking_lot::Mutex;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
     Backend, FinalityState,
     error::{HttpError, Result},
+    limits::{CONNECTION, Limit, Permit},
     worker_pool::WorkerPool,
 };
 
 /// The limit on the request bodies that are being received or processed.
 const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
+/// The limit on the response bodies that no socket has taken yet.
+const MAX_BUFFERED_RESPONSE_BYTES: usize = 128 << 20;
+/// A request or response body up to this size counts against neither limit.
+pub const MAX_UNCOUNTED_BYTES: usize = 8 << 10;
+/// Each reader of the history holds one decoded block.
+const MAX_BLOCK_READER_COUNT: usize = 4;
 /// The limit on the ids of all batch look-ups in progress.
 const MAX_LOOKUP_ID_COUNT: usize = 1 << 18;
 const CACHED_BLOCK_COUNT: NonZeroUsize = NonZeroUsize::new(4).expect("4 is not zero");
@@ -38,31 +45,13 @@ pub struct Context {
     pub finality: watch::Receiver<FinalityState>,
     pub shutdown: CancellationToken,
     pub body_bytes: Limit,
+    response_bytes: Limit,
+    pub block_reader_permits: Semaphore,
     pub lookup_ids: Limit,
     pub waiters: Limit,
     pub streams: Limit,
     pools: [WorkerPool; 2],
     blocks: Mutex<LruCache<u64, Arc<OnceCell<StoredBlock>>>>,
-}
-
-/// A bounded resource that refuses a request instead of queueing it.
-pub struct Limit {
-    semaphore: Arc<Semaphore>,
-    capacity: usize,
-    unit: &'static str,
-}
-
-impl Limit {
-    pub fn new(capacity: usize, unit: &'static str) -> Self {
-        Self { semaphore: Arc::new(Semaphore::new(capacity)), capacity, unit }
-    }
-
-    pub fn acquire_permits(&self, count: u32) -> Result<OwnedSemaphorePermit> {
-        self.semaphore.clone().try_acquire_many_owned(count).map_err(|_| {
-            let message = format!("the node is at its limit of {} {}; retry later", self.capacity, self.unit);
-            HttpError::new(ErrorCode::Overloaded, message)
-        })
-    }
 }
 
 impl Context {
@@ -74,12 +63,20 @@ impl Context {
             backend,
             shutdown: CancellationToken::new(),
             body_bytes: Limit::new(MAX_BUFFERED_BODY_BYTES, "bytes of request bodies"),
+            response_bytes: Limit::new(MAX_BUFFERED_RESPONSE_BYTES, "bytes of unsent responses"),
+            block_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
             lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),
             waiters: Limit::new(connection_count / 2, "waiting requests"),
             streams: Limit::new(connection_count / 4, "streams"),
             pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
         }
+    }
+
+    pub fn reserve_response(&self, byte_count: usize) -> Result<Option<Arc<Permit>>> {
+        (byte_count > MAX_UNCOUNTED_BYTES)
+            .then(|| self.response_bytes.acquire_permit(byte_count).map(Arc::new))
+            .transpose()
     }
 
     pub fn get_final_height(&self) -> u64 {
@@ -107,7 +104,8 @@ impl Context {
         pool: Pool,
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let context = self.clone();
+        let (context, connection) = (self.clone(), CONNECTION.get());
+        let _permit = connection.client.job_permits[pool as usize].acquire().await;
         self.pools[pool as usize].run_job(move || work(&context)).await
     }
 

@@ -10,11 +10,12 @@ use axum::{
 use futures::TryStreamExt;
 use nilvara_api::{BINARY_CONTENT_TYPE, ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES};
 use serde::de::DeserializeOwned;
-use tokio::{sync::OwnedSemaphorePermit, time::timeout};
+use tokio::time::timeout;
 
 use crate::{
-    context::Context,
+    context::{Context, MAX_UNCOUNTED_BYTES},
     error::{HttpError, Result},
+    limits::{ActivityGuard, Permit},
 };
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(15);
@@ -60,7 +61,7 @@ impl<S: Send + Sync, T: FromStr<Err: Display>> FromRequestParts<S> for LastEvent
 pub struct RequestBody {
     pub bytes: Vec<u8>,
     pub is_binary: bool,
-    _permit: OwnedSemaphorePermit,
+    _permit: Option<Permit>,
 }
 
 impl RequestBody {
@@ -101,10 +102,16 @@ async fn read_body(parts: &Parts, chunks: &mut BodyDataStream, context: &Context
         let message = format!("Content-Type is {media_type:?}, expected application/json or {BINARY_CONTENT_TYPE}");
         return Err(HttpError::new(ErrorCode::UnsupportedMediaType, message));
     }
-    let (mut bytes, mut permit) = (Vec::new(), context.body_bytes.acquire_permits(0)?);
+    let (mut bytes, mut permit) = (Vec::new(), None::<Permit>);
+    let _peer_wait = ActivityGuard::begin_peer_wait();
     while let Some(chunk) = chunks.try_next().await.map_err(HttpError::from_malformed)? {
-        check_body_length((bytes.len() + chunk.len()) as u64)?;
-        permit.merge(context.body_bytes.acquire_permits(chunk.len() as u32)?);
+        let length = bytes.len() + chunk.len();
+        check_body_length(length as u64)?;
+        match &permit {
+            Some(permit) => permit.add_amount(chunk.len())?,
+            None if length > MAX_UNCOUNTED_BYTES => permit = Some(context.body_bytes.acquire_permit(length)?),
+            None => {}
+        }
         bytes.extend_from_slice(&chunk);
     }
     Ok(RequestBody { bytes, is_binary, _permit: permit })

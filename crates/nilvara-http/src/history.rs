@@ -9,6 +9,7 @@ use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey, RejectionReason, Transa
 use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
+    limits::CONNECTION,
 };
 
 const DEFAULT_PAGE_LENGTH: usize = 1_000;
@@ -85,6 +86,9 @@ pub async fn read_page(
         let filter = filter.clone();
         let find_heights = move |context: &Context| find_heights(context, &filter, cursor.height, last_height);
         let (heights, covered_height) = context.run_blocking(Pool::Scans, find_heights).await?;
+        let connection = CONNECTION.get();
+        let _client_permit = connection.client.block_reader_permits.acquire().await;
+        let _permit = context.block_reader_permits.acquire().await;
         for height in heights {
             let (block, risk) = context.read_executed_block(height).await?;
             page = context.run_blocking(Pool::Scans, move |context| Ok(page.add_block(context, &block, risk))).await?;

@@ -6,7 +6,9 @@ mod dashboard;
 mod error;
 mod extract;
 mod history;
+mod limits;
 mod lookup;
+mod response_body;
 mod routes;
 mod server;
 #[cfg(feature = "test-node")]

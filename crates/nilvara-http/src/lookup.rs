@@ -152,7 +152,7 @@ pub async fn wait_for_statuses(
             break;
         }
         if permit.is_none() {
-            permit = Some(context.waiters.acquire_permits(1)?);
+            permit = Some(context.waiters.acquire_permit(1)?);
         }
         is_expired = tokio::select! {
             result = finality.wait_for(|state| state.height > read_height || is_complete(state)) => result.is_err(),

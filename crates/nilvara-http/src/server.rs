@@ -1,6 +1,6 @@
 //! Accepts connections, and bounds their number and their idle time.
 
-use std::{convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{collections::VecDeque, convert::Infallible, net::IpAddr, pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     Router,
@@ -21,7 +21,6 @@ use nilvara_api::ErrorCode;
 use nilvara_config::ApiConfig;
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::OwnedSemaphorePermit,
     task::JoinSet,
     time::timeout,
 };
@@ -29,8 +28,10 @@ use tokio_io_timeout::TimeoutWriter;
 
 use crate::{
     Backend,
-    context::{Context, Limit},
+    context::Context,
     error::{HttpError, Result},
+    limits::{ActivityGuard, CONNECTION, ClientTable, Limit, Permit},
+    response_body::limit_response,
     routes::build_router,
 };
 
@@ -39,8 +40,8 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 /// Closes a connection whose peer has stopped reading.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Connections over the limit get a refusal: this many at a time, each for at most `REFUSAL_TIMEOUT`.
-const MAX_REFUSAL_COUNT: usize = 64;
+/// Connections over the limit get a refusal: the newest this many, each for at most `REFUSAL_TIMEOUT`.
+const MAX_REFUSAL_COUNT: usize = 256;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONNECTION_BUFFER_BYTES: usize = 64 << 10;
 
@@ -72,14 +73,22 @@ pub async fn serve_api(
         context,
         allowed_hosts: (!is_public).then(|| [config.allowed_hosts, vec!["localhost".into()]].concat()),
     });
-    let max_connection_count = usize::from(config.max_connection_count);
-    let limit = Limit::new(max_connection_count, "connections");
+    let limit = Limit::new(config.max_connection_count.into(), "connections");
     let (mut connections, mut shutdown) = (JoinSet::new(), pin!(shutdown));
+    let (mut clients, mut refusals) = (ClientTable::default(), VecDeque::new());
     loop {
-        let can_accept = connections.len() < max_connection_count + MAX_REFUSAL_COUNT;
         tokio::select! {
-            (stream, _) = Listener::accept(&mut listener), if can_accept => {
-                connections.spawn(server.clone().serve_connection(stream, limit.acquire_permits(1)));
+            (stream, address) = Listener::accept(&mut listener) => {
+                let connection = clients.add_connection(address.ip());
+                let permit = CONNECTION.sync_scope(connection.clone(), || limit.acquire_permit(1));
+                let eviction = connection.eviction.clone();
+                if permit.is_err() {
+                    refusals.push_back(eviction.clone());
+                    let excess_count = refusals.len().saturating_sub(MAX_REFUSAL_COUNT);
+                    refusals.drain(..excess_count).for_each(|eviction| eviction.cancel());
+                }
+                let task = CONNECTION.scope(connection, server.clone().serve_connection(stream, permit));
+                connections.spawn(eviction.run_until_cancelled_owned(task));
             }
             Some(_) = connections.join_next() => {}
             () = &mut shutdown => break,
@@ -91,7 +100,7 @@ pub async fn serve_api(
 }
 
 impl Server {
-    async fn serve_connection(self: Arc<Self>, stream: TcpStream, permit: Result<OwnedSemaphorePermit>) {
+    async fn serve_connection(self: Arc<Self>, stream: TcpStream, permit: Result<Permit>) {
         let _ = stream.set_nodelay(true);
         let mut stream = TimeoutWriter::new(stream);
         stream.set_timeout(Some(WRITE_TIMEOUT));
@@ -107,6 +116,8 @@ impl Server {
         });
         let mut builder = http1::Builder::new();
         builder.timer(TokioTimer::new()).max_buf_size(MAX_CONNECTION_BUFFER_BYTES).keep_alive(permit.is_ok());
+        // Otherwise the connection may copy a response into its buffer, where no limit counts it.
+        builder.writev(true);
         builder.header_read_timeout(if permit.is_ok() { HEADER_TIMEOUT } else { REFUSAL_TIMEOUT });
         let mut connection = pin!(builder.serve_connection(TokioIo::new(Box::pin(stream)), service));
         if self.context.shutdown.run_until_cancelled(&mut connection).await.is_none() {
@@ -117,8 +128,9 @@ impl Server {
 
     async fn handle_request(&self, request: Request<Incoming>) -> Result<Response> {
         self.check_host(&request)?;
+        let activity = ActivityGuard::begin_request();
         let Ok(response) = self.router.call(request).await;
-        Ok(response)
+        limit_response(self.context.clone(), response, activity)
     }
 
     /// Stops a web page from reaching a loopback listener through a DNS name that it has rebound to 127.0.0.1.

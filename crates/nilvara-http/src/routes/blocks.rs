@@ -73,7 +73,7 @@ pub async fn get_block_transactions(
     (status = "default", body = ErrorResponse),
 ))]
 pub async fn get_block_bytes(State(context): SharedContext, Path(height): Path<u64>) -> Result<impl IntoResponse> {
-    let permit = context.streams.acquire_permits(1)?;
+    let permit = context.streams.acquire_permit(1)?;
     let summary = context
         .run_blocking(Pool::PointReads, move |context| context.read_final(height, StoreReader::read_summary))
         .await?;

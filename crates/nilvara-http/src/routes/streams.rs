@@ -77,7 +77,7 @@ enum Source {
 fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Cursor>) -> Result<Response> {
     let cursor = cursor.unwrap_or(Cursor::from_height(context.get_final_height() + 1)).max(Cursor::from_height(1));
     context.check_history(cursor.height)?;
-    let permit = context.streams.acquire_permits(1)?;
+    let permit = context.streams.acquire_permit(1)?;
     let mut opening = Vec::new();
     match source {
         Source::Events(_) => write_progress(&mut opening, cursor),

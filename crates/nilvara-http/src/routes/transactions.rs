@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::State,
     http::StatusCode,
     response::{IntoResponse, Response},
@@ -24,6 +24,9 @@ use crate::{
     extract::{Path, Query, RequestBody, check_batch_length},
     lookup::{Outcome, Record, find_records, wait_for_statuses},
 };
+
+/// An upper bound on the JSON encoding of a [`TransactionStatus`].
+const MAX_STATUS_BYTES: usize = 768;
 
 /// One submitted transaction, the backend's answer, and what the node knew about its id afterwards.
 struct Submission {
@@ -49,6 +52,8 @@ struct Submission {
 pub async fn submit_transactions(State(context): SharedContext, body: RequestBody) -> Result<Response> {
     let transactions = if body.is_binary { decode_binary(&body.bytes) } else { decode_json(&body) }?;
     check_batch_length(transactions.len(), "transactions")?;
+    // A refusal after the submission would state that nothing was submitted.
+    let permit = context.reserve_response((transactions.len() + 1) * MAX_STATUS_BYTES)?;
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
     let answers = context.backend.submit_transactions(transactions.clone()).await;
     let records = find_records(&context, &ids).await?;
@@ -60,11 +65,12 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
 
     let refusal_count = results.iter().filter(|result| result.error.is_some()).count();
     let error = results[0].error.clone().filter(|_| refusal_count == results.len());
-    Ok(match error.as_ref().map(|error| error.code) {
+    let response = match error.as_ref().map(|error| error.code) {
         Some(code) => build_error_response(code, StatusList { results, error }),
         None if refusal_count > 0 => (StatusCode::MULTI_STATUS, Json(StatusList { results, error })).into_response(),
         None => Json(StatusList { results, error }).into_response(),
-    })
+    };
+    Ok((Extension(permit), response).into_response())
 }
 
 /// The status of one transaction.
@@ -93,7 +99,7 @@ pub async fn get_transactions(
     let LookupRequest { ids } = body.parse_json()?;
     check_batch_length(ids.len(), "ids")?;
     // A long wait must not hold the body budget that submissions need.
-    let _permit = context.lookup_ids.acquire_permits(ids.len() as u32)?;
+    let _permit = context.lookup_ids.acquire_permit(ids.len())?;
     drop(body);
     Ok(Json(StatusList { results: wait_for_statuses(&context, &ids, query).await?, error: None }))
 }

@@ -8,7 +8,7 @@ use nilvara_http::test_node::*;
 use reqwest::Method;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream},
 };
 
 use crate::{assert_error, build_request, get_json, start_node};
@@ -18,7 +18,13 @@ fn start_with_four_connections() -> TestNode {
 }
 
 async fn open_socket(node: &TestNode, request: &str) -> TcpStream {
-    let mut socket = TcpStream::connect(node.url().trim_start_matches("http://")).await.unwrap();
+    open_socket_from(node, "127.0.0.1:0", request).await
+}
+
+async fn open_socket_from(node: &TestNode, local_address: &str, request: &str) -> TcpStream {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(local_address.parse().unwrap()).unwrap();
+    let mut socket = socket.connect(node.url().trim_start_matches("http://").parse().unwrap()).await.unwrap();
     socket.write_all(request.as_bytes()).await.unwrap();
     socket
 }
@@ -66,11 +72,44 @@ async fn incomplete_body_times_out() {
     assert!(response.contains("HTTP/1.1 408"), "{response}");
 }
 
+/// Makes every connection that waits for its peer count as stalled.
+async fn advance_past_stall_timeout() {
+    tokio::time::pause();
+    tokio::time::advance(Duration::from_secs(2)).await;
+    tokio::time::resume();
+}
+
 #[tokio::test]
-async fn connections_over_the_limit_are_refused() {
+#[cfg(target_os = "linux")]
+async fn a_client_at_its_connection_limit_is_refused_while_others_are_served() {
     let node = start_with_four_connections();
-    let _sockets = futures::future::join_all([""; 4].map(|request| open_socket(&node, request))).await;
-    assert_error(get_json(&node, "/v1/status").await, 429, "4 connections");
+    let (client, id) = (NodeClient::new(&node.url()).unwrap(), *create_unsigned_transfers(1)[0].id());
+    let query = WaitQuery { wait: Some(Duration::from_secs(100)), max_risk: None };
+    let _waiters = select_all((0..3).map(|_| Box::pin(client.get_transaction(&id, query)))).await;
+    advance_past_stall_timeout().await;
+    let _stream = client.stream_final_blocks(None).await.unwrap();
+    let mut silent_sockets = Vec::new();
+    for _ in 0..300 {
+        silent_sockets.push(open_socket(&node, "").await);
+    }
+    assert_error(get_json(&node, "/v1/status").await, 429, "holds 3 of the node's 4 connections");
+    let request = "GET /v1/status HTTP/1.1\r\nconnection: close\r\n\r\n";
+    let response = read_until_closed(open_socket_from(&node, "127.0.0.2:0", request).await).await;
+    assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+}
+
+#[tokio::test]
+async fn stalled_connections_do_not_lock_out_their_own_address() {
+    let incomplete_body = format!("{POST_HEADER}expect: 100-continue\r\ncontent-length: 9\r\n\r\n");
+    for request in ["GET /v1/status HTTP/1.1\r\n\r\nGET /", &incomplete_body] {
+        let node = start_with_four_connections();
+        let mut sockets = futures::future::join_all([request; 3].map(|request| open_socket(&node, request))).await;
+        for socket in &mut sockets {
+            socket.read_u8().await.unwrap();
+        }
+        advance_past_stall_timeout().await;
+        assert_eq!(get_json(&node, "/v1/status").await.0, 200);
+    }
 }
 
 #[tokio::test]
