@@ -34,6 +34,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Verifies, admits and gossips `transactions`, and returns one result for each. A duplicate is `Ok`.
     fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>>;
 
+    /// Returns whether [`Self::submit_transactions`] would refuse a busy sender.
+    fn is_congested(&self) -> bool;
+
     fn list_peers(&self) -> Vec<PeerView>;
 
     /// Returns the metrics in the OpenMetrics text format.

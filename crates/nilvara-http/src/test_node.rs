@@ -59,6 +59,7 @@ struct TestBackend {
     consensus: Mutex<Arc<ConsensusStatus>>,
     tentative_block: Mutex<Option<Arc<Block>>>,
     submit_hook: Mutex<SubmitHook>,
+    is_congested: Mutex<bool>,
     _directory: TempDir,
 }
 
@@ -99,6 +100,7 @@ impl TestNode {
             consensus: Mutex::default(),
             tentative_block: Mutex::default(),
             submit_hook: Mutex::new(Box::new(|_| None)),
+            is_congested: Mutex::default(),
             _directory: directory,
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -138,6 +140,10 @@ impl TestNode {
 
     pub fn set_submit_hook(&self, hook: impl FnMut(&Transaction) -> Option<Result<(), SubmitError>> + Send + 'static) {
         *self.backend.submit_hook.lock() = Box::new(hook);
+    }
+
+    pub fn set_congested(&self) {
+        *self.backend.is_congested.lock() = true;
     }
 
     pub fn update_consensus(&self, update: impl FnOnce(&mut ConsensusStatus)) {
@@ -320,6 +326,10 @@ impl Backend for TestBackend {
 
     fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {
         Box::pin(async move { transactions.iter().map(|transaction| self.admit_transaction(transaction)).collect() })
+    }
+
+    fn is_congested(&self) -> bool {
+        *self.is_congested.lock()
     }
 
     fn list_peers(&self) -> Vec<PeerView> {

@@ -32,6 +32,8 @@ const EXECUTABLE_RESERVE_DIVISOR: usize = 4;
 /// Once executable transactions fill a block or 1/2 of the mempool, a client's sender may hold only 1/4096 of it.
 const CONGESTION_DIVISOR: usize = 2;
 const CONGESTED_SHARE_DIVISOR: usize = 4096;
+/// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
+const GOSSIP_RESERVE_DIVISOR: usize = 3;
 const SHARD_COUNT: usize = 32;
 
 /// One sequence number of one lane.
@@ -86,7 +88,7 @@ struct Entry {
     arrival: Arrival,
     /// `None` for a transaction that is known from blocks only.
     origin: Option<Origin>,
-    /// Whether, on arrival, it followed no gap and its fee was covered.
+    /// Whether it followed no gap and its fee was covered, on arrival or when its gap was filled.
     was_executable: bool,
     blocks: SmallVec<[BlockReference; 3]>,
 }
@@ -139,16 +141,24 @@ struct Indexes {
 }
 
 impl Indexes {
-    fn add_entry(&mut self, entry: &Entry) {
+    /// Returns whether the entry's lane already had a pending sequence at or after its own.
+    fn add_entry(&mut self, entry: &Entry) -> bool {
         let body = entry.transaction.body();
         let sender = self.senders.entry(body.sender).or_default();
         sender.pending_fees += u128::from(body.fee);
         sender.pending_native_payments += sum_native_payments(body);
+        let has_successors = sender.sequences.contains_at_or_after(body.lane, body.sequence);
         sender.sequences.insert(body.lane, body.sequence);
         self.entry_count += 1;
         if entry.blocks.is_empty() {
             self.add_waiting(entry);
         }
+        has_successors
+    }
+
+    fn add_executable(&mut self, transaction: &Transaction) {
+        self.executable_bytes += estimate_memory(transaction);
+        self.executable_payload_bytes += transaction.encoded_length();
     }
 
     fn remove_entry(&mut self, entry: &Entry, is_last_of_slot: bool) {
@@ -173,8 +183,7 @@ impl Indexes {
         self.waiting.insert(entry.arrival, entry.transaction.clone());
         self.waiting_bytes += byte_count;
         if entry.was_executable {
-            self.executable_bytes += byte_count;
-            self.executable_payload_bytes += entry.transaction.encoded_length();
+            self.add_executable(&entry.transaction);
         }
         self.get_sender(entry).waiting_bytes += byte_count;
     }
@@ -218,18 +227,28 @@ impl Mempool {
         }
     }
 
-    /// Refuses the clients of busy senders while there is still space for what other nodes have accepted. A refused
-    /// gossip transaction would leave a gap, behind which the rest of its lane could not execute.
+    pub fn is_congested(&self, max_payload_bytes: u64) -> bool {
+        self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
+            || self.indexes.executable_payload_bytes as u64 > max_payload_bytes
+    }
+
+    /// Refuses clients, those of busy senders first, while there is still space for what other nodes have accepted. A
+    /// refused gossip transaction would leave a gap, behind which the rest of its lane could not execute.
     pub fn check_congestion(&self, transaction: &Transaction, max_payload_bytes: u64) -> Result<(), AdmissionError> {
-        let body = transaction.body();
-        let is_congested = self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
-            || self.indexes.executable_payload_bytes as u64 > max_payload_bytes;
-        let is_throttled = is_congested
-            && self.indexes.senders.get(&body.sender).is_some_and(|sender| {
-                sender.waiting_bytes > self.limits.max_bytes / CONGESTED_SHARE_DIVISOR
-                    && !sender.sequences.contains_at_or_after(body.lane, body.sequence)
-            });
-        if is_throttled { Err(AdmissionError::SenderLimit) } else { Ok(()) }
+        let (body, max_bytes) = (transaction.body(), self.limits.max_bytes);
+        if !self.is_congested(max_payload_bytes) {
+            return Ok(());
+        }
+        match self.indexes.senders.get(&body.sender) {
+            Some(sender) if sender.sequences.contains_at_or_after(body.lane, body.sequence) => Ok(()),
+            Some(sender) if sender.waiting_bytes > max_bytes / CONGESTED_SHARE_DIVISOR => {
+                Err(AdmissionError::SenderLimit)
+            }
+            _ if self.indexes.executable_bytes > max_bytes - max_bytes / GOSSIP_RESERVE_DIVISOR => {
+                Err(AdmissionError::Full)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that there is space for a transaction that is not pending. Returns whether it is executable.
@@ -424,9 +443,26 @@ impl Mempool {
             was_executable,
             blocks: block.into_iter().collect(),
         };
-        self.indexes.add_entry(&entry);
+        let has_successors = self.indexes.add_entry(&entry);
         let slot = get_slot(transaction.id());
         self.slots.get_shard_mut(slot).entry(slot).or_default().push(entry);
+        if was_executable && has_successors {
+            self.mark_successors_executable(slot);
+        }
         arrival
+    }
+
+    /// Counts the entries that waited for `slot` as executable. Gossip and parallel verification often reorder a lane.
+    fn mark_successors_executable(&mut self, (lane_key, sequence): Slot) {
+        for slot in (sequence..=u64::MAX).skip(1).map(|sequence| (lane_key, sequence)) {
+            let entries = self.slots.get_shard_mut(slot).get_mut(&slot);
+            let Some(entry) = entries.map(|entries| &mut entries[0]).filter(|entry| !entry.was_executable) else {
+                return;
+            };
+            entry.was_executable = true;
+            if entry.blocks.is_empty() {
+                self.indexes.add_executable(&entry.transaction);
+            }
+        }
     }
 }

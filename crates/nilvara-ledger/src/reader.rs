@@ -110,6 +110,11 @@ impl LedgerReader {
         Ok(Admission::Admitted)
     }
 
+    /// Returns whether [`Self::precheck_transaction`] refuses busy senders.
+    pub fn is_congested(&self) -> bool {
+        self.mempool.read().is_congested(self.genesis.parameters.max_payload_bytes)
+    }
+
     pub fn get_mempool_usage(&self) -> MempoolUsage {
         self.mempool.read().get_usage()
     }

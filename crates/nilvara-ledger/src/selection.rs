@@ -55,6 +55,9 @@ pub fn select_transactions(
     let mut deferred: HashMap<Slot, SmallVec<[&Transaction; 2]>> = HashMap::default();
     let (mut selected, mut ready) = (Vec::new(), Vec::new());
     for batch in split_batches(candidates) {
+        if batch.iter().all(|transaction| transaction.encoded_length() as u64 > free_bytes) {
+            continue;
+        }
         executor.prefetch_batch(batch);
         ready.extend(batch.iter().rev().copied());
         while let Some(transaction) = ready.pop() {

@@ -86,6 +86,10 @@ impl Backend for NodeBackend {
         })
     }
 
+    fn is_congested(&self) -> bool {
+        self.ledger().is_congested() || self.context.verifier.refuses_clients()
+    }
+
     fn list_peers(&self) -> Vec<PeerView> {
         let peers = self.network.list_peers().into_iter();
         peers

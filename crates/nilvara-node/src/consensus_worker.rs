@@ -155,6 +155,7 @@ impl ConsensusWorker {
                 context.send_to_ledger(LedgerTask::BindPayload { built, block });
             }
             Effect::CheckPayload { block, source } => {
+                tracing::debug!(height = block.height(), hash = %block.hash(), "received block");
                 context.send_to_ledger(LedgerTask::CheckPayload { block, source })
             }
             Effect::DiscardBlocks(hashes) => context.send_to_ledger(LedgerTask::DiscardBlocks(hashes)),

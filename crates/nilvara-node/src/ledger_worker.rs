@@ -220,7 +220,7 @@ impl LedgerWorker {
             let (hash, start_time) = (block.hash(), Instant::now());
             let verdict = match self.ledger.check_payload(&block, payload, self.get_time()) {
                 Ok(_) => {
-                    tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), "executed payload");
+                    tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = self.context.ledger.get_mempool_usage().waiting_count, "executed payload");
                     let now = self.context.read_clocks();
                     self.context.histograms.observe_block(now, &block);
                     self.context.tentative_blocks.write().insert(hash, block);

@@ -139,6 +139,10 @@ impl VerifierQueue {
         true
     }
 
+    pub fn refuses_clients(&self) -> bool {
+        self.backlog.lock().byte_count >= MAX_CLIENT_BACKLOG_BYTES
+    }
+
     /// Counts transactions of `peer` that failed admission. Above [`REFUSAL_RATE`], drops its queued submissions.
     pub fn record_refusals(&self, peer: PeerId, refusal_count: usize) {
         let (mut backlog, now) = (self.backlog.lock(), self.started_at.elapsed());
@@ -197,6 +201,7 @@ impl VerifierQueue {
     pub fn push_payload(&self, context: &Context, block: Hash, payload: Payload) {
         let unverified: Vec<_> =
             payload.iter().filter(|entry| !entry.is_verified(&context.network_id)).cloned().collect();
+        tracing::debug!(%block, unverified_count = unverified.len(), "assembled payload");
         let check = Arc::new(PayloadCheck { block, payload, has_failed: AtomicBool::new(false) });
         let chunks = unverified.chunks(BATCH_SIZE);
         self.push_payload_batches(

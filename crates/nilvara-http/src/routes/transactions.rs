@@ -28,6 +28,9 @@ use crate::{
 /// An upper bound on the JSON encoding of a [`TransactionStatus`].
 const MAX_STATUS_BYTES: usize = 768;
 
+/// A larger submission is refused without being decoded while the node is congested. See `journal/overload.md`.
+const MAX_CONGESTED_BODY_BYTES: usize = 64 << 10;
+
 /// One submitted transaction, the backend's answer, and what the node knew about its id afterwards.
 struct Submission {
     transaction: Transaction,
@@ -50,6 +53,9 @@ struct Submission {
     )
 )]
 pub async fn submit_transactions(State(context): SharedContext, body: RequestBody) -> Result<Response> {
+    if body.bytes.len() > MAX_CONGESTED_BODY_BYTES && context.backend.is_congested() {
+        return Err(HttpError(convert_error(&context, &SubmitError::Overloaded)));
+    }
     let transactions = if body.is_binary { decode_binary(&body.bytes) } else { decode_json(&body) }?;
     check_batch_length(transactions.len(), "transactions")?;
     // A refusal after the submission would state that nothing was submitted.

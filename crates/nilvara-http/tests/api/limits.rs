@@ -11,7 +11,7 @@ use tokio::{
     net::{TcpSocket, TcpStream},
 };
 
-use crate::{assert_error, build_request, get_json, start_node};
+use crate::{assert_error, build_request, get_json, send_request, start_node};
 
 fn start_with_four_connections() -> TestNode {
     TestNode::start_with("test", ApiConfig { max_connection_count: 4, ..ApiConfig::default() })
@@ -110,6 +110,38 @@ async fn stalled_connections_do_not_lock_out_their_own_address() {
         advance_past_stall_timeout().await;
         assert_eq!(get_json(&node, "/v1/status").await.0, 200);
     }
+}
+
+#[tokio::test]
+async fn unread_responses_are_limited_and_evicted() {
+    let (node, client) = start_node();
+    let transactions = create_unsigned_transfers(MAX_BATCH_LENGTH as u64);
+    node.finalize_transactions(&transactions);
+    // The responses to one connection exceed the kernel's socket buffers.
+    let requests = format!("GET /v1/blocks/1/transactions?limit={MAX_BATCH_LENGTH} HTTP/1.1\r\n\r\n").repeat(8);
+    let mut sockets = Vec::new();
+    loop {
+        let (mut socket, mut status_line) = (open_socket(&node, &requests).await, [0; 12]);
+        socket.read_exact(&mut status_line).await.unwrap();
+        sockets.push(socket);
+        // A write fails once the server has evicted the connection.
+        if &status_line == b"HTTP/1.1 429" || sockets.iter().any(|socket| socket.try_write(b"\r\n").is_err()) {
+            break;
+        }
+        assert!(sockets.len() < 100, "the server buffers responses without a limit");
+    }
+    advance_past_stall_timeout().await;
+    client.submit_transactions(&transactions[..100]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_congested_node_refuses_large_submissions_before_decoding_them() {
+    let (node, client) = start_node();
+    node.set_congested();
+    let request = build_request(&node, Method::POST, "/v1/transactions").json(&" ".repeat(64 << 10));
+    assert_error(send_request(request).await, 429, "overloaded");
+    let statuses = client.submit_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 1))]).await.unwrap();
+    assert_eq!(statuses[0].error, None);
 }
 
 #[tokio::test]

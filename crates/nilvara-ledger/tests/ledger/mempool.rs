@@ -78,6 +78,20 @@ fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
 }
 
 #[test]
+fn a_reordered_lane_counts_as_congestion_and_clients_leave_a_reserve_to_gossip() {
+    let mut setup = Setup::with_two_accounts();
+    setup.limits.max_bytes = 140 * estimate_memory(&create_noop(0, 0));
+    let mut ledger = setup.create_ledger().unwrap();
+    let transactions: Vec<_> = (1..100).map(|sequence| create_noop(0, sequence)).collect();
+    ledger.admit_transactions(&transactions, Origin::Peer, START);
+    assert!(!ledger.reader().is_congested());
+    ledger.admit_transactions(&[create_noop(0, 0)], Origin::Peer, START);
+    assert!(ledger.reader().is_congested());
+    assert_eq!(ledger.reader().precheck_transaction(&create_noop(1, 0)), Err(AdmissionError::Full));
+    assert_eq!(ledger.admit_transactions(&[create_noop(1, 0)], Origin::Peer, START), [Ok(Admitted)]);
+}
+
+#[test]
 fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
     let mut setup = Setup::with_two_accounts();
     for (max_bytes, max_payload_bytes, first_sequence, expected) in [
