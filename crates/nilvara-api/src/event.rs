@@ -176,19 +176,29 @@ pub struct EventPage {
     pub has_more: bool,
 }
 
-#[serde_as]
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct EventsQuery {
     /// Up to 512 comma-separated addresses. Default: all accounts.
-    #[serde_as(as = "StringWithSeparator<CommaSeparator, PublicKey>")]
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(serialize_with = "serde_with::As::<AddressList>::serialize")]
+    #[serde(default, deserialize_with = "deserialize_account_filter", skip_serializing_if = "Vec::is_empty")]
     #[param(value_type = Option<String>)]
     pub account: Vec<PublicKey>,
     /// Where to start. The `Last-Event-ID` header overrides it. Default: the next block to become final.
     #[param(value_type = Option<String>)]
     pub cursor: Option<Cursor>,
+}
+
+type AddressList = StringWithSeparator<CommaSeparator, PublicKey>;
+
+/// An empty value, as from an unset variable, must not select the payments of all accounts.
+fn deserialize_account_filter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<PublicKey>, D::Error> {
+    let addresses: Vec<_> = serde_with::As::<AddressList>::deserialize(deserializer)?;
+    if addresses.is_empty() {
+        return Err(serde::de::Error::custom("expected at least one address; omit the parameter for all accounts"));
+    }
+    Ok(addresses)
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

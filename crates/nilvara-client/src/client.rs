@@ -8,11 +8,16 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{join_all, select_ok};
+use futures::{
+    StreamExt,
+    future::{join_all, select_ok},
+    stream::FuturesUnordered,
+};
 use nilvara_api::{
     Account, ApiError, ErrorCode, EventPage, HistoryQuery, NodeStatus, Reason, Status, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{Genesis, NetworkId, ParseError, PublicKey, TransactionId, Transfer};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::{NodeClient, RequestError};
@@ -21,6 +26,11 @@ const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
 /// How long a request to all nodes waits for the slowest one.
 const FAN_OUT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Replaces `FAN_OUT_TIMEOUT` for `SILENCE_DURATION` after a node has exceeded it.
+const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(250);
+const SILENCE_DURATION: Duration = Duration::from_secs(10);
+/// How long a request to any node runs before the next node gets it too.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 type Result<T> = std::result::Result<T, RequestError>;
@@ -37,15 +47,23 @@ pub struct Client {
 struct Shared {
     genesis: Genesis,
     network_id: NetworkId,
-    /// Each node, and whether it has confirmed `network_id`.
-    nodes: Vec<(NodeClient, AtomicBool)>,
+    nodes: Vec<NodeState>,
     current_index: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct NodeState {
+    node: NodeClient,
+    /// Whether the node has confirmed the network id.
+    is_confirmed: AtomicBool,
+    /// When the node last exceeded `FAN_OUT_TIMEOUT`, unless it has answered such a request since.
+    timed_out_at: Mutex<Option<Instant>>,
 }
 
 impl Client {
     /// Creates a client of the network that `genesis` defines. Does not connect.
     pub fn new(urls: impl IntoIterator<Item: AsRef<str>>, genesis: Genesis) -> Result<Self> {
-        Ok(Self::from_nodes(parse_urls(urls)?, genesis))
+        Ok(Self::from_nodes(parse_urls(urls)?, 0, genesis))
     }
 
     /// Takes the genesis from the first node that answers. A node of another network is never used.
@@ -55,16 +73,18 @@ impl Client {
         let requests = (0..).zip(nodes.clone()).map(|(index, node)| {
             Box::pin(async move {
                 tokio::time::sleep(CONNECT_STAGGER * index).await;
-                node.get_network().await
+                node.get_network().await.map(|network| (index as usize, network))
             })
         });
-        let (network, _) = select_ok(requests).await?;
-        Ok(Self::from_nodes(nodes, network.genesis))
+        let ((index, network), _) = select_ok(requests).await?;
+        Ok(Self::from_nodes(nodes, index, network.genesis))
     }
 
-    fn from_nodes(nodes: Vec<NodeClient>, genesis: Genesis) -> Self {
-        let nodes = nodes.into_iter().map(|node| (node, AtomicBool::new(false))).collect();
-        let shared = Shared { network_id: genesis.compute_network_id(), genesis, nodes, current_index: 0.into() };
+    fn from_nodes(nodes: Vec<NodeClient>, current_index: usize, genesis: Genesis) -> Self {
+        let create_state = |node| NodeState { node, is_confirmed: false.into(), timed_out_at: None.into() };
+        let nodes = nodes.into_iter().map(create_state).collect();
+        let shared =
+            Shared { network_id: genesis.compute_network_id(), genesis, nodes, current_index: current_index.into() };
         Self { shared: Arc::new(shared), failover_timeout: DEFAULT_FAILOVER_TIMEOUT }
     }
 
@@ -134,15 +154,24 @@ impl Client {
         Ok(tip_height.saturating_add(height_count.try_into().unwrap_or(u64::MAX)))
     }
 
-    /// Tries each node once, starting with the current one. If all fail, prefers a node's refusal to other errors.
+    /// Tries each node once, starting with the current one, and returns the first answer. A slow request continues while
+    /// the next node is tried. If all fail, prefers a node's refusal to other errors.
     pub async fn call_any_node<T, F: Future<Output = Result<T>>>(&self, call: impl Fn(NodeClient) -> F) -> Result<T> {
-        let (first_index, mut errors) = (self.get_current_index(), Vec::new());
-        for index in (0..self.count_nodes()).map(|offset| (first_index + offset) % self.count_nodes()) {
-            match async { call(self.get_node(index).await?).await }.await {
-                Ok(value) => return Ok(value),
-                Err(error) => errors.push(error),
+        let (call, first_index) = (&call, self.get_current_index());
+        let call_node = |index| async move { (index, async { call(self.get_node(index).await?).await }.await) };
+        let mut indexes = (first_index..self.count_nodes()).chain(0..first_index);
+        let (mut requests, mut errors) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            requests.extend(indexes.next().map(call_node));
+            match timeout(HEDGE_DELAY, requests.next()).await {
+                Ok(Some((index, Ok(value)))) => {
+                    self.replace_current_index(first_index, index);
+                    return Ok(value);
+                }
+                Ok(Some((_, Err(error)))) => errors.push(error),
+                Ok(None) => break,
+                Err(_) => {}
             }
-            self.switch_node(index);
         }
         Err(errors.into_iter().min_by_key(|error| error.get_code().is_none()).expect("there is at least one node"))
     }
@@ -171,7 +200,14 @@ impl Client {
         call: impl Fn(NodeClient) -> F,
     ) -> Result<Vec<T>> {
         let call = &call;
-        let call_node = |index| timeout(FAN_OUT_TIMEOUT, async move { call(self.get_node(index).await?).await });
+        let call_node = |index: usize| async move {
+            let timed_out_at = &self.shared.nodes[index].timed_out_at;
+            let recent_timeout = timed_out_at.lock().filter(|time| time.elapsed() < SILENCE_DURATION);
+            let duration = if recent_timeout.is_some() { SILENT_NODE_TIMEOUT } else { FAN_OUT_TIMEOUT };
+            let result = timeout(duration, async { call(self.get_node(index).await?).await }).await;
+            *timed_out_at.lock() = result.is_err().then(|| recent_timeout.unwrap_or_else(Instant::now));
+            result
+        };
         let results = join_all((0..self.count_nodes()).map(call_node)).await;
         // Otherwise the next request would wait for the full request timeout of a node that has just been silent.
         for index in (0..results.len()).cycle().skip(self.get_current_index()).take(results.len()) {
@@ -186,7 +222,7 @@ impl Client {
     /// Returns the node at `index`, once it has confirmed the network id. A transaction id does not name its network,
     /// so a node of another network could report a false conflict.
     pub(crate) async fn get_node(&self, index: usize) -> Result<NodeClient> {
-        let (node, is_confirmed) = &self.shared.nodes[index];
+        let NodeState { node, is_confirmed, .. } = &self.shared.nodes[index];
         if !is_confirmed.load(Ordering::Relaxed) {
             let (actual, expected) = (node.get_status().await?.network_id, *self.network_id());
             if actual != expected {
@@ -207,9 +243,11 @@ impl Client {
 
     /// Moves on from `failed_index`, unless a concurrent request already has.
     pub(crate) fn switch_node(&self, failed_index: usize) {
-        let next_index = (failed_index + 1) % self.count_nodes();
-        let _ =
-            self.shared.current_index.compare_exchange(failed_index, next_index, Ordering::Relaxed, Ordering::Relaxed);
+        self.replace_current_index(failed_index, (failed_index + 1) % self.count_nodes());
+    }
+
+    fn replace_current_index(&self, expected: usize, index: usize) {
+        let _ = self.shared.current_index.compare_exchange(expected, index, Ordering::Relaxed, Ordering::Relaxed);
     }
 }
 

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 
 use crate::{RequestError, endpoint::create_http_client, error::describe_root_cause};
 
-const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Three times the server's keep-alive interval.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 

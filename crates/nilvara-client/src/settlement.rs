@@ -8,10 +8,12 @@ use nilvara_api::{
 use nilvara_types::{Transaction, TransactionId};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Client, NodeClient, RequestError};
+use crate::{Client, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
 
 /// How long one request waits for outcomes. A lost transaction is noticed after at most this time.
 const POLL_WAIT: Duration = Duration::from_secs(2);
+/// The first timeout of a status request, beyond its wait. It doubles after each failure, so slow nodes still succeed.
+const MIN_POLL_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -145,6 +147,7 @@ struct Settlement<'a> {
     open_indexes: Vec<usize>,
     progress: SettlementProgress,
     previous_node_index: Option<usize>,
+    poll_timeout: Duration,
     last_error: Option<RequestError>,
     /// The first permanent refusal of a transaction that no node holds, and the rounds left before it is reported.
     refusal: Option<(usize, ApiError, usize)>,
@@ -160,6 +163,7 @@ impl<'a> Settlement<'a> {
             goal,
             progress: SettlementProgress::default(),
             previous_node_index: None,
+            poll_timeout: MIN_POLL_TIMEOUT,
             last_error: None,
             refusal: None,
         }
@@ -230,9 +234,12 @@ impl<'a> Settlement<'a> {
     /// Updates every open entry. Only the first request waits.
     async fn poll_statuses(&mut self, node: &NodeClient, mut wait: Option<Duration>) -> Result<(), RequestError> {
         let max_risk = if let Goal::Outcome(max_risk) = self.goal { max_risk } else { None };
+        let node = node.clone().with_request_timeout(self.poll_timeout);
         for indexes in self.open_indexes.chunks(MAX_BATCH_LENGTH) {
             let ids: Vec<_> = indexes.iter().map(|&index| self.entries[index].status.id).collect();
-            let statuses = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await?;
+            let result = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await;
+            let statuses =
+                result.inspect_err(|_| self.poll_timeout = DEFAULT_REQUEST_TIMEOUT.min(self.poll_timeout * 2))?;
             for (&index, status) in indexes.iter().zip(statuses) {
                 self.entries[index].record_status(status);
             }

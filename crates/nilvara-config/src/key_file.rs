@@ -41,8 +41,10 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
         if mode & 0o077 != 0 {
             return Err(format!("key file has mode {mode:o}, so other users can access it; run chmod 600 on it").into());
         }
-        let content: KeyFile = serde_json::from_str(strip_byte_order_mark(&io::read_to_string(file)?))
-            .map_err(|error| format!("not a key file: invalid JSON at line {}", error.line()))?;
+        let content: KeyFile =
+            serde_json::from_str(strip_byte_order_mark(&io::read_to_string(file)?)).map_err(|error| {
+                format!("not a key file: invalid JSON, or a missing or invalid field, at line {}", error.line())
+            })?;
         if content.version != KEY_FILE_VERSION {
             return Err(format!("key file version is {}, expected {KEY_FILE_VERSION}", content.version).into());
         }

@@ -67,6 +67,9 @@ pub struct RequestBody {
 impl RequestBody {
     pub fn parse_json<T: DeserializeOwned>(&self) -> Result<T> {
         let create_error = |cause: &dyn Display| HttpError::from_malformed(format!("invalid JSON body: {cause}"));
+        if self.bytes.trim_ascii_start().starts_with(b"[") {
+            return Err(create_error(&"found an array, expected an object; /openapi.json lists its fields"));
+        }
         let mut deserializer = serde_json::Deserializer::from_slice(&self.bytes);
         let value = serde_path_to_error::deserialize(&mut deserializer).map_err(|error| create_error(&error))?;
         deserializer.end().map_err(|error| create_error(&error))?;

@@ -56,7 +56,10 @@ pub enum AdmissionError {
     /// A final block contains this transaction or a conflicting one. The block store knows which.
     #[error("sequence {sequence} is already final, the lane's next sequence is {next_sequence}")]
     SequenceConsumed { sequence: u64, next_sequence: u64 },
-    #[error("the sender's native balance is {balance}, but this fee and its pending fees total {required}")]
+    #[error(
+        "the sender's native balance is {balance} minor units, but this fee and its pending fees total {required}; \
+         transfer the native currency to the sender first"
+    )]
     CannotPayFee { balance: Amount, required: u128 },
     #[error("{MAX_SLOT_CANDIDATES} other transactions with this sender, lane and sequence are pending")]
     TooManyConflicts,

@@ -2,7 +2,10 @@
 
 use std::{fmt, str::FromStr};
 
-use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use bech32::{
+    Bech32m, Hrp,
+    primitives::decode::{CheckedHrpstring, CheckedHrpstringError},
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
@@ -121,7 +124,12 @@ impl FromStr for PublicKey {
 
     fn from_str(text: &str) -> Result<Self, ParseError> {
         let checked = CheckedHrpstring::new::<Bech32m>(text).map_err(|error| {
-            ParseError::new("address", format!("{error}, expected nv1 followed by 58 bech32m characters"))
+            let cause = match error {
+                CheckedHrpstringError::Checksum(_) => "invalid checksum, so a character is wrong or missing".into(),
+                _ if text.contains(char::is_whitespace) => "it contains whitespace".into(),
+                _ => format!("{} characters that are not bech32m", text.chars().count()),
+            };
+            ParseError::new("address", format!("{cause}, expected nv1 followed by 58 bech32m characters"))
         })?;
         if checked.hrp() != ADDRESS_PREFIX {
             return Err(ParseError::new("address", format!("prefix is {}, expected {ADDRESS_PREFIX}", checked.hrp())));

@@ -78,3 +78,9 @@ impl WaitArguments {
 fn parse_max_risk(text: &str) -> Result<f64, String> {
     text.parse().ok().filter(|risk| (MIN_RISK..=1.0).contains(risk)).ok_or(format!("expected {MIN_RISK:e} to 1"))
 }
+
+pub fn parse_validity(text: &str) -> Result<Duration> {
+    Some(humantime::parse_duration(text)?)
+        .filter(|duration| !duration.is_zero())
+        .context("expected a positive duration")
+}

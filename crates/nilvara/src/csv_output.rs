@@ -1,15 +1,11 @@
 //! The CSV files that commands write.
 
-use std::{
-    fs::{File, Permissions},
-    io::Read,
-    os::unix::fs::PermissionsExt,
-    path::Path,
-};
+use std::{fs::File, io::Read, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use nilvara_backoffice::ReferenceFormat;
-use tempfile::NamedTempFile;
+
+use crate::files::create_temporary_file;
 
 #[derive(clap::Args)]
 pub struct ReferenceArguments {
@@ -57,9 +53,4 @@ impl<'a> CsvFile<'a> {
         };
         replace_file().with_context(|| format!("cannot write {}", self.0.display()))
     }
-}
-
-fn create_temporary_file(path: &Path) -> Result<NamedTempFile> {
-    let directory = std::path::absolute(path)?.with_file_name("");
-    Ok(tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?)
 }

@@ -167,3 +167,16 @@ async fn identical_payments_through_disconnected_nodes_never_share_an_outcome() 
     assert_eq!(states, ["final", "rejected (conflict)"]);
     assert_eq!(get_balance_change(&clients[0], 1, "USD").await, 5);
 }
+
+#[tokio::test]
+async fn a_silent_node_gets_only_the_first_request() {
+    let (node, listener) = (TestNode::start(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let urls = [format!("http://{}", listener.local_addr().unwrap()), node.url()];
+    for client in [Client::connect(&urls).await, Client::new(&urls, node.genesis().clone())].map(Result::unwrap) {
+        for _ in 0..2 {
+            client.get_status().await.unwrap();
+        }
+    }
+    listener.set_nonblocking(true).unwrap();
+    assert_eq!(listener.incoming().map_while(Result::ok).count(), 2);
+}

@@ -121,6 +121,8 @@ async fn invalid_parameters_get_a_json_error_that_names_the_cause() {
         (&format!("transactions/{id}?maxrisk=1e-9"), 400, "unknown field `maxrisk`"),
         (&format!("accounts/{address}x"), 400, "invalid address"),
         (&format!("accounts/{address}/history?limit=0"), 400, "limit is 0"),
+        (&format!("accounts/{address}%20"), 400, "whitespace"),
+        ("events?account=", 400, "at least one address"),
         ("events?cursor=1-x", 400, "height-index"),
         (&format!("events?account={}", vec![address.to_string(); 513].join(",")), 400, "the limit is 512"),
         ("nothing", 404, "no such route"),

@@ -135,6 +135,7 @@ async fn malformed_body_names_the_cause_and_submits_nothing() {
     let (node, _) = start_node();
     let transaction = node.sign_transfer(0, 0, create_transfer(1, 5));
     for (body, expected) in [
+        (json!([Encoded(&transaction)]), "found an array"),
         (json!({}), "exactly one"),
         (json!({ "transactions": [] }), "no transactions"),
         (json!({ "payment": "00" }), "unknown field `payment`"),
@@ -152,6 +153,8 @@ async fn malformed_body_names_the_cause_and_submits_nothing() {
         assert_error(post_bytes("application/octet-stream", &bytes[..length]).await, 400, "transaction 1 is malformed");
     }
     assert_error(post_bytes("application/json", &[b'['; 100_000]).await, 400, "invalid JSON");
+    let nested = format!(r#"{{"transactions":{}"#, "[".repeat(100_000));
+    assert_error(post_bytes("application/json", nested.as_bytes()).await, 400, "invalid JSON");
     assert_error(post_bytes("text/plain", &bytes).await, 415, "Content-Type");
     assert!(node.finalize_mempool().payload.is_empty());
 }

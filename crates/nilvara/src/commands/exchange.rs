@@ -10,7 +10,7 @@ use nilvara_types::PublicKey;
 use serde_json::json;
 
 use crate::{
-    client_arguments::{NodeArguments, WaitArguments},
+    client_arguments::{NodeArguments, WaitArguments, parse_validity},
     files::{create_versioned_file, read_versioned_file},
     outcome::{mark_unresolved, report_outcome},
     output::{Output, format_amount, format_fields, list_status_fields},
@@ -68,7 +68,7 @@ struct OfferArguments {
     #[arg(long, default_value = "")]
     reference: String,
     /// How long the taker can accept the offer.
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "10m")]
+    #[arg(long, value_parser = parse_validity, default_value = "10m")]
     expires_in: Duration,
     /// The offer file to create.
     #[arg(long = "output", value_name = "FILE")]

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use nilvara_api::Encoded;
 use nilvara_client::{Client, VersionedFile, Wallet};
 use nilvara_config::{parse_written_amount, read_key_file};
@@ -13,10 +13,11 @@ use nilvara_types::{Operation, PublicKey, Transaction, Transfer, verify_transact
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    client_arguments::{NodeArguments, WaitArguments},
+    client_arguments::{NodeArguments, WaitArguments, parse_validity},
     files::{create_versioned_file, lock_key_file, read_versioned_file},
     outcome::{UnresolvedOutcome, mark_unresolved, report_outcome},
     output::Output,
+    shutdown::listen_for_shutdown,
 };
 
 #[derive(clap::Args)]
@@ -45,7 +46,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 0)]
     lane: u16,
     /// How long the transaction can settle. After that a block can only reject it.
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "1h")]
+    #[arg(long, value_parser = parse_validity, default_value = "1h")]
     expires_in: Duration,
     /// Exits with 0 once a node has accepted the transaction, before it is final.
     #[arg(long, conflicts_with = "max_risk")]
@@ -83,15 +84,22 @@ async fn send_transfer(arguments: &Arguments) -> Result<()> {
     let key_lock = lock_key_file(&arguments.key_file)?;
     let wallet = Wallet::open(client.clone(), key, arguments.lane).await?.with_validity(arguments.expires_in);
     let transactions = [prepare_transaction(arguments, &client, &wallet).await?];
+    let shutdown = listen_for_shutdown()?;
     eprintln!("Sending transaction {}", transactions[0].id());
 
     let (options, mut key_lock) = (arguments.wait.to_options(), Some(key_lock));
-    let result = if arguments.no_wait {
-        client.submit_transactions(&transactions, options.timeout).await
-    } else {
-        wallet.settle_transactions(&transactions, options, |_| drop(key_lock.take())).await
+    let settlement = async {
+        if arguments.no_wait {
+            client.submit_transactions(&transactions, options.timeout).await
+        } else {
+            wallet.settle_transactions(&transactions, options, |_| drop(key_lock.take())).await
+        }
     };
-    report_outcome(arguments.output, result).inspect_err(|error| {
+    let result = tokio::select! {
+        result = settlement => report_outcome(arguments.output, result),
+        () = shutdown => Err(UnresolvedOutcome(anyhow!("a signal has interrupted the command")).into()),
+    };
+    result.inspect_err(|error| {
         if error.is::<UnresolvedOutcome>() {
             print_resume_advice(arguments, &transactions[0]);
         }
@@ -128,7 +136,13 @@ async fn prepare_transaction(arguments: &Arguments, client: &Client, wallet: &Wa
         let is_same_payment = (body.sender, body.lane) == (wallet.address(), arguments.lane)
             && body.operations == [Operation::Transfer(transfer)]
             && verify_transactions(client.network_id(), std::slice::from_ref(&transaction));
-        ensure!(is_same_payment, "{} holds a different payment; each payment needs its own file", path.display());
+        ensure!(
+            is_same_payment,
+            "this run sent nothing: {} holds a different payment, transaction {}; to resume that one, repeat its \
+             arguments, and give any other payment its own file",
+            path.display(),
+            transaction.id()
+        );
         return Ok(transaction);
     }
     let transaction = wallet.sign_transfers(&[transfer], 1).await?.remove(0);

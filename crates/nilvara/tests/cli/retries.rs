@@ -1,10 +1,14 @@
 //! Repeated and concurrent commands, against servers that do not gossip and whose blocks each test controls.
 
+use std::process::Stdio;
+
 use nilvara_config::write_key_file;
 use nilvara_http::test_node::{TestNode, derive_account_key, derive_address};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
-use crate::{CommandOutput, run_command};
+use crate::{CommandOutput, process::build_command, run_command};
 
 fn create_key_directory() -> TempDir {
     let directory = tempfile::tempdir().unwrap();
@@ -62,4 +66,23 @@ async fn repeated_acceptance_that_reaches_no_node_has_an_unknown_outcome() {
     for node in [node, TestNode::start_with("other", Default::default())] {
         assert_eq!(run_on_node(&directory, &node, "exchange accept 1.json --key 1.key").await.exit_code, 3);
     }
+}
+
+#[tokio::test]
+async fn interrupted_transfer_resumes_and_its_receipt_can_be_fetched_twice() {
+    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+    let mut command = build_command(directory.path(), &format!("{arguments} --node {}", node.url()));
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let mut read_last_word = async || lines.next_line().await.unwrap().unwrap().rsplit(' ').next().unwrap().to_owned();
+    let id = read_last_word().await;
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+    let arguments = format!("{arguments} --transaction-file {}", read_last_word().await);
+    assert_eq!(child.wait().await.unwrap().code(), Some(3));
+    assert_eq!(run_with_blocks(&directory, &node, &arguments).await.parse_json(0)["id"], id);
+    for _ in 0..2 {
+        run_on_node(&directory, &node, &format!("receipt get {id} --output receipt.json")).await.parse_json(0);
+    }
+    run_on_node(&directory, &node, &format!("receipt get {id} --output 0.key")).await.assert_failure("file exists");
+    run_on_node(&directory, &node, &format!("{arguments} --expires-in 0s")).await.assert_failure("positive duration");
 }

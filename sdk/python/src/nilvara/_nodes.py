@@ -7,6 +7,7 @@ from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from typing import TypeVar
 from urllib.parse import unquote_to_bytes, urlencode
 
@@ -23,6 +24,8 @@ CONNECT_TIMEOUT = 3.0
 REQUEST_TIMEOUT = 15.0
 # How long a request to all nodes waits for the slowest one.
 FAN_OUT_TIMEOUT = 2.0
+# A node that has exceeded FAN_OUT_TIMEOUT gets SILENT_NODE_TIMEOUT instead, for SILENCE_DURATION.
+SILENT_NODE_TIMEOUT, SILENCE_DURATION = 0.25, 10.0
 SYNC_POLL_INTERVAL = 0.2
 MAX_IDLE_CONNECTION_COUNT = 32
 URL_PATTERN = re.compile(r"(https?://)(?:([^/?#]*)@)?((?:[\w.-]+|\[[0-9A-Fa-f:.]+\])(?::\d+)?(?:/[^@?#]*)?)")
@@ -127,7 +130,10 @@ class NodePool:
         self.nodes = [Node(url) for url in urls]
         self.current_node = self.nodes[0]
         self.failover_timeout = failover_timeout
-        self.genesis = genesis or Genesis(self._call_any_node(lambda node: node.fetch_json("network"))["genesis"])
+        self._silence_deadlines: dict[Node, float] = {}
+        self.genesis = genesis or Genesis(
+            self._call_any_node(lambda node, timeout: node.fetch_json("network", timeout=timeout))["genesis"]
+        )
 
     def switch_node(self, failed_node: Node) -> None:
         """Moves on from `failed_node`, unless another thread already has."""
@@ -135,7 +141,7 @@ class NodePool:
             self.current_node = self.nodes[(self.nodes.index(failed_node) + 1) % len(self.nodes)]
 
     def fetch_from_any(self, path: str) -> Json:
-        return self._call_any_node(lambda node: node.confirm_network(self.genesis).fetch_json(path))
+        return self._call_any_node(partial(self._fetch_json, path))
 
     def fetch_from_all(self, path: str) -> list[Json]:
         """Returns the answers of all nodes that respond promptly and are not syncing, and at least one.
@@ -158,7 +164,7 @@ class NodePool:
     def _fetch_from_all_once(self, path: str) -> list[Json]:
         def fetch_answer(node: Node) -> Json | None:
             with suppress(RequestError):
-                return node.confirm_network(self.genesis, FAN_OUT_TIMEOUT).fetch_json(path, timeout=FAN_OUT_TIMEOUT)
+                return self._call_with_short_timeout(node, partial(self._fetch_json, path))
             return None
 
         with ThreadPoolExecutor(len(self.nodes)) as executor:
@@ -174,13 +180,34 @@ class NodePool:
         first_index = self.nodes.index(self.current_node)
         return self.nodes[first_index:] + self.nodes[:first_index]
 
-    def _call_any_node(self, call: Callable[[Node], T]) -> T:
-        """Tries each node once. If all fail, prefers a node's refusal to other errors."""
-        errors = []
-        for node in self._list_nodes_from_current():
+    def _fetch_json(self, path: str, node: Node, timeout: float) -> Json:
+        return node.confirm_network(self.genesis, timeout).fetch_json(path, timeout=timeout)
+
+    def _call_with_short_timeout(self, node: Node, call: Callable[[Node, float], T]) -> T:
+        start_time = time.monotonic()
+        is_silent = start_time < self._silence_deadlines.get(node, start_time)
+        try:
+            answer = call(node, SILENT_NODE_TIMEOUT if is_silent else FAN_OUT_TIMEOUT)
+        except RequestError:
+            if time.monotonic() - start_time >= FAN_OUT_TIMEOUT:
+                self._silence_deadlines[node] = time.monotonic() + SILENCE_DURATION
+            raise
+        self._silence_deadlines.pop(node, None)
+        return answer
+
+    def _call_any_node(self, call: Callable[[Node, float], T]) -> T:
+        """Tries each node with a short timeout, and then those without a response with the full timeout.
+
+        If all fail, prefers a node's refusal to other errors.
+        """
+        errors: dict[Node, RequestError] = {}
+        for node in self._list_nodes_from_current() * 2:
             try:
-                return call(node)
+                if node not in errors:
+                    return self._call_with_short_timeout(node, call)
+                if errors[node].code is None:
+                    return call(node, REQUEST_TIMEOUT)
             except RequestError as error:
-                errors.append(error)
-                self.switch_node(node)
-        raise min(errors, key=lambda error: error.code is None)
+                errors[node] = error
+            self.switch_node(node)
+        raise min(errors.values(), key=lambda error: error.code is None)

@@ -18,6 +18,8 @@ MAX_BATCH_LENGTH = 4096
 MAX_BODY_BYTES = 4 << 20
 # How long one request waits for outcomes. A lost transaction is noticed after at most this time.
 POLL_WAIT = 2.0
+# The first timeout of a status request, beyond its wait. It doubles after each failure, so slow nodes still succeed.
+MIN_POLL_TIMEOUT = 2.0
 MIN_BACKOFF, MAX_BACKOFF = 0.025, 1.0
 # A request that starts just before the deadline still gets this long.
 MIN_REQUEST_TIMEOUT = 1.0
@@ -51,6 +53,7 @@ class Settlement:
         # The transactions that a node has accepted, or whose submission got no answer.
         self._delivered_ids: set[str] = set()
         self._refusing_nodes: set[Node] = set()
+        self._poll_timeout = MIN_POLL_TIMEOUT
 
     def wait_for_outcomes(self, on_stall: Callable[[], None] | None = None) -> list[TransactionStatus]:
         """Calls `on_stall` after each round that brings no outcome."""
@@ -96,7 +99,7 @@ class Settlement:
         for start in range(0, len(ids), batch_length):
             batch_ids, body = ids[start : start + batch_length], b"".join(encodings[start : start + batch_length])
             try:
-                views = self._update_statuses(node, batch_ids, "transactions", {}, body)
+                views = self._update_statuses(node, batch_ids, "transactions", {}, body, REQUEST_TIMEOUT)
             except RequestError:
                 self._delivered_ids.update(batch_ids)
                 raise
@@ -112,10 +115,17 @@ class Settlement:
         for start in range(0, len(self._open_ids), MAX_BATCH_LENGTH):
             ids = self._open_ids[start : start + MAX_BATCH_LENGTH]
             query = {"wait": f"{0 if start else wait * 1000:.0f}ms", "max_risk": self._max_risk}
-            self._update_statuses(node, ids, "transactions/lookup", query, {"ids": ids})
+            try:
+                self._update_statuses(node, ids, "transactions/lookup", query, {"ids": ids}, wait + self._poll_timeout)
+            except RequestError:
+                self._poll_timeout = min(2 * self._poll_timeout, REQUEST_TIMEOUT)
+                raise
 
-    def _update_statuses(self, node: Node, ids: list[str], path: str, query: Json, body: bytes | Json) -> list[Json]:
-        views: list[Json] = node.fetch_json(path, query, body, self._get_request_timeout()).get("results", [])
+    def _update_statuses(
+        self, node: Node, ids: list[str], path: str, query: Json, body: bytes | Json, timeout: float
+    ) -> list[Json]:
+        timeout = min(timeout, self._get_request_timeout())
+        views: list[Json] = node.fetch_json(path, query, body, timeout).get("results", [])
         if [view["id"] for view in views] != ids:
             raise RequestError(f"the results from {node.url} do not match the requested transactions")
         for status in map(TransactionStatus.from_json, views):
