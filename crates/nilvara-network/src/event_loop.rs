@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Action, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, RequestError, RequestId, Statistics,
+    Action, ActionHook, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, RequestError, RequestId, Statistics,
     address_file::AddressFile, transport::Transport, utilization::Utilization,
 };
 
@@ -30,6 +30,7 @@ pub type Responder = oneshot::Sender<Result<Vec<u8>, RequestError>>;
 pub enum Instruction {
     Command(Command),
     Request { peer: PeerId, body: Vec<u8>, timeout: Duration, responder: Responder },
+    SetActionHook(ActionHook),
     Stop,
 }
 
@@ -49,6 +50,7 @@ pub struct EventLoop<F> {
     /// Dead once the last handle is dropped.
     pub status: Weak<Mutex<Status>>,
     pub handle_event: F,
+    pub action_hook: Option<ActionHook>,
     pub responders: HashMap<RequestId, Responder>,
 }
 
@@ -68,6 +70,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
                     Instruction::Request { peer, body, timeout, responder } => {
                         self.responders.insert(self.protocol.send_request(peer, body, timeout), responder);
                     }
+                    Instruction::SetActionHook(hook) => self.action_hook = Some(hook),
                     Instruction::Stop => return,
                 }
             }
@@ -103,7 +106,11 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
     }
 
     fn execute_actions(&mut self, now: Duration, status: &Mutex<Status>) {
-        for action in self.protocol.take_actions() {
+        let mut actions = self.protocol.take_actions();
+        if let Some(edit_actions) = &mut self.action_hook {
+            edit_actions(&mut actions);
+        }
+        for action in actions {
             match action {
                 Action::Send(peer, frame) => self.transport.queue_frame(peer, &frame),
                 Action::Dial(address, scope) => self.transport.dial_address(now, &mut self.protocol, address, scope),

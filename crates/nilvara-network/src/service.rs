@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Command, Event, PeerInfo, Preamble, Protocol, RequestError, RequestId, Statistics,
+    Action, Command, Event, PeerInfo, Preamble, Protocol, RequestError, RequestId, Statistics,
     address_file::AddressFile,
     context::MAX_PEERS,
     event_loop::{EventLoop, Instruction, Status},
@@ -19,6 +19,9 @@ use crate::{
 
 const MAX_QUEUED_INSTRUCTIONS: usize = 8192;
 const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Edits the actions of each iteration of the network thread before they are executed. It must not block.
+pub type ActionHook = Box<dyn FnMut(&mut Vec<Action>) + Send>;
 
 #[derive(Clone, Debug)]
 pub struct NetworkSetup {
@@ -49,7 +52,16 @@ pub fn start(setup: NetworkSetup, handle_event: impl FnMut(Event) -> bool + Send
     let (sender, instructions) = crossbeam_channel::bounded(MAX_QUEUED_INSTRUCTIONS);
     let (listen_address, shared_status) = (transport.get_listen_address()?, Arc::default());
     let (status, responders) = (Arc::downgrade(&shared_status), Default::default());
-    let event_loop = EventLoop { protocol, transport, address_file, instructions, status, handle_event, responders };
+    let event_loop = EventLoop {
+        protocol,
+        transport,
+        address_file,
+        instructions,
+        status,
+        handle_event,
+        action_hook: None,
+        responders,
+    };
     let thread = thread::Builder::new().name("network".into()).spawn(move || event_loop.run())?.thread().clone();
     Ok(Network { listen_address, sender, status: shared_status, thread })
 }
@@ -150,6 +162,10 @@ impl Network {
     /// Counts a violation against `peer`. A few in a short time disconnect it.
     pub fn penalize_peer(&self, peer: PeerId, reason: impl Into<String>) {
         self.submit_command(Command::Penalize { peer, reason: reason.into() });
+    }
+
+    pub fn set_action_hook(&self, hook: ActionHook) {
+        self.submit_instruction(Instruction::SetActionHook(hook));
     }
 
     pub fn list_peers(&self) -> Vec<PeerInfo> {

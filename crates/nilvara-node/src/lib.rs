@@ -17,6 +17,7 @@ mod task_timer;
 mod verifier;
 
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
+pub use nilvara_network::ActionHook;
 pub use runtime::run_node;
 pub use successor::{RetirementReport, StoppedNode, Successor};
 

@@ -11,7 +11,7 @@ use crossbeam_channel::{bounded, unbounded};
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{ConsensusStatus, EngineOptions, EngineSetup, Input, finality::SigningRecord};
 use nilvara_http::FinalityState;
-use nilvara_network::{Event, Network, NetworkSetup};
+use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
 use nilvara_storage::{Store, StoreOptions};
 use nilvara_types::{PendingReason, SecretKey};
 use parking_lot::RwLock;
@@ -76,7 +76,11 @@ fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event
 
 /// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that
 /// hold no durable state.
-pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Result<()> {
+pub fn run_node(
+    config: NodeConfig,
+    create_engine: EngineFactory,
+    action_hook: Option<ActionHook>,
+) -> anyhow::Result<()> {
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let mut key = read_key_file(&config.key_file)?;
@@ -137,6 +141,9 @@ pub fn run_node(config: NodeConfig, create_engine: EngineFactory) -> anyhow::Res
     let network =
         nilvara_network::start(network_setup, move |event| route_event(&event_context, &mut request_queue, event))
             .with_context(|| format!("cannot listen for peers on {}", config.network.listen_address))?;
+    if let Some(hook) = action_hook {
+        network.set_action_hook(hook);
+    }
 
     let options = EngineOptions {
         restart_timeout: config.consensus.restart_timeout,

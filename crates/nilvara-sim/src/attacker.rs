@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_consensus::{Engine, EngineSetup, Now};
-use nilvara_types::{ConsensusMessage, PeerId, Phase};
+use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase};
 
 /// One honest message on its way to one honest node.
 #[derive(Clone, Copy, Debug)]
@@ -42,6 +42,11 @@ pub trait Attacker: Engine {
     /// is called before the attacker receives the message.
     fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {
         delivery.ordinary_delay
+    }
+
+    /// Returns how long after its request one chunk of the payload of `block` is served. `Duration::MAX` means never.
+    fn get_chunk_delay(&self, _block: &Hash) -> Duration {
+        Duration::ZERO
     }
 
     /// Called at each change of `conditions`.

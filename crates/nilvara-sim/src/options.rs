@@ -44,7 +44,11 @@ pub struct AttackerOptions {
 impl AttackerOptions {
     pub fn new(attack: AttackKind, share: f64) -> Self {
         let factory: AttackerFactory = Arc::new(move |setup, now, _| {
-            let engine = AttackEngine::new(setup, now, AttackOptions { attack, account: None });
+            let engine = AttackEngine::new(
+                setup,
+                now,
+                AttackOptions { attack, account: None, chunk_delays: Default::default() },
+            );
             Box::new(engine.expect("the genesis and the disk are valid"))
         });
         Self { share, factory }

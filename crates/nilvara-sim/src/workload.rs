@@ -40,7 +40,11 @@ pub(crate) struct Payload {
 
 impl Payload {
     pub fn compute_check_time(&self) -> Duration {
-        EXECUTION_TIME * self.transaction_count + SIGNATURE_TIME * self.cold_count
+        self.compute_execution_time() + SIGNATURE_TIME * self.cold_count
+    }
+
+    pub fn compute_execution_time(&self) -> Duration {
+        EXECUTION_TIME * self.transaction_count
     }
 }
 

@@ -3,6 +3,7 @@
 mod balance;
 mod bounce;
 mod censor;
+mod chunk_delays;
 mod cold_block;
 mod equivocate;
 mod participant;
@@ -15,8 +16,9 @@ mod withhold;
 
 use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
 
+pub use chunk_delays::ChunkDelays;
 use nilvara_consensus::{ConsensusStatus, Effect, Engine, EngineSetup, Input, Now, SetupError};
-use nilvara_types::{ConsensusMessage, ParseError, PeerId};
+use nilvara_types::{ConsensusMessage, Hash, ParseError, PeerId};
 use participant::Participant;
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
 
@@ -81,6 +83,8 @@ pub struct AttackOptions {
     pub attack: AttackKind,
     /// Signs the attacker's transfers. `None` yields placeholders, for a driver that only counts transactions.
     pub account: Option<Arc<AttackerAccount>>,
+    /// Written by the engine, and read by the driver that serves payloads.
+    pub chunk_delays: ChunkDelays,
 }
 
 trait Strategy: Send {
@@ -126,7 +130,9 @@ impl AttackEngine {
             AttackKind::Censor => Box::<censor::Censor>::default(),
             AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
         };
-        Ok(Self { participant: Participant::new(setup, now)?, strategy })
+        let mut participant = Participant::new(setup, now)?;
+        participant.chunk_delays = options.chunk_delays;
+        Ok(Self { participant, strategy })
     }
 }
 
@@ -155,6 +161,10 @@ impl Engine for AttackEngine {
 impl Attacker for AttackEngine {
     fn get_counters(&self) -> BTreeMap<&'static str, u64> {
         self.participant.counters.clone()
+    }
+
+    fn get_chunk_delay(&self, block: &Hash) -> Duration {
+        self.participant.chunk_delays.get_delay(block)
     }
 
     fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {

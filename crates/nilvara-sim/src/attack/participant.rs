@@ -11,7 +11,10 @@ use nilvara_types::{
     Signature, Statement, TieBreak, Vote,
 };
 
-use super::triggers::{Trigger, TriggerMonitor};
+use super::{
+    ChunkDelays,
+    triggers::{Trigger, TriggerMonitor},
+};
 
 /// The recipients of a message.
 #[derive(Clone, Copy)]
@@ -27,19 +30,30 @@ pub fn get_side(peer: PeerId) -> usize {
     (peer.0 % 2) as usize
 }
 
+/// The part of a payload that peers cannot fetch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Withholding {
+    Nothing,
+    /// The first chunk is never served.
+    Chunk,
+    /// The first chunk is served `Δ` after its request.
+    LateChunk,
+    /// The driver never gets the payload, so it serves no manifest either.
+    Payload,
+}
+
 /// How a block deviates from an honest one.
 pub struct BlockPlan {
     pub content: PayloadContent,
     /// Includes only as many honest votes as the quorum needs.
     pub omits_votes: bool,
     pub omits_certificates: bool,
-    /// Never gives the payload to the driver, so that no peer can fetch it.
-    pub withholds_payload: bool,
+    pub withholding: Withholding,
 }
 
 impl BlockPlan {
     pub fn new(content: PayloadContent) -> Self {
-        Self { content, omits_votes: false, omits_certificates: false, withholds_payload: false }
+        Self { content, omits_votes: false, omits_certificates: false, withholding: Withholding::Nothing }
     }
 
     pub fn without_transactions() -> Self {
@@ -52,7 +66,7 @@ pub type DraftId = u64;
 
 struct Draft {
     parent: Hash,
-    withholds_payload: bool,
+    withholding: Withholding,
     /// Present until the payload is built.
     body: Option<BlockBody>,
     block: Option<Arc<Block>>,
@@ -67,6 +81,7 @@ pub struct Participant {
     /// The parent of the latest vote that each connected peer has delivered.
     pub peer_tips: BTreeMap<PeerId, Hash>,
     pub triggers: TriggerMonitor,
+    pub chunk_delays: ChunkDelays,
     pub key: PublicKey,
     keyring: Arc<dyn Keyring>,
     /// By the height and hash of their parent.
@@ -88,6 +103,7 @@ impl Participant {
             counters: BTreeMap::new(),
             peer_tips: BTreeMap::new(),
             triggers: TriggerMonitor::default(),
+            chunk_delays: ChunkDelays::default(),
             key: keyring.public_key(),
             keyring,
             hidden_votes: BTreeMap::new(),
@@ -250,7 +266,7 @@ impl Participant {
         let (request_id, rewarded_miners) = (self.next_draft_id, body.list_rewarded_miners());
         let request = PayloadRequest { request_id, parent, height: height + 1, rewarded_miners, content };
         self.effects.push(Effect::BuildPayload(request));
-        let draft = Draft { parent, withholds_payload: plan.withholds_payload, body: Some(body), block: None };
+        let draft = Draft { parent, withholding: plan.withholding, body: Some(body), block: None };
         self.drafts.insert(request_id, draft);
         self.next_draft_id += 1;
         Some(request_id)
@@ -265,11 +281,17 @@ impl Participant {
     }
 
     fn complete_draft(&mut self, request_id: DraftId, commitment: PayloadCommitment) {
+        let delay_bound = self.delay_bound();
         let Some(draft) = self.drafts.get_mut(&request_id) else { return };
         let assemble = |body| self.consensus.chain().assemble_block(&draft.parent, body, commitment).ok();
         let Some(block) = draft.body.take().and_then(assemble) else { return };
         draft.block = Some(block.clone());
-        if !draft.withholds_payload {
+        match draft.withholding {
+            Withholding::Chunk => self.chunk_delays.set_delay(block.hash(), Duration::MAX),
+            Withholding::LateChunk => self.chunk_delays.set_delay(block.hash(), delay_bound),
+            Withholding::Nothing | Withholding::Payload => {}
+        }
+        if draft.withholding != Withholding::Payload {
             self.effects.push(Effect::BlockProposed { request_id, block: block.clone() });
         }
         let message = ConsensusMessage::Block(block);
@@ -290,7 +312,7 @@ impl Participant {
     pub fn release_block(&mut self, id: DraftId, audience: Audience) -> Option<Arc<Block>> {
         let block = self.find_block(id)?;
         self.publish_message(ConsensusMessage::Block(block.clone()), audience);
-        if !self.drafts[&id].withholds_payload {
+        if matches!(self.drafts[&id].withholding, Withholding::Nothing | Withholding::LateChunk) {
             let verdict = PayloadVerdict::Valid { omission: Omission::None };
             self.consensus.handle_input(self.now, Input::PayloadChecked { block: block.hash(), verdict });
         }

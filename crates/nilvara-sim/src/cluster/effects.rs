@@ -94,10 +94,16 @@ impl Cluster {
             true => self.payload_delay.mul_f64(self.random.random_range(0.5..1.0)),
             false => Duration::ZERO,
         } + self.nodes[index].payload_delay;
+        let attacker = self.nodes[payload.builder].get_attacker();
+        let chunk_delay = attacker.map_or(Duration::ZERO, |attacker| attacker.get_chunk_delay(&hash));
         let process = self.get_process(index);
         let checked_at = if payload.cold_count > 0 {
             process.verifier_idle_at = process.verifier_idle_at.max(now + download_time) + payload.compute_check_time();
-            process.verifier_idle_at
+            // The served chunks occupy the verifier even if the last one never arrives.
+            if chunk_delay == Duration::MAX {
+                return;
+            }
+            process.verifier_idle_at.max(now + download_time + chunk_delay + payload.compute_execution_time())
         } else if payload.transaction_count == 0 || has_instant_link {
             now + payload.compute_check_time()
         } else {

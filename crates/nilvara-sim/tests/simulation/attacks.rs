@@ -129,8 +129,9 @@ fn censor_that_sets_delays_leads_many_blocks_but_excludes_nothing() {
 #[test]
 fn cold_and_withheld_payloads_only_delay_finality() {
     let options = create_options(ColdBlock, 0.25, DelayMode::Ordinary, 120);
-    let report = assert_attack_fails(&options, &["cold_blocks", "withheld_payloads"]);
-    assert!((1..=report.attacker_counters["cold_blocks"]).contains(&report.attacker_block_share.part));
+    let report = assert_attack_fails(&options, &["cold_blocks", "withheld_chunks", "late_chunks", "withheld_payloads"]);
+    let served_count = report.attacker_counters["cold_blocks"] + report.attacker_counters["late_chunks"];
+    assert!((1..=served_count).contains(&report.attacker_block_share.part));
 }
 
 #[test]

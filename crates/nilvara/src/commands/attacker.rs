@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use nilvara_config::{NodeConfig, read_genesis};
-use nilvara_sim::attack::{AttackEngine, AttackKind, AttackOptions, AttackerAccount};
+use nilvara_sim::attack::{AttackEngine, AttackKind, AttackOptions, AttackerAccount, ChunkDelays};
 use nilvara_testbed::AccountSet;
 
 use super::node;
@@ -38,6 +38,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let account = open_account(&genesis_file).with_context(|| {
         format!("an attacker runs only in a devnet, and {} is not usable as one", genesis_file.display())
     })?;
-    let options = AttackOptions { attack: arguments.attack, account: Some(Arc::new(account)) };
-    node::run(arguments.node, Box::new(move |setup, now| Ok(Box::new(AttackEngine::new(setup, now, options.clone())?))))
+    let chunk_delays = ChunkDelays::default();
+    let action_hook = Some(chunk_delays.create_action_hook());
+    let options = AttackOptions { attack: arguments.attack, account: Some(Arc::new(account)), chunk_delays };
+    node::run(
+        arguments.node,
+        Box::new(move |setup, now| Ok(Box::new(AttackEngine::new(setup, now, options.clone())?))),
+        action_hook,
+    )
 }

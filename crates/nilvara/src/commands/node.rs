@@ -3,7 +3,7 @@
 use std::{io::IsTerminal, path::PathBuf};
 
 use nilvara_config::NodeConfig;
-use nilvara_node::EngineFactory;
+use nilvara_node::{ActionHook, EngineFactory};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -15,7 +15,7 @@ pub struct Arguments {
     log_level: tracing::Level,
 }
 
-pub fn run(arguments: Arguments, create_engine: EngineFactory) -> anyhow::Result<()> {
+pub fn run(arguments: Arguments, create_engine: EngineFactory, action_hook: Option<ActionHook>) -> anyhow::Result<()> {
     tracing_subscriber::fmt()
         .with_max_level(arguments.log_level)
         .with_writer(std::io::stderr)
@@ -23,5 +23,5 @@ pub fn run(arguments: Arguments, create_engine: EngineFactory) -> anyhow::Result
         // A log that cannot be written must not stop the node.
         .log_internal_errors(false)
         .init();
-    nilvara_node::run_node(NodeConfig::read(&arguments.config)?, create_engine)
+    nilvara_node::run_node(NodeConfig::read(&arguments.config)?, create_engine, action_hook)
 }
