@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use foldhash::{HashMap, HashSet};
-use nilvara_types::{BLOCK_VERSION, Block, BlockBody, BlockHeader, Certificate, Hash, PayloadCommitment, Vote};
+use nilvara_types::{
+    BLOCK_VERSION, Block, BlockBody, BlockHeader, Certificate, Hash, PayloadCommitment, PublicKey, Vote,
+};
 
 use super::{
     BlockError, Chain,
@@ -57,7 +59,17 @@ impl Chain {
     /// Returns a body without certificates for a child of `parent`, from those of `votes` that it may include. The
     /// quorum starts at this node's smallest vote on `parent`, and the other votes are late votes, oldest first up to
     /// their limit. Returns `None` if there is no such quorum.
-    pub fn assemble_body(&self, parent: &Hash, mut votes: Vec<Vote>) -> Option<BlockBody> {
+    pub fn assemble_body(&self, parent: &Hash, votes: Vec<Vote>) -> Option<BlockBody> {
+        self.assemble_body_for_leader(self.own_key, parent, votes)
+    }
+
+    /// Like [`Self::assemble_body`], with a quorum that starts at a vote of `leader`.
+    pub fn assemble_body_for_leader(
+        &self,
+        leader: PublicKey,
+        parent: &Hash,
+        mut votes: Vec<Vote>,
+    ) -> Option<BlockBody> {
         let state = self.states.get(parent)?;
         let vote_parents = self.list_vote_parents(parent);
         let by_hash: HashMap<_, _> = vote_parents
@@ -71,7 +83,7 @@ impl Chain {
         votes.sort_by_cached_key(|vote| (vote.hash().get_prefix(), vote.hash()));
         votes.dedup_by_key(|vote| vote.hash());
 
-        let leader_index = votes.iter().position(|vote| vote.miner() == self.own_key && vote.parent() == *parent)?;
+        let leader_index = votes.iter().position(|vote| vote.miner() == leader && vote.parent() == *parent)?;
         let on_parent = votes.extract_if(leader_index.., |vote| vote.parent() == *parent);
         let quorum: Vec<Vote> = on_parent.take(self.quorum_size()).collect();
         if quorum.len() < self.quorum_size() {
