@@ -3,6 +3,8 @@
 use std::arch::x86_64::*;
 
 pub const LANE_COUNT: usize = 8;
+/// The number of vectors whose square roots are computed together, so that their dependency chains overlap.
+pub const INTERLEAVED_COUNT: usize = 2;
 const LIMB_MASK: i64 = (1 << 51) - 1;
 
 /// One little-endian 256-bit integer per lane.
@@ -22,6 +24,39 @@ pub fn load_words(bytes: &LaneBytes) -> [__m512i; 4] {
         words[index] = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
     }
     words
+}
+
+type InterleavedVectors = [FieldVector; INTERLEAVED_COUNT];
+
+/// Returns `value^(2^count) * factor` for each of `values`.
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn square_and_multiply(values: &InterleavedVectors, count: usize, factors: &InterleavedVectors) -> InterleavedVectors {
+    let mut values = *values;
+    for _ in 0..count {
+        for index in 0..INTERLEAVED_COUNT {
+            values[index] = values[index].square();
+        }
+    }
+    for index in 0..INTERLEAVED_COUNT {
+        values[index] = values[index].mul(&factors[index]);
+    }
+    values
+}
+
+/// Raises `values` to the power (p - 5) / 8, which is 2^252 - 3. `ones_n` has the exponent 2^n - 1.
+#[target_feature(enable = "avx512f,avx512ifma")]
+pub fn compute_root_powers(values: &InterleavedVectors) -> InterleavedVectors {
+    let ones_2 = square_and_multiply(values, 1, values);
+    let ones_4 = square_and_multiply(&ones_2, 2, &ones_2);
+    let ones_5 = square_and_multiply(&ones_4, 1, values);
+    let ones_10 = square_and_multiply(&ones_5, 5, &ones_5);
+    let ones_20 = square_and_multiply(&ones_10, 10, &ones_10);
+    let ones_40 = square_and_multiply(&ones_20, 20, &ones_20);
+    let ones_50 = square_and_multiply(&ones_40, 10, &ones_10);
+    let ones_100 = square_and_multiply(&ones_50, 50, &ones_50);
+    let ones_200 = square_and_multiply(&ones_100, 100, &ones_100);
+    let ones_250 = square_and_multiply(&ones_200, 50, &ones_50);
+    square_and_multiply(&ones_250, 2, values)
 }
 
 impl FieldVector {
@@ -130,45 +165,26 @@ impl FieldVector {
         Self::from_columns(low)
     }
 
-    /// Returns `self^(2^count)`. Each product of two different limbs is computed once and counts twice.
+    /// Each product of two different limbs is computed once and counts twice.
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn square_repeatedly(&self, count: usize) -> Self {
-        let mut limbs = self.0;
-        for _ in 0..count {
-            let [mut single, mut double, mut quadruple] = [[_mm512_setzero_si512(); 10]; 3];
-            for i in 0..5 {
-                single[2 * i] = _mm512_madd52lo_epu64(single[2 * i], limbs[i], limbs[i]);
-                double[2 * i + 1] = _mm512_madd52hi_epu64(double[2 * i + 1], limbs[i], limbs[i]);
-                for distance in 1..3 {
-                    let j = (i + distance) % 5;
-                    double[i + j] = _mm512_madd52lo_epu64(double[i + j], limbs[i], limbs[j]);
-                    quadruple[i + j + 1] = _mm512_madd52hi_epu64(quadruple[i + j + 1], limbs[i], limbs[j]);
-                }
+    pub fn square(&self) -> Self {
+        let limbs = self.0;
+        let [mut single, mut double, mut quadruple] = [[_mm512_setzero_si512(); 10]; 3];
+        for i in 0..5 {
+            single[2 * i] = _mm512_madd52lo_epu64(single[2 * i], limbs[i], limbs[i]);
+            double[2 * i + 1] = _mm512_madd52hi_epu64(double[2 * i + 1], limbs[i], limbs[i]);
+            for distance in 1..3 {
+                let j = (i + distance) % 5;
+                double[i + j] = _mm512_madd52lo_epu64(double[i + j], limbs[i], limbs[j]);
+                quadruple[i + j + 1] = _mm512_madd52hi_epu64(quadruple[i + j + 1], limbs[i], limbs[j]);
             }
-            for index in 0..10 {
-                let sum = _mm512_add_epi64(single[index], _mm512_slli_epi64::<2>(quadruple[index]));
-                single[index] = _mm512_add_epi64(sum, _mm512_slli_epi64::<1>(double[index]));
-            }
-            limbs = Self::from_columns(single).0;
         }
-        Self(limbs)
-    }
-
-    /// Returns `self^((p - 5) / 8)`, whose exponent is 2^252 - 3. `ones_n` has the exponent 2^n - 1.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn compute_root_power(&self) -> Self {
-        let ones_2 = self.square_repeatedly(1).mul(self);
-        let ones_4 = ones_2.square_repeatedly(2).mul(&ones_2);
-        let ones_5 = ones_4.square_repeatedly(1).mul(self);
-        let ones_10 = ones_5.square_repeatedly(5).mul(&ones_5);
-        let ones_20 = ones_10.square_repeatedly(10).mul(&ones_10);
-        let ones_40 = ones_20.square_repeatedly(20).mul(&ones_20);
-        let ones_50 = ones_40.square_repeatedly(10).mul(&ones_10);
-        let ones_100 = ones_50.square_repeatedly(50).mul(&ones_50);
-        let ones_200 = ones_100.square_repeatedly(100).mul(&ones_100);
-        let ones_250 = ones_200.square_repeatedly(50).mul(&ones_50);
-        ones_250.square_repeatedly(2).mul(self)
+        for index in 0..10 {
+            let sum = _mm512_add_epi64(single[index], _mm512_slli_epi64::<2>(quadruple[index]));
+            single[index] = _mm512_add_epi64(sum, _mm512_slli_epi64::<1>(double[index]));
+        }
+        Self::from_columns(single)
     }
 
     /// Takes the lanes in `mask` from `other`.

@@ -1,71 +1,121 @@
-//! Eight independent points of the curve -x² + y² = 1 + d x² y², and multiscalar multiplication.
+//! Eight independent points of the curve -x² + y² = 1 + d x² y².
 
 use std::arch::x86_64::*;
 
-use crate::{
-    Term,
-    field::{FieldVector, LANE_COUNT, LaneBytes, load_words},
-};
+use crate::field::{FieldVector, INTERLEAVED_COUNT, LANE_COUNT, LaneBytes, compute_root_powers, load_words};
 
 /// -121665 / 121666.
 const CURVE_D: [u64; 4] = [0x75eb4dca135978a3, 0x00700a4d4141d8ab, 0x8cc740797779e898, 0x52036cee2b6ffe73];
 const SQRT_MINUS_ONE: [u64; 4] = [0xc4ee1b274a0ea0b0, 0x2f431806ad2fe478, 0x2b4d00993dfbd7a7, 0x2b8324804fc1df0b];
-/// A scalar has this many signed digits in radix 16, each from -7 to [`MAX_DIGIT`].
-const DIGIT_COUNT: usize = 64;
-const MAX_DIGIT: usize = 8;
+
+/// The 20 limbs of one point, and padding.
+pub type PackedPoint = [__m512i; 3];
+
+/// Points with z = 1, as y - x, y + x, 2 d x y and its negative.
+#[derive(Clone, Copy)]
+pub struct AffineVector([FieldVector; 4]);
+
+impl AffineVector {
+    /// Returns `None` unless every lane is on the curve. As ZIP 215 requires, y may be unreduced, and x = 0 may have
+    /// either sign.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn from_compressed(bytes: &[LaneBytes; INTERLEAVED_COUNT]) -> Option<[Self; INTERLEAVED_COUNT]> {
+        let (one, curve_d) = (FieldVector::from_integer(1), FieldVector::from_constant(CURVE_D));
+        let [mut numerators, mut denominators, mut products] = [[one; INTERLEAVED_COUNT]; 3];
+        for index in 0..INTERLEAVED_COUNT {
+            let y_squared = FieldVector::from_words(load_words(&bytes[index])).square();
+            (numerators[index], denominators[index]) = (y_squared.sub(&one), y_squared.mul(&curve_d).add(&one));
+            products[index] = numerators[index].mul(&denominators[index]);
+        }
+        let (powers, mut points) = (compute_root_powers(&products), [Self([one; 4]); INTERLEAVED_COUNT]);
+        for index in 0..INTERLEAVED_COUNT {
+            let (words, numerator, denominator) = (load_words(&bytes[index]), &numerators[index], &denominators[index]);
+            // If the quotient is a square, this is a square root of it or of its negative.
+            let root = powers[index].mul(numerator);
+            let find_solved_lanes = |x: &FieldVector| x.square().mul(denominator).sub(numerator).find_zero_lanes();
+            let x = root.mul(&FieldVector::from_constant(SQRT_MINUS_ONE)).blend_lanes(find_solved_lanes(&root), &root);
+            let sign_mask = _mm512_test_epi64_mask(words[3], _mm512_set1_epi64(i64::MIN));
+            let (x, y) = (x.blend_lanes(x.find_odd_lanes() ^ sign_mask, &x.neg()), FieldVector::from_words(words));
+            if find_solved_lanes(&x) != __mmask8::MAX {
+                return None;
+            }
+            let scaled_t = x.add(&x).mul(&y).mul(&curve_d);
+            points[index] = Self([y.sub(&x), y.add(&x), scaled_t, scaled_t.neg()]);
+        }
+        Some(points)
+    }
+}
 
 /// Extended coordinates: the point is (x / z, y / z), and x y = z t.
+///
+/// The formulas for addition and doubling are complete: they hold for equal points and for points of small order too.
 #[derive(Clone, Copy)]
-struct PointVector {
+pub struct PointVector {
     x: FieldVector,
     y: FieldVector,
     z: FieldVector,
     t: FieldVector,
 }
 
-/// The second operand of an addition: y - x, y + x, 2 z and 2 d t.
-#[derive(Clone, Copy)]
-struct Addend([FieldVector; 4]);
+/// Transposes a matrix of 64-bit words.
+#[inline]
+#[target_feature(enable = "avx512f,avx512ifma")]
+fn transpose_words(mut rows: [__m512i; LANE_COUNT]) -> [__m512i; LANE_COUNT] {
+    let low_halves = _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11);
+    let high_halves = _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15);
+    for _ in 0..LANE_COUNT.ilog2() {
+        let previous_rows = rows;
+        for index in 0..LANE_COUNT / 2 {
+            let (first, second) = (previous_rows[index], previous_rows[index + LANE_COUNT / 2]);
+            rows[2 * index] = _mm512_permutex2var_epi64(first, low_halves, second);
+            rows[2 * index + 1] = _mm512_permutex2var_epi64(first, high_halves, second);
+        }
+    }
+    rows
+}
 
 impl PointVector {
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn create_identity() -> Self {
+    pub fn create_identity() -> Self {
         let (zero, one) = (FieldVector::from_integer(0), FieldVector::from_integer(1));
         Self { x: zero, y: one, z: one, t: zero }
     }
 
-    /// Returns `None` unless every lane is on the curve. As ZIP 215 requires, y may be unreduced, and x = 0 may have
-    /// either sign.
+    #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn from_compressed(bytes: &LaneBytes) -> Option<Self> {
-        let words = load_words(bytes);
-        let (y, one) = (FieldVector::from_words(words), FieldVector::from_integer(1));
-        let y_squared = y.mul(&y);
-        let numerator = y_squared.sub(&one);
-        let denominator = y_squared.mul(&FieldVector::from_constant(CURVE_D)).add(&one);
-        // If the quotient is a square, this is a square root of it or of its negative.
-        let root = numerator.mul(&denominator).compute_root_power().mul(&numerator);
-        let find_solved_lanes = |x: &FieldVector| x.mul(x).mul(&denominator).sub(&numerator).find_zero_lanes();
-        let x = root.mul(&FieldVector::from_constant(SQRT_MINUS_ONE)).blend_lanes(find_solved_lanes(&root), &root);
-        let sign_mask = _mm512_test_epi64_mask(words[3], _mm512_set1_epi64(i64::MIN));
-        let x = x.blend_lanes(x.find_odd_lanes() ^ sign_mask, &x.neg());
-        (find_solved_lanes(&x) == __mmask8::MAX).then_some(Self { x, y, z: one, t: x.mul(&y) })
+    pub fn from_packed(points: [&PackedPoint; LANE_COUNT]) -> Self {
+        let mut matrices = [[_mm512_setzero_si512(); LANE_COUNT]; 3];
+        for index in 0..3 {
+            for lane in 0..LANE_COUNT {
+                matrices[index][lane] = points[lane][index];
+            }
+            matrices[index] = transpose_words(matrices[index]);
+        }
+        let get_coordinate = |index: usize| FieldVector(matrices.as_flattened().as_chunks().0[index]);
+        Self { x: get_coordinate(0), y: get_coordinate(1), z: get_coordinate(2), t: get_coordinate(3) }
     }
 
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn compute_addend(&self) -> Addend {
-        let Self { x, y, z, t } = self;
-        Addend([y.sub(x), y.add(x), z.add(z), t.add(t).mul(&FieldVector::from_constant(CURVE_D))])
+    pub fn to_packed(self) -> [PackedPoint; LANE_COUNT] {
+        let limbs = [self.x.0, self.y.0, self.z.0, self.t.0, self.t.0];
+        let mut points = [[_mm512_setzero_si512(); 3]; LANE_COUNT];
+        for index in 0..3 {
+            let rows = transpose_words(limbs.as_flattened().as_chunks().0[index]);
+            for lane in 0..LANE_COUNT {
+                points[lane][index] = rows[lane];
+            }
+        }
+        points
     }
 
-    /// The formula is complete: it holds for equal points and for points of small order too.
+    /// Adds the point with the given y - x, y + x and 2 d t. `z_product` is twice the product of both z.
+    #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn add_assign(&mut self, Addend([difference, sum, scaled_z, scaled_t]): &Addend) {
-        let (a, b) = (self.y.sub(&self.x).mul(difference), self.y.add(&self.x).mul(sum));
-        let (c, d) = (self.t.mul(scaled_t), self.z.mul(scaled_z));
-        let (e, f, g, h) = (b.sub(&a), d.sub(&c), d.add(&c), b.add(&a));
+    fn add_coordinates(&mut self, [difference, sum, scaled_t]: &[FieldVector; 3], z_product: &FieldVector) {
+        let (a, b, c) = (self.y.sub(&self.x).mul(difference), self.y.add(&self.x).mul(sum), self.t.mul(scaled_t));
+        let (e, f, g, h) = (b.sub(&a), z_product.sub(&c), z_product.add(&c), b.add(&a));
         self.x = e.mul(&f);
         self.y = g.mul(&h);
         self.z = f.mul(&g);
@@ -73,78 +123,55 @@ impl PointVector {
     }
 
     #[target_feature(enable = "avx512f,avx512ifma")]
-    fn double_repeatedly(&mut self, count: usize) {
-        for _ in 0..count {
-            self.add_assign(&self.compute_addend());
-        }
+    pub fn add_assign(&mut self, Self { x, y, z, t }: &Self) {
+        let scaled_t = t.add(t).mul(&FieldVector::from_constant(CURVE_D));
+        self.add_coordinates(&[y.sub(x), y.add(x), scaled_t], &z.add(z).mul(&self.z));
     }
-}
 
-/// Returns `multiples[|digit|]` in each lane, negated where the digit is negative.
-#[inline]
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn select_multiples(multiples: &[Addend; MAX_DIGIT + 1], digits: __m512i) -> Addend {
-    let Addend(mut coordinates) = multiples[0];
-    for magnitude in 1..MAX_DIGIT + 1 {
-        let mask = _mm512_cmpeq_epi64_mask(_mm512_abs_epi64(digits), _mm512_set1_epi64(magnitude as i64));
-        for index in 0..4 {
-            coordinates[index] = coordinates[index].blend_lanes(mask, &multiples[magnitude].0[index]);
+    /// Adds the point in `lane` of `points` to every lane, but subtracts it from those in `negative_mask`.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn add_affine_lane(&mut self, AffineVector(points): &AffineVector, lane: usize, negative_mask: __mmask8) {
+        let sources = _mm512_mask_set1_epi64(_mm512_set1_epi64(lane as i64), negative_mask, (LANE_COUNT + lane) as i64);
+        let mut coordinates = [self.z; 3];
+        for index in 0..3 {
+            for limb in 0..5 {
+                let (positive, negative) = (points[index].0[limb], points[index ^ 1].0[limb]);
+                coordinates[index].0[limb] = _mm512_permutex2var_epi64(positive, sources, negative);
+            }
         }
+        self.add_coordinates(&coordinates, &self.z.add(&self.z));
     }
-    let ([difference, sum, z, t], mask) = (coordinates, _mm512_cmplt_epi64_mask(digits, _mm512_setzero_si512()));
-    Addend([difference.blend_lanes(mask, &sum), sum.blend_lanes(mask, &difference), z, t.blend_lanes(mask, &t.neg())])
-}
 
-/// Returns whether every point is on the curve, and 8 times the sum of `terms` is the identity.
-#[target_feature(enable = "avx512f,avx512ifma")]
-pub fn has_small_order_sum(terms: &[Term]) -> bool {
-    let identity = PointVector::create_identity();
-    let mut digit_sums = vec![identity; DIGIT_COUNT];
-    let mut multiples = [identity.compute_addend(); MAX_DIGIT + 1];
-    for group in terms.chunks(LANE_COUNT) {
-        // An unused lane has the coefficient 0.
-        let (mut scalars, mut points) = ([[0; 32]; LANE_COUNT], [group[0].1; LANE_COUNT]);
-        for (lane, (scalar, point)) in group.iter().enumerate() {
-            (scalars[lane], points[lane]) = (scalar.to_bytes(), *point);
-        }
-        let Some(mut multiple) = PointVector::from_compressed(&points) else { return false };
-        multiples[1] = multiple.compute_addend();
-        for magnitude in 2..=MAX_DIGIT {
-            multiple.add_assign(&multiples[1]);
-            multiples[magnitude] = multiple.compute_addend();
-        }
-        // A scalar is below 2^253, so its last digit leaves no carry.
-        let (mut words, mut carries) = (load_words(&scalars), _mm512_setzero_si512());
-        for index in 0..DIGIT_COUNT {
-            let word = &mut words[index / 16];
-            let unsigned_digits = _mm512_add_epi64(_mm512_and_si512(*word, _mm512_set1_epi64(15)), carries);
-            *word = _mm512_srli_epi64::<4>(*word);
-            carries = _mm512_srli_epi64::<4>(_mm512_add_epi64(unsigned_digits, _mm512_set1_epi64(7)));
-            let digits = _mm512_sub_epi64(unsigned_digits, _mm512_slli_epi64::<4>(carries));
-            if _mm512_test_epi64_mask(digits, digits) != 0 {
-                digit_sums[index].add_assign(&select_multiples(&multiples, digits));
+    /// Doubling does not read t, so only the last one computes it.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn double_repeatedly(&mut self, count: usize) {
+        for remaining_count in (0..count).rev() {
+            let (x_squared, y_squared, z_squared) = (self.x.square(), self.y.square(), self.z.square());
+            let (g, h) = (x_squared.sub(&y_squared), x_squared.add(&y_squared));
+            let (e, f) = (h.sub(&self.x.add(&self.y).square()), z_squared.add(&z_squared).add(&g));
+            self.x = e.mul(&f);
+            self.y = g.mul(&h);
+            self.z = f.mul(&g);
+            if remaining_count == 0 {
+                self.t = e.mul(&h);
             }
         }
     }
-    let mut sum = identity;
-    for digit_sum in digit_sums.iter().rev() {
-        sum.double_repeatedly(4);
-        sum.add_assign(&digit_sum.compute_addend());
-    }
-    sum_lanes(&mut sum);
-    sum.double_repeatedly(3);
-    sum.x.find_zero_lanes() & sum.y.sub(&sum.z).find_zero_lanes() & !sum.z.find_zero_lanes() == __mmask8::MAX
-}
 
-/// Replaces each lane with the sum of all lanes.
-#[target_feature(enable = "avx512f,avx512ifma")]
-fn sum_lanes(points: &mut PointVector) {
-    for distance in [1, 2, 4] {
-        let permutation = _mm512_xor_si512(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(distance));
-        let mut addend = points.compute_addend();
-        for limb in addend.0.iter_mut().flat_map(|coordinate| &mut coordinate.0) {
-            *limb = _mm512_permutexvar_epi64(permutation, *limb);
+    /// Returns lane `i ^ distance` in lane `i`.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn swap_lanes(mut self, distance: usize) -> Self {
+        let sources = _mm512_xor_si512(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(distance as i64));
+        for limb in [&mut self.x.0, &mut self.y.0, &mut self.z.0, &mut self.t.0].into_iter().flatten() {
+            *limb = _mm512_permutexvar_epi64(sources, *limb);
         }
-        points.add_assign(&addend);
+        self
+    }
+
+    /// The degenerate value with z = 0 is not the identity.
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn find_identity_lanes(&self) -> __mmask8 {
+        self.x.find_zero_lanes() & self.y.sub(&self.z).find_zero_lanes() & !self.z.find_zero_lanes()
     }
 }

@@ -8,7 +8,10 @@ use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::field::{FieldVector, LANE_COUNT};
+use crate::{
+    field::{FieldVector, INTERLEAVED_COUNT, LANE_COUNT},
+    multiscalar::WINDOW_LAYOUTS,
+};
 
 const LIMB_BOUND: u64 = (1 << 51) + (1 << 18);
 
@@ -17,6 +20,13 @@ fn run_if_supported(run_test: impl FnOnce(VectorVerifier, &mut ChaCha8Rng)) {
         Some(verifier) => run_test(verifier, &mut ChaCha8Rng::seed_from_u64(1)),
         None => eprintln!("skipped: the processor lacks AVX-512 IFMA"),
     }
+}
+
+/// Returns the verdict on which all window layouts agree.
+fn has_small_order_sum(verifier: VectorVerifier, terms: &[Term]) -> bool {
+    let verdicts = WINDOW_LAYOUTS.map(|(_, widths)| verifier.has_small_order_sum(terms, widths));
+    assert!(verdicts.iter().all(|&verdict| verdict == verdicts[0]), "{verdicts:?}");
+    verdicts[0]
 }
 
 /// Returns values whose limbs are mostly extreme, as a vector and as integers.
@@ -53,7 +63,7 @@ fn check_field_operations(rng: &mut ChaCha8Rng) {
             (left.add(&right), a + b),
             (left.sub(&right), a + &modulus * 2_u8 - b),
             (left.mul(&right), a * b),
-            (left.square_repeatedly(1), a * a),
+            (left.square(), a * a),
         ] {
             let expected = expected % &modulus;
             assert_eq!(read_lane(actual.0, lane, LIMB_BOUND) % &modulus, expected);
@@ -83,12 +93,28 @@ fn sums_of_every_length_match_the_reference_and_depend_on_every_term() {
             terms.push((scalar, point.compress().0));
             expected += scalar * point;
             let balanced_terms = [&terms[..], &[(Scalar::ONE, (-expected).compress().0)]].concat();
-            assert!(verifier.has_small_order_sum(&balanced_terms));
+            assert!(has_small_order_sum(verifier, &balanced_terms));
             for altered_index in 0..terms.len() {
                 let mut altered_terms = balanced_terms.clone();
                 altered_terms[altered_index].0 += Scalar::ONE;
-                assert!(!verifier.has_small_order_sum(&altered_terms));
+                assert!(!has_small_order_sum(verifier, &altered_terms));
             }
+        }
+    });
+}
+
+#[test]
+fn every_digit_in_every_lane_has_its_weight() {
+    run_if_supported(|verifier, rng| {
+        let point = EdwardsPoint::mul_base_clamped(rng.random()) + EIGHT_TORSION[1];
+        let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power + power)).take(253);
+        let repeated_bytes = (0..=u8::MAX).map(|byte| {
+            Scalar::from_bytes_mod_order(array::from_fn(|index| if index == 31 { byte & 15 } else { byte }))
+        });
+        for scalar in powers.flat_map(|power| [power, power - Scalar::ONE]).chain(repeated_bytes) {
+            let terms = [(scalar, point.compress().0), (Scalar::ONE, (-(scalar * point)).compress().0)];
+            assert!(has_small_order_sum(verifier, &terms), "{scalar:?}");
+            assert_eq!(has_small_order_sum(verifier, &terms[..1]), scalar == Scalar::ZERO, "{scalar:?}");
         }
     });
 }
@@ -106,13 +132,16 @@ fn decompression_matches_the_reference_in_every_lane() {
             }
         }
         for bytes in encodings {
-            let mut terms = vec![(Scalar::ZERO, ED25519_BASEPOINT_COMPRESSED.0); rng.random_range(0..LANE_COUNT)];
+            let mut terms = vec![
+                (Scalar::ZERO, ED25519_BASEPOINT_COMPRESSED.0);
+                rng.random_range(0..INTERLEAVED_COUNT * LANE_COUNT)
+            ];
             let expected = CompressedEdwardsY(bytes).decompress();
             match expected {
                 Some(point) => terms.extend([(Scalar::ONE, bytes), (Scalar::ONE, (-point).compress().0)]),
                 None => terms.push((Scalar::ZERO, bytes)),
             }
-            assert_eq!(verifier.has_small_order_sum(&terms), expected.is_some(), "{bytes:?}");
+            assert_eq!(has_small_order_sum(verifier, &terms), expected.is_some(), "{bytes:?}");
         }
     });
 }
