@@ -6,6 +6,8 @@ pub const LANE_COUNT: usize = 8;
 /// The number of vectors whose square roots are computed together, so that their dependency chains overlap.
 pub const INTERLEAVED_COUNT: usize = 2;
 const LIMB_MASK: i64 = (1 << 51) - 1;
+const LIMB_PAIRS: [(usize, usize); 10] =
+    [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
 
 /// One little-endian 256-bit integer per lane.
 pub type LaneBytes = [[u8; 32]; LANE_COUNT];
@@ -16,7 +18,7 @@ pub struct FieldVector(pub [__m512i; 5]);
 
 /// Returns the four 64-bit words of each lane, least significant first.
 #[inline]
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn load_words(bytes: &LaneBytes) -> [__m512i; 4] {
     let mut words = [_mm512_setzero_si512(); 4];
     for index in 0..4 {
@@ -26,10 +28,18 @@ pub fn load_words(bytes: &LaneBytes) -> [__m512i; 4] {
     words
 }
 
+#[inline]
+#[target_feature(enable = "avx512dq,avx512ifma")]
+fn double_columns(columns: &mut [__m512i; 10]) {
+    for column in columns {
+        *column = _mm512_add_epi64(*column, *column);
+    }
+}
+
 type InterleavedVectors = [FieldVector; INTERLEAVED_COUNT];
 
 /// Returns `value^(2^count) * factor` for each of `values`.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn square_and_multiply(values: &InterleavedVectors, count: usize, factors: &InterleavedVectors) -> InterleavedVectors {
     let mut values = *values;
     for _ in 0..count {
@@ -44,7 +54,7 @@ fn square_and_multiply(values: &InterleavedVectors, count: usize, factors: &Inte
 }
 
 /// Raises `values` to the power (p - 5) / 8, which is 2^252 - 3. `ones_n` has the exponent 2^n - 1.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn compute_root_powers(values: &InterleavedVectors) -> InterleavedVectors {
     let ones_2 = square_and_multiply(values, 1, values);
     let ones_4 = square_and_multiply(&ones_2, 2, &ones_2);
@@ -62,7 +72,7 @@ pub fn compute_root_powers(values: &InterleavedVectors) -> InterleavedVectors {
 impl FieldVector {
     /// Ignores bit 255.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn from_words(words: [__m512i; 4]) -> Self {
         let mut limbs = [
             words[0],
@@ -79,21 +89,21 @@ impl FieldVector {
 
     /// Puts the same value in every lane.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn from_constant(words: [u64; 4]) -> Self {
         let broadcast_word = |index: usize| _mm512_set1_epi64(words[index] as i64);
         Self::from_words([broadcast_word(0), broadcast_word(1), broadcast_word(2), broadcast_word(3)])
     }
 
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn from_integer(value: u64) -> Self {
         Self::from_constant([value, 0, 0, 0])
     }
 
     /// Accepts any 64-bit limbs: each carry is below 2^13, and the highest one wraps around as 2^255 = 19.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     fn from_wide_limbs(wide_limbs: [__m512i; 5]) -> Self {
         let mut limbs = wide_limbs;
         for index in 0..5 {
@@ -109,19 +119,18 @@ impl FieldVector {
 
     /// Reduces the ten columns of a product. Each is below 2^56, so `low + 19 * high` is below 2^61.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     fn from_columns(columns: [__m512i; 10]) -> Self {
         let mut limbs = [_mm512_setzero_si512(); 5];
         for index in 0..5 {
-            let (low, high) = (columns[index], columns[index + 5]);
-            let high_times_18 = _mm512_add_epi64(_mm512_slli_epi64::<4>(high), _mm512_slli_epi64::<1>(high));
-            limbs[index] = _mm512_add_epi64(_mm512_add_epi64(low, high), high_times_18);
+            limbs[index] =
+                _mm512_add_epi64(columns[index], _mm512_mullo_epi64(columns[index + 5], _mm512_set1_epi64(19)));
         }
         Self::from_wide_limbs(limbs)
     }
 
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add(&self, other: &Self) -> Self {
         let mut limbs = self.0;
         for index in 0..5 {
@@ -132,7 +141,7 @@ impl FieldVector {
 
     /// Adds 2p first, whose limbs exceed those of `other`.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn sub(&self, other: &Self) -> Self {
         let mut limbs = self.0;
         for index in 0..5 {
@@ -143,53 +152,55 @@ impl FieldVector {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn neg(&self) -> Self {
         Self::from_integer(0).sub(self)
     }
 
     /// The high half of a limb product has weight 2^52, so it counts twice in the next column.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn mul(&self, other: &Self) -> Self {
-        let [mut low, mut high] = [[_mm512_setzero_si512(); 10]; 2];
+        let mut columns = [_mm512_setzero_si512(); 10];
         for i in 0..5 {
             for j in 0..5 {
-                low[i + j] = _mm512_madd52lo_epu64(low[i + j], self.0[i], other.0[j]);
-                high[i + j + 1] = _mm512_madd52hi_epu64(high[i + j + 1], self.0[i], other.0[j]);
+                columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], self.0[i], other.0[j]);
             }
         }
-        for index in 0..10 {
-            low[index] = _mm512_add_epi64(low[index], _mm512_slli_epi64::<1>(high[index]));
+        double_columns(&mut columns);
+        for i in 0..5 {
+            for j in 0..5 {
+                columns[i + j] = _mm512_madd52lo_epu64(columns[i + j], self.0[i], other.0[j]);
+            }
         }
-        Self::from_columns(low)
+        Self::from_columns(columns)
     }
 
     /// Each product of two different limbs is computed once and counts twice.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn square(&self) -> Self {
-        let limbs = self.0;
-        let [mut single, mut double, mut quadruple] = [[_mm512_setzero_si512(); 10]; 3];
+        let (limbs, mut columns) = (self.0, [_mm512_setzero_si512(); 10]);
+        for &(i, j) in &LIMB_PAIRS {
+            columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], limbs[i], limbs[j]);
+        }
+        double_columns(&mut columns);
+        for &(i, j) in &LIMB_PAIRS {
+            columns[i + j] = _mm512_madd52lo_epu64(columns[i + j], limbs[i], limbs[j]);
+        }
         for i in 0..5 {
-            single[2 * i] = _mm512_madd52lo_epu64(single[2 * i], limbs[i], limbs[i]);
-            double[2 * i + 1] = _mm512_madd52hi_epu64(double[2 * i + 1], limbs[i], limbs[i]);
-            for distance in 1..3 {
-                let j = (i + distance) % 5;
-                double[i + j] = _mm512_madd52lo_epu64(double[i + j], limbs[i], limbs[j]);
-                quadruple[i + j + 1] = _mm512_madd52hi_epu64(quadruple[i + j + 1], limbs[i], limbs[j]);
-            }
+            columns[2 * i + 1] = _mm512_madd52hi_epu64(columns[2 * i + 1], limbs[i], limbs[i]);
         }
-        for index in 0..10 {
-            let sum = _mm512_add_epi64(single[index], _mm512_slli_epi64::<2>(quadruple[index]));
-            single[index] = _mm512_add_epi64(sum, _mm512_slli_epi64::<1>(double[index]));
+        double_columns(&mut columns);
+        for i in 0..5 {
+            columns[2 * i] = _mm512_madd52lo_epu64(columns[2 * i], limbs[i], limbs[i]);
         }
-        Self::from_columns(single)
+        Self::from_columns(columns)
     }
 
     /// Takes the lanes in `mask` from `other`.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn blend_lanes(&self, mask: __mmask8, other: &Self) -> Self {
         let mut limbs = self.0;
         for index in 0..5 {
@@ -200,7 +211,7 @@ impl FieldVector {
 
     /// Returns the 51-bit limbs of the representative below p. The value is below 2p, so p is subtracted at most once:
     /// exactly if adding 19 carries into bit 255.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn to_canonical_limbs(self) -> [__m512i; 5] {
         let (mut limbs, mut carry) = (self.0, _mm512_set1_epi64(19));
         for limb in limbs {
@@ -214,7 +225,7 @@ impl FieldVector {
         limbs
     }
 
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn find_zero_lanes(&self) -> __mmask8 {
         let mut mask = __mmask8::MAX;
         for limb in self.to_canonical_limbs() {
@@ -223,7 +234,7 @@ impl FieldVector {
         mask
     }
 
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn find_odd_lanes(&self) -> __mmask8 {
         _mm512_test_epi64_mask(self.to_canonical_limbs()[0], _mm512_set1_epi64(1))
     }

@@ -37,7 +37,7 @@ pub struct VectorVerifier(());
 
 impl VectorVerifier {
     pub fn detect_support() -> Option<Self> {
-        (is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")).then_some(Self(()))
+        (is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")).then_some(Self(()))
     }
 
     /// Returns whether `8 Σ z (R + kA - sB)` is the identity, with a random 126-bit `z` for each claim.

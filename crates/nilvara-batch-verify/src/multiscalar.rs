@@ -3,8 +3,6 @@
 //! Lane `i` covers bits `16 i` to `16 i + 15` of both 128-bit halves of every coefficient. One pass over the points
 //! handles one window of each lane. A lane has buckets of its own, so the eight additions of a step never collide.
 
-use std::arch::x86_64::*;
-
 use curve25519_dalek::Scalar;
 
 use crate::{
@@ -39,7 +37,7 @@ fn add_bias(scalar: &Scalar, bias: u32) -> BiasedDigits {
 }
 
 /// Returns `None` unless every point is on the curve. Unused lanes repeat a point.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn decompress_points(terms: &[Term]) -> Option<Vec<AffineVector>> {
     let mut points = Vec::with_capacity(terms.len() / LANE_COUNT + INTERLEAVED_COUNT);
     for group in terms.chunks(INTERLEAVED_COUNT * LANE_COUNT) {
@@ -51,17 +49,17 @@ fn decompress_points(terms: &[Term]) -> Option<Vec<AffineVector>> {
 }
 
 /// Returns, per lane, the sum of each point times its digit in the `width` bits from `shift` of the half `half_index`.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn sum_window(
     points: &[AffineVector],
     coefficients: &[BiasedDigits],
     (half_index, shift, width): (usize, usize, usize),
     buckets: &mut Vec<[PackedPoint; LANE_COUNT]>,
 ) -> PointVector {
-    let (identity, max_magnitude) = (PointVector::create_identity(), 1_usize << (width - 1));
+    let max_magnitude = 1_usize << (width - 1);
     // The bucket of the digit 0 is written and never summed.
     buckets.clear();
-    buckets.resize(max_magnitude + 1, identity.to_packed());
+    buckets.resize(max_magnitude + 1, PointVector::pack_identity());
     for (index, coefficient) in coefficients.iter().enumerate() {
         let (mut magnitudes, mut negative_mask, mut magnitude_bits) = ([0; LANE_COUNT], 0, 0);
         for lane in 0..LANE_COUNT {
@@ -75,10 +73,7 @@ fn sum_window(
         }
         let mut sums = PointVector::from_packed(std::array::from_fn(|lane| &buckets[magnitudes[lane]][lane]));
         sums.add_affine_lane(&points[index / LANE_COUNT], index % LANE_COUNT, negative_mask);
-        let packed_sums = sums.to_packed();
-        for lane in 0..LANE_COUNT {
-            buckets[magnitudes[lane]][lane] = packed_sums[lane];
-        }
+        sums.pack_lanes(|lane, index, words| buckets[magnitudes[lane]][lane][index] = words);
     }
     let mut suffix_sum = PointVector::from_packed(buckets[max_magnitude].each_ref());
     let mut weighted_sum = suffix_sum;
@@ -90,7 +85,7 @@ fn sum_window(
 }
 
 /// Returns whether every point is on the curve, and 8 times the sum of `terms` is the identity.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 pub fn has_small_order_sum(terms: &[Term], widths: WindowWidths) -> bool {
     let Some(points) = decompress_points(terms) else { return false };
     let bias = widths.iter().fold(0, |bias, width| (2 * bias + 1) << (width - 1));

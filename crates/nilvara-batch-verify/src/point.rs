@@ -18,7 +18,7 @@ pub struct AffineVector([FieldVector; 4]);
 impl AffineVector {
     /// Returns `None` unless every lane is on the curve. As ZIP 215 requires, y may be unreduced, and x = 0 may have
     /// either sign.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn from_compressed(bytes: &[LaneBytes; INTERLEAVED_COUNT]) -> Option<[Self; INTERLEAVED_COUNT]> {
         let (one, curve_d) = (FieldVector::from_integer(1), FieldVector::from_constant(CURVE_D));
         let [mut numerators, mut denominators, mut products] = [[one; INTERLEAVED_COUNT]; 3];
@@ -59,7 +59,7 @@ pub struct PointVector {
 
 /// Transposes a matrix of 64-bit words.
 #[inline]
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn transpose_words(mut rows: [__m512i; LANE_COUNT]) -> [__m512i; LANE_COUNT] {
     let low_halves = _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11);
     let high_halves = _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15);
@@ -76,14 +76,14 @@ fn transpose_words(mut rows: [__m512i; LANE_COUNT]) -> [__m512i; LANE_COUNT] {
 
 impl PointVector {
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn create_identity() -> Self {
         let (zero, one) = (FieldVector::from_integer(0), FieldVector::from_integer(1));
         Self { x: zero, y: one, z: one, t: zero }
     }
 
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn from_packed(points: [&PackedPoint; LANE_COUNT]) -> Self {
         let mut matrices = [[_mm512_setzero_si512(); LANE_COUNT]; 3];
         for index in 0..3 {
@@ -97,22 +97,30 @@ impl PointVector {
     }
 
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn to_packed(self) -> [PackedPoint; LANE_COUNT] {
-        let limbs = [self.x.0, self.y.0, self.z.0, self.t.0, self.t.0];
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn pack_identity() -> [PackedPoint; LANE_COUNT] {
         let mut points = [[_mm512_setzero_si512(); 3]; LANE_COUNT];
+        Self::create_identity().pack_lanes(|lane, index, words| points[lane][index] = words);
+        points
+    }
+
+    /// Passes each lane, each index of its [`PackedPoint`] and the words at that index to `store_words`.
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn pack_lanes(&self, mut store_words: impl FnMut(usize, usize, __m512i)) {
+        let coordinates = [&self.x, &self.y, &self.z, &self.t, &self.t];
         for index in 0..3 {
-            let rows = transpose_words(limbs.as_flattened().as_chunks().0[index]);
+            let get_limb = |offset: usize| coordinates[offset / 5].0[offset % 5];
+            let rows = transpose_words(std::array::from_fn(|row| get_limb(index * LANE_COUNT + row)));
             for lane in 0..LANE_COUNT {
-                points[lane][index] = rows[lane];
+                store_words(lane, index, rows[lane]);
             }
         }
-        points
     }
 
     /// Adds the point with the given y - x, y + x and 2 d t. `z_product` is twice the product of both z.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     fn add_coordinates(&mut self, [difference, sum, scaled_t]: &[FieldVector; 3], z_product: &FieldVector) {
         let (a, b, c) = (self.y.sub(&self.x).mul(difference), self.y.add(&self.x).mul(sum), self.t.mul(scaled_t));
         let (e, f, g, h) = (b.sub(&a), z_product.sub(&c), z_product.add(&c), b.add(&a));
@@ -122,7 +130,7 @@ impl PointVector {
         self.t = e.mul(&h);
     }
 
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add_assign(&mut self, Self { x, y, z, t }: &Self) {
         let scaled_t = t.add(t).mul(&FieldVector::from_constant(CURVE_D));
         self.add_coordinates(&[y.sub(x), y.add(x), scaled_t], &z.add(z).mul(&self.z));
@@ -130,7 +138,7 @@ impl PointVector {
 
     /// Adds the point in `lane` of `points` to every lane, but subtracts it from those in `negative_mask`.
     #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn add_affine_lane(&mut self, AffineVector(points): &AffineVector, lane: usize, negative_mask: __mmask8) {
         let sources = _mm512_mask_set1_epi64(_mm512_set1_epi64(lane as i64), negative_mask, (LANE_COUNT + lane) as i64);
         let mut coordinates = [self.z; 3];
@@ -144,7 +152,7 @@ impl PointVector {
     }
 
     /// Doubling does not read t, so only the last one computes it.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn double_repeatedly(&mut self, count: usize) {
         for remaining_count in (0..count).rev() {
             let (x_squared, y_squared, z_squared) = (self.x.square(), self.y.square(), self.z.square());
@@ -160,7 +168,7 @@ impl PointVector {
     }
 
     /// Returns lane `i ^ distance` in lane `i`.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn swap_lanes(mut self, distance: usize) -> Self {
         let sources = _mm512_xor_si512(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(distance as i64));
         for limb in [&mut self.x.0, &mut self.y.0, &mut self.z.0, &mut self.t.0].into_iter().flatten() {
@@ -170,7 +178,7 @@ impl PointVector {
     }
 
     /// The degenerate value with z = 0 is not the identity.
-    #[target_feature(enable = "avx512f,avx512ifma")]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn find_identity_lanes(&self) -> __mmask8 {
         self.x.find_zero_lanes() & self.y.sub(&self.z).find_zero_lanes() & !self.z.find_zero_lanes()
     }

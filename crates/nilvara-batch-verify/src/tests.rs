@@ -30,7 +30,7 @@ fn has_small_order_sum(verifier: VectorVerifier, terms: &[Term]) -> bool {
 }
 
 /// Returns values whose limbs are mostly extreme, as a vector and as integers.
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn draw_values(rng: &mut ChaCha8Rng) -> (FieldVector, [BigUint; LANE_COUNT]) {
     let mut vector = FieldVector::from_integer(0);
     for lane in 0..LANE_COUNT {
@@ -44,7 +44,7 @@ fn draw_values(rng: &mut ChaCha8Rng) -> (FieldVector, [BigUint; LANE_COUNT]) {
     (vector, array::from_fn(|lane| read_lane(vector.0, lane, LIMB_BOUND)))
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn read_lane(limbs: [__m512i; 5], lane: usize, limb_bound: u64) -> BigUint {
     limbs.iter().rev().fold(BigUint::ZERO, |value, limb| {
         let limb = _mm512_mask_reduce_or_epi64(1 << lane, *limb) as u64;
@@ -53,7 +53,7 @@ fn read_lane(limbs: [__m512i; 5], lane: usize, limb_bound: u64) -> BigUint {
     })
 }
 
-#[target_feature(enable = "avx512f,avx512ifma")]
+#[target_feature(enable = "avx512dq,avx512ifma")]
 fn check_field_operations(rng: &mut ChaCha8Rng) {
     let modulus: BigUint = (BigUint::from(1_u8) << 255) - 19_u8;
     let ((left, left_values), (right, right_values)) = (draw_values(rng), draw_values(rng));
