@@ -19,7 +19,11 @@ use nilvara_types::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const OPENING_AMOUNT: Amount = 1 << 40;
+const FILL_BLOCK_LENGTH: usize = 4_000;
 const OVERDUE_AGE: Duration = Duration::from_secs(4);
 const TENTATIVE_BLOCK_COUNT: usize = 8;
 
@@ -36,6 +40,15 @@ struct Arguments {
     /// Eight accounts send half of the transactions, and this many send the rest. Default: all accounts.
     #[arg(long)]
     senders: Option<usize>,
+    /// The lanes of each sender.
+    #[arg(long, default_value_t = 3)]
+    lanes: u16,
+    /// The currencies of each account.
+    #[arg(long, default_value_t = 4)]
+    currencies: AssetId,
+    /// Uses every lane of every account once before the timed blocks.
+    #[arg(long)]
+    fill_lanes: bool,
     /// Rival blocks per height, each with the transactions of the winning block.
     #[arg(long, default_value_t = 0)]
     rivals: u64,
@@ -45,29 +58,29 @@ fn derive_key(index: usize) -> PublicKey {
     PublicKey(Hash::compute(Domain::KeyDerivation, &(index as u64)).0)
 }
 
-fn count_currencies(account: usize) -> AssetId {
-    1 + (account % 3) as AssetId
-}
-
-fn create_transaction(arguments: &Arguments, sequences: &mut [u64], rng: &mut ChaCha8Rng) -> Transaction {
-    let sender_count = if rng.random() { 8 } else { arguments.senders.unwrap_or(arguments.accounts) };
-    let sender = rng.random_range(0..sender_count);
+/// `sequences` has the next sequence of each lane of each account, and `lane_index` is an index into it.
+fn create_transaction(
+    arguments: &Arguments,
+    sequences: &mut [u32],
+    lane_index: usize,
+    rng: &mut ChaCha8Rng,
+) -> Transaction {
     let operations = (0..arguments.transfers_per_transaction).map(|_| {
         let recipient = rng.random_range(0..arguments.accounts);
-        let asset = rng.random_range(1..=count_currencies(sender).min(count_currencies(recipient)));
+        let asset = rng.random_range(1..=arguments.currencies);
         let (amount, reference) = (rng.random_range(1..1000), "INVOICE-00000001".into());
         Operation::Transfer(Transfer { recipient: derive_key(recipient), asset, amount, reference })
     });
     let body = TransactionBody {
-        sender: derive_key(sender),
-        lane: 0,
-        sequence: sequences[sender],
+        sender: derive_key(lane_index / usize::from(arguments.lanes)),
+        lane: (lane_index % usize::from(arguments.lanes)) as u16,
+        sequence: sequences[lane_index].into(),
         expiry_height: u64::MAX,
         fee: 10 * arguments.transfers_per_transaction as u64,
         operations: operations.collect(),
         nonce: None,
     };
-    sequences[sender] += 1;
+    sequences[lane_index] += 1;
     Transaction::new(body, Signature([0; 64])).unwrap()
 }
 
@@ -120,12 +133,17 @@ fn main() {
     let arguments = Arguments::parse();
     let list_balances = |index| {
         let account = derive_key(index);
-        (0..=count_currencies(index)).map(move |asset| OpeningBalance { account, asset, amount: OPENING_AMOUNT })
+        (0..=arguments.currencies).map(move |asset| OpeningBalance { account, asset, amount: OPENING_AMOUNT })
     };
     let balances: Vec<_> = (0..arguments.accounts).flat_map(list_balances).collect();
     let currency_supply = (balances.len() - arguments.accounts) as u128 * u128::from(OPENING_AMOUNT);
-    let parameters = Parameters { snapshot_interval: arguments.blocks + 1, ..Profile::Fast.to_parameters() };
-    let currencies = ["USD", "EUR", "GBP"].map(|code| Currency { code: code.into(), decimals: 2 });
+    let lane_count = arguments.accounts * usize::from(arguments.lanes);
+    let transaction_count = arguments.transfers_per_block / arguments.transfers_per_transaction;
+    let fill_block_count = if arguments.fill_lanes { lane_count.div_ceil(FILL_BLOCK_LENGTH) as u64 } else { 0 };
+    let snapshot_interval = fill_block_count + arguments.blocks + 1;
+    let parameters = Parameters { snapshot_interval, ..Profile::Fast.to_parameters() };
+    let currencies: Vec<_> =
+        (0..arguments.currencies).map(|index| Currency { code: format!("C{index}"), decimals: 2 }).collect();
     let genesis = Arc::new(Genesis::new("benchmark", 0, parameters, &currencies, Vec::new(), &balances));
     let (limits, mut timings) = (MempoolLimits::default(), Timings::default());
     let mut ledger =
@@ -133,26 +151,39 @@ fn main() {
     drop(balances);
     println!("resident at genesis: {} MB", read_resident_megabytes());
 
-    let (mut sequences, mut rng) = (vec![0; arguments.accounts], ChaCha8Rng::seed_from_u64(1));
+    let (mut sequences, mut rng) = (vec![0; lane_count], ChaCha8Rng::seed_from_u64(1));
     let (mut tip, mut tentative_blocks) = (genesis.build_block(), VecDeque::new());
     let create_child = |parent: &Block, payload| {
         let header = BlockHeader { height: parent.height() + 1, parent: parent.hash(), payload, ..*parent.header() };
         Block::new(header, BlockBody::default(), parent.signature()).unwrap()
     };
+    for first_index in (0..lane_count).step_by(FILL_BLOCK_LENGTH).take(fill_block_count as usize) {
+        let arguments = Arguments { transfers_per_transaction: 1, ..arguments };
+        let lane_indexes = (first_index..lane_count).take(FILL_BLOCK_LENGTH);
+        let transactions: Vec<_> =
+            lane_indexes.map(|index| create_transaction(&arguments, &mut sequences, index, &mut rng)).collect();
+        let built = ledger.build_payload(tip.hash(), tip.height() + 1, &[], Selection::Given(&transactions));
+        tip = create_child(&tip, built.unwrap().commitment());
+        ledger.apply_final(&tip, Arc::new(transactions)).unwrap();
+    }
     let (reader, is_stopped) = (ledger.reader(), AtomicBool::new(false));
-    let transaction_count = arguments.transfers_per_block / arguments.transfers_per_transaction;
     let latencies = thread::scope(|scope| {
         let queries = scope.spawn(|| measure_queries(&reader, arguments.accounts, &is_stopped));
         for height in 1..=arguments.blocks {
             let now = Duration::from_secs(height);
-            let transactions: Vec<_> =
-                (0..transaction_count).map(|_| create_transaction(&arguments, &mut sequences, &mut rng)).collect();
+            let draw_transaction = |_| {
+                let sender_count = if rng.random() { 8 } else { arguments.senders.unwrap_or(arguments.accounts) };
+                let lane_index = rng.random_range(0..sender_count * usize::from(arguments.lanes));
+                create_transaction(&arguments, &mut sequences, lane_index, &mut rng)
+            };
+            let transactions: Vec<_> = (0..transaction_count).map(draw_transaction).collect();
             let results =
                 timings.measure_stage("admit", || ledger.admit_transactions(&transactions, Origin::Peer, now));
             assert!(results.iter().all(|result| *result == Ok(Admission::Admitted)));
             let selection = Selection::Mempool { arrived_by: now };
-            let built = timings
-                .measure_stage("build (leader only)", || ledger.build_payload(tip.hash(), height, &[], selection));
+            let built = timings.measure_stage("build (leader only)", || {
+                ledger.build_payload(tip.hash(), tip.height() + 1, &[], selection)
+            });
             tip = create_child(&tip, built.unwrap().commitment());
             let create_rival = |timestamp_ms| {
                 Block::new(BlockHeader { timestamp_ms, ..*tip.header() }, BlockBody::default(), tip.signature())
