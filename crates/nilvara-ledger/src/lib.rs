@@ -13,6 +13,7 @@ mod ledger;
 mod mempool;
 mod prefetch;
 mod reader;
+mod rows;
 mod selection;
 mod sequence_runs;
 mod snapshot;

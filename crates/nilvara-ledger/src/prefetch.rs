@@ -5,9 +5,12 @@
 
 use std::{borrow::Borrow, hint::black_box};
 
-use nilvara_types::{PublicKey, Transaction};
+use nilvara_types::{NATIVE_ASSET, PublicKey, Transaction, TransactionBody};
 
-use crate::{execution::list_credits, tables::Tables};
+use crate::{
+    execution::list_credits,
+    tables::{CellReference, Field, INLINE_CELL_COUNT, Tables},
+};
 
 /// Small enough for the rows of a batch to stay in the L2 cache until they are used.
 const BATCH_OPERATION_COUNT: usize = 128;
@@ -28,35 +31,54 @@ pub fn split_batches<T: Borrow<Transaction>>(mut transactions: &[T]) -> impl Ite
     })
 }
 
-/// Loads the rows of the senders of `batch`.
-pub fn prefetch_senders<T: Borrow<Transaction>>(tables: &Tables, batch: &[T]) {
-    prefetch_accounts(tables, &batch.iter().map(|entry| &entry.borrow().body().sender).collect::<Vec<_>>());
+/// An account, and one bit for the tag of each field to load.
+type AccountAccess<'a> = (&'a PublicKey, u32);
+
+fn compute_tag_bit(field: Field) -> u32 {
+    1 << field.compute_tag()
 }
 
-/// Loads the rows of the recipients of `batch`.
-pub fn prefetch_recipients<T: Borrow<Transaction>>(tables: &Tables, batch: &[T]) {
-    let mut keys = Vec::with_capacity(BATCH_OPERATION_COUNT);
-    batch.iter().flat_map(|entry| list_credits(entry.borrow().body())).for_each(|credit| keys.push(credit.0));
-    prefetch_accounts(tables, &keys);
+fn build_sender_access(body: &TransactionBody) -> AccountAccess<'_> {
+    (&body.sender, compute_tag_bit(Field::Balance(NATIVE_ASSET)) | compute_tag_bit(Field::Sequence(body.lane)))
 }
 
-fn prefetch_accounts(tables: &Tables, keys: &[&PublicKey]) {
-    let hashes: Vec<_> = keys.iter().map(|key| tables.hash_key(key)).collect();
-    hashes.iter().for_each(|&hash| tables.account_indexes.prefetch_entry(hash));
-    let accounts: Vec<_> =
-        hashes.into_iter().filter_map(|hash| tables.account_indexes.find_account(hash, |_| true)).collect();
-    let cells: Vec<_> = accounts
-        .iter()
-        .map(|&index| {
-            let account = &tables.accounts[index as usize];
-            black_box((account.key.0[0], account.key.0[31]));
-            account.inline_cells
-        })
-        .collect();
-    // Clamping the padding, instead of skipping it, keeps unpredictable branches out of the loop.
-    let last_cell = tables.cells.len().saturating_sub(1);
-    for &cell in cells.as_flattened() {
-        let cell = &tables.cells[last_cell.min(cell as usize)];
-        black_box((cell.key.field, cell.get_tip_value()));
+/// Loads the rows that the admission of `batch` reads.
+pub fn prefetch_senders(tables: &Tables, batch: &[Transaction]) {
+    prefetch_accounts(tables, &batch.iter().map(|entry| build_sender_access(entry.body())).collect::<Vec<_>>());
+}
+
+/// Loads the rows that the execution of `batch` reads.
+pub fn prefetch_execution<T: Borrow<Transaction>>(tables: &Tables, batch: &[T]) {
+    let mut accesses = Vec::with_capacity(2 * BATCH_OPERATION_COUNT);
+    for body in batch.iter().map(|entry| entry.borrow().body()) {
+        let mut sender_access = build_sender_access(body);
+        list_credits(body).for_each(|(recipient, asset, _)| {
+            let tag_bit = compute_tag_bit(Field::Balance(asset));
+            accesses.push((recipient, tag_bit));
+            sender_access.1 |= tag_bit;
+        });
+        accesses.push(sender_access);
+    }
+    prefetch_accounts(tables, &accesses);
+}
+
+fn prefetch_accounts(tables: &Tables, accesses: &[AccountAccess]) {
+    let hashes: Vec<_> = accesses.iter().map(|&(key, tag_bits)| (tables.hash_key(key), tag_bits)).collect();
+    hashes.iter().for_each(|&(hash, _)| tables.account_indexes.prefetch_entry(hash));
+    let find_account = |(hash, tag_bits)| Some((tables.account_indexes.find_account(hash, |_| true)?, tag_bits));
+    let accounts: Vec<_> = hashes.into_iter().filter_map(find_account).collect();
+    for &(account, _) in &accounts {
+        black_box(tables.accounts[account].key.0[0]);
+    }
+    let (mut cells, mut cell_count) = (vec![0; accounts.len() * INLINE_CELL_COUNT], 0);
+    for (account, tag_bits) in accounts {
+        // Overwriting a mismatch, instead of skipping it, keeps unpredictable branches out of the loop.
+        for reference in tables.accounts[account].inline_cells {
+            cells[cell_count] = reference.get_cell();
+            cell_count += (tag_bits >> reference.get_tag() & u32::from(reference != CellReference::NONE)) as usize;
+        }
+    }
+    for &cell in &cells[..cell_count] {
+        black_box((tables.cells[cell].key.field, tables.cells[cell].get_tip_value()));
     }
 }

@@ -53,9 +53,9 @@ impl LedgerReader {
     pub fn list_balances(&self) -> Vec<OpeningBalance> {
         let tables = self.tables.read();
         let mut balances = Vec::new();
-        for cell in tables.cells.iter().filter(|cell| cell.final_value > 0) {
+        for cell in tables.cells.iter_from(0).filter(|cell| cell.final_value > 0) {
             if let Field::Balance(asset) = cell.key.field {
-                let account = tables.accounts[cell.key.account as usize].key;
+                let account = tables.accounts[cell.key.account].key;
                 balances.push(OpeningBalance { account, asset, amount: cell.final_value });
             }
         }

@@ -63,9 +63,9 @@ fn encode_column<Row, const N: usize>(rows: &[Row], encode_row: impl Fn(&Row) ->
 /// Encodes a chunk. Cell values are the final ones.
 fn encode_rows(tables: &Tables, (column, rows): ChunkRange) -> Vec<u8> {
     match column {
-        Column::AccountKeys => encode_column(&tables.accounts[rows], |account| account.key.0),
-        Column::CellKeys => encode_column(&tables.cells[rows], |cell| encode_cell_key(cell.key)),
-        Column::CellValues => encode_column(&tables.cells[rows], |cell| cell.final_value.to_le_bytes()),
+        Column::AccountKeys => encode_column(tables.accounts.get_slice(rows), |account| account.key.0),
+        Column::CellKeys => encode_column(tables.cells.get_slice(rows), |cell| encode_cell_key(cell.key)),
+        Column::CellValues => encode_column(tables.cells.get_slice(rows), |cell| cell.final_value.to_le_bytes()),
     }
 }
 
@@ -117,7 +117,7 @@ impl ManifestBuilder {
             let compute_hash = || {
                 hash_chunk(&match column {
                     Column::CellValues => {
-                        encode_column(&tables.cells[rows.clone()], |cell| cell.get_tip_value().to_le_bytes())
+                        encode_column(tables.cells.get_slice(rows.clone()), |cell| cell.get_tip_value().to_le_bytes())
                     }
                     Column::AccountKeys | Column::CellKeys => encode_rows(&tables, range.clone()),
                 })
@@ -220,12 +220,12 @@ impl SnapshotImporter {
         if !list_chunk_ranges(counts).map(count_bytes).eq(self.list_chunks().map(Vec::len)) {
             return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
         }
-        let mut tables = Tables::with_capacity(counts);
+        let mut tables = Tables::with_capacity(counts.accounts);
         for (range, bytes) in list_chunk_ranges(counts).zip(self.chunks.into_iter().flatten()) {
             decode_rows(&mut tables, range, &bytes)?;
         }
         let mut supplies: HashMap<AssetId, Amount> = HashMap::default();
-        for cell in &tables.cells {
+        for cell in tables.cells.iter_from(0) {
             if let Field::Balance(asset) = cell.key.field {
                 let supply = supplies.entry(asset).or_default();
                 *supply = supply.checked_add(cell.final_value).ok_or(SnapshotError::Malformed("a supply overflows"))?;
@@ -251,8 +251,8 @@ fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) ->
             }
         }
         Column::CellValues => {
-            for (cell, &value) in tables.cells[rows].iter_mut().zip(bytes.as_chunks().0) {
-                cell.set_initial_value(u64::from_le_bytes(value));
+            for (cell, &value) in rows.zip(bytes.as_chunks().0) {
+                tables.cells[cell as u32].set_initial_value(u64::from_le_bytes(value));
             }
         }
     }

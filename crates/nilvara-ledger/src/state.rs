@@ -12,7 +12,7 @@ use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 
 use crate::{
     GenesisError,
-    prefetch::{prefetch_recipients, prefetch_senders},
+    prefetch::prefetch_execution,
     tables::{AccountIndex, CellIndex, CellKey, Field, RowCounts, Tables},
 };
 
@@ -30,7 +30,7 @@ pub struct Delta {
 
 fn revert_differences(tables: &Tables, differences: &[(CellIndex, u64)]) {
     for &(cell, difference) in differences {
-        tables.cells[cell as usize].add_to_tip_value(difference.wrapping_neg());
+        tables.cells[cell].add_to_tip_value(difference.wrapping_neg());
     }
 }
 
@@ -52,15 +52,14 @@ impl InitialState {
             return Err(GenesisError::BalancesHash);
         }
         let mut supplies: Vec<Amount> = vec![0; genesis.currencies.len()];
-        let accounts = balances.chunk_by(|left, right| left.account == right.account).count();
-        let mut tables = Tables::with_capacity(RowCounts { accounts, cells: balances.len() });
+        let mut tables = Tables::with_capacity(balances.chunk_by(|left, right| left.account == right.account).count());
         for &OpeningBalance { account, asset, amount } in balances {
             let supply = supplies.get_mut(usize::from(asset)).ok_or(GenesisError::UnknownAsset(asset))?;
             *supply = supply.checked_add(amount).ok_or(GenesisError::SupplyOverflow(asset))?;
             let account = tables.find_account(&account).unwrap_or_else(|| tables.push_account(account));
             let key = CellKey { account, field: Field::Balance(asset) };
             let cell = tables.find_cell(key).unwrap_or_else(|| tables.push_cell(key));
-            let cell = &mut tables.cells[cell as usize];
+            let cell = &mut tables.cells[cell];
             cell.set_initial_value(cell.final_value + amount);
         }
         tables.final_counts = tables.count_rows();
@@ -108,7 +107,7 @@ impl State {
         }
         let tables = self.tables.read();
         for &(cell, difference) in &delta.differences {
-            tables.cells[cell as usize].add_to_tip_value(difference);
+            tables.cells[cell].add_to_tip_value(difference);
         }
         self.native_supply = self.native_supply.wrapping_add(delta.supply_difference);
     }
@@ -124,7 +123,7 @@ impl State {
     pub fn finalize_delta(&mut self, delta: &Delta) {
         let tables = &mut *self.tables.write();
         for &(cell, difference) in &delta.differences {
-            let value = &mut tables.cells[cell as usize].final_value;
+            let value = &mut tables.cells[cell].final_value;
             *value = value.wrapping_add(difference);
         }
         tables.final_height += 1;
@@ -150,8 +149,7 @@ pub struct DeltaWriter<'a> {
 
 impl DeltaWriter<'_> {
     pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
-        prefetch_senders(&self.tables, batch);
-        prefetch_recipients(&self.tables, batch);
+        prefetch_execution(&self.tables, batch);
     }
 
     pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
@@ -159,14 +157,14 @@ impl DeltaWriter<'_> {
     }
 
     pub fn get_value(&self, key: CellKey) -> u64 {
-        self.tables.find_cell(key).map_or(0, |cell| self.tables.cells[cell as usize].get_tip_value())
+        self.tables.find_cell(key).map_or(0, |cell| self.tables.cells[cell].get_tip_value())
     }
 
     /// Adds `increment` to a cell, which it creates if necessary.
     pub fn increase_value(&mut self, key: CellKey, increment: u64) {
         let cell = self.tables.find_cell(key);
         let cell = cell.unwrap_or_else(|| self.tables.with_upgraded(|tables| tables.push_cell(key)));
-        let sum = self.tables.cells[cell as usize].get_tip_value().checked_add(increment);
+        let sum = self.tables.cells[cell].get_tip_value().checked_add(increment);
         assert!(sum.is_some(), "{key:?} overflows although the supply of every asset fits in 64 bits");
         self.record_difference(cell, increment);
     }
@@ -183,7 +181,7 @@ impl DeltaWriter<'_> {
         let Some(cell) = self.tables.find_cell(CellKey { account, field: Field::Balance(asset) }) else {
             return amount == 0;
         };
-        let is_covered = self.tables.cells[cell as usize].get_tip_value() >= amount;
+        let is_covered = self.tables.cells[cell].get_tip_value() >= amount;
         if is_covered {
             self.record_difference(cell, amount.wrapping_neg());
         }
@@ -225,8 +223,8 @@ impl DeltaWriter<'_> {
         self.differences.shrink_to_fit();
         Delta {
             parent_counts: self.parent_counts,
-            new_accounts: self.tables.accounts[self.parent_counts.accounts..].iter().map(|row| row.key).collect(),
-            new_cells: self.tables.cells[self.parent_counts.cells..].iter().map(|row| row.key).collect(),
+            new_accounts: self.tables.accounts.iter_from(self.parent_counts.accounts).map(|row| row.key).collect(),
+            new_cells: self.tables.cells.iter_from(self.parent_counts.cells).map(|row| row.key).collect(),
             differences: self.differences,
             supply_difference: self.native_supply.wrapping_sub(self.parent_supply),
         }
@@ -234,7 +232,7 @@ impl DeltaWriter<'_> {
 
     fn record_difference(&mut self, cell: CellIndex, difference: u64) {
         if difference != 0 {
-            self.tables.cells[cell as usize].add_to_tip_value(difference);
+            self.tables.cells[cell].add_to_tip_value(difference);
             self.differences.push((cell, difference));
         }
     }

@@ -13,20 +13,35 @@ use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use nilvara_types::{Amount, AssetId, Hash, LaneKey, NATIVE_ASSET, PublicKey};
 
-use crate::account_index::AccountHashTable;
+use crate::{account_index::AccountHashTable, rows::Rows};
 
 pub type AccountIndex = u32;
 pub type CellIndex = u32;
 
-/// Covers the native asset, three currencies and one lane.
-const INLINE_CELL_COUNT: usize = 5;
-const NO_CELL: CellIndex = CellIndex::MAX;
+/// Fills the cache line of an account. Covers the native asset, four currencies and three lanes.
+pub const INLINE_CELL_COUNT: usize = 8;
+const TAG_BITS: u32 = 4;
+/// This many consecutive accounts share a map of their further cells, which keeps each map shallow.
+const OVERFLOW_GROUP_SIZE: usize = 16;
+/// Readers wait while a hash table grows, so the index of the lanes is sharded.
+const LANE_SHARD_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Field {
     Balance(AssetId),
     /// The next sequence number of a lane.
     Sequence(u16),
+}
+
+impl Field {
+    /// Returns a hash of [`TAG_BITS`] bits, which differs between consecutive assets or lanes.
+    pub fn compute_tag(self) -> u32 {
+        let code = match self {
+            Self::Balance(asset) => 2 * u32::from(asset),
+            Self::Sequence(lane) => 2 * u32::from(lane) + 1,
+        };
+        code % (1 << TAG_BITS)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,15 +71,42 @@ impl Cell {
     }
 }
 
+/// The index of a cell and the tag of its field, so that a look-up rarely reads another cell than the one it returns.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct CellReference(u32);
+
+impl CellReference {
+    pub const NONE: Self = Self(u32::MAX);
+
+    /// Returns `None` if `cell` leaves no space for the tag.
+    fn new(cell: CellIndex, field: Field) -> Option<Self> {
+        (cell < Self::NONE.get_cell()).then(|| Self(cell << TAG_BITS | field.compute_tag()))
+    }
+
+    pub fn get_cell(self) -> CellIndex {
+        self.0 >> TAG_BITS
+    }
+
+    pub fn get_tag(self) -> u32 {
+        self.0 % (1 << TAG_BITS)
+    }
+}
+
+#[repr(align(64))]
 pub struct Account {
     pub key: PublicKey,
-    /// The account's first cells in creation order, padded with [`NO_CELL`].
-    pub inline_cells: [CellIndex; INLINE_CELL_COUNT],
+    /// The account's first cells in creation order, padded with [`CellReference::NONE`].
+    pub inline_cells: [CellReference; INLINE_CELL_COUNT],
 }
 
 impl Account {
-    fn list_inline_cells(&self) -> impl Iterator<Item = CellIndex> {
-        self.inline_cells.into_iter().take_while(|&cell| cell != NO_CELL)
+    fn list_inline_cells(&self) -> impl Iterator<Item = &CellReference> {
+        self.inline_cells.iter().take_while(|&&reference| reference != CellReference::NONE)
+    }
+
+    /// Returns `false` if the account lacks `old`.
+    fn replace_inline_cell(&mut self, old: CellReference, new: CellReference) -> bool {
+        self.inline_cells.iter_mut().find(|reference| **reference == old).map(|reference| *reference = new).is_some()
     }
 }
 
@@ -76,19 +118,16 @@ pub struct RowCounts {
 
 #[derive(Default)]
 pub struct Tables {
-    pub accounts: Vec<Account>,
-    pub cells: Vec<Cell>,
+    pub accounts: Rows<Account>,
+    pub cells: Rows<Cell>,
     pub final_height: u64,
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
     /// The (short hash of the lane key, cell) of each lane. With the hash stored, growth needs no SHA-256.
-    lane_cells: HashTable<(u32, CellIndex)>,
+    lane_cells: [HashTable<(u32, CellIndex)>; LANE_SHARD_COUNT],
     hasher: RandomState,
-    overflow_cells: BTreeMap<CellKey, CellIndex>,
-}
-
-fn convert_row_index(row_count: usize) -> u32 {
-    u32::try_from(row_count + 1).expect("a table has fewer than 2^32 rows") - 1
+    /// The cells that are not inline, by group of accounts.
+    overflow_cells: Vec<BTreeMap<CellKey, CellIndex>>,
 }
 
 /// Repeats `short_hash`, because [`HashTable`] uses both the lowest and the highest bits of a hash.
@@ -97,14 +136,8 @@ fn widen_hash(short_hash: u32) -> u64 {
 }
 
 impl Tables {
-    /// Reserves twice the rows, because growth copies a whole table. Unused capacity is not resident.
-    pub fn with_capacity(counts: RowCounts) -> Self {
-        Self {
-            accounts: Vec::with_capacity(2 * counts.accounts),
-            cells: Vec::with_capacity(2 * counts.cells),
-            account_indexes: AccountHashTable::with_capacity(counts.accounts),
-            ..Self::default()
-        }
+    pub fn with_capacity(account_count: usize) -> Self {
+        Self { account_indexes: AccountHashTable::with_capacity(account_count), ..Self::default() }
     }
 
     pub fn count_rows(&self) -> RowCounts {
@@ -116,13 +149,22 @@ impl Tables {
     }
 
     pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
-        self.account_indexes.find_account(self.hash_key(key), |index| self.accounts[index as usize].key == *key)
+        self.account_indexes.find_account(self.hash_key(key), |index| self.accounts[index].key == *key)
     }
 
     pub fn find_cell(&self, key: CellKey) -> Option<CellIndex> {
-        let mut inline_cells = self.accounts[key.account as usize].list_inline_cells();
-        let inline_cell = inline_cells.find(|&cell| self.cells[cell as usize].key.field == key.field);
-        inline_cell.or_else(|| self.overflow_cells.get(&key).copied())
+        let (inline_cells, tag) = (self.accounts[key.account].list_inline_cells(), key.field.compute_tag());
+        let mut candidates =
+            inline_cells.filter(|reference| reference.get_tag() == tag).map(|reference| reference.get_cell());
+        let inline_cell = candidates.find(|&cell| self.cells[cell].key.field == key.field);
+        inline_cell.or_else(|| self.find_overflow_map(key.account)?.get(&key).copied())
+    }
+
+    /// Returns `None` if all cells of `account` are known to be inline.
+    fn find_overflow_map(&self, account: AccountIndex) -> Option<&BTreeMap<CellKey, CellIndex>> {
+        let may_overflow = self.accounts[account].inline_cells[INLINE_CELL_COUNT - 1] != CellReference::NONE
+            || self.cells.len() > CellReference::NONE.get_cell() as usize;
+        may_overflow.then(|| &self.overflow_cells[account as usize / OVERFLOW_GROUP_SIZE])
     }
 
     fn find_field(&self, key: &PublicKey, field: Field) -> Option<CellIndex> {
@@ -130,84 +172,126 @@ impl Tables {
     }
 
     pub fn get_final_value(&self, key: &PublicKey, field: Field) -> u64 {
-        self.find_field(key, field).map_or(0, |cell| self.cells[cell as usize].final_value)
+        self.find_field(key, field).map_or(0, |cell| self.cells[cell].final_value)
     }
 
     pub fn get_tip_value(&self, key: &PublicKey, field: Field) -> u64 {
-        self.find_field(key, field).map_or(0, |cell| self.cells[cell as usize].get_tip_value())
+        self.find_field(key, field).map_or(0, |cell| self.cells[cell].get_tip_value())
     }
 
     /// Returns the larger of the final and the tip's native balance of `key`.
     pub fn get_fee_budget(&self, key: &PublicKey) -> Amount {
-        let cell = self.find_field(key, Field::Balance(NATIVE_ASSET)).map(|cell| &self.cells[cell as usize]);
+        let cell = self.find_field(key, Field::Balance(NATIVE_ASSET)).map(|cell| &self.cells[cell]);
         cell.map_or(0, |cell| cell.get_tip_value().max(cell.final_value))
     }
 
     pub fn get_final_sequence(&self, lane_key: &LaneKey) -> u64 {
-        let short_hash = self.hasher.hash_one(lane_key) as u32;
-        let entry = self.lane_cells.find(widen_hash(short_hash), |&(other_hash, cell)| {
-            other_hash == short_hash && self.compute_lane_key(self.cells[cell as usize].key) == Some(*lane_key)
+        let (shard_index, short_hash) = self.hash_lane(lane_key);
+        let entry = self.lane_cells[shard_index].find(widen_hash(short_hash), |&(other_hash, cell)| {
+            other_hash == short_hash && self.compute_lane_key(self.cells[cell].key) == Some(*lane_key)
         });
-        entry.map_or(0, |&(_, cell)| self.cells[cell as usize].final_value)
+        entry.map_or(0, |&(_, cell)| self.cells[cell].final_value)
     }
 
     pub fn list_cells(&self, account: AccountIndex) -> impl Iterator<Item = &Cell> {
         let [first, last] = [Field::Balance(0), Field::Sequence(u16::MAX)].map(|field| CellKey { account, field });
-        let overflow_cells = self.overflow_cells.range(first..=last).map(|(_, &cell)| cell);
-        self.accounts[account as usize].list_inline_cells().chain(overflow_cells).map(|cell| &self.cells[cell as usize])
+        let overflow_cells = self.find_overflow_map(account).into_iter().flat_map(move |map| map.range(first..=last));
+        let inline_cells = self.accounts[account].list_inline_cells().map(|reference| reference.get_cell());
+        inline_cells.chain(overflow_cells.map(|(_, &cell)| cell)).map(|cell| &self.cells[cell])
     }
 
     /// Appends an account. `key` must be absent.
     pub fn push_account(&mut self, key: PublicKey) -> AccountIndex {
-        let index = convert_row_index(self.accounts.len());
-        self.accounts.push(Account { key, inline_cells: [NO_CELL; INLINE_CELL_COUNT] });
+        let index = self.accounts.push(Account { key, inline_cells: [CellReference::NONE; INLINE_CELL_COUNT] });
         self.account_indexes.push_account(self.hash_key(&key));
+        self.overflow_cells.resize_with(self.accounts.len().div_ceil(OVERFLOW_GROUP_SIZE), BTreeMap::new);
         index
     }
 
     /// Appends a cell whose values are 0. `key` must be absent.
     pub fn push_cell(&mut self, key: CellKey) -> CellIndex {
-        let index = convert_row_index(self.cells.len());
-        self.cells.push(Cell { key, final_value: 0, tip_value: 0.into() });
-        if !self.replace_inline_cell(key.account, NO_CELL, index) {
-            self.overflow_cells.insert(key, index);
+        let index = self.cells.push(Cell { key, final_value: 0, tip_value: 0.into() });
+        let insert_inline = |reference| self.accounts[key.account].replace_inline_cell(CellReference::NONE, reference);
+        if !CellReference::new(index, key.field).is_some_and(insert_inline) {
+            self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert(key, index);
         }
-        if let Some(short_hash) = self.hash_lane(key) {
-            self.lane_cells.insert_unique(widen_hash(short_hash), (short_hash, index), |entry| widen_hash(entry.0));
+        if let Some(lane_key) = self.compute_lane_key(key) {
+            let (shard_index, short_hash) = self.hash_lane(&lane_key);
+            let shard = &mut self.lane_cells[shard_index];
+            shard.insert_unique(widen_hash(short_hash), (short_hash, index), |entry| widen_hash(entry.0));
         }
         index
     }
 
     /// Removes the rows after `counts`, which must all be tentative.
     pub fn truncate_rows(&mut self, counts: RowCounts) {
-        for index in (counts.cells..self.cells.len()).rev() {
-            let key = self.cells[index].key;
-            if !self.replace_inline_cell(key.account, index as CellIndex, NO_CELL) {
-                self.overflow_cells.remove(&key);
+        while self.cells.len() > counts.cells
+            && let Some(cell) = self.cells.pop()
+        {
+            let (index, key) = (self.cells.len() as CellIndex, cell.key);
+            let remove_inline =
+                |reference| self.accounts[key.account].replace_inline_cell(reference, CellReference::NONE);
+            if !CellReference::new(index, key.field).is_some_and(remove_inline) {
+                self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].remove(&key);
             }
-            if let Some(short_hash) = self.hash_lane(key) {
-                let entry = self.lane_cells.find_entry(widen_hash(short_hash), |entry| entry.1 as usize == index);
+            if let Some(lane_key) = self.compute_lane_key(key) {
+                let (shard_index, short_hash) = self.hash_lane(&lane_key);
+                let entry = self.lane_cells[shard_index].find_entry(widen_hash(short_hash), |entry| entry.1 == index);
                 entry.expect("every lane is indexed").remove();
             }
         }
-        self.cells.truncate(counts.cells);
-        for account in self.accounts[counts.accounts..].iter().rev() {
+        while self.accounts.len() > counts.accounts
+            && let Some(account) = self.accounts.pop()
+        {
             self.account_indexes.pop_account(self.hash_key(&account.key));
         }
-        self.accounts.truncate(counts.accounts);
     }
 
     fn compute_lane_key(&self, key: CellKey) -> Option<LaneKey> {
         let Field::Sequence(lane) = key.field else { return None };
-        Some(LaneKey::new(&self.accounts[key.account as usize].key, lane))
+        Some(LaneKey::new(&self.accounts[key.account].key, lane))
     }
 
-    fn hash_lane(&self, key: CellKey) -> Option<u32> {
-        Some(self.hasher.hash_one(self.compute_lane_key(key)?) as u32)
+    /// Returns a shard index and a short hash.
+    fn hash_lane(&self, lane_key: &LaneKey) -> (usize, u32) {
+        let hash = self.hasher.hash_one(lane_key);
+        ((hash >> 32) as usize % LANE_SHARD_COUNT, hash as u32)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn cells_with_equal_tags_and_beyond_the_inline_count_survive_truncation() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let (mut tables, mut keys) = (Tables::default(), Vec::<CellKey>::new());
+        let accounts: Vec<_> = (0..20).map(|byte| tables.push_account(PublicKey([byte; 32]))).collect();
+        for step in 1..3_000 {
+            let field = [Field::Balance, Field::Sequence][step % 2](rng.random_range(0..20));
+            let key = CellKey { account: accounts[rng.random_range(0..accounts.len())], field };
+            let expected = keys.iter().position(|other| *other == key);
+            assert_eq!(tables.find_cell(key).map(|cell| cell as usize), expected);
+            let cell_count = keys.iter().filter(|other| other.account == key.account).count();
+            assert_eq!(tables.list_cells(key.account).count(), cell_count);
+            if expected.is_none() {
+                tables.push_cell(key);
+                keys.push(key);
+            }
+            if step % 500 == 0 {
+                keys.truncate(keys.len() / 3);
+                tables.truncate_rows(RowCounts { accounts: accounts.len(), cells: keys.len() });
+            }
+        }
     }
 
-    fn replace_inline_cell(&mut self, account: AccountIndex, old_cell: CellIndex, new_cell: CellIndex) -> bool {
-        let mut inline_cells = self.accounts[account as usize].inline_cells.iter_mut();
-        inline_cells.find(|cell| **cell == old_cell).map(|cell| *cell = new_cell).is_some()
+    #[test]
+    fn largest_inline_reference_differs_from_the_padding() {
+        let (limit, field) = (CellReference::NONE.get_cell(), Field::Sequence(u16::MAX));
+        assert_eq!(CellReference::new(limit - 1, field).map(CellReference::get_cell), Some(limit - 1));
+        assert!(CellReference::new(limit, field).is_none());
     }
 }
