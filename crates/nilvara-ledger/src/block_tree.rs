@@ -162,7 +162,7 @@ impl BlockTree {
         let tables = state.tables.read();
         let is_consumed = |transaction: &Transaction| {
             let body = transaction.body();
-            body.sequence < tables.get_tip_value(&body.sender, Field::Sequence(body.lane))
+            body.sequence < tables.get_tip_value(&state.tip, &body.sender, Field::Sequence(body.lane))
         };
         // The newest transaction is the likeliest to end the search.
         let is_superseded = |block: &&TentativeBlock| block.payload.transactions.iter().rev().all(is_consumed);

@@ -122,10 +122,10 @@ impl Ledger {
         let tables = self.state.tables.read();
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
-            prefetch_senders(&tables, batch);
+            prefetch_senders(&tables, &self.state.tip, batch);
             self.update_mempool(batch, |mempool, transaction| {
                 results.push(check_includable(&self.genesis, &tables, transaction.body()).and_then(|next_sequence| {
-                    let native_balance = tables.get_fee_budget(&transaction.body().sender);
+                    let native_balance = tables.get_fee_budget(&self.state.tip, &transaction.body().sender);
                     mempool.admit_transaction(transaction, origin, SenderState { next_sequence, native_balance }, now)
                 }));
             });
@@ -147,7 +147,7 @@ impl Ledger {
         let timeout = self.mempool.read().limits.stale_timeout;
         let Some(arrived_by) = now.checked_sub(timeout).filter(|_| now >= self.next_eviction_time) else { return 0 };
         self.next_eviction_time = now + timeout / 4;
-        let stale = self.mempool.read().list_stale(&self.state.tables.read(), arrived_by);
+        let stale = self.mempool.read().list_stale(&self.state, arrived_by);
         self.update_mempool(&stale, |mempool, transaction| {
             mempool.remove_entries(get_slot(transaction.id()), |id| id == transaction.id());
         });

@@ -7,6 +7,7 @@
 mod account_index;
 mod admission;
 mod block_tree;
+mod cell;
 mod error;
 mod execution;
 mod ledger;

@@ -20,7 +20,8 @@ use crate::{
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, sum_native_payments},
     block_tree::BlockTree,
     sequence_runs::SequenceRuns,
-    tables::{Field, Tables},
+    state::State,
+    tables::Field,
 };
 
 /// A sender may hold this multiple of the free bytes: 80% of the mempool alone, while small senders still find space.
@@ -372,11 +373,12 @@ impl Mempool {
     }
 
     /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or an unpayable fee.
-    pub fn list_stale(&self, tables: &Tables, arrived_by: Duration) -> Vec<Transaction> {
+    pub fn list_stale(&self, state: &State, arrived_by: Duration) -> Vec<Transaction> {
+        let tables = state.tables.read();
         let senders: HashSet<_> = self.list_waiting(arrived_by).map(|transaction| &transaction.body().sender).collect();
         let mut stale_transactions = Vec::new();
         for sender in senders {
-            let fee_budget = tables.get_fee_budget(sender);
+            let fee_budget = tables.get_fee_budget(&state.tip, sender);
             for (lane, sequences) in self.list_pending_sequences(sender) {
                 let lane_key = LaneKey::new(sender, lane);
                 let mut is_reachable = *sequences.start() == tables.get_final_value(sender, Field::Sequence(lane));

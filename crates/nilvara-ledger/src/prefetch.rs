@@ -8,6 +8,7 @@ use std::{borrow::Borrow, hint::black_box};
 use nilvara_types::{NATIVE_ASSET, PublicKey, Transaction, TransactionBody};
 
 use crate::{
+    cell::TipDifferences,
     execution::list_credits,
     tables::{CellReference, Field, INLINE_CELL_COUNT, Tables},
 };
@@ -43,12 +44,12 @@ fn build_sender_access(body: &TransactionBody) -> AccountAccess<'_> {
 }
 
 /// Loads the rows that the admission of `batch` reads.
-pub fn prefetch_senders(tables: &Tables, batch: &[Transaction]) {
-    prefetch_accounts(tables, &batch.iter().map(|entry| build_sender_access(entry.body())).collect::<Vec<_>>());
+pub fn prefetch_senders(tables: &Tables, tip: &TipDifferences, batch: &[Transaction]) {
+    prefetch_accounts(tables, tip, &batch.iter().map(|entry| build_sender_access(entry.body())).collect::<Vec<_>>());
 }
 
 /// Loads the rows that the execution of `batch` reads.
-pub fn prefetch_execution<T: Borrow<Transaction>>(tables: &Tables, batch: &[T]) {
+pub fn prefetch_execution<T: Borrow<Transaction>>(tables: &Tables, tip: &TipDifferences, batch: &[T]) {
     let mut accesses = Vec::with_capacity(2 * BATCH_OPERATION_COUNT);
     for body in batch.iter().map(|entry| entry.borrow().body()) {
         let mut sender_access = build_sender_access(body);
@@ -59,10 +60,10 @@ pub fn prefetch_execution<T: Borrow<Transaction>>(tables: &Tables, batch: &[T]) 
         });
         accesses.push(sender_access);
     }
-    prefetch_accounts(tables, &accesses);
+    prefetch_accounts(tables, tip, &accesses);
 }
 
-fn prefetch_accounts(tables: &Tables, accesses: &[AccountAccess]) {
+fn prefetch_accounts(tables: &Tables, tip: &TipDifferences, accesses: &[AccountAccess]) {
     let hashes: Vec<_> = accesses.iter().map(|&(key, tag_bits)| (tables.hash_key(key), tag_bits)).collect();
     hashes.iter().for_each(|&(hash, _)| tables.account_indexes.prefetch_entry(hash));
     let find_account = |(hash, tag_bits)| Some((tables.account_indexes.find_account(hash, |_| true)?, tag_bits));
@@ -79,6 +80,7 @@ fn prefetch_accounts(tables: &Tables, accesses: &[AccountAccess]) {
         }
     }
     for &cell in &cells[..cell_count] {
-        black_box((tables.cells[cell].key.field, tables.cells[cell].get_tip_value()));
+        black_box(tables.cells[cell].final_value);
     }
+    tip.prefetch_differences(&tables.cells, cells.into_iter().take(cell_count));
 }

@@ -38,7 +38,7 @@ impl LedgerReader {
         let mut account = AccountState { final_height: tables.final_height, ..AccountState::default() };
         let cells = tables.find_account(key).into_iter().flat_map(|index| tables.list_cells(index));
         for cell in cells.filter(|cell| cell.final_value > 0) {
-            match cell.key.field {
+            match cell.get_key().field {
                 Field::Balance(asset) => account.balances.push((asset, cell.final_value)),
                 Field::Sequence(lane) => account.next_sequences.push((lane, cell.final_value)),
             }
@@ -54,8 +54,8 @@ impl LedgerReader {
         let tables = self.tables.read();
         let mut balances = Vec::new();
         for cell in tables.cells.iter_from(0).filter(|cell| cell.final_value > 0) {
-            if let Field::Balance(asset) = cell.key.field {
-                let account = tables.accounts[cell.key.account].key;
+            if let Field::Balance(asset) = cell.get_key().field {
+                let account = tables.accounts[cell.get_key().account].key;
                 balances.push(OpeningBalance { account, asset, amount: cell.final_value });
             }
         }

@@ -89,7 +89,7 @@ pub fn omits_candidate<'a>(
     let native_credits = LazyCell::new(|| sum_native_credits(payload));
     candidates.any(|candidate| {
         let body = candidate.body();
-        let get_value = |field| tables.get_tip_value(&body.sender, field);
+        let get_value = |field| tables.get_tip_value(&state.tip, &body.sender, field);
         // The balance after the block, less its credits, is a lower bound on the balance at every position.
         let get_lowest_balance = || {
             let credits = native_credits.get(&body.sender).copied().unwrap_or(0);

@@ -56,15 +56,18 @@ fn decode_cell_key(bytes: [u8; 8]) -> Option<CellKey> {
     Some(CellKey { account: word as u32, field: create_field((word >> 32) as u16) })
 }
 
-fn encode_column<Row, const N: usize>(rows: &[Row], encode_row: impl Fn(&Row) -> [u8; N]) -> Vec<u8> {
-    rows.iter().map(encode_row).collect::<Vec<_>>().into_flattened()
+fn encode_column<Row, const N: usize>(
+    rows: impl IntoIterator<Item = Row>,
+    encode_row: impl Fn(Row) -> [u8; N],
+) -> Vec<u8> {
+    rows.into_iter().map(encode_row).collect::<Vec<_>>().into_flattened()
 }
 
 /// Encodes a chunk. Cell values are the final ones.
 fn encode_rows(tables: &Tables, (column, rows): ChunkRange) -> Vec<u8> {
     match column {
         Column::AccountKeys => encode_column(tables.accounts.get_slice(rows), |account| account.key.0),
-        Column::CellKeys => encode_column(tables.cells.get_slice(rows), |cell| encode_cell_key(cell.key)),
+        Column::CellKeys => encode_column(tables.cells.get_slice(rows), |cell| encode_cell_key(cell.get_key())),
         Column::CellValues => encode_column(tables.cells.get_slice(rows), |cell| cell.final_value.to_le_bytes()),
     }
 }
@@ -117,7 +120,10 @@ impl ManifestBuilder {
             let compute_hash = || {
                 hash_chunk(&match column {
                     Column::CellValues => {
-                        encode_column(tables.cells.get_slice(rows.clone()), |cell| cell.get_tip_value().to_le_bytes())
+                        let cells = rows.clone().zip(tables.cells.get_slice(rows.clone()));
+                        encode_column(cells, |(index, cell)| {
+                            state.tip.compute_tip_value(index as u32, cell).to_le_bytes()
+                        })
                     }
                     Column::AccountKeys | Column::CellKeys => encode_rows(&tables, range.clone()),
                 })
@@ -226,7 +232,7 @@ impl SnapshotImporter {
         }
         let mut supplies: HashMap<AssetId, Amount> = HashMap::default();
         for cell in tables.cells.iter_from(0) {
-            if let Field::Balance(asset) = cell.key.field {
+            if let Field::Balance(asset) = cell.get_key().field {
                 let supply = supplies.entry(asset).or_default();
                 *supply = supply.checked_add(cell.final_value).ok_or(SnapshotError::Malformed("a supply overflows"))?;
             }
@@ -252,7 +258,7 @@ fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) ->
         }
         Column::CellValues => {
             for (cell, &value) in rows.zip(bytes.as_chunks().0) {
-                tables.cells[cell as u32].set_initial_value(u64::from_le_bytes(value));
+                tables.cells[cell as u32].final_value = u64::from_le_bytes(value);
             }
         }
     }

@@ -1,4 +1,4 @@
-//! The state at the tip of the active branch. Each cell stores its value at that tip beside its final value.
+//! The state at the tip of the active branch. A cell's value there is its final value plus a difference.
 //!
 //! A block's [`Delta`] lists differences modulo 2^64. Extending the branch adds them to the tip values, leaving it
 //! subtracts them, and finalizing adds them to the final values. A read costs one look-up at any branch length.
@@ -12,6 +12,7 @@ use parking_lot::{RwLock, RwLockUpgradableReadGuard};
 
 use crate::{
     GenesisError,
+    cell::TipDifferences,
     prefetch::prefetch_execution,
     tables::{AccountIndex, CellIndex, CellKey, Field, RowCounts, Tables},
 };
@@ -28,14 +29,9 @@ pub struct Delta {
     supply_difference: u64,
 }
 
-fn revert_differences(tables: &Tables, differences: &[(CellIndex, u64)]) {
-    for &(cell, difference) in differences {
-        tables.cells[cell].add_to_tip_value(difference.wrapping_neg());
-    }
-}
-
 pub struct State {
     pub tables: Arc<RwLock<Tables>>,
+    pub tip: TipDifferences,
     /// The sum of the native balances at the tip.
     native_supply: Amount,
 }
@@ -59,8 +55,7 @@ impl InitialState {
             let account = tables.find_account(&account).unwrap_or_else(|| tables.push_account(account));
             let key = CellKey { account, field: Field::Balance(asset) };
             let cell = tables.find_cell(key).unwrap_or_else(|| tables.push_cell(key));
-            let cell = &mut tables.cells[cell];
-            cell.set_initial_value(cell.final_value + amount);
+            tables.cells[cell].final_value += amount;
         }
         tables.final_counts = tables.count_rows();
         Ok(Self { tables, native_supply: supplies.first().copied().unwrap_or(0) })
@@ -70,13 +65,13 @@ impl InitialState {
 impl State {
     pub fn new(initial: InitialState) -> Self {
         let InitialState { tables, native_supply } = initial;
-        Self { tables: Arc::new(RwLock::new(tables)), native_supply }
+        Self { tables: Arc::new(RwLock::new(tables)), tip: TipDifferences::default(), native_supply }
     }
 
     /// Replaces the whole state. Existing readers see the new state.
     pub fn replace_state(&mut self, initial: InitialState) {
         let _old_tables = std::mem::replace(&mut *self.tables.write(), initial.tables);
-        self.native_supply = initial.native_supply;
+        (self.tip, self.native_supply) = (TipDifferences::default(), initial.native_supply);
     }
 
     /// Starts the delta of a child of the tip.
@@ -86,6 +81,7 @@ impl State {
             parent_counts: tables.count_rows(),
             parent_supply: self.native_supply,
             tables,
+            tip: &mut self.tip,
             native_supply: &mut self.native_supply,
             differences: Vec::new(),
         }
@@ -105,22 +101,20 @@ impl State {
                 tables.push_cell(key);
             }
         }
-        let tables = self.tables.read();
-        for &(cell, difference) in &delta.differences {
-            tables.cells[cell].add_to_tip_value(difference);
-        }
+        self.tip.add_differences(&self.tables.read().cells, &delta.differences, 1);
         self.native_supply = self.native_supply.wrapping_add(delta.supply_difference);
     }
 
     /// Moves the tip, which `delta` belongs to, to its parent.
     pub fn revert_delta(&mut self, delta: &Delta) {
-        revert_differences(&self.tables.read(), &delta.differences);
+        self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
         self.tables.write().truncate_rows(delta.parent_counts);
         self.native_supply = self.native_supply.wrapping_sub(delta.supply_difference);
     }
 
     /// Adds the lowest delta of the active branch to the final values, atomically for readers.
     pub fn finalize_delta(&mut self, delta: &Delta) {
+        self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
         let tables = &mut *self.tables.write();
         for &(cell, difference) in &delta.differences {
             let value = &mut tables.cells[cell].final_value;
@@ -141,6 +135,7 @@ pub struct Savepoint {
 /// Changes the tip's state and records the changes. Excludes readers only while it appends or removes rows.
 pub struct DeltaWriter<'a> {
     tables: RwLockUpgradableReadGuard<'a, Tables>,
+    tip: &'a mut TipDifferences,
     native_supply: &'a mut Amount,
     parent_counts: RowCounts,
     parent_supply: Amount,
@@ -149,7 +144,7 @@ pub struct DeltaWriter<'a> {
 
 impl DeltaWriter<'_> {
     pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
-        prefetch_execution(&self.tables, batch);
+        prefetch_execution(&self.tables, self.tip, batch);
     }
 
     pub fn find_account(&self, key: &PublicKey) -> Option<AccountIndex> {
@@ -157,14 +152,14 @@ impl DeltaWriter<'_> {
     }
 
     pub fn get_value(&self, key: CellKey) -> u64 {
-        self.tables.find_cell(key).map_or(0, |cell| self.tables.cells[cell].get_tip_value())
+        self.tables.find_cell(key).map_or(0, |cell| self.tip.compute_tip_value(cell, &self.tables.cells[cell]))
     }
 
     /// Adds `increment` to a cell, which it creates if necessary.
     pub fn increase_value(&mut self, key: CellKey, increment: u64) {
         let cell = self.tables.find_cell(key);
         let cell = cell.unwrap_or_else(|| self.tables.with_upgraded(|tables| tables.push_cell(key)));
-        let sum = self.tables.cells[cell].get_tip_value().checked_add(increment);
+        let sum = self.tip.compute_tip_value(cell, &self.tables.cells[cell]).checked_add(increment);
         assert!(sum.is_some(), "{key:?} overflows although the supply of every asset fits in 64 bits");
         self.record_difference(cell, increment);
     }
@@ -181,7 +176,7 @@ impl DeltaWriter<'_> {
         let Some(cell) = self.tables.find_cell(CellKey { account, field: Field::Balance(asset) }) else {
             return amount == 0;
         };
-        let is_covered = self.tables.cells[cell].get_tip_value() >= amount;
+        let is_covered = self.tip.compute_tip_value(cell, &self.tables.cells[cell]) >= amount;
         if is_covered {
             self.record_difference(cell, amount.wrapping_neg());
         }
@@ -211,7 +206,7 @@ impl DeltaWriter<'_> {
 
     /// Undoes the credits and debits since `savepoint`, and removes the rows that they created.
     pub fn roll_back(&mut self, savepoint: Savepoint) {
-        revert_differences(&self.tables, &self.differences[savepoint.difference_count..]);
+        self.tip.add_differences(&self.tables.cells, &self.differences[savepoint.difference_count..], -1);
         self.differences.truncate(savepoint.difference_count);
         if self.tables.count_rows() != savepoint.counts {
             self.tables.with_upgraded(|tables| tables.truncate_rows(savepoint.counts));
@@ -224,7 +219,7 @@ impl DeltaWriter<'_> {
         Delta {
             parent_counts: self.parent_counts,
             new_accounts: self.tables.accounts.iter_from(self.parent_counts.accounts).map(|row| row.key).collect(),
-            new_cells: self.tables.cells.iter_from(self.parent_counts.cells).map(|row| row.key).collect(),
+            new_cells: self.tables.cells.iter_from(self.parent_counts.cells).map(|row| row.get_key()).collect(),
             differences: self.differences,
             supply_difference: self.native_supply.wrapping_sub(self.parent_supply),
         }
@@ -232,7 +227,7 @@ impl DeltaWriter<'_> {
 
     fn record_difference(&mut self, cell: CellIndex, difference: u64) {
         if difference != 0 {
-            self.tables.cells[cell].add_to_tip_value(difference);
+            self.tip.add_difference(&self.tables.cells, cell, difference);
             self.differences.push((cell, difference));
         }
     }

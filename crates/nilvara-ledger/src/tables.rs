@@ -3,17 +3,17 @@
 //! Execution appends rows in a deterministic order, so a row has the same index on every node. The rows of the final
 //! state are a prefix; the rows after it belong to the active tentative branch and have a `final_value` of 0.
 
-use std::{
-    collections::BTreeMap,
-    hash::BuildHasher,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
-};
+use std::{collections::BTreeMap, hash::BuildHasher};
 
 use foldhash::quality::RandomState;
 use hashbrown::HashTable;
 use nilvara_types::{Amount, AssetId, Hash, LaneKey, NATIVE_ASSET, PublicKey};
 
-use crate::{account_index::AccountHashTable, rows::Rows};
+use crate::{
+    account_index::AccountHashTable,
+    cell::{Cell, TipDifferences},
+    rows::Rows,
+};
 
 pub type AccountIndex = u32;
 pub type CellIndex = u32;
@@ -48,27 +48,6 @@ impl Field {
 pub struct CellKey {
     pub account: AccountIndex,
     pub field: Field,
-}
-
-pub struct Cell {
-    pub key: CellKey,
-    pub final_value: u64,
-    /// Only the ledger's thread uses it. Atomic, so that this thread can change it without excluding readers.
-    tip_value: AtomicU64,
-}
-
-impl Cell {
-    pub fn set_initial_value(&mut self, value: u64) {
-        (self.final_value, self.tip_value) = (value, value.into());
-    }
-
-    pub fn get_tip_value(&self) -> u64 {
-        self.tip_value.load(Relaxed)
-    }
-
-    pub fn add_to_tip_value(&self, difference: u64) {
-        self.tip_value.store(self.get_tip_value().wrapping_add(difference), Relaxed);
-    }
 }
 
 /// The index of a cell and the tag of its field, so that a look-up rarely reads another cell than the one it returns.
@@ -156,7 +135,7 @@ impl Tables {
         let (inline_cells, tag) = (self.accounts[key.account].list_inline_cells(), key.field.compute_tag());
         let mut candidates =
             inline_cells.filter(|reference| reference.get_tag() == tag).map(|reference| reference.get_cell());
-        let inline_cell = candidates.find(|&cell| self.cells[cell].key.field == key.field);
+        let inline_cell = candidates.find(|&cell| self.cells[cell].get_key().field == key.field);
         inline_cell.or_else(|| self.find_overflow_map(key.account)?.get(&key).copied())
     }
 
@@ -175,20 +154,20 @@ impl Tables {
         self.find_field(key, field).map_or(0, |cell| self.cells[cell].final_value)
     }
 
-    pub fn get_tip_value(&self, key: &PublicKey, field: Field) -> u64 {
-        self.find_field(key, field).map_or(0, |cell| self.cells[cell].get_tip_value())
+    pub fn get_tip_value(&self, tip: &TipDifferences, key: &PublicKey, field: Field) -> u64 {
+        self.find_field(key, field).map_or(0, |cell| tip.compute_tip_value(cell, &self.cells[cell]))
     }
 
     /// Returns the larger of the final and the tip's native balance of `key`.
-    pub fn get_fee_budget(&self, key: &PublicKey) -> Amount {
-        let cell = self.find_field(key, Field::Balance(NATIVE_ASSET)).map(|cell| &self.cells[cell]);
-        cell.map_or(0, |cell| cell.get_tip_value().max(cell.final_value))
+    pub fn get_fee_budget(&self, tip: &TipDifferences, key: &PublicKey) -> Amount {
+        let cell = self.find_field(key, Field::Balance(NATIVE_ASSET));
+        cell.map_or(0, |cell| tip.compute_tip_value(cell, &self.cells[cell]).max(self.cells[cell].final_value))
     }
 
     pub fn get_final_sequence(&self, lane_key: &LaneKey) -> u64 {
         let (shard_index, short_hash) = self.hash_lane(lane_key);
         let entry = self.lane_cells[shard_index].find(widen_hash(short_hash), |&(other_hash, cell)| {
-            other_hash == short_hash && self.compute_lane_key(self.cells[cell].key) == Some(*lane_key)
+            other_hash == short_hash && self.compute_lane_key(self.cells[cell].get_key()) == Some(*lane_key)
         });
         entry.map_or(0, |&(_, cell)| self.cells[cell].final_value)
     }
@@ -210,7 +189,7 @@ impl Tables {
 
     /// Appends a cell whose values are 0. `key` must be absent.
     pub fn push_cell(&mut self, key: CellKey) -> CellIndex {
-        let index = self.cells.push(Cell { key, final_value: 0, tip_value: 0.into() });
+        let index = self.cells.push(Cell::new(key));
         let insert_inline = |reference| self.accounts[key.account].replace_inline_cell(CellReference::NONE, reference);
         if !CellReference::new(index, key.field).is_some_and(insert_inline) {
             self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert(key, index);
@@ -228,7 +207,7 @@ impl Tables {
         while self.cells.len() > counts.cells
             && let Some(cell) = self.cells.pop()
         {
-            let (index, key) = (self.cells.len() as CellIndex, cell.key);
+            let (index, key) = (self.cells.len() as CellIndex, cell.get_key());
             let remove_inline =
                 |reference| self.accounts[key.account].replace_inline_cell(reference, CellReference::NONE);
             if !CellReference::new(index, key.field).is_some_and(remove_inline) {

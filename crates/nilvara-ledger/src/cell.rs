@@ -1,0 +1,135 @@
+//! A cell holds one balance or one lane's next sequence: its final value, and its difference at the tip if there is one.
+
+use std::{
+    hint::black_box,
+    sync::atomic::{AtomicU16, Ordering::Relaxed},
+};
+
+use crate::{
+    rows::Rows,
+    tables::{AccountIndex, CellIndex, CellKey, Field},
+};
+
+const SEQUENCE_FLAG: u16 = 1 << 15;
+/// This many consecutive cells share one list of differences, so an index into it fits below [`SEQUENCE_FLAG`].
+const SHARD_CELL_COUNT: usize = 1 << 14;
+const PREFETCH_BATCH_LENGTH: usize = 256;
+
+#[repr(align(16))]
+pub struct Cell {
+    pub final_value: u64,
+    account: AccountIndex,
+    /// The asset or the lane.
+    number: u16,
+    /// [`SEQUENCE_FLAG`] and the index of the cell's difference. Only the ledger's thread uses the index. Atomic, so that
+    /// this thread can change it without excluding readers.
+    flag_and_index: AtomicU16,
+}
+
+impl Cell {
+    pub fn new(CellKey { account, field }: CellKey) -> Self {
+        let (number, flag) = match field {
+            Field::Balance(asset) => (asset, 0),
+            Field::Sequence(lane) => (lane, SEQUENCE_FLAG),
+        };
+        Self { final_value: 0, account, number, flag_and_index: flag.into() }
+    }
+
+    pub fn get_key(&self) -> CellKey {
+        let is_sequence = self.flag_and_index.load(Relaxed) & SEQUENCE_FLAG != 0;
+        let field = if is_sequence { Field::Sequence(self.number) } else { Field::Balance(self.number) };
+        CellKey { account: self.account, field }
+    }
+
+    fn get_difference_index(&self) -> u16 {
+        self.flag_and_index.load(Relaxed) & !SEQUENCE_FLAG
+    }
+
+    fn set_difference_index(&self, index: u16) {
+        self.flag_and_index.store(self.flag_and_index.load(Relaxed) & SEQUENCE_FLAG | index, Relaxed);
+    }
+}
+
+struct Shard {
+    /// The first is 0, and belongs to every cell without a difference.
+    differences: Vec<u64>,
+    free_indexes: Vec<u16>,
+}
+
+/// The tip value less the final value, modulo 2^64, of each cell whose two values differ.
+#[derive(Default)]
+pub struct TipDifferences(Vec<Shard>);
+
+impl TipDifferences {
+    /// `cell` has the index `cell_index`.
+    pub fn compute_tip_value(&self, cell_index: CellIndex, cell: &Cell) -> u64 {
+        let shard = self.0.get(cell_index as usize / SHARD_CELL_COUNT);
+        cell.final_value
+            .wrapping_add(shard.map_or(0, |shard| shard.differences[usize::from(cell.get_difference_index())]))
+    }
+
+    pub fn prefetch_differences(&self, cells: &Rows<Cell>, cell_indexes: impl Iterator<Item = CellIndex>) {
+        for cell_index in cell_indexes {
+            black_box(self.compute_tip_value(cell_index, &cells[cell_index]));
+        }
+    }
+
+    pub fn add_difference(&mut self, cells: &Rows<Cell>, cell_index: CellIndex, difference: u64) {
+        let (cell, shard_index) = (&cells[cell_index], cell_index as usize / SHARD_CELL_COUNT);
+        if shard_index >= self.0.len() {
+            self.0.resize_with(shard_index + 1, || Shard { differences: vec![0], free_indexes: Vec::new() });
+        }
+        let (shard, mut index) = (&mut self.0[shard_index], cell.get_difference_index());
+        let sum = shard.differences[usize::from(index)].wrapping_add(difference);
+        if index == 0 {
+            index = shard.free_indexes.pop().unwrap_or_else(|| {
+                shard.differences.push(0);
+                shard.differences.len() as u16 - 1
+            });
+        }
+        shard.differences[usize::from(index)] = sum;
+        if sum == 0 {
+            shard.free_indexes.push(std::mem::take(&mut index));
+        }
+        cell.set_difference_index(index);
+    }
+
+    /// Adds each of `differences` times `sign`, which is 1 or -1.
+    pub fn add_differences(&mut self, cells: &Rows<Cell>, differences: &[(CellIndex, u64)], sign: i64) {
+        for batch in differences.chunks(PREFETCH_BATCH_LENGTH) {
+            for &(cell_index, _) in batch {
+                black_box(cells[cell_index].final_value);
+            }
+            self.prefetch_differences(cells, batch.iter().map(|entry| entry.0));
+            for &(cell_index, difference) in batch {
+                self.add_difference(cells, cell_index, difference.wrapping_mul(sign as u64));
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_cell_of_a_shard_can_differ_and_indexes_are_reused() {
+        let (mut cells, mut tip) = (Rows::default(), TipDifferences::default());
+        let get_key = |account: u32| CellKey {
+            account,
+            field: [Field::Balance, Field::Sequence][account as usize % 2](u16::MAX),
+        };
+        let cell_indexes = 0..SHARD_CELL_COUNT as u32 + 2;
+        let differences: Vec<_> =
+            cell_indexes.map(|index| (cells.push(Cell::new(get_key(index))), !u64::from(index))).collect();
+        for (sign, multiple) in [(1, 1), (1, 2), (-1, 1), (-1, 0), (1, 1)] {
+            tip.add_differences(&cells, &differences, sign);
+            for &(index, difference) in &differences {
+                assert_eq!(tip.compute_tip_value(index, &cells[index]), difference.wrapping_mul(multiple));
+                assert_eq!(cells[index].get_key(), get_key(index));
+                assert_eq!(cells[index].get_difference_index() == 0, multiple == 0);
+            }
+            assert_eq!(tip.0[0].differences.len(), SHARD_CELL_COUNT + 1);
+        }
+    }
+}
