@@ -10,6 +10,7 @@ mod block_tree;
 mod cell;
 mod error;
 mod execution;
+mod hashed_slab;
 mod ledger;
 mod mempool;
 mod prefetch;

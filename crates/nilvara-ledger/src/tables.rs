@@ -6,12 +6,12 @@
 use std::{collections::BTreeMap, hash::BuildHasher};
 
 use foldhash::quality::RandomState;
-use hashbrown::HashTable;
 use nilvara_types::{Amount, AssetId, Hash, LaneKey, NATIVE_ASSET, PublicKey};
 
 use crate::{
     account_index::AccountHashTable,
     cell::{Cell, TipDifferences},
+    hashed_slab::IndexTable,
     rows::Rows,
 };
 
@@ -102,16 +102,11 @@ pub struct Tables {
     pub final_height: u64,
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
-    /// The (short hash of the lane key, cell) of each lane. With the hash stored, growth needs no SHA-256.
-    lane_cells: [HashTable<(u32, CellIndex)>; LANE_SHARD_COUNT],
+    /// The cell of each lane, by the hash of its lane key. With the hash stored, growth needs no SHA-256.
+    lane_cells: [IndexTable; LANE_SHARD_COUNT],
     hasher: RandomState,
     /// The cells that are not inline, by group of accounts.
     overflow_cells: Vec<BTreeMap<CellKey, CellIndex>>,
-}
-
-/// Repeats `short_hash`, because [`HashTable`] uses both the lowest and the highest bits of a hash.
-fn widen_hash(short_hash: u32) -> u64 {
-    u64::from(short_hash) << 32 | u64::from(short_hash)
 }
 
 impl Tables {
@@ -166,10 +161,8 @@ impl Tables {
 
     pub fn get_final_sequence(&self, lane_key: &LaneKey) -> u64 {
         let (shard_index, short_hash) = self.hash_lane(lane_key);
-        let entry = self.lane_cells[shard_index].find(widen_hash(short_hash), |&(other_hash, cell)| {
-            other_hash == short_hash && self.compute_lane_key(self.cells[cell].get_key()) == Some(*lane_key)
-        });
-        entry.map_or(0, |&(_, cell)| self.cells[cell].final_value)
+        let mut cells = self.lane_cells[shard_index].list_indexes(short_hash).map(|cell| &self.cells[cell]);
+        cells.find(|cell| self.compute_lane_key(cell.get_key()) == Some(*lane_key)).map_or(0, |cell| cell.final_value)
     }
 
     pub fn list_cells(&self, account: AccountIndex) -> impl Iterator<Item = &Cell> {
@@ -196,8 +189,7 @@ impl Tables {
         }
         if let Some(lane_key) = self.compute_lane_key(key) {
             let (shard_index, short_hash) = self.hash_lane(&lane_key);
-            let shard = &mut self.lane_cells[shard_index];
-            shard.insert_unique(widen_hash(short_hash), (short_hash, index), |entry| widen_hash(entry.0));
+            self.lane_cells[shard_index].insert_index(short_hash, index);
         }
         index
     }
@@ -215,8 +207,7 @@ impl Tables {
             }
             if let Some(lane_key) = self.compute_lane_key(key) {
                 let (shard_index, short_hash) = self.hash_lane(&lane_key);
-                let entry = self.lane_cells[shard_index].find_entry(widen_hash(short_hash), |entry| entry.1 == index);
-                entry.expect("every lane is indexed").remove();
+                self.lane_cells[shard_index].remove_index(short_hash, index);
             }
         }
         while self.accounts.len() > counts.accounts
