@@ -287,7 +287,7 @@ impl Ledger {
             self.tree.activate_branch(&mut self.state, &final_hash).expect("the final block is the tree's root");
             self.manifest_builder.build_manifest(&self.state)
         });
-        SnapshotExport::new(&self.state, manifest.clone())
+        SnapshotExport::new(&mut self.state, manifest.clone())
     }
 
     /// Checks every rule of a payload. On success its delta remains applied.

@@ -21,6 +21,7 @@ mod sequence_runs;
 mod snapshot;
 mod state;
 mod tables;
+mod value_capture;
 
 pub use admission::{Admission, AdmissionError, MempoolLimits, Origin, estimate_memory};
 pub use block_tree::ExecutedPayload;

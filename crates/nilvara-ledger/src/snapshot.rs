@@ -8,18 +8,19 @@ use std::{ops::Range, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use nilvara_types::{Amount, AssetId, BlockHeader, Domain, Hash, NATIVE_ASSET, PublicKey};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
     SnapshotError,
     state::{InitialState, State},
     tables::{CellKey, Field, RowCounts, Tables},
+    value_capture::ValueCapture,
 };
 
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
 const SNAPSHOT_VERSION: u8 = 1;
 const ACCOUNTS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 32;
-const CELLS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 8;
+pub const CELLS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Column {
@@ -63,12 +64,16 @@ fn encode_column<Row, const N: usize>(
     rows.into_iter().map(encode_row).collect::<Vec<_>>().into_flattened()
 }
 
-/// Encodes a chunk. Cell values are the final ones.
-fn encode_rows(tables: &Tables, (column, rows): ChunkRange) -> Vec<u8> {
+/// Encodes a chunk. `list_values` yields the values of a range of cells.
+fn encode_rows<I: IntoIterator<Item = u64>>(
+    tables: &Tables,
+    (column, rows): ChunkRange,
+    list_values: impl FnOnce(Range<usize>) -> I,
+) -> Vec<u8> {
     match column {
         Column::AccountKeys => encode_column(tables.accounts.get_slice(rows), |account| account.key.0),
         Column::CellKeys => encode_column(tables.cells.get_slice(rows), |cell| encode_cell_key(cell.get_key())),
-        Column::CellValues => encode_column(tables.cells.get_slice(rows), |cell| cell.final_value.to_le_bytes()),
+        Column::CellValues => encode_column(list_values(rows), u64::to_le_bytes),
     }
 }
 
@@ -110,6 +115,10 @@ impl ManifestBuilder {
     pub fn build_manifest(&mut self, state: &State) -> SnapshotManifest {
         let tables = state.tables.read();
         let counts = tables.count_rows();
+        let list_tip_values = |rows: Range<usize>| {
+            let cells = rows.clone().zip(tables.cells.get_slice(rows));
+            cells.map(|(index, cell)| state.tip.compute_tip_value(index as u32, cell))
+        };
         let chunk_hashes = list_chunk_ranges(counts).map(|range| {
             let (column, rows) = &range;
             let is_immutable = match column {
@@ -117,17 +126,7 @@ impl ManifestBuilder {
                 Column::CellKeys => rows.start + CELLS_PER_CHUNK <= tables.final_counts.cells,
                 Column::CellValues => false,
             };
-            let compute_hash = || {
-                hash_chunk(&match column {
-                    Column::CellValues => {
-                        let cells = rows.clone().zip(tables.cells.get_slice(rows.clone()));
-                        encode_column(cells, |(index, cell)| {
-                            state.tip.compute_tip_value(index as u32, cell).to_le_bytes()
-                        })
-                    }
-                    Column::AccountKeys | Column::CellKeys => encode_rows(&tables, range.clone()),
-                })
-            };
+            let compute_hash = || hash_chunk(&encode_rows(&tables, range.clone(), list_tip_values));
             if is_immutable {
                 *self.immutable_hashes.entry(range.clone()).or_insert_with(compute_hash)
             } else {
@@ -143,34 +142,29 @@ impl ManifestBuilder {
     }
 }
 
-/// The final state at one height, for another thread to encode while the ledger advances. Owns a copy of the values,
-/// 8 bytes per cell, and reads the keys from the ledger's tables.
+/// The final state at one height, for another thread to encode while the ledger advances.
 pub struct SnapshotExport {
     manifest: SnapshotManifest,
     tables: Arc<RwLock<Tables>>,
-    value_chunks: Vec<Vec<u8>>,
+    values: Arc<Mutex<ValueCapture>>,
 }
 
 impl SnapshotExport {
     /// `manifest` must be that of the final state.
-    pub(crate) fn new(state: &State, manifest: SnapshotManifest) -> Self {
-        let tables = state.tables.read();
-        let value_ranges = list_chunk_ranges(manifest.count_rows()).filter(|range| range.0 == Column::CellValues);
-        let value_chunks = value_ranges.map(|range| encode_rows(&tables, range)).collect();
-        Self { manifest, tables: state.tables.clone(), value_chunks }
+    pub(crate) fn new(state: &mut State, manifest: SnapshotManifest) -> Self {
+        Self { manifest, tables: state.tables.clone(), values: state.capture_values() }
     }
 
     pub fn manifest(&self) -> &SnapshotManifest {
         &self.manifest
     }
 
-    /// Returns the chunks in index order. Encodes each on demand, and releases the copied values as it advances.
+    /// Returns the chunks in index order. Encodes each on demand.
     pub fn into_chunks(self) -> impl ExactSizeIterator<Item = Vec<u8>> + Send + 'static {
-        let mut value_chunks = self.value_chunks.into_iter();
         let ranges: Vec<_> = list_chunk_ranges(self.manifest.count_rows()).collect();
-        ranges.into_iter().map(move |range| match range.0 {
-            Column::CellValues => value_chunks.next().expect("every chunk of values was copied"),
-            Column::AccountKeys | Column::CellKeys => encode_rows(&self.tables.read(), range),
+        ranges.into_iter().map(move |range| {
+            let tables = self.tables.read();
+            encode_rows(&tables, range, |rows| self.values.lock().take_values(&tables, rows.start / CELLS_PER_CHUNK))
         })
     }
 }

@@ -3,18 +3,22 @@
 //! A block's [`Delta`] lists differences modulo 2^64. Extending the branch adds them to the tip values, leaving it
 //! subtracts them, and finalizing adds them to the final values. A read costs one look-up at any branch length.
 
-use std::{borrow::Borrow, sync::Arc};
+use std::{
+    borrow::Borrow,
+    sync::{Arc, Weak},
+};
 
 use nilvara_types::{
     Amount, AssetId, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, compute_opening_balances_hash,
 };
-use parking_lot::{RwLock, RwLockUpgradableReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard};
 
 use crate::{
     GenesisError,
     cell::TipDifferences,
     prefetch::prefetch_execution,
     tables::{AccountIndex, CellIndex, CellKey, Field, RowCounts, Tables},
+    value_capture::ValueCapture,
 };
 
 /// The number of rows that the writer appends under one acquisition of a write lock.
@@ -32,6 +36,8 @@ pub struct Delta {
 pub struct State {
     pub tables: Arc<RwLock<Tables>>,
     pub tip: TipDifferences,
+    /// A capture is locked only after `tables`.
+    captures: Vec<Weak<Mutex<ValueCapture>>>,
     /// The sum of the native balances at the tip.
     native_supply: Amount,
 }
@@ -65,11 +71,28 @@ impl InitialState {
 impl State {
     pub fn new(initial: InitialState) -> Self {
         let InitialState { tables, native_supply } = initial;
-        Self { tables: Arc::new(RwLock::new(tables)), tip: TipDifferences::default(), native_supply }
+        Self {
+            tables: Arc::new(RwLock::new(tables)),
+            tip: TipDifferences::default(),
+            captures: Vec::new(),
+            native_supply,
+        }
+    }
+
+    /// Captures the current final values.
+    pub fn capture_values(&mut self) -> Arc<Mutex<ValueCapture>> {
+        let capture = Arc::new(Mutex::new(ValueCapture::new(self.tables.read().final_counts.cells)));
+        self.captures.retain(|other| other.strong_count() > 0);
+        self.captures.push(Arc::downgrade(&capture));
+        capture
     }
 
     /// Replaces the whole state. Existing readers see the new state.
     pub fn replace_state(&mut self, initial: InitialState) {
+        for capture in self.captures.drain(..).filter_map(|capture| capture.upgrade()) {
+            let tables = self.tables.read();
+            capture.lock().resolve_all_logs(&tables);
+        }
         let _old_tables = std::mem::replace(&mut *self.tables.write(), initial.tables);
         (self.tip, self.native_supply) = (TipDifferences::default(), initial.native_supply);
     }
@@ -115,7 +138,7 @@ impl State {
     /// Adds the lowest delta of the active branch to the final values, atomically for readers.
     pub fn finalize_delta(&mut self, delta: &Delta) {
         self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
-        let tables = &mut *self.tables.write();
+        let mut tables = self.tables.write();
         for &(cell, difference) in &delta.differences {
             let value = &mut tables.cells[cell].final_value;
             *value = value.wrapping_add(difference);
@@ -123,6 +146,10 @@ impl State {
         tables.final_height += 1;
         tables.final_counts.accounts += delta.new_accounts.len();
         tables.final_counts.cells += delta.new_cells.len();
+        let list_captures = || self.captures.iter().filter_map(Weak::upgrade);
+        list_captures().for_each(|capture| capture.lock().record_differences(&delta.differences));
+        let tables = RwLockWriteGuard::downgrade(tables);
+        list_captures().for_each(|capture| capture.lock().resolve_long_logs(&tables));
     }
 }
 

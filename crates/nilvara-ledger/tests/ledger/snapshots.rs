@@ -42,6 +42,25 @@ fn export_outlives_later_blocks_and_each_chunk_verifies_alone() {
 }
 
 #[test]
+fn export_outlives_many_changes_and_an_installation() {
+    let setup = Setup::with_two_accounts();
+    let (mut source, mut lagging) = (setup.create_chain(), setup.create_chain());
+    let expected: Vec<_> = source.ledger.export_snapshot().into_chunks().collect();
+    let exports = [source.ledger.export_snapshot(), lagging.ledger.export_snapshot()];
+    // 51,200 changes of a balance exceed what an export logs.
+    let operations = vec![create_transfer(2, NATIVE_ASSET, 1); MAX_OPERATIONS];
+    let transactions: Vec<_> = (0..100).map(|sequence| create_transaction(0, 0, sequence, &operations)).collect();
+    for block in transactions.chunks(25) {
+        source.settle_all(block);
+    }
+    lagging.settle_all(&transactions[..25]);
+    lagging.ledger.install_snapshot(source.copy_snapshot()).unwrap();
+    for export in exports {
+        assert_eq!(export.into_chunks().collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
 fn installation_keeps_readers_and_unconsumed_transactions() {
     let setup = Setup::with_two_accounts();
     let (mut source, mut lagging) = (setup.create_chain(), setup.create_chain());
