@@ -3,15 +3,9 @@
 //! An admitted transaction is *waiting* while no validated block contains it. Only waiting transactions count against
 //! the limit. An admitted transaction leaves when a final block consumes its slot, or when it is evicted as stale.
 
-use std::{
-    collections::{BTreeMap, hash_map},
-    hint::black_box,
-    ops::RangeInclusive,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
 
-use foldhash::{HashMap, HashSet};
+use foldhash::{HashSet, quality::RandomState};
 use nilvara_types::{Hash, LaneKey, PublicKey, Transaction, TransactionId};
 use smallvec::SmallVec;
 
@@ -19,6 +13,7 @@ use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, sum_native_payments},
     block_tree::BlockTree,
+    hashed_slab::HashedSlab,
     sequence_runs::SequenceRuns,
     state::State,
     tables::Field,
@@ -35,7 +30,9 @@ const CONGESTION_DIVISOR: usize = 2;
 const CONGESTED_SHARE_DIVISOR: usize = 4096;
 /// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
 const GOSSIP_RESERVE_DIVISOR: usize = 3;
-const SHARD_COUNT: usize = 32;
+
+type EntryIndex = u32;
+type SenderIndex = u32;
 
 /// One sequence number of one lane.
 pub type Slot = (LaneKey, u64);
@@ -86,6 +83,7 @@ impl Arrival {
 
 struct Entry {
     transaction: Transaction,
+    sender: SenderIndex,
     arrival: Arrival,
     /// `None` for a transaction that is known from blocks only.
     origin: Option<Origin>,
@@ -94,33 +92,9 @@ struct Entry {
     blocks: SmallVec<[BlockReference; 3]>,
 }
 
-type SlotEntries = SmallVec<[Entry; 1]>;
-
-/// The entries of each slot, oldest first. Sharded, because readers wait while a map grows.
-#[derive(Default)]
-struct Slots([HashMap<Slot, SlotEntries>; SHARD_COUNT]);
-
-impl Slots {
-    fn compute_shard_index((lane_key, sequence): Slot) -> usize {
-        (usize::from(lane_key.0[0]) ^ sequence as usize) % SHARD_COUNT
-    }
-
-    fn get_entries(&self, slot: Slot) -> &[Entry] {
-        self.0[Self::compute_shard_index(slot)].get(&slot).map_or(&[], SlotEntries::as_slice)
-    }
-
-    fn get_shard_mut(&mut self, slot: Slot) -> &mut HashMap<Slot, SlotEntries> {
-        &mut self.0[Self::compute_shard_index(slot)]
-    }
-
-    fn find_entry_mut(&mut self, id: &TransactionId) -> Option<&mut Entry> {
-        let slot = get_slot(id);
-        self.get_shard_mut(slot).get_mut(&slot)?.iter_mut().find(|entry| entry.transaction.id() == id)
-    }
-}
-
 #[derive(Default)]
 struct Sender {
+    key: PublicKey,
     waiting_bytes: usize,
     pending_fees: u128,
     pending_native_payments: u128,
@@ -131,28 +105,26 @@ struct Sender {
 /// What is derived from the entries.
 #[derive(Default)]
 struct Indexes {
-    senders: HashMap<PublicKey, Sender>,
-    waiting: BTreeMap<Arrival, Transaction>,
+    senders: HashedSlab<Sender>,
+    waiting: BTreeMap<Arrival, EntryIndex>,
     waiting_bytes: usize,
     /// The part of `waiting_bytes` whose entries have `was_executable`.
     executable_bytes: usize,
     /// The encoded length of the same entries.
     executable_payload_bytes: usize,
-    entry_count: usize,
 }
 
 impl Indexes {
     /// Returns whether the entry's lane already had a pending sequence at or after its own.
-    fn add_entry(&mut self, entry: &Entry) -> bool {
+    fn add_entry(&mut self, index: EntryIndex, entry: &Entry) -> bool {
         let body = entry.transaction.body();
-        let sender = self.senders.entry(body.sender).or_default();
+        let sender = &mut self.senders[entry.sender];
         sender.pending_fees += u128::from(body.fee);
         sender.pending_native_payments += sum_native_payments(body);
         let has_successors = sender.sequences.contains_at_or_after(body.lane, body.sequence);
         sender.sequences.insert(body.lane, body.sequence);
-        self.entry_count += 1;
         if entry.blocks.is_empty() {
-            self.add_waiting(entry);
+            self.add_waiting(index, entry);
         }
         has_successors
     }
@@ -166,27 +138,23 @@ impl Indexes {
         if entry.blocks.is_empty() {
             self.remove_waiting(entry);
         }
-        self.entry_count -= 1;
         let body = entry.transaction.body();
-        let sender = self.get_sender(entry);
+        let sender = &mut self.senders[entry.sender];
         sender.pending_fees -= u128::from(body.fee);
         sender.pending_native_payments -= sum_native_payments(body);
         if is_last_of_slot {
             sender.sequences.remove(body.lane, body.sequence);
-            if sender.sequences.is_empty() {
-                self.senders.remove(&body.sender);
-            }
         }
     }
 
-    fn add_waiting(&mut self, entry: &Entry) {
+    fn add_waiting(&mut self, index: EntryIndex, entry: &Entry) {
         let byte_count = estimate_memory(&entry.transaction);
-        self.waiting.insert(entry.arrival, entry.transaction.clone());
+        self.waiting.insert(entry.arrival, index);
         self.waiting_bytes += byte_count;
         if entry.was_executable {
             self.add_executable(&entry.transaction);
         }
-        self.get_sender(entry).waiting_bytes += byte_count;
+        self.senders[entry.sender].waiting_bytes += byte_count;
     }
 
     fn remove_waiting(&mut self, entry: &Entry) {
@@ -197,18 +165,16 @@ impl Indexes {
             self.executable_bytes -= byte_count;
             self.executable_payload_bytes -= entry.transaction.encoded_length();
         }
-        self.get_sender(entry).waiting_bytes -= byte_count;
-    }
-
-    fn get_sender(&mut self, entry: &Entry) -> &mut Sender {
-        self.senders.get_mut(&entry.transaction.body().sender).expect("the sender of every entry is indexed")
+        self.senders[entry.sender].waiting_bytes -= byte_count;
     }
 }
 
 #[derive(Default)]
 pub struct Mempool {
     pub limits: MempoolLimits,
-    slots: Slots,
+    /// By the hash of the slot.
+    entries: HashedSlab<Entry>,
+    hasher: RandomState,
     indexes: Indexes,
     arrival_count: u64,
 }
@@ -220,11 +186,18 @@ impl Mempool {
 
     /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].
     pub fn prefetch_batch(&self, batch: &[Transaction]) {
-        for transaction in batch {
-            black_box(self.slots.get_entries(get_slot(transaction.id())).first().map(|entry| entry.blocks.len()));
-        }
-        for transaction in batch {
-            black_box(self.indexes.senders.get(&transaction.body().sender).map(|sender| sender.waiting_bytes));
+        let hashes: Vec<_> = batch.iter().map(|transaction| self.hash_slot(get_slot(transaction.id()))).collect();
+        let entries: Vec<_> = hashes.into_iter().map(|hash| self.entries.list_indexes(hash).next()).collect();
+        let find_sender = |(entry, transaction): (Option<EntryIndex>, &Transaction)| match entry {
+            Some(index) => {
+                black_box((self.entries[index].arrival, self.entries[index].blocks.len()));
+                Some(self.entries[index].sender)
+            }
+            None => self.indexes.senders.list_indexes(self.hash_sender(&transaction.body().sender)).next(),
+        };
+        let senders: Vec<_> = entries.into_iter().zip(batch).filter_map(find_sender).collect();
+        for sender in senders.into_iter().map(|index| &self.indexes.senders[index]) {
+            black_box((sender.key.0[0], sender.waiting_bytes, sender.pending_fees, sender.sequences.is_empty()));
         }
     }
 
@@ -240,7 +213,7 @@ impl Mempool {
         if !self.is_congested(max_payload_bytes) {
             return Ok(());
         }
-        match self.indexes.senders.get(&body.sender) {
+        match self.find_sender(&body.sender) {
             Some(sender) if sender.sequences.contains_at_or_after(body.lane, body.sequence) => Ok(()),
             Some(sender) if sender.waiting_bytes > max_bytes / CONGESTED_SHARE_DIVISOR => {
                 Err(AdmissionError::SenderLimit)
@@ -255,8 +228,8 @@ impl Mempool {
     /// Checks that there is space for a transaction that is not pending. Returns whether it is executable.
     pub fn check_capacity(&self, transaction: &Transaction, state: SenderState) -> Result<bool, AdmissionError> {
         let (body, new_sender) = (transaction.body(), Sender::default());
-        let sender = self.indexes.senders.get(&body.sender).unwrap_or(&new_sender);
-        if self.slots.get_entries(get_slot(transaction.id())).len() >= MAX_SLOT_CANDIDATES {
+        let sender = self.find_sender(&body.sender).unwrap_or(&new_sender);
+        if self.list_entries(get_slot(transaction.id())).count() >= MAX_SLOT_CANDIDATES {
             return Err(AdmissionError::TooManyConflicts);
         }
         let byte_count = estimate_memory(transaction);
@@ -285,12 +258,13 @@ impl Mempool {
         state: SenderState,
         now: Duration,
     ) -> Result<Admission, AdmissionError> {
-        if let Some(entry) = self.slots.find_entry_mut(transaction.id()) {
+        if let Some(index) = self.find_entry_index(transaction.id()) {
+            let entry = &mut self.entries[index];
             entry.origin = entry.origin.max(Some(origin));
             return Ok(Admission::Duplicate);
         }
         let body = transaction.body();
-        let pending_fees = self.indexes.senders.get(&body.sender).map_or(0, |sender| sender.pending_fees);
+        let pending_fees = self.find_sender(&body.sender).map_or(0, |sender| sender.pending_fees);
         let required = pending_fees + u128::from(body.fee);
         if required > u128::from(state.native_balance) || state.native_balance == 0 {
             return Err(AdmissionError::CannotPayFee { balance: state.native_balance, required });
@@ -302,9 +276,10 @@ impl Mempool {
 
     /// Records that the validated `block` contains `transaction`, and returns the transaction's arrival time.
     pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) -> Duration {
-        let Some(entry) = self.slots.find_entry_mut(transaction.id()) else {
+        let Some(index) = self.find_entry_index(transaction.id()) else {
             return self.insert_entry(transaction, None, Some(block.clone()), true, now).to_time();
         };
+        let entry = &mut self.entries[index];
         if entry.blocks.is_empty() {
             self.indexes.remove_waiting(entry);
         }
@@ -314,35 +289,43 @@ impl Mempool {
 
     /// Records that `block` was discarded. An admitted transaction waits again, even if that exceeds the limit.
     pub fn remove_inclusion(&mut self, id: &TransactionId, block: &Hash) {
-        let Some(entry) = self.slots.find_entry_mut(id) else { return };
+        let Some(index) = self.find_entry_index(id) else { return };
+        let entry = &mut self.entries[index];
         if entry.origin.is_none() && entry.blocks.len() == 1 {
             return self.remove_entries(get_slot(id), |other| other == id);
         }
         entry.blocks.retain(|reference| reference.1 != *block);
         if entry.blocks.is_empty() {
-            self.indexes.add_waiting(entry);
+            self.indexes.add_waiting(index, entry);
         }
     }
 
     /// Removes the transactions of `slot` whose id satisfies `predicate`.
     pub fn remove_entries(&mut self, slot: Slot, predicate: impl Fn(&TransactionId) -> bool) {
-        let hash_map::Entry::Occupied(mut occupied) = self.slots.get_shard_mut(slot).entry(slot) else { return };
-        let entries = occupied.get_mut();
-        while let Some(index) = entries.iter().position(|entry| predicate(entry.transaction.id())) {
-            let entry = entries.remove(index);
-            self.indexes.remove_entry(&entry, entries.is_empty());
-        }
-        if entries.is_empty() {
-            occupied.remove();
+        let hash = self.hash_slot(slot);
+        let indexes: SmallVec<[EntryIndex; MAX_SLOT_CANDIDATES]> =
+            self.list_entries(slot).map(|(index, _)| index).collect();
+        let mut remaining_count = indexes.len();
+        for index in indexes {
+            if !predicate(self.entries[index].transaction.id()) {
+                continue;
+            }
+            let entry = self.entries.remove_value(hash, index);
+            remaining_count -= 1;
+            self.indexes.remove_entry(&entry, remaining_count == 0);
+            let sender = &self.indexes.senders[entry.sender];
+            if sender.sequences.is_empty() {
+                self.indexes.senders.remove_value(self.hash_sender(&sender.key), entry.sender);
+            }
         }
     }
 
     /// Yields the entries that arrived by `arrived_by` and that only blocks off the active branch contain. One scan of
     /// all entries avoids a look-up for each rival block that repeats a transaction.
     fn list_rival_entries<'a>(&'a self, tree: &BlockTree, arrived_by: Duration) -> impl Iterator<Item = &'a Entry> {
-        let shards = if tree.has_open_rivals(arrived_by) { &self.slots.0[..] } else { &[] };
+        let entries = tree.has_open_rivals(arrived_by).then(|| self.entries.list_values());
         let last_arrival = Arrival::last_at(arrived_by);
-        shards.iter().flat_map(HashMap::values).flatten().filter(move |entry| {
+        entries.into_iter().flatten().filter(move |entry| {
             entry.arrival <= last_arrival
                 && !entry.blocks.is_empty()
                 && !entry.blocks.iter().any(|reference| tree.is_active_at(reference.0, &reference.1))
@@ -352,7 +335,8 @@ impl Mempool {
     /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks.
     pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Vec<&Transaction> {
         let waiting = self.indexes.waiting.range(..=Arrival::last_at(arrived_by));
-        let mut candidates: Vec<_> = waiting.map(|(arrival, transaction)| (*arrival, transaction)).collect();
+        let mut candidates: Vec<_> =
+            waiting.map(|(&arrival, &index)| (arrival, &self.entries[index].transaction)).collect();
         candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, &entry.transaction)));
         candidates.sort_by_key(|candidate| candidate.0);
         candidates.into_iter().map(|candidate| candidate.1).collect()
@@ -369,7 +353,7 @@ impl Mempool {
     }
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
-        self.indexes.waiting.range(..=Arrival::last_at(arrived_by)).map(|(_, transaction)| transaction)
+        self.indexes.waiting.range(..=Arrival::last_at(arrived_by)).map(|(_, &index)| &self.entries[index].transaction)
     }
 
     /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or an unpayable fee.
@@ -382,15 +366,16 @@ impl Mempool {
             for (lane, sequences) in self.list_pending_sequences(sender) {
                 let lane_key = LaneKey::new(sender, lane);
                 let mut is_reachable = *sequences.start() == tables.get_final_value(sender, Field::Sequence(lane));
-                for entries in sequences.map(|sequence| self.slots.get_entries((lane_key, sequence))) {
+                for sequence in sequences {
+                    let list_entries = || self.list_entries((lane_key, sequence)).map(|(_, entry)| entry);
                     let is_executable = |entry: &Entry| is_reachable && entry.transaction.body().fee <= fee_budget;
-                    let stale_entries = entries.iter().filter(|entry| {
+                    let stale_entries = list_entries().filter(|entry| {
                         !is_executable(entry)
                             && entry.blocks.is_empty()
                             && entry.arrival <= Arrival::last_at(arrived_by)
                     });
                     stale_transactions.extend(stale_entries.map(|entry| entry.transaction.clone()));
-                    is_reachable = entries.iter().any(is_executable);
+                    is_reachable = list_entries().any(is_executable);
                 }
             }
         }
@@ -398,7 +383,7 @@ impl Mempool {
     }
 
     pub fn list_pending_sequences(&self, sender: &PublicKey) -> Vec<(u16, RangeInclusive<u64>)> {
-        self.indexes.senders.get(sender).iter().flat_map(|sender| sender.sequences.list_runs()).collect()
+        self.find_sender(sender).iter().flat_map(|sender| sender.sequences.list_runs()).collect()
     }
 
     pub fn is_pending(&self, id: &TransactionId) -> bool {
@@ -416,16 +401,45 @@ impl Mempool {
     }
 
     pub fn list_transactions(&self) -> impl Iterator<Item = &Transaction> {
-        self.slots.0.iter().flat_map(HashMap::values).flatten().map(|entry| &entry.transaction)
+        self.entries.list_values().map(|entry| &entry.transaction)
     }
 
     pub fn get_usage(&self) -> MempoolUsage {
-        let Indexes { waiting, waiting_bytes, entry_count, .. } = &self.indexes;
-        MempoolUsage { pending_count: *entry_count, waiting_count: waiting.len(), waiting_bytes: *waiting_bytes }
+        let Indexes { waiting, waiting_bytes, .. } = &self.indexes;
+        MempoolUsage { pending_count: self.entries.len(), waiting_count: waiting.len(), waiting_bytes: *waiting_bytes }
     }
 
     fn find_entry(&self, id: &TransactionId) -> Option<&Entry> {
-        self.slots.get_entries(get_slot(id)).iter().find(|entry| entry.transaction.id() == id)
+        self.find_entry_index(id).map(|index| &self.entries[index])
+    }
+
+    fn find_entry_index(&self, id: &TransactionId) -> Option<EntryIndex> {
+        self.entries
+            .list_indexes(self.hash_slot(get_slot(id)))
+            .find(|&index| self.entries[index].transaction.id() == id)
+    }
+
+    /// Yields the entries of `slot`, in no order.
+    fn list_entries(&self, slot: Slot) -> impl Iterator<Item = (EntryIndex, &Entry)> {
+        let entries = self.entries.list_indexes(self.hash_slot(slot)).map(|index| (index, &self.entries[index]));
+        entries.filter(move |(_, entry)| get_slot(entry.transaction.id()) == slot)
+    }
+
+    fn find_sender(&self, key: &PublicKey) -> Option<&Sender> {
+        self.find_sender_index(key).map(|index| &self.indexes.senders[index])
+    }
+
+    fn find_sender_index(&self, key: &PublicKey) -> Option<SenderIndex> {
+        let senders = &self.indexes.senders;
+        senders.list_indexes(self.hash_sender(key)).find(|&index| senders[index].key == *key)
+    }
+
+    fn hash_slot(&self, (lane_key, sequence): Slot) -> u32 {
+        self.hasher.hash_one((u128::from_le_bytes(lane_key.0), sequence)) as u32
+    }
+
+    fn hash_sender(&self, key: &PublicKey) -> u32 {
+        self.hasher.hash_one(Hash(key.0)) as u32
     }
 
     fn insert_entry(
@@ -438,16 +452,21 @@ impl Mempool {
     ) -> Arrival {
         self.arrival_count += 1;
         let arrival = Arrival::new(now, self.arrival_count);
+        let key = transaction.body().sender;
+        let sender = self.find_sender_index(&key).unwrap_or_else(|| {
+            self.indexes.senders.insert_value(self.hash_sender(&key), Sender { key, ..Sender::default() })
+        });
         let entry = Entry {
             transaction: transaction.clone(),
+            sender,
             arrival,
             origin,
             was_executable,
             blocks: block.into_iter().collect(),
         };
-        let has_successors = self.indexes.add_entry(&entry);
         let slot = get_slot(transaction.id());
-        self.slots.get_shard_mut(slot).entry(slot).or_default().push(entry);
+        let index = self.entries.insert_value(self.hash_slot(slot), entry);
+        let has_successors = self.indexes.add_entry(index, &self.entries[index]);
         if was_executable && has_successors {
             self.mark_successors_executable(slot);
         }
@@ -457,10 +476,9 @@ impl Mempool {
     /// Counts the entries that waited for `slot` as executable. Gossip and parallel verification often reorder a lane.
     fn mark_successors_executable(&mut self, (lane_key, sequence): Slot) {
         for slot in (sequence..=u64::MAX).skip(1).map(|sequence| (lane_key, sequence)) {
-            let entries = self.slots.get_shard_mut(slot).get_mut(&slot);
-            let Some(entry) = entries.map(|entries| &mut entries[0]).filter(|entry| !entry.was_executable) else {
-                return;
-            };
+            let oldest = self.list_entries(slot).min_by_key(|(_, entry)| entry.arrival.serial_number);
+            let Some((index, _)) = oldest.filter(|(_, entry)| !entry.was_executable) else { return };
+            let entry = &mut self.entries[index];
             entry.was_executable = true;
             if entry.blocks.is_empty() {
                 self.indexes.add_executable(&entry.transaction);
