@@ -4,9 +4,11 @@ use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION, edwards::
 use nilvara_types::*;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
 use sha2::{Digest, Sha512};
 
 const MESSAGE: Hash = Hash([7; 32]);
+const BATCHES_PER_SEED: u64 = 100;
 
 fn create_claim(key: [u8; 32], r: [u8; 32], s: [u8; 32]) -> SignatureClaim {
     SignatureClaim { key: PublicKey(key), message: MESSAGE, signature: Signature([r, s].concat().try_into().unwrap()) }
@@ -132,31 +134,38 @@ fn alter_claim(rng: &mut ChaCha8Rng, claim: SignatureClaim) -> SignatureClaim {
     create_claim(parts[0], parts[1], parts[2])
 }
 
-/// `SIGNATURE_TEST_SEEDS` raises the number of seeds. Each checks 100 batches.
+/// Checks [`BATCHES_PER_SEED`] batches, and returns how many were valid.
+fn check_random_batches(seed: u64, small_order_encodings: &[[u8; 32]]) -> u64 {
+    let (rng, mut valid_count) = (&mut ChaCha8Rng::seed_from_u64(seed), 0);
+    let valid_claims = [(); 50].map(|()| {
+        let [(secret, key), (nonce, r)] = [(); 2].map(|()| draw_point(rng, small_order_encodings));
+        let challenge = Scalar::from_hash(Sha512::new_with_prefix([r, key, MESSAGE.0].concat()));
+        create_claim(key, r, (nonce + challenge * secret).to_bytes())
+    });
+    assert!(valid_claims.iter().all(SignatureClaim::is_valid));
+    for batch_index in 0..BATCHES_PER_SEED {
+        // The vector verifier selects its window widths by the batch's length.
+        let max_length = if batch_index == 0 { 1_100 } else { 25 };
+        let length = rng.random_range(1..=max_length);
+        let mut claims: Vec<_> = (0..length).map(|_| *valid_claims.choose(rng).unwrap()).collect();
+        let index = rng.random_range(0..claims.len());
+        if rng.random() {
+            claims[index] = alter_claim(rng, claims[index]);
+        }
+        let expected = claims[index].is_valid();
+        assert_batch_verdict(&claims, expected);
+        valid_count += u64::from(expected);
+    }
+    valid_count
+}
+
+/// `SIGNATURE_TEST_SEEDS` raises the number of seeds.
 #[test]
 fn random_batches_of_edge_cases_agree_with_single_verification() {
     let encodings = list_small_order_encodings();
-    let mut verdict_counts = [0; 2];
-    for seed in 0..std::env::var("SIGNATURE_TEST_SEEDS").map_or(20, |text| text.parse().unwrap()) {
-        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let valid_claims = [(); 50].map(|()| {
-            let [(secret, key), (nonce, r)] = [(); 2].map(|()| draw_point(rng, &encodings));
-            let challenge = Scalar::from_hash(Sha512::new_with_prefix([r, key, MESSAGE.0].concat()));
-            create_claim(key, r, (nonce + challenge * secret).to_bytes())
-        });
-        assert!(valid_claims.iter().all(SignatureClaim::is_valid));
-        for _ in 0..100 {
-            let mut claims: Vec<_> = (0..rng.random_range(1..26)).map(|_| *valid_claims.choose(rng).unwrap()).collect();
-            let index = rng.random_range(0..claims.len());
-            if rng.random() {
-                claims[index] = alter_claim(rng, claims[index]);
-            }
-            let expected = claims[index].is_valid();
-            assert_batch_verdict(&claims, expected);
-            verdict_counts[usize::from(expected)] += 1;
-        }
-    }
-    assert!(verdict_counts.iter().all(|&count| count > 20), "{verdict_counts:?}");
+    let seed_count = std::env::var("SIGNATURE_TEST_SEEDS").map_or(20, |text| text.parse().unwrap());
+    let valid_count: u64 = (0..seed_count).into_par_iter().map(|seed| check_random_batches(seed, &encodings)).sum();
+    assert!(valid_count > 20 && seed_count * BATCHES_PER_SEED - valid_count > 20, "{valid_count}");
 }
 
 #[test]
