@@ -20,10 +20,15 @@ from typing import Any
 
 Run = dict[str, Any]
 
-ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block"
+ATTACKS = (
+    "silent private-fork withhold balance equivocate bounce censor cold-block "
+    "combined mixed"
+)
+# The attacker's key count, by seed modulo 4.
+KEY_COUNTS = [1, 10, 1, 100]
 # The short epochs change the signer table, and the vote work enables retargeting.
 COMMON_OPTIONS = (
-    "--nodes 9 --blocks 500 --attacker-share 0.25 --parameter epoch_length=240 "
+    "--attacker-share 0.25 --parameter epoch_length=240 "
     "--parameter window_epochs=2 --parameter initial_vote_work=16 --json"
 )
 SPIKES = "--fault '30s load 12000' --fault '35s load 4000' --fault-period 60s"
@@ -41,6 +46,8 @@ SCENARIOS = {
 SUMMED_COLUMNS = {
     "Final blocks": "final_block_count",
     "Conflicts": "conflict_count",
+    "Halts": "halt_count",
+    "Honest penalties": "honest_penalty_count",
     "Confirmed": "confirmed_block_count",
     "Outweighed": "reverted_confirmation_count",
     "Overruled": "overruled_confirmation_count",
@@ -55,7 +62,8 @@ MAXIMUM_COLUMNS = {
 }
 SHARE_COLUMNS = {
     "Blocks led (%)": "attacker_block_share",
-    "Weight (%)": "attacker_weight_share",
+    "Work (%)": "attacker_weight_share",
+    "Weight (%)": "largest_attacker_table_share",
 }
 
 
@@ -65,8 +73,10 @@ def run_campaign(arguments: argparse.Namespace) -> None:
     def run_simulation(case: tuple[int, str, str]) -> Run:
         seed, attack, scenario = case
         options = f"--seed {seed} --attack {attack} {SCENARIOS[scenario]}"
+        options += f" --nodes {arguments.nodes} --blocks {arguments.blocks}"
+        options += f" --attacker-keys {KEY_COUNTS[seed % len(KEY_COUNTS)]}"
         command = [arguments.binary, "simulate"]
-        command += shlex.split(f"{COMMON_OPTIONS} {options}")
+        command += shlex.split(f"{COMMON_OPTIONS} {options} {arguments.options}")
         started_at = time.monotonic()
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         run: Run = {"seed": seed, "attack": attack, "scenario": scenario}
@@ -84,22 +94,25 @@ def run_campaign(arguments: argparse.Namespace) -> None:
 
 
 def summarize_runs(runs: list[Run]) -> dict[str, float]:
-    """Returns sums of counts, the worst run's times (null is infinite), mean shares."""
+    """Returns sums of counts, and the worst run's other values (null is infinite)."""
     row = {name: sum(run[key] for run in runs) for name, key in SUMMED_COLUMNS.items()}
     for name, key in MAXIMUM_COLUMNS.items():
         row[name] = max(float("inf" if run[key] is None else run[key]) for run in runs)
     for name, key in SHARE_COLUMNS.items():
-        row[name] = 100 * sum(run[key] for run in runs) / len(runs)
+        row[name] = 100 * max(run[key] for run in runs)
     return row
 
 
 def list_misses(attack: str, scenario: str, row: dict[str, float]) -> list[str]:
     limits = {
         "Conflicts": 0,
+        "Halts": 0,
+        "Honest penalties": 0,
         "Outweighed": 1e-4 * row["Confirmed"],
         "Stall (s)": 120,
         "Censorship (s)": 120,
         "Recovery (s)": 60,
+        "Work (%)": 27,
         "Weight (%)": 27,
     }
     if (attack, scenario) == ("silent", "ordinary"):
@@ -115,14 +128,14 @@ def print_table(arguments: argparse.Namespace) -> None:
     """Prints a Markdown table. Exits with an error if a run or a target failed."""
     lines = [line for path in arguments.files for line in path.read_text().splitlines()]
     records = (json.loads(line) for line in lines if line.strip())
-    runs = {(run["attack"], run["scenario"], run["seed"]): run for run in records}
+    runs = {run["command"].partition(" simulate ")[2]: run for run in records}
     failures = [] if runs else ["the files contain no run"]
     groups: dict[tuple[str, str], list[Run]] = {}
-    for (attack, scenario, _), run in runs.items():
+    for run in runs.values():
         if "error" in run:
             failures.append(f"{run['command']}: {run['error']}")
         else:
-            groups.setdefault((attack, scenario), []).append(run)
+            groups.setdefault((run["attack"], run["scenario"]), []).append(run)
 
     header = ["Attack", "Scenario", *SUMMED_COLUMNS, *MAXIMUM_COLUMNS, *SHARE_COLUMNS]
     print(f"| {' | '.join(header)} |\n{'|---' * len(header)}|")
@@ -139,11 +152,14 @@ def print_table(arguments: argparse.Namespace) -> None:
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
-    run = commands.add_parser("run", help="a seed has 2,500 final blocks per attack")
+    run = commands.add_parser("run", help="prints one JSON line per run")
     run.set_defaults(run_command=run_campaign)
     run.add_argument("--binary", default="target/release/nilvara")
     run.add_argument("--first-seed", type=int, default=0)
     run.add_argument("--seeds", type=int, default=40)
+    run.add_argument("--nodes", type=int, default=9, help="including the attacker")
+    run.add_argument("--blocks", type=int, default=500, help="final blocks per run")
+    run.add_argument("--options", default="", help="such as --options='--profile k51'")
     run.add_argument("--jobs", type=int, default=os.cpu_count())
     for name, choices in [("--attacks", ATTACKS.split()), ("--scenarios", SCENARIOS)]:
         run.add_argument(name, nargs="+", choices=choices, default=choices)

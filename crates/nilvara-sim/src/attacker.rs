@@ -11,7 +11,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use nilvara_consensus::{Engine, EngineSetup, Now};
+use nilvara_consensus::{Engine, EngineSetup, Keyring, Now};
 use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase};
 
 /// One honest message on its way to one honest node.
@@ -48,6 +48,9 @@ pub trait Attacker: Engine {
     fn get_chunk_delay(&self, _block: &Hash) -> Duration {
         Duration::ZERO
     }
+
+    /// Called once for each key beyond that of the setup, before any input.
+    fn add_keyring(&mut self, _keyring: Arc<dyn Keyring>) {}
 
     /// Called at each change of `conditions`.
     fn observe_conditions(&mut self, _now: Now, _conditions: &Conditions) {}

@@ -7,7 +7,7 @@ use nilvara_types::{Parameters, Profile};
 
 use crate::{
     AttackerFactory, Fault, ScheduledFault,
-    attack::{AttackEngine, AttackKind, AttackOptions},
+    attack::{AttackEngine, AttackKind, AttackOptions, check_key_count},
 };
 
 pub const MAX_NODE_COUNT: usize = 5_000;
@@ -72,6 +72,8 @@ pub struct SimulationOptions {
     pub stall_timeout: Duration,
     pub seed: u64,
     pub attacker: Option<AttackerOptions>,
+    /// The attacker divides its puzzle rate and founding weight equally among this many keys.
+    pub attacker_key_count: usize,
     pub delay_mode: DelayMode,
     /// Transfers per second.
     pub transfer_rate: u32,
@@ -102,6 +104,7 @@ impl SimulationOptions {
             stall_timeout: Duration::from_secs(900),
             seed,
             attacker: None,
+            attacker_key_count: 1,
             delay_mode: DelayMode::Chosen,
             transfer_rate: 4_000,
             bandwidth: 1_000,
@@ -132,6 +135,7 @@ impl SimulationOptions {
             ensure!(share > 0.0 && share < 1.0, "--attacker-share is {share}, expected more than 0 and less than 1");
             ensure!(node_count > 1, "--nodes is 1, which leaves no honest node beside the attacker");
         }
+        check_key_count(self.attacker_key_count)?;
         nilvara_risk::check_parameters(&self.parameters)?;
         let work = self.parameters.initial_vote_work;
         ensure!(work <= 4_096, "initial_vote_work is {work}, expected at most 4096, since every attempt is hashed");

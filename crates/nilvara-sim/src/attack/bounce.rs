@@ -57,9 +57,20 @@ impl Bounce {
         participant.add_count("hidden_rivals", 1);
     }
 
-    fn release_signatures(&mut self, participant: &mut Participant) -> Option<()> {
+    pub fn prune_tallies(&mut self, participant: &Participant) {
+        let (root, epoch) = (participant.tree().root(), participant.consensus.checkpoint().epoch);
+        if self.root.0 != root.hash() {
+            self.root = (root.hash(), participant.now.monotonic);
+        }
+        self.tallies.retain(|statement, _| {
+            statement.epoch == epoch && statement.height >= root.height() && Some(*statement) > self.released
+        });
+    }
+
+    pub fn release_signatures(&mut self, participant: &mut Participant) -> Option<()> {
         let (tree, table) = (participant.tree(), &participant.consensus.checkpoint().table);
-        let own_weight = u128::from(table.signers[usize::from(table.find_index(&participant.key)?)].weight);
+        let own_signers = table.signers.iter().filter(|signer| participant.owns_key(&signer.key));
+        let own_weight: u128 = own_signers.map(|signer| u128::from(signer.weight)).sum();
         let total_weight = table.compute_total_weight();
         // Honest nodes follow such a rival once the attacker signs it, and not before.
         let find_rival = |height: u64, block: &Hash| {
@@ -76,8 +87,8 @@ impl Bounce {
                 && find_rival(statement.height, &statement.block).is_some()
         });
         if let Some((&statement, tally)) = hidden {
-            let (own, mut signatures) = (participant.sign_statement(statement)?, tally.signatures.clone());
-            signatures.insert(own.signer_index, own.signature);
+            let (own, mut signatures) = (participant.sign_statement(statement), tally.signatures.clone());
+            signatures.extend(own.iter().map(|attestation| (attestation.signer_index, attestation.signature)));
             let certificate = Certificate { statement, signatures: Arc::new(signatures.into_iter().collect()) };
             participant.publish_message(ConsensusMessage::Certificate(certificate), Audience::All);
             participant.add_count("released_certificates", 1);
@@ -119,13 +130,7 @@ impl Strategy for Bounce {
     }
 
     fn run_step(&mut self, participant: &mut Participant) {
-        let (root, epoch) = (participant.tree().root(), participant.consensus.checkpoint().epoch);
-        if self.root.0 != root.hash() {
-            self.root = (root.hash(), participant.now.monotonic);
-        }
-        self.tallies.retain(|statement, _| {
-            statement.epoch == epoch && statement.height >= root.height() && Some(*statement) > self.released
-        });
+        self.prune_tallies(participant);
         self.balancer.run_step(participant);
         self.use_tie_break_turn(participant);
         self.release_signatures(participant);

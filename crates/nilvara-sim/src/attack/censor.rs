@@ -53,7 +53,7 @@ impl Censor {
         let (tree, now) = (participant.tree(), participant.now.monotonic);
         let mut recent_blocks = tree.list_ancestors(tree.root()).take(STREAK_LENGTH);
         if now >= *self.tactic_started_at.get_or_insert(now) + TACTIC_DURATION
-            && recent_blocks.any(|block| block.block().header().leader != participant.key)
+            && recent_blocks.any(|block| !participant.owns_key(&block.block().header().leader))
         {
             self.tactic_started_at = Some(now);
             self.tactic = match self.tactic {

@@ -37,8 +37,11 @@ impl Equivocate {
     /// Signs two blocks at an even height, and one for each peer at an odd height.
     fn propose_rivals(&mut self, participant: &mut Participant) {
         self.drafts.take_if(|drafts| participant.is_obsolete(drafts[0]));
+        // A quorum excludes the votes below its leader's, so further keys need spare votes to lead.
+        let awaits_votes = participant.keyrings.len() > 1
+            && participant.tree().tip().votes().len() < participant.quorum_size() * 9 / 8;
         // In a partition, a block would show one side's branch to the other.
-        if self.drafts.is_none() && !participant.triggers.is_partitioned {
+        if self.drafts.is_none() && !awaits_votes && !participant.triggers.is_partitioned {
             let is_even = (participant.tree().tip().height() + 1).is_multiple_of(2);
             let count = if is_even { 2 } else { participant.peer_tips.len().clamp(2, MAX_VARIANT_COUNT) };
             self.drafts = request_double_spend(participant, &self.payloads, count);

@@ -5,6 +5,7 @@ mod bounce;
 mod censor;
 mod chunk_delays;
 mod cold_block;
+mod combined;
 mod equivocate;
 mod participant;
 mod payloads;
@@ -17,8 +18,9 @@ mod withhold;
 use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
 
 pub use chunk_delays::ChunkDelays;
-use nilvara_consensus::{ConsensusStatus, Effect, Engine, EngineSetup, Input, Now, SetupError};
-use nilvara_types::{ConsensusMessage, Hash, ParseError, PeerId};
+use combined::{CombinedStrategy, Schedule};
+use nilvara_consensus::{ConsensusStatus, Effect, Engine, EngineSetup, Input, Keyring, Now, SetupError};
+use nilvara_types::{ConsensusMessage, Hash, ParseError, PeerId, PublicKey, SecretKey};
 use participant::Participant;
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
 
@@ -26,6 +28,21 @@ use crate::{Attacker, Delivery};
 
 /// The longest time between two steps of a strategy.
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
+/// Leaves room for 5,000 honest founders in a signer table.
+const MAX_KEY_COUNT: usize = 5_000;
+
+pub fn check_key_count(key_count: usize) -> anyhow::Result<()> {
+    anyhow::ensure!(
+        (1..=MAX_KEY_COUNT).contains(&key_count),
+        "--attacker-keys is {key_count}, expected 1 to {MAX_KEY_COUNT}"
+    );
+    Ok(())
+}
+
+/// Returns the keys that an attacker process with `key_count` keys has in addition to its `node_key`.
+pub fn derive_extra_keys(node_key: PublicKey, key_count: usize) -> impl Iterator<Item = SecretKey> {
+    (1..key_count as u64).map(move |index| SecretKey::derive_insecure(&format!("attacker-{node_key}"), index))
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AttackKind {
@@ -37,10 +54,12 @@ pub enum AttackKind {
     Bounce,
     Censor,
     ColdBlock,
+    Combined,
+    Mixed,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 10] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -49,6 +68,8 @@ impl AttackKind {
         Self::Bounce,
         Self::Censor,
         Self::ColdBlock,
+        Self::Combined,
+        Self::Mixed,
     ];
 }
 
@@ -63,6 +84,8 @@ impl fmt::Display for AttackKind {
             Self::Bounce => "bounce",
             Self::Censor => "censor",
             Self::ColdBlock => "cold-block",
+            Self::Combined => "combined",
+            Self::Mixed => "mixed",
         })
     }
 }
@@ -111,6 +134,26 @@ impl Strategy for Silent {
     }
 }
 
+fn create_strategy(
+    attack: AttackKind,
+    participant: &Participant,
+    account: &Option<Arc<AttackerAccount>>,
+) -> Box<dyn Strategy> {
+    let payloads = payloads::PayloadSource::new(account.clone());
+    match attack {
+        AttackKind::Silent => Box::new(Silent),
+        AttackKind::PrivateFork => Box::new(private_fork::PrivateFork::new(payloads)),
+        AttackKind::Withhold => Box::<withhold::Withhold>::default(),
+        AttackKind::Balance => Box::<balance::Balance>::default(),
+        AttackKind::Equivocate => Box::new(equivocate::Equivocate::new(payloads)),
+        AttackKind::Bounce => Box::<bounce::Bounce>::default(),
+        AttackKind::Censor => Box::<censor::Censor>::default(),
+        AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
+        AttackKind::Combined => Box::new(CombinedStrategy::new(Schedule::Adaptive, participant, account)),
+        AttackKind::Mixed => Box::new(CombinedStrategy::new(Schedule::Random, participant, account)),
+    }
+}
+
 /// Runs one strategy. It relays no consensus message, so it never joins the sides of a partition.
 pub struct AttackEngine {
     participant: Participant,
@@ -119,20 +162,9 @@ pub struct AttackEngine {
 
 impl AttackEngine {
     pub fn new(setup: EngineSetup, now: Now, options: AttackOptions) -> Result<Self, SetupError> {
-        let payloads = payloads::PayloadSource::new(options.account);
-        let strategy: Box<dyn Strategy> = match options.attack {
-            AttackKind::Silent => Box::new(Silent),
-            AttackKind::PrivateFork => Box::new(private_fork::PrivateFork::new(payloads)),
-            AttackKind::Withhold => Box::<withhold::Withhold>::default(),
-            AttackKind::Balance => Box::<balance::Balance>::default(),
-            AttackKind::Equivocate => Box::new(equivocate::Equivocate::new(payloads)),
-            AttackKind::Bounce => Box::<bounce::Bounce>::default(),
-            AttackKind::Censor => Box::<censor::Censor>::default(),
-            AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
-        };
         let mut participant = Participant::new(setup, now)?;
         participant.chunk_delays = options.chunk_delays;
-        Ok(Self { participant, strategy })
+        Ok(Self { strategy: create_strategy(options.attack, &participant, &options.account), participant })
     }
 }
 
@@ -161,6 +193,10 @@ impl Engine for AttackEngine {
 impl Attacker for AttackEngine {
     fn get_counters(&self) -> BTreeMap<&'static str, u64> {
         self.participant.counters.clone()
+    }
+
+    fn add_keyring(&mut self, keyring: Arc<dyn Keyring>) {
+        self.participant.keyrings.insert(keyring.public_key(), keyring);
     }
 
     fn get_chunk_delay(&self, block: &Hash) -> Duration {

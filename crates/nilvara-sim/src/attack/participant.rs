@@ -1,15 +1,21 @@
 //! What every strategy can do: observe the network, hide votes and blocks, and send anything to chosen peers.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use nilvara_consensus::{
     BlockTree, Consensus, Effect, Engine, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now, Omission,
     PayloadContent, PayloadRequest, PayloadVerdict, SetupError, TreeBlock, finality::draw_tie_break_signer,
 };
 use nilvara_types::{
-    Attestation, Block, BlockBody, ConsensusMessage, Hash, Parameters, PayloadCommitment, PeerId, Phase, PublicKey,
-    Signature, Statement, TieBreak, Vote,
+    Attestation, Block, BlockBody, BlockHeader, ConsensusMessage, Hash, Heartbeat, NetworkId, Parameters,
+    PayloadCommitment, PeerId, Phase, PublicKey, Signature, Statement, TieBreak, Vote, Work,
 };
+use rand::{RngExt, SeedableRng, seq::IteratorRandom};
+use rand_chacha::ChaCha8Rng;
 
 use super::{
     ChunkDelays,
@@ -81,9 +87,11 @@ pub struct Participant {
     /// The parent of the latest vote that each connected peer has delivered.
     pub peer_tips: BTreeMap<PeerId, Hash>,
     pub triggers: TriggerMonitor,
+    /// Every own block omits votes and certificates, whatever its plan says.
+    pub censors_all_blocks: bool,
     pub chunk_delays: ChunkDelays,
-    pub key: PublicKey,
-    keyring: Arc<dyn Keyring>,
+    pub keyrings: BTreeMap<PublicKey, Arc<dyn Keyring>>,
+    network_id: NetworkId,
     /// By the height and hash of their parent.
     hidden_votes: BTreeMap<(u64, Hash), Vec<Vote>>,
     drafts: BTreeMap<DraftId, Draft>,
@@ -93,7 +101,7 @@ pub struct Participant {
 
 impl Participant {
     pub fn new(setup: EngineSetup, now: Now) -> Result<Self, SetupError> {
-        let keyring = setup.keyring.clone();
+        let (keyring, network_id) = (setup.keyring.clone(), setup.genesis.compute_network_id());
         let mut consensus = Consensus::new(setup, now)?;
         consensus.handle_input(now, Input::Syncing(true));
         Ok(Self {
@@ -104,8 +112,9 @@ impl Participant {
             peer_tips: BTreeMap::new(),
             triggers: TriggerMonitor::default(),
             chunk_delays: ChunkDelays::default(),
-            key: keyring.public_key(),
-            keyring,
+            keyrings: BTreeMap::from([(keyring.public_key(), keyring)]),
+            network_id,
+            censors_all_blocks: false,
             hidden_votes: BTreeMap::new(),
             drafts: BTreeMap::new(),
             next_draft_id: 0,
@@ -129,6 +138,10 @@ impl Participant {
         self.parameters().votes_per_block as usize
     }
 
+    pub fn owns_key(&self, key: &PublicKey) -> bool {
+        self.keyrings.contains_key(key)
+    }
+
     pub fn add_count(&mut self, name: &'static str, count: usize) {
         *self.counters.entry(name).or_default() += count as u64;
     }
@@ -138,7 +151,7 @@ impl Participant {
             Input::VoteMined(vote) => return self.hide_vote(*vote),
             Input::PayloadBuilt { request_id, commitment } => return self.complete_draft(*request_id, *commitment),
             Input::Syncing(_) => return,
-            Input::Message { source, message: ConsensusMessage::Vote(vote) } if vote.miner() != self.key => {
+            Input::Message { source, message: ConsensusMessage::Vote(vote) } if !self.owns_key(&vote.miner()) => {
                 self.peer_tips.entry(*source).and_modify(|tip| *tip = vote.parent());
                 self.triggers.record_vote(vote);
             }
@@ -153,18 +166,36 @@ impl Participant {
     pub fn update_view(&mut self, sends_heartbeats: bool) -> Duration {
         let mut effects = Vec::new();
         let deadline = self.consensus.poll_effects(self.now, &mut effects);
-        self.effects.extend(effects.into_iter().filter(|effect| match effect {
-            Effect::Broadcast { message: ConsensusMessage::Heartbeat(_), source: None } => sends_heartbeats,
-            Effect::Send { message, .. } => matches!(message, ConsensusMessage::BranchRequest(_)),
-            Effect::CheckPayload { source: peer, .. } | Effect::RequestBlock { peer, .. } => *peer != Some(LOCAL_PEER),
-            Effect::Finalize(_) | Effect::Snapshot(_) | Effect::DiscardBlocks(_) => true,
-            _ => false,
-        }));
+        for effect in effects {
+            let is_kept = match &effect {
+                Effect::Broadcast { message: ConsensusMessage::Heartbeat(heartbeat), source: None }
+                    if sends_heartbeats =>
+                {
+                    self.broadcast_heartbeats(*heartbeat);
+                    false
+                }
+                Effect::Send { message, .. } => matches!(message, ConsensusMessage::BranchRequest(_)),
+                Effect::CheckPayload { source: peer, .. } | Effect::RequestBlock { peer, .. } => {
+                    *peer != Some(LOCAL_PEER)
+                }
+                Effect::Finalize(_) | Effect::Snapshot(_) | Effect::DiscardBlocks(_) => true,
+                _ => false,
+            };
+            self.effects.extend(is_kept.then_some(effect));
+        }
         let (tree, delay_bound) = (self.consensus.tree(), self.delay_bound());
         self.hidden_votes.retain(|(_, parent), votes| !votes.is_empty() && tree.get_block(parent).is_some());
         self.drafts.retain(|_, draft| tree.get_block(&draft.parent).is_some());
         self.triggers.update_triggers(self.now.monotonic, delay_bound, tree);
         deadline
+    }
+
+    fn broadcast_heartbeats(&mut self, heartbeat: Heartbeat) {
+        for (&key, keyring) in &self.keyrings {
+            let signature = keyring.sign(&heartbeat.compute_signing_hash(&self.network_id));
+            let message = ConsensusMessage::Heartbeat(Heartbeat { key, signature, ..heartbeat });
+            self.effects.push(Effect::Broadcast { message, source: None });
+        }
     }
 
     /// Returns the event of this step at which a release does the most damage, and counts it.
@@ -182,9 +213,22 @@ impl Participant {
 
     fn hide_vote(&mut self, vote: Vote) {
         self.add_count("mined_votes", 1);
-        if let Some(height) = self.tree().get_block(&vote.parent()).map(TreeBlock::height) {
+        if let Some(parent) = self.tree().get_block(&vote.parent()) {
+            let (height, vote) = (parent.height(), self.reassign_vote(vote, parent.vote_work()));
             self.hidden_votes.entry((height, vote.parent())).or_default().push(vote);
         }
+    }
+
+    /// The driver mines with one key. This replaces `vote` by one solution for a random own key, so the rate is unchanged.
+    fn reassign_vote(&self, vote: Vote, work: Work) -> Vote {
+        if self.keyrings.len() == 1 {
+            return vote;
+        }
+        let mut random = ChaCha8Rng::from_seed(vote.hash().0);
+        let key = *self.keyrings.keys().choose(&mut random).expect("the attacker has a key");
+        let mut attempts =
+            std::iter::repeat_with(|| Vote::new(vote.parent(), key, vote.timestamp_ms(), random.random()));
+        attempts.find(|vote| vote.meets_work(work)).expect("the attempts are unlimited")
     }
 
     /// Returns the public support of `block`, in votes.
@@ -237,7 +281,7 @@ impl Participant {
         let hidden_votes = self.hidden_votes.get(&(parent.height(), parent.hash())).into_iter().flatten();
         let smallest =
             hidden_votes.chain(parent.leading_votes().first().map(|entry| &entry.vote)).min_by_key(|vote| vote.hash());
-        smallest.is_some_and(|vote| vote.miner() == self.key)
+        smallest.is_some_and(|vote| self.owns_key(&vote.miner()))
     }
 
     /// Returns whether the public and hidden votes on `parent` number `k`, and the attacker has no child of it yet.
@@ -254,11 +298,15 @@ impl Participant {
         let (chain, height) = (self.consensus.chain(), self.tree().get_block(&parent)?.height());
         let mut votes = chain.list_includable_votes(&parent);
         votes.extend(self.hidden_votes.get(&(height, parent)).into_iter().flatten());
-        if plan.omits_votes {
+        if plan.omits_votes || self.censors_all_blocks {
             self.remove_honest_votes(&parent, &mut votes);
         }
-        let mut body = chain.assemble_body(&parent, votes)?;
-        if !plan.omits_certificates {
+        // Siblings get distinct leaders where possible, which evades the limit of two children per leader.
+        let leaders = self.rank_own_leaders(&parent, &votes);
+        let sibling_count = self.drafts.values().filter(|draft| draft.parent == parent).count();
+        let mut candidates = leaders.get(sibling_count).into_iter().chain(leaders.first());
+        let mut body = candidates.find_map(|leader| chain.assemble_body_for_leader(*leader, &parent, votes.clone()))?;
+        if !(plan.omits_certificates || self.censors_all_blocks) {
             body.certificates = self.consensus.select_certificates(&parent);
         }
         let content =
@@ -272,8 +320,17 @@ impl Participant {
         Some(request_id)
     }
 
+    /// Returns the own keys among the `votes` on `parent`, ordered by their smallest vote.
+    fn rank_own_leaders(&self, parent: &Hash, votes: &[Vote]) -> Vec<PublicKey> {
+        let mut own_votes =
+            Vec::from_iter(votes.iter().filter(|vote| vote.parent() == *parent && self.owns_key(&vote.miner())));
+        own_votes.sort_unstable_by_key(|vote| vote.hash());
+        let mut listed_keys = BTreeSet::new();
+        own_votes.iter().map(|vote| vote.miner()).filter(|key| listed_keys.insert(*key)).collect()
+    }
+
     fn remove_honest_votes(&self, parent: &Hash, votes: &mut Vec<Vote>) {
-        let mut honest_votes: Vec<Vote> = votes.extract_if(.., |vote| vote.miner() != self.key).collect();
+        let mut honest_votes: Vec<Vote> = votes.extract_if(.., |vote| !self.owns_key(&vote.miner())).collect();
         honest_votes.retain(|vote| vote.parent() == *parent);
         honest_votes.sort_unstable_by_key(Vote::hash);
         let own_count = votes.iter().filter(|vote| vote.parent() == *parent).count();
@@ -285,6 +342,9 @@ impl Participant {
         let Some(draft) = self.drafts.get_mut(&request_id) else { return };
         let assemble = |body| self.consensus.chain().assemble_block(&draft.parent, body, commitment).ok();
         let Some(block) = draft.body.take().and_then(assemble) else { return };
+        let header = BlockHeader { leader: block.body().votes[0].miner(), ..block.header().clone() };
+        let signature = self.keyrings[&header.leader].sign(&header.compute_signing_hash());
+        let block = Arc::new(Block::new(header, block.body().clone(), signature).expect("the body is unchanged"));
         draft.block = Some(block.clone());
         match draft.withholding {
             Withholding::Chunk => self.chunk_delays.set_delay(block.hash(), Duration::MAX),
@@ -340,16 +400,20 @@ impl Participant {
         Statement { epoch, boundary, height: block.height(), block: block.hash(), phase }
     }
 
-    /// Signs without any safety rule. Returns `None` for another epoch, or if the attacker has no weight.
-    pub fn sign_statement(&self, statement: Statement) -> Option<Attestation> {
+    /// Signs without any safety rule. Returns one attestation per key with weight, and none for another epoch.
+    pub fn sign_statement(&self, statement: Statement) -> Vec<Attestation> {
         let checkpoint = self.consensus.checkpoint();
-        let signer_index =
-            checkpoint.table.find_index(&self.key).filter(|_| statement.boundary == checkpoint.boundary)?;
-        Some(Attestation { statement, signer_index, signature: self.keyring.sign(&statement.compute_signing_hash()) })
+        let hash = statement.compute_signing_hash();
+        let attestations = self.keyrings.iter().filter_map(|(key, keyring)| {
+            let signer_index =
+                checkpoint.table.find_index(key).filter(|_| statement.boundary == checkpoint.boundary)?;
+            Some(Attestation { statement, signer_index, signature: keyring.sign(&hash) })
+        });
+        attestations.collect()
     }
 
     pub fn publish_attestation(&mut self, statement: Statement, audience: Audience) {
-        if let Some(attestation) = self.sign_statement(statement) {
+        for attestation in self.sign_statement(statement) {
             self.publish_message(ConsensusMessage::Attestation(attestation), audience);
             self.add_count("attestations", 1);
         }
@@ -362,13 +426,18 @@ impl Participant {
     }
 
     pub fn has_tie_break_turn(&self, height: u64) -> bool {
-        draw_tie_break_signer(self.consensus.checkpoint(), height) == Some(self.key)
+        self.find_tie_break_keyring(height).is_some()
+    }
+
+    fn find_tie_break_keyring(&self, height: u64) -> Option<&Arc<dyn Keyring>> {
+        self.keyrings.get(&draw_tie_break_signer(self.consensus.checkpoint(), height)?)
     }
 
     pub fn publish_tie_break(&mut self, height: u64, block: Hash, audience: Audience) {
+        let Some(keyring) = self.find_tie_break_keyring(height) else { return };
         let boundary = self.consensus.checkpoint().boundary;
         let mut tie_break = TieBreak { boundary, height, block, signature: Signature([0; 64]) };
-        tie_break.signature = self.keyring.sign(&tie_break.compute_signing_hash());
+        tie_break.signature = keyring.sign(&tie_break.compute_signing_hash());
         self.publish_message(ConsensusMessage::TieBreak(tie_break), audience);
         self.add_count("tie_breaks", 1);
     }

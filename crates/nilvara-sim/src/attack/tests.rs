@@ -27,7 +27,7 @@ impl Strategy for TimestampForger {
         let tip = participant.find_branch_tip(participant.tree().root());
         let (parent, omits_votes, can_extend) =
             (tip.hash(), !tip.height().is_multiple_of(3), participant.can_extend(tip));
-        let own_count = tip.votes().iter().filter(|vote| vote.miner() == participant.key).count();
+        let own_count = tip.votes().iter().filter(|vote| participant.owns_key(&vote.miner())).count();
         let has_majority = 2 * (own_count + participant.count_hidden_votes(&parent)) > participant.quorum_size();
         if participant.tree().get_support(tip) <= 2 * participant.tree().get_rival_support(tip) {
             participant.release_all_votes();

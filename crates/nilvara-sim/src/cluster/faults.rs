@@ -109,7 +109,11 @@ impl Cluster {
         };
         let process = node.process.insert(Process::new(match &self.options.attacker {
             Some(attacker) if index == self.honest_count => {
-                NodeEngine::Attacker((attacker.factory)(setup, now, self.options.seed))
+                let mut engine = (attacker.factory)(setup, now, self.options.seed);
+                for key_index in index + 1..index + self.options.attacker_key_count {
+                    engine.add_keyring(Arc::new(InsecureKeyring::from_index(key_index)));
+                }
+                NodeEngine::Attacker(engine)
             }
             _ => NodeEngine::Honest(Box::new(Consensus::new(setup, now).expect("the genesis and the disk are valid"))),
         }));

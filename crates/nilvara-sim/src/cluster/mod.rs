@@ -107,10 +107,11 @@ impl Cluster {
             backup: Disk::new(),
             process: None,
         }));
-        let founders = nodes.iter().enumerate().skip(options.non_founder_count);
-        let founders = founders.map(|(index, node)| Signer {
-            key: node.key,
-            weight: (TOTAL_FOUNDING_WEIGHT * get_share(index)).ceil() as u64,
+        let founders = options.non_founder_count..nodes.len();
+        let founders = founders.flat_map(|index| {
+            let key_count = if index < honest_count { 1 } else { options.attacker_key_count };
+            let weight = (TOTAL_FOUNDING_WEIGHT * get_share(index) / key_count as f64).ceil() as u64;
+            (index..index + key_count).map(move |index| Signer { key: InsecureKeyring::from_index(index).0, weight })
         });
         let name = format!("simulation {}", options.seed);
         let genesis = Genesis::new(&name, 0, parameters.clone(), &[], founders.collect(), &[]);

@@ -135,6 +135,32 @@ fn cold_and_withheld_payloads_only_delay_finality() {
 }
 
 #[test]
+fn combined_strategies_break_no_promise() {
+    let faults = ["30s load 12000", "35s load 4000", "150s partition 0-2", "180s heal"];
+    let options = add_faults(create_options(Combined, 0.25, DelayMode::Ordinary, 240), &faults);
+    assert_attack_fails(&options, &["vote_bursts", "balanced_forks", "equivocated_heights", "votes_to_one_side"]);
+    let options = SimulationOptions { attacker_key_count: 20, ..create_options(Mixed, 0.25, DelayMode::Chosen, 300) };
+    assert!(assert_attack_fails(&options, &["released_blocks"]).attacker_counters["strategy_changes"] >= 8);
+}
+
+#[test]
+fn many_keys_have_the_weight_and_the_signing_power_of_one() {
+    let create_split_options = |share, faults| {
+        let options = add_faults(create_options(Equivocate, share, DelayMode::Ordinary, 100), faults);
+        SimulationOptions { attacker_key_count: 50, ..options }
+    };
+    let mut options = create_split_options(0.25, &[]);
+    (options.parameters.epoch_length, options.parameters.window_epochs) = (30, 1);
+    let mut cluster = Cluster::new(options).unwrap();
+    cluster.run_for(Duration::from_secs(100));
+    let (checkpoint, report) = (cluster.get_consensus(0).checkpoint(), cluster.build_report());
+    assert!(checkpoint.epoch > 0);
+    assert_eq!((checkpoint.table.signers.len(), report.conflict_count), (56, 0));
+    assert!((0.23..=0.27).contains(&report.largest_attacker_table_share), "{report:?}");
+    assert!(run_simulation(&create_split_options(0.4, &["20s partition 0-2"])).unwrap().conflict_count > 0);
+}
+
+#[test]
 fn stalled_blocks_keep_a_long_partition_from_raising_the_attacker_weight() {
     let mut options = create_options(Equivocate, 0.25, DelayMode::Ordinary, 0);
     (options.parameters.stall_heights, options.parameters.late_vote_heights) = (24, 16);

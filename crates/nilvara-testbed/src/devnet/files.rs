@@ -4,6 +4,7 @@ use std::{fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use nilvara_config::{NodeConfig, get_balances_path, read_genesis, write_genesis, write_key_file};
+use nilvara_sim::attack::derive_extra_keys;
 use nilvara_types::{Genesis, SecretKey, Signer};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -30,9 +31,12 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
         Some(path) => AccountSet::import_table(options.seed, path)?,
         None => AccountSet::generate(options.seed, options.account_count)?,
     };
-    let founders = (0..options.node_count).map(|index| Signer {
-        key: derive_node_key(options, index).public_key(),
-        weight: (options.get_weight_share(index) * TOTAL_FOUNDING_WEIGHT).ceil() as _,
+    let founders = (0..options.node_count).flat_map(|index| {
+        let node_key = derive_node_key(options, index).public_key();
+        let key_count = if index < options.count_honest_nodes() { 1 } else { options.attacker_key_count };
+        let weight = (options.get_weight_share(index) * TOTAL_FOUNDING_WEIGHT / key_count as f64).ceil() as _;
+        let extra_keys = derive_extra_keys(node_key, key_count).map(|key| key.public_key());
+        extra_keys.chain([node_key]).map(move |key| Signer { key, weight })
     });
     // All machines of a deployment must compute the same genesis. Local devnets get distinct network ids instead.
     let (name, timestamp_ms) = match options.hosts.is_empty() {
@@ -70,7 +74,7 @@ fn check_same_network(existing: &Genesis, requested: &Genesis) -> Result<()> {
     let has_same_accounts = existing.opening_balances_hash == requested.opening_balances_hash
         && existing.currencies == requested.currencies;
     for (is_same, option_names) in [
-        (existing.founders == requested.founders, "--nodes, --attacker-share or --seed"),
+        (existing.founders == requested.founders, "--nodes, --attacker-share, --attacker-keys or --seed"),
         (existing.parameters == requested.parameters, "--profile or --parameter"),
         (has_same_accounts, "--accounts or --account-count"),
     ] {
@@ -90,8 +94,11 @@ pub(super) fn describe_node(
     let config_file = node_directory.join("node.toml");
     let attack = options.attack.filter(|_| index >= options.count_honest_nodes()).map(|attack| attack.to_string());
     let (binary, config_argument) = (binary.to_string_lossy(), config_file.to_string_lossy());
+    let key_count = options.attacker_key_count.to_string();
     let command: &[&str] = match &attack {
-        Some(attack) => &[&binary, "attacker", "--config", &config_argument, "--attack", attack],
+        Some(attack) => {
+            &[&binary, "attacker", "--config", &config_argument, "--attack", attack, "--attacker-keys", &key_count]
+        }
         None => &[&binary, "node", "--config", &config_argument],
     };
     NodeEntry {

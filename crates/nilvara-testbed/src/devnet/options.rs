@@ -3,7 +3,7 @@
 use std::{ops::Range, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_sim::attack::AttackKind;
+use nilvara_sim::attack::{AttackKind, check_key_count};
 use nilvara_types::{Parameters, Profile};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -48,6 +48,9 @@ pub struct DevnetOptions {
     /// The attacker's strategy, such as silent, withhold or equivocate.
     #[arg(long, requires = "attacker_share")]
     pub attack: Option<AttackKind>,
+    /// Divides the attacker's share equally among this many keys.
+    #[arg(long = "attacker-keys", value_name = "N", default_value_t = 1, requires = "attack")]
+    pub attacker_key_count: usize,
     /// Splits the nodes into 2 to 6 consecutive ranges, with round trips of 30 to 250 ms between them.
     #[arg(long = "regions", value_name = "N", num_args = 0..=1, default_missing_value = "4")]
     pub region_count: Option<usize>,
@@ -82,6 +85,7 @@ impl DevnetOptions {
             seed: 0,
             attacker_share: None,
             attack: None,
+            attacker_key_count: 1,
             region_count: None,
             no_proxy: false,
             hosts: Vec::new(),
@@ -100,6 +104,7 @@ impl DevnetOptions {
         if let Some(share) = self.attacker_share {
             ensure!(share > 0.0 && share < 1.0, "--attacker-share is {share}, expected more than 0 and less than 1");
             ensure!(node_count > 1, "--nodes is 1, which leaves no honest node beside the attacker");
+            check_key_count(self.attacker_key_count)?;
         }
         if let Some(count) = self.region_count {
             ensure!((2..=MAX_REGION_COUNT).contains(&count), "--regions is {count}, expected 2 to {MAX_REGION_COUNT}");

@@ -4,7 +4,12 @@ use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use nilvara_config::{NodeConfig, read_genesis};
-use nilvara_sim::attack::{AttackEngine, AttackKind, AttackOptions, AttackerAccount, ChunkDelays};
+use nilvara_sim::{
+    Attacker,
+    attack::{
+        AttackEngine, AttackKind, AttackOptions, AttackerAccount, ChunkDelays, check_key_count, derive_extra_keys,
+    },
+};
 use nilvara_testbed::AccountSet;
 
 use super::node;
@@ -20,6 +25,9 @@ pub struct Arguments {
     /// The strategy.
     #[arg(long)]
     attack: AttackKind,
+    /// Divides the hash rate equally among this many keys.
+    #[arg(long = "attacker-keys", value_name = "N", default_value_t = 1)]
+    key_count: usize,
 }
 
 /// Returns the last funded account of the devnet that `genesis_file` belongs to. `nilvara load` sends from the first.
@@ -34,6 +42,7 @@ fn open_account(genesis_file: &Path) -> anyhow::Result<AttackerAccount> {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+    check_key_count(arguments.key_count)?;
     let genesis_file = NodeConfig::read(&arguments.node.config)?.genesis_file;
     let account = open_account(&genesis_file).with_context(|| {
         format!("an attacker runs only in a devnet, and {} is not usable as one", genesis_file.display())
@@ -43,7 +52,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = AttackOptions { attack: arguments.attack, account: Some(Arc::new(account)), chunk_delays };
     node::run(
         arguments.node,
-        Box::new(move |setup, now| Ok(Box::new(AttackEngine::new(setup, now, options.clone())?))),
+        Box::new(move |setup, now| {
+            let extra_keys = derive_extra_keys(setup.keyring.public_key(), arguments.key_count);
+            let mut engine = AttackEngine::new(setup, now, options.clone())?;
+            extra_keys.for_each(|key| engine.add_keyring(Arc::new(key)));
+            Ok(Box::new(engine))
+        }),
         action_hook,
     )
 }

@@ -50,9 +50,12 @@ pub struct Arguments {
     /// The share of the puzzle rate and founding weight of the last node, which runs --attack.
     #[arg(long, requires = "attack")]
     attacker_share: Option<f64>,
-    /// silent, private-fork, withhold, balance, equivocate, bounce, censor or cold-block.
+    /// silent, private-fork, withhold, balance, equivocate, bounce, censor, cold-block, combined or mixed.
     #[arg(long, requires = "attacker_share")]
     attack: Option<AttackKind>,
+    /// Divides the attacker's share equally among this many keys.
+    #[arg(long, value_name = "N", default_value_t = 1, requires = "attack")]
+    attacker_keys: usize,
     /// Who sets the delay of each message.
     #[arg(long, value_enum, default_value = "chosen")]
     delays: DelayMode,
@@ -104,6 +107,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .attack
             .zip(arguments.attacker_share)
             .map(|(attack, share)| AttackerOptions::new(attack, share)),
+        attacker_key_count: arguments.attacker_keys,
         delay_mode: arguments.delays,
         transfer_rate: arguments.rate,
         bandwidth: arguments.bandwidth,

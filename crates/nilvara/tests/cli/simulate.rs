@@ -30,6 +30,7 @@ fn invalid_options_are_refused_with_their_cause() {
         ("--nodes 0", "--nodes is 0"),
         ("--nodes 0 --attacker-share 0.2 --attack silent", "--nodes is 0"),
         ("--attacker-share 1.5 --attack silent", "--attacker-share is 1.5"),
+        ("--attacker-share 0.2 --attack silent --attacker-keys 0", "--attacker-keys is 0"),
         ("--attacker-share 0.2 --attack flood", "expected one of silent"),
         ("--risk-bound 2", "risk_bound is 2"),
         ("--parameter epoch_length=0", "epoch_length is 0"),

@@ -16,6 +16,7 @@ async fn attacker_double_spends_without_effect_in_a_devnet_and_refuses_another_n
     let directory = tempfile::tempdir().unwrap();
     let mut options = DevnetOptions::new(directory.path(), 4);
     (options.attacker_share, options.attack) = (Some(0.25), Some("private-fork".parse().unwrap()));
+    options.attacker_key_count = 20;
     let devnet = start_devnet(&options).await;
     let attacker = Manifest::read(directory.path()).unwrap().nodes.pop().unwrap();
     let has_released = || fs::read_to_string(&attacker.log_file).unwrap().contains("released a double spend");
