@@ -186,7 +186,8 @@ impl Participant {
         let (tree, delay_bound) = (self.consensus.tree(), self.delay_bound());
         self.hidden_votes.retain(|(_, parent), votes| !votes.is_empty() && tree.get_block(parent).is_some());
         self.drafts.retain(|_, draft| tree.get_block(&draft.parent).is_some());
-        self.triggers.update_triggers(self.now.monotonic, delay_bound, tree);
+        let is_own_tip = self.owns_key(&tree.tip().block().header().leader);
+        self.triggers.update_triggers(self.now.monotonic, delay_bound, tree, is_own_tip);
         deadline
     }
 

@@ -49,10 +49,11 @@ impl TriggerMonitor {
         *self.vote_counts.entry(vote.parent()).or_default() += 1;
     }
 
-    pub fn update_triggers(&mut self, now: Duration, delay_bound: Duration, tree: &BlockTree) {
+    /// An own block at the tip is no sample of the load.
+    pub fn update_triggers(&mut self, now: Duration, delay_bound: Duration, tree: &BlockTree, is_own_tip: bool) {
         // The other side's backlog shows a healing before the votes reunite.
         let spike = if self.is_partitioned { Trigger::Healing } else { Trigger::LoadSpike };
-        self.trigger = self.detect_spike(tree).then_some(spike);
+        self.trigger = (!is_own_tip && self.detect_spike(tree)).then_some(spike);
         let vote_count: usize = self.vote_counts.values().sum();
         if now < self.next_sample_at || vote_count < MIN_SAMPLE_VOTE_COUNT {
             return;
