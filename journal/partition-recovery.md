@@ -65,3 +65,42 @@ sign three.
 
 `equivocate` on seeds 100 to 107 then had 0 of 4,046 blocks outweighed, and a longest recovery of 46 s. The change alters
 those runs from the first equivocation on, so this is weak evidence. A unit test covers the mechanism.
+
+## Second round
+
+In the full campaign, 5 of 320 runs still exceeded 60 s: `silent` seed 21 (60.3 s), `censor` 24 and 32 (60.3 and 61.3 s),
+and `bounce` 27 and 34 (73.5 and 67.4 s). Traces of the three longest, and of the common path, led to six more changes.
+
+5. **The backlog of late votes displaced the anchors.** After the heal, blocks are full of the losing side's votes,
+   oldest first. A node's recent votes were in no block, so its anchor stayed old and all of the partition's votes counted
+   against every block. In `censor` 32, confirmation advanced one height per 2.5 s for 27 s. A full block now takes the
+   votes on the last two heights first. A first version selected by timestamp, which an attacker can forge.
+6. **The branch cost a round trip.** A new peer got two blocks, and requested the rest. It now gets up to 64 at once.
+7. **A tie-break skipped the heights below it.** Only a certified block can be committed, so confirmed ancestors waited
+   for the named block. In `bounce` 27, signers that had prepared its child could not prepare it either. A signer now
+   also prepares the three heights below a tie-break.
+8. **A prepare far above the tip had no tie-break to follow.** In both `bounce` runs, a certificate from the partition
+   moved the root down by 10 to 16 heights, just after some signers had prepared the old tip. Change 4 needs a tie-break
+   that names their block. Now the prepare itself counts.
+9. **An epoch boundary discarded the root**, which cost `censor` 32 about 12 s. The new epoch now prepares it again.
+10. **Heartbeats waited for their interval.** A new connection now advances the next one, at most to twice the rate.
+
+Simulated with 9 nodes, chosen delays, `epoch_length=120`, and the campaign's two partitions every 260 s: `silent`,
+`withhold`, `balance`, `bounce` and `censor`, seeds 100 to 109. Each row has 280 to 352 heals; a fifth of the runs were lost
+at random. The cost is the mean difference from the first row on the same seeds, with its standard error.
+
+| Version | Cost | p99 of the heals | Longest |
+|---|---|---|---|
+| All changes, and the three rejected below | mean of 28 s | 42 s | 47 s |
+| None | 6.7 ± 0.5 s | 56 s | 68 s |
+| Without 5 | 2.3 ± 0.4 s | 49 s | 67 s |
+| Without 6 | 2.3 ± 0.3 s | 44 s | 63 s |
+| Without 7 | 1.2 ± 0.4 s | 46 s | 67 s |
+| Without 8 | 0.0 ± 0.0 s | 44 s | 46 s |
+| Without 9 | 0.3 ± 0.2 s | 43 s | 47 s |
+| Without 10 | 0.8 ± 0.4 s | 45 s | 55 s |
+| Without naming an ancestor of the tip in a recent turn | 0.0 ± 0.4 s | 42 s | 50 s |
+| Without extending the stall to the first followed tie-break, and always preparing the boundary | 0.1 ± 0.3 s | 41 s | 44 s |
+
+The last two rows gain nothing, and those rules were dropped. Changes 8 and 9 concern cases too rare for this sample, and
+stay for their traces. None of the six touches the safety rules or a format.

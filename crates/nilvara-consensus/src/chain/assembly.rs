@@ -57,8 +57,8 @@ impl Chain {
     }
 
     /// Returns a body without certificates for a child of `parent`, from those of `votes` that it may include. The
-    /// quorum starts at this node's smallest vote on `parent`, and the other votes are late votes, oldest first up to
-    /// their limit. Returns `None` if there is no such quorum.
+    /// quorum starts at this node's smallest vote on `parent`, and the other votes are late votes up to their limit:
+    /// first those on the last two heights, then the oldest. Returns `None` if there is no such quorum.
     pub fn assemble_body(&self, parent: &Hash, votes: Vec<Vote>) -> Option<BlockBody> {
         self.assemble_body_for_leader(self.own_key, parent, votes)
     }
@@ -91,7 +91,12 @@ impl Chain {
         }
         let late_vote_limit = get_late_vote_limit(self.parameters());
         if votes.len() > late_vote_limit {
-            votes.sort_by_cached_key(|vote| by_hash[&vote.parent()].0.height());
+            // Confirmation needs each node's recent votes as anchors, so a backlog must not displace them. See
+            // `journal/partition-recovery.md`.
+            votes.sort_by_cached_key(|vote| {
+                let height = by_hash[&vote.parent()].0.height();
+                (height + 1 < state.height(), height)
+            });
             votes.truncate(late_vote_limit);
             votes.sort_unstable_by_key(Vote::hash);
         }

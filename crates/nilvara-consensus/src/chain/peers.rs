@@ -15,8 +15,8 @@ const MAX_KNOWN_HASH_COUNT: usize = 128;
 /// The number of side branches that a locator names, and that a new peer is sent.
 const SIDE_BRANCH_COUNT: usize = 8;
 
-/// The number of blocks of the best chain that a new peer is sent. It requests any others that it lacks.
-const INITIAL_BLOCK_COUNT: usize = 2;
+/// The number of blocks of the best chain that make a new peer request the branch below them.
+const MIN_INITIAL_BLOCK_COUNT: usize = 2;
 
 #[derive(Debug, Default)]
 pub(super) struct PeerState {
@@ -28,10 +28,16 @@ pub(super) struct PeerState {
 }
 
 impl Chain {
-    /// Sends the ends of the best chain and of its rivals, and the votes that those blocks do not include.
+    /// Sends the best chain above the final block, or only its end if it exceeds one batch. Also sends the ends of its
+    /// rivals, and the votes that those blocks do not include.
     pub(crate) fn handle_peer_connected(&mut self, peer: PeerId) {
         let tip = self.tree.tip();
-        let mut blocks: Vec<&TreeBlock> = self.tree.list_ancestors(tip).take(INITIAL_BLOCK_COUNT).collect();
+        // After a partition, this saves the round trip of a `BranchRequest`. See `journal/partition-recovery.md`.
+        let block_count = match (tip.height() - self.tree.final_block().height()) as usize {
+            count @ MIN_INITIAL_BLOCK_COUNT..=BRANCH_BATCH_SIZE => count,
+            _ => MIN_INITIAL_BLOCK_COUNT,
+        };
+        let mut blocks: Vec<&TreeBlock> = self.tree.list_ancestors(tip).take(block_count).collect();
         blocks.reverse();
         let mut votes = self.list_includable_votes(&tip.hash());
         for leaf in self.list_side_leaves() {

@@ -55,6 +55,11 @@ pub(super) fn is_descendant(chain: &impl ChainView, block: BlockId, ancestor: Bl
                 == Some(ancestor))
 }
 
+/// Returns whether one of the two blocks extends the other.
+pub(super) fn is_compatible(chain: &impl ChainView, left: BlockId, right: BlockId) -> bool {
+    is_descendant(chain, left, right) || is_descendant(chain, right, left)
+}
+
 pub(super) fn is_validated(chain: &impl ChainView, block: BlockId) -> bool {
     block.height >= chain.get_final_block().height()
         && chain.find_validated_block(&block.hash).is_some_and(|found| found.height() == block.height)

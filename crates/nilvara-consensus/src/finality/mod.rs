@@ -77,6 +77,8 @@ pub struct Finality {
 
     checkpoint: Checkpoint,
     previous_checkpoint: Option<Checkpoint>,
+    /// The highest certified block of the previous epoch, if it lies above the boundary.
+    previous_root: Option<BlockId>,
     own_index: Option<SignerIndex>,
     pool: AttestationPool,
     tie_breaks: TieBreaks,
@@ -104,6 +106,8 @@ pub struct Finality {
 
     monitor: DelayMonitor,
     next_heartbeat_at: Duration,
+    /// A new connection advances the next heartbeat to this time at most, which bounds the heartbeat rate.
+    earliest_heartbeat_at: Duration,
     inbox: Inbox,
     repair: RepairState,
     queued_effects: Vec<Effect>,
@@ -128,6 +132,7 @@ impl Finality {
             pool: AttestationPool::new(&checkpoint.table, final_block.height),
             checkpoint,
             previous_checkpoint: None,
+            previous_root: None,
             tie_breaks: TieBreaks::default(),
             last_draw: None,
             stall: None,
@@ -145,6 +150,7 @@ impl Finality {
             last_signed_height: None,
             // The offset spreads the heartbeats of nodes that start together.
             next_heartbeat_at: now.monotonic + monitor.get_heartbeat_interval() * u32::from(key.0[0]) / 256,
+            earliest_heartbeat_at: Duration::MAX,
             monitor,
             inbox: Inbox::default(),
             repair: RepairState::default(),
@@ -192,6 +198,10 @@ impl Finality {
 
     pub fn handle_peer_connected(&mut self, peer: PeerId) {
         self.repair.add_peer(peer);
+        // The peer may end a partition, after which signing resumes only once heartbeats have arrived.
+        if self.monitor.find_suspension_reason().is_some() {
+            self.next_heartbeat_at = self.next_heartbeat_at.min(self.earliest_heartbeat_at);
+        }
     }
 
     pub fn handle_peer_disconnected(&mut self, peer: PeerId) {
@@ -281,6 +291,7 @@ impl Finality {
             Checkpoint { epoch: self.checkpoint.epoch + 1, boundary, table: table.clone(), ..self.checkpoint };
         self.previous_checkpoint = Some(std::mem::replace(&mut self.checkpoint, checkpoint));
         self.own_index = table.find_index(&self.keyring.public_key());
+        self.previous_root = self.pool.list_certified_blocks().next();
         self.pool = AttestationPool::new(table, self.history.get_height());
         self.tie_breaks = TieBreaks::default();
         self.last_draw = None;

@@ -167,6 +167,11 @@ impl AttestationPool {
         self.supported_statements.iter().rev().map(BlockId::from)
     }
 
+    /// Returns the uncertified blocks that any signer has prepared, by descending height.
+    pub fn list_prepared_blocks(&self) -> impl Iterator<Item = BlockId> {
+        self.tallies.keys().rev().filter(|statement| statement.phase == Phase::Prepare).map(BlockId::from)
+    }
+
     /// Returns each signer's highest attestation of each phase, unless a certificate has replaced it.
     pub fn list_latest_attestations(&self) -> impl Iterator<Item = Attestation> {
         self.signed_statements.iter().zip(0..).flat_map(move |(statements, signer_index)| {

@@ -8,7 +8,7 @@ use nilvara_types::{
 
 use super::{
     BlockId, ChainView, Finality, SafetyRules, SafetyView, SigningRecord, SigningState,
-    chain_view::{is_descendant, is_validated, list_ancestors, resolve_block},
+    chain_view::{is_compatible, is_descendant, is_validated, list_ancestors, resolve_block},
     draw_tie_break_signer,
     pool::AttestationPool,
     verification::{Received, SignedMessage},
@@ -24,8 +24,9 @@ const CENSORED_BLOCK_COUNT: usize = 2;
 /// After this many stall timeouts a tie-break may select an overdue block, in case all blocks are.
 const OVERDUE_TIMEOUT_COUNT: u32 = 5;
 
-/// A tie-break this many heights above the tip is followed even if it does not extend the root. A signer that has
-/// prepared it could otherwise prepare nothing until the tip has passed it. See `journal/partition-recovery.md`.
+/// A tie-break, or any signer's prepare, this many heights above the tip is followed even if it does not extend the
+/// root. A signer that has prepared it could otherwise prepare nothing until the tip has passed it. See
+/// `journal/partition-recovery.md`.
 const MIN_RIVAL_LEAD_HEIGHTS: u64 = 3;
 
 const UNSIGNED: Signature = Signature([0; 64]);
@@ -131,23 +132,31 @@ impl Finality {
         let commit_tip = if self.sign_without_margin { root } else { confirmed };
         let is_unprepared = |block: &BlockId| block.height > state.prepared.height.max(self.history.get_height());
         let supported_blocks = self.pool.list_supported_blocks().take_while(is_unprepared);
-        let confirmed_blocks = (list_ancestors(chain, prepare_tip.hash).map(BlockId::from))
-            .take_while(|block| !awaits_root && is_unprepared(block));
-        let tie_break_block = self.tie_breaks.list_blocks().take_while(is_unprepared).find(|&block| {
+        let is_far_ahead = |block: &BlockId| block.height >= tip.height + MIN_RIVAL_LEAD_HEIGHTS;
+        let can_follow = |&block: &BlockId| {
             is_stalled
                 && !awaits_root
+                && is_unprepared(&block)
                 && block.height + self.max_tie_break_lag >= tip.height
                 && is_validated(chain, block)
-                && (is_descendant(chain, block, root) || block.height >= tip.height + MIN_RIVAL_LEAD_HEIGHTS)
+                && (is_descendant(chain, block, root) || is_far_ahead(&block))
                 && is_eligible(block)
-                && (is_descendant(chain, block, confirmed) || is_descendant(chain, confirmed, block))
-        });
+                && is_compatible(chain, block, confirmed)
+        };
+        let far_prepares = self.pool.list_prepared_blocks().take_while(is_far_ahead);
+        let tie_break_block = self.tie_breaks.list_blocks().chain(far_prepares).filter(can_follow).max();
         if let Some((stall, block)) = self.stall.as_mut().zip(tie_break_block) {
             stall.followed_tie_break = Some((block, now.monotonic + 2 * self.timeouts.delay_bound));
         }
+        let previous_root = (self.previous_root.filter(is_unprepared))
+            .filter(|&block| is_descendant(chain, block, root) && is_compatible(chain, block, confirmed));
+        // A skipped height gets no certificate, so its block would wait for the confirmation of a higher one.
+        let list_unprepared_ancestors = |block: BlockId| {
+            list_ancestors(chain, block.hash).map(BlockId::from).take_while(is_unprepared).take(MAX_SIGNED_AT_ONCE)
+        };
+        let selected_blocks = [Some(prepare_tip), tie_break_block, previous_root].into_iter().flatten();
         let prepares = (supported_blocks.filter(|&block| is_validated(chain, block)).take(MAX_SIGNED_AT_ONCE))
-            .chain(confirmed_blocks.take(MAX_SIGNED_AT_ONCE))
-            .chain(tie_break_block)
+            .chain(selected_blocks.filter(|_| !awaits_root).flat_map(list_unprepared_ancestors))
             .map(|block| self.build_statement(block, Phase::Prepare));
         let commits = (self.pool.list_certified_blocks().take_while(|block| block.height > state.commit_height))
             .filter(|&block| is_descendant(chain, commit_tip, block))
@@ -236,6 +245,7 @@ impl Finality {
             return;
         }
         self.next_heartbeat_at = now.monotonic + self.monitor.get_heartbeat_interval();
+        self.earliest_heartbeat_at = now.monotonic + self.timeouts.delay_bound;
         if self.own_index.is_some() {
             let mut heartbeat = Heartbeat {
                 key: self.keyring.public_key(),

@@ -1,4 +1,5 @@
 mod admission;
+mod partition;
 mod proposing;
 mod validation;
 

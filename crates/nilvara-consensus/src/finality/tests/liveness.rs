@@ -223,20 +223,62 @@ fn heights_below_an_abandoned_tip_have_tie_breaks_again() {
     assert_eq!(poll_named_blocks(&mut node, now), [child.hash()]);
 }
 
+/// Returns whether a stalled node prepares the block at height 11 that `build_message` names, after its root has moved to
+/// a rival branch that ends at `tip_height`.
+fn follows_rival(tip_height: u64, build_message: impl Fn(&TestNode, BlockId) -> ConsensusMessage) -> bool {
+    let ((mut node, mut block), now) = (build_stalled_node(11), build_now(12_000));
+    let message = build_message(&node, BlockId { height: 11, hash: node.chain.tip });
+    certify_block(&mut node, now, &block);
+    for _ in 0..tip_height {
+        node.chain.insert_block(&block);
+        block = build_block(&block, 0, Vec::new());
+    }
+    node.handle_message(now, PeerId(1), message);
+    node.poll_effects(now);
+    node.finality.last_signed_height == Some(11)
+}
+
 #[test]
 fn tie_break_off_the_root_is_followed_only_three_heights_above_the_tip() {
-    for (tip_height, is_expected) in [(8, true), (9, false)] {
-        let ((mut node, mut block), now) = (build_stalled_node(11), build_now(12_000));
-        let tie_break = build_tie_break(node.finality.get_checkpoint(), BlockId { height: 11, hash: node.chain.tip });
-        certify_block(&mut node, now, &block);
-        for _ in 0..tip_height {
-            node.chain.insert_block(&block);
-            block = build_block(&block, 0, Vec::new());
-        }
-        node.handle_message(now, PeerId(1), tie_break);
-        node.poll_effects(now);
-        assert_eq!(node.finality.last_signed_height == Some(11), is_expected);
+    let build_message = |node: &TestNode, block| build_tie_break(node.finality.get_checkpoint(), block);
+    assert_eq!([8, 9].map(|tip_height| follows_rival(tip_height, build_message)), [true, false]);
+}
+
+#[test]
+fn single_prepare_is_followed_only_three_heights_above_the_tip() {
+    let build_message = |node: &TestNode, block| {
+        let other_index = usize::from(node.finality.own_index == Some(0));
+        ConsensusMessage::Attestation(build_attestation(
+            node.finality.build_statement(block, Phase::Prepare),
+            other_index,
+        ))
+    };
+    assert_eq!([8, 9].map(|tip_height| follows_rival(tip_height, build_message)), [true, false]);
+}
+
+#[test]
+fn tie_break_also_certifies_the_three_heights_below_it() {
+    let mut cluster = build_balanced_cluster(4, EngineOptions::default());
+    cluster.run_for(12_500);
+    let certified_blocks = cluster.nodes[0].finality.pool.list_certified_blocks();
+    assert_eq!(Vec::from_iter(certified_blocks.map(|block| block.height)), [12, 11, 10, 9]);
+}
+
+#[test]
+fn unconfirmed_root_is_prepared_again_after_a_boundary_but_not_committed() {
+    let mut cluster = Cluster::with_options(build_genesis(4, 5), 4, EngineOptions::default());
+    cluster.conditions.iter_mut().for_each(|conditions| conditions.confirmation_ms = None);
+    let certificates = [(6_000, Phase::Commit), (2_000, Phase::Prepare)].map(|(duration_ms, phase)| {
+        cluster.run_for(duration_ms);
+        build_certificate(cluster.nodes[0].finality.build_statement((&cluster.branch_tips[0]).into(), phase), 0..3)
+    });
+    for certificate in certificates {
+        (0..4).for_each(|index| cluster.inject_message(index, ConsensusMessage::Certificate(certificate.clone())));
     }
+    cluster.run_for(500);
+    let node = &cluster.nodes[0];
+    assert_eq!((node.get_final_height(), node.finality.find_root(&node.chain)), (5, cluster.branch_tips[0].hash()));
+    assert!(cluster.signed.iter().all(|(_, statement)| (statement.epoch, statement.phase) == (1, Phase::Prepare)));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use nilvara_types::*;
 
 use super::{cluster::Cluster, node::*};
+use crate::Effect;
 
 fn assert_reason_everywhere(cluster: &Cluster, expected: Option<PendingReason>) {
     (0..cluster.nodes.len()).for_each(|index| assert_eq!(cluster.find_withheld_reason(index), expected));
@@ -81,4 +82,23 @@ fn replayed_heartbeats_do_not_make_honest_signers_late() {
         cluster.run_for(50);
     }
     assert_eq!(cluster.latencies_ms, [7_200; 13]);
+}
+
+#[test]
+fn new_connections_at_most_double_the_heartbeat_rate_and_only_while_signing_is_suspended() {
+    for (side, expected_count) in [(0, 1), (1, 2)] {
+        let mut cluster = Cluster::new(4);
+        cluster.conditions[0].side = side;
+        // Node 0 sends a heartbeat in the last step.
+        cluster.run_for(20_050);
+        let (node, mut effects) = (&mut cluster.nodes[0], Vec::new());
+        for time_ms in (20_100..=24_050).step_by(50) {
+            node.finality.handle_peer_connected(PeerId(1));
+            effects.extend(node.poll_effects(build_now(time_ms)));
+        }
+        effects.retain(|effect| {
+            matches!(effect, Effect::Broadcast { message: ConsensusMessage::Heartbeat(_), source: None })
+        });
+        assert_eq!(effects.len(), expected_count);
+    }
 }
