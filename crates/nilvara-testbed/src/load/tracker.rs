@@ -4,8 +4,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use foldhash::HashMap;
 use nilvara_api::{ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES};
-use nilvara_types::{Hash, RejectionReason, Transaction, TransactionId};
+use nilvara_types::{Hash, LaneKey, RejectionReason, Transaction, TransactionId};
+use smallvec::SmallVec;
 use tokio::sync::Notify;
 
 use super::{
@@ -45,6 +47,27 @@ struct Entry {
     timeout_exponent: u8,
 }
 
+/// The entries by lane and sequence number. An overload leaves millions, and look-ups in an ordered map would then
+/// hold the tracker's lock for most of the time. See `journal/overload.md`.
+#[derive(Default)]
+struct EntryTable(HashMap<(LaneKey, u64), SmallVec<[Entry; 1]>>);
+
+impl EntryTable {
+    fn insert_entry(&mut self, entry: Entry) {
+        let id = entry.transaction.id();
+        self.0.entry((id.lane_key, id.sequence)).or_default().push(entry);
+    }
+
+    fn find_entry(&mut self, id: &TransactionId) -> Option<&mut Entry> {
+        self.0.get_mut(&(id.lane_key, id.sequence))?.iter_mut().find(|entry| entry.transaction.id() == id)
+    }
+
+    /// Removes the entries that have the lane and sequence number of `id`.
+    fn remove_slot(&mut self, id: &TransactionId) -> SmallVec<[Entry; 1]> {
+        self.0.remove(&(id.lane_key, id.sequence)).unwrap_or_default()
+    }
+}
+
 /// An outcome that a client learns once its node reports the block.
 struct Waiter {
     observation: Observation,
@@ -70,7 +93,7 @@ pub(super) struct Tracker {
     pub statistics: Statistics,
     resend_timeout: Duration,
     /// The transactions whose sequence number no downloaded block has consumed.
-    entries: BTreeMap<TransactionId, Entry>,
+    entries: EntryTable,
     next_serial_number: u64,
     /// The transfers in `entries`, plus the number of waiters.
     backlog_count: u64,
@@ -85,7 +108,7 @@ impl Tracker {
         Self {
             statistics,
             resend_timeout,
-            entries: BTreeMap::new(),
+            entries: EntryTable::default(),
             next_serial_number: 0,
             backlog_count: 0,
             nodes: (0..node_count).map(|_| NodeState { is_available: true, ..NodeState::default() }).collect(),
@@ -129,10 +152,10 @@ impl Tracker {
         let transfer_count = transaction.body().operations.len() as u64;
         self.statistics.record_submission(delivery.send_time, transfer_count);
         self.backlog_count += transfer_count;
-        let (id, state) = (*transaction.id(), SendState::Sending);
+        let state = SendState::Sending;
         let entry =
             Entry { transaction, delivery, serial_number, node_index, state, refusal_count: 0, timeout_exponent: 0 };
-        self.entries.insert(id, entry);
+        self.entries.insert_entry(entry);
     }
 
     fn enqueue_transaction(&mut self, serial_number: u64, transaction: Transaction, group: NodeGroup) -> usize {
@@ -167,7 +190,9 @@ impl Tracker {
             increase_count(&mut self.statistics.counts.refusals, code, 1);
         }
         // A deliberate retry has a serial number of its own, and is sent only once.
-        let Some(entry) = self.entries.get_mut(id).filter(|entry| entry.serial_number == serial_number) else { return };
+        let Some(entry) = self.entries.find_entry(id).filter(|entry| entry.serial_number == serial_number) else {
+            return;
+        };
         match result {
             SubmitResult::Failed | SubmitResult::Refused(ErrorCode::Syncing) => self.resend_transaction(id, true),
             SubmitResult::Refused(code) if code.is_retryable() => {
@@ -180,21 +205,22 @@ impl Tracker {
     }
 
     fn resend_transaction(&mut self, id: &TransactionId, is_failover: bool) {
-        let Some(mut entry) = self.entries.remove(id) else { return };
+        let Some(entry) = self.entries.find_entry(id) else { return };
+        let (serial_number, transaction) = (entry.serial_number, entry.transaction.clone());
         let group = entry.delivery.sender_nodes.rotate_preference(is_failover.into());
-        entry.node_index = self.enqueue_transaction(entry.serial_number, entry.transaction.clone(), group);
-        (entry.delivery.sender_nodes, entry.state) = (group, SendState::Sending);
-        self.entries.insert(*id, entry);
+        let node_index = self.enqueue_transaction(serial_number, transaction, group);
+        let entry = self.entries.find_entry(id).expect("enqueueing removes no entry");
+        (entry.node_index, entry.delivery.sender_nodes, entry.state) = (node_index, group, SendState::Sending);
         self.statistics.counts.resend_count += 1;
     }
 
     /// `is_selected` receives an answered entry and the time of the answer.
     fn resend_selected(&mut self, mut is_selected: impl FnMut(&mut Entry, Duration) -> bool) {
-        let select_id = |(id, entry): (&TransactionId, &mut Entry)| match entry.state {
-            SendState::Answered(time) => is_selected(entry, time).then_some(*id),
+        let select_id = |entry: &mut Entry| match entry.state {
+            SendState::Answered(time) => is_selected(entry, time).then(|| *entry.transaction.id()),
             SendState::Sending => None,
         };
-        let ids: Vec<_> = self.entries.iter_mut().filter_map(select_id).collect();
+        let ids: Vec<_> = self.entries.0.values_mut().flatten().filter_map(select_id).collect();
         ids.iter().for_each(|id| self.resend_transaction(id, true));
     }
 
@@ -288,9 +314,9 @@ impl Tracker {
         height: u64,
         now: Duration,
     ) -> bool {
-        let slot = TransactionId { digest: Hash::ZERO, ..*id }..=TransactionId { digest: Hash([u8::MAX; 32]), ..*id };
         let mut is_own = false;
-        while let Some((entry_id, entry)) = { self.entries.extract_if(slot.clone(), |_, _| true).next() } {
+        for entry in self.entries.remove_slot(id) {
+            let entry_id = *entry.transaction.id();
             is_own |= entry_id == *id;
             self.settle_entry(
                 &entry,
@@ -332,8 +358,12 @@ impl Tracker {
 
     /// Settles a transaction that a node rejects because a block consumed its slot before it was first sent.
     pub fn settle_late_conflict(&mut self, id: &TransactionId, height: u64, now: Duration) {
-        if let Some(entry) = self.entries.remove(id) {
-            self.settle_entry(&entry, Some(RejectionReason::Conflict), height, now);
+        for entry in self.entries.remove_slot(id) {
+            if entry.transaction.id() == id {
+                self.settle_entry(&entry, Some(RejectionReason::Conflict), height, now);
+            } else {
+                self.entries.insert_entry(entry);
+            }
         }
     }
 
