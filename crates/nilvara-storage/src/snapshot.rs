@@ -19,7 +19,7 @@ use crate::{
 const SNAPSHOT_EXTENSION: &str = "snapshot";
 const KEPT_SNAPSHOT_COUNT: usize = 2;
 /// All nodes write a snapshot at the same height, so at full speed it would slow the same blocks on every node. The
-/// writer sleeps before each chunk, for `MAX_TOTAL_DELAY` at most. See `journal/thread-stalls.md`.
+/// writer sleeps before each chunk, for `MAX_TOTAL_DELAY` at most. See `journal/snapshot-pacing.md`.
 const MAX_CHUNK_DELAY: Duration = Duration::from_millis(100);
 const MAX_TOTAL_DELAY: Duration = Duration::from_secs(10);
 

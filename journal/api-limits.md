@@ -1,0 +1,29 @@
+# Limits per HTTP client
+
+## Problem
+
+All limits were shared, so one client could take every connection, waiting request or stream. Unread responses and
+concurrent reads of the history had no memory bound.
+
+## Design
+
+A fixed quota per address would have to be small to protect others, and would then break a reverse proxy, behind which all
+users have one address. So a client may hold three quarters of what the others leave. Of 64 permits, three clients in turn
+get 48, 12 and 3.
+
+Users behind one proxy still compete with each other. A client at its limit therefore loses its own connections that have
+stalled for 2 s, and never evicts another client's. Forwarded-address headers are not read, because any client can forge them.
+
+Nothing limits a request rate. A client has at most 32 point reads and 4 scans in the worker pools, and its others wait.
+
+## Legitimate users
+
+One run with real processes on a busy 32-core AMD EPYC VM (load average 64): one node behind nginx, with the proxy settings of
+`deploy/nginx.conf` but without TLS and `limit_conn`. All of this went through the proxy at once:
+
+| Traffic | Result |
+|---|---|
+| 500 transfers/s for 25 s | All final, p99 7.1 s, no refusal |
+| 5,000 status queries/s | None failed |
+| 1,500 requests that wait 12 s | All answered with 200 |
+| 720 event streams, and 20 that are never read | All still open after 12 s |
