@@ -13,6 +13,8 @@ use crate::{
 const SEQUENCE_FLAG: u16 = 1 << 15;
 /// This many consecutive cells share one list of differences, so an index into it fits below [`SEQUENCE_FLAG`].
 const SHARD_CELL_COUNT: usize = 1 << 14;
+/// Compaction scans the cells of a shard, so it waits until this many indexes are free.
+const MIN_COMPACTED_INDEX_COUNT: usize = SHARD_CELL_COUNT / 16;
 const PREFETCH_BATCH_LENGTH: usize = 256;
 
 #[repr(align(16))]
@@ -56,6 +58,26 @@ struct Shard {
     free_indexes: Vec<u16>,
 }
 
+impl Shard {
+    fn new() -> Self {
+        Self { differences: vec![0], free_indexes: Vec::new() }
+    }
+
+    fn is_sparse(&self) -> bool {
+        self.free_indexes.len() >= MIN_COMPACTED_INDEX_COUNT.max(self.differences.len() / 4 * 3)
+    }
+
+    /// Renumbers the differences, and releases the free indexes. `cells` starts at the shard's first cell.
+    fn compact_differences<'a>(&mut self, cells: impl Iterator<Item = &'a Cell>) {
+        let Self { differences, free_indexes } = std::mem::replace(self, Self::new());
+        let used_count = differences.len() - 1 - free_indexes.len();
+        for cell in cells.filter(|cell| cell.get_difference_index() != 0).take(used_count) {
+            self.differences.push(differences[usize::from(cell.get_difference_index())]);
+            cell.set_difference_index(self.differences.len() as u16 - 1);
+        }
+    }
+}
+
 /// The tip value less the final value, modulo 2^64, of each cell whose two values differ.
 #[derive(Default)]
 pub struct TipDifferences(Vec<Shard>);
@@ -77,7 +99,7 @@ impl TipDifferences {
     pub fn add_difference(&mut self, cells: &Rows<Cell>, cell_index: CellIndex, difference: u64) {
         let (cell, shard_index) = (&cells[cell_index], cell_index as usize / SHARD_CELL_COUNT);
         if shard_index >= self.0.len() {
-            self.0.resize_with(shard_index + 1, || Shard { differences: vec![0], free_indexes: Vec::new() });
+            self.0.resize_with(shard_index + 1, Shard::new);
         }
         let (shard, mut index) = (&mut self.0[shard_index], cell.get_difference_index());
         let sum = shard.differences[usize::from(index)].wrapping_add(difference);
@@ -92,6 +114,13 @@ impl TipDifferences {
             shard.free_indexes.push(std::mem::take(&mut index));
         }
         cell.set_difference_index(index);
+    }
+
+    /// All cells of a shard differ while they are new, and few do later.
+    pub fn compact_sparse_shards(&mut self, cells: &Rows<Cell>) {
+        for (shard_index, shard) in self.0.iter_mut().enumerate().filter(|(_, shard)| shard.is_sparse()) {
+            shard.compact_differences(cells.iter_from(shard_index * SHARD_CELL_COUNT));
+        }
     }
 
     /// Adds each of `differences` times `sign`, which is 1 or -1.
@@ -130,6 +159,25 @@ mod tests {
                 assert_eq!(cells[index].get_difference_index() == 0, multiple == 0);
             }
             assert_eq!(tip.0[0].differences.len(), SHARD_CELL_COUNT + 1);
+        }
+    }
+
+    #[test]
+    fn compaction_releases_free_indexes_and_preserves_tip_values() {
+        let (mut cells, mut tip) = (Rows::default(), TipDifferences::default());
+        let mut push_cell = |account| cells.push(Cell::new(CellKey { account, field: Field::Sequence(0) }));
+        let differences: Vec<_> =
+            (0..2 * SHARD_CELL_COUNT as u32).map(|index| (push_cell(index), !u64::from(index))).collect();
+        let removed: Vec<_> = differences.iter().copied().filter(|entry| entry.0 % 128 != 127).collect();
+        tip.add_differences(&cells, &differences, 1);
+        for _ in 0..2 {
+            tip.add_differences(&cells, &removed, -1);
+            tip.compact_sparse_shards(&cells);
+            assert!(tip.0.iter().all(|shard| shard.differences.capacity() + shard.free_indexes.capacity() <= 256));
+            tip.add_differences(&cells, &removed, 1);
+            for &(index, difference) in &differences {
+                assert_eq!(tip.compute_tip_value(index, &cells[index]), difference);
+            }
         }
     }
 }

@@ -138,6 +138,7 @@ impl State {
     /// Adds the lowest delta of the active branch to the final values, atomically for readers.
     pub fn finalize_delta(&mut self, delta: &Delta) {
         self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
+        self.tip.compact_sparse_shards(&self.tables.read().cells);
         let mut tables = self.tables.write();
         for &(cell, difference) in &delta.differences {
             let value = &mut tables.cells[cell].final_value;
