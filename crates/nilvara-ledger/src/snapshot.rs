@@ -249,6 +249,7 @@ fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) ->
                 let key = decode_cell_key(key).filter(|key| (key.account as usize) < tables.accounts.len());
                 tables.push_cell(key.ok_or(SnapshotError::Malformed("a cell key has an unknown kind or account"))?);
             }
+            tables.insert_lane_entries(&tables.build_lane_entries(rows));
         }
         Column::CellValues => {
             for (cell, &value) in rows.zip(bytes.as_chunks().0) {

@@ -139,6 +139,10 @@ impl State {
     pub fn finalize_delta(&mut self, delta: &Delta) {
         self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
         self.tip.compact_sparse_shards(&self.tables.read().cells);
+        let first_cell = self.tables.read().final_counts.cells;
+        let lane_entries = self.tables.read().build_lane_entries(first_cell..first_cell + delta.new_cells.len());
+        // The final values of these lanes are still 0, so readers see no change yet.
+        lane_entries.chunks(LOCK_BATCH_SIZE).for_each(|batch| self.tables.write().insert_lane_entries(batch));
         let mut tables = self.tables.write();
         for &(cell, difference) in &delta.differences {
             let value = &mut tables.cells[cell].final_value;

@@ -3,7 +3,7 @@
 //! Execution appends rows in a deterministic order, so a row has the same index on every node. The rows of the final
 //! state are a prefix; the rows after it belong to the active tentative branch and have a `final_value` of 0.
 
-use std::{collections::BTreeMap, hash::BuildHasher};
+use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
 
 use foldhash::quality::RandomState;
 use nilvara_types::{Amount, AssetId, Hash, LaneKey, NATIVE_ASSET, PublicKey};
@@ -95,6 +95,12 @@ pub struct RowCounts {
     pub cells: usize,
 }
 
+pub struct LaneEntry {
+    shard_index: usize,
+    short_hash: u32,
+    cell: CellIndex,
+}
+
 #[derive(Default)]
 pub struct Tables {
     pub accounts: Rows<Account>,
@@ -102,7 +108,7 @@ pub struct Tables {
     pub final_height: u64,
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
-    /// The cell of each lane, by the hash of its lane key. With the hash stored, growth needs no SHA-256.
+    /// The cell of each final lane, by the hash of its lane key. With the hash stored, growth needs no SHA-256.
     lane_cells: [IndexTable; LANE_SHARD_COUNT],
     hasher: RandomState,
     /// The cells that are not inline, by group of accounts.
@@ -187,11 +193,23 @@ impl Tables {
         if !CellReference::new(index, key.field).is_some_and(insert_inline) {
             self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert(key, index);
         }
-        if let Some(lane_key) = self.compute_lane_key(key) {
-            let (shard_index, short_hash) = self.hash_lane(&lane_key);
-            self.lane_cells[shard_index].insert_index(short_hash, index);
-        }
         index
+    }
+
+    /// Returns the entries for the lanes among `cells`.
+    pub fn build_lane_entries(&self, cells: Range<usize>) -> Vec<LaneEntry> {
+        let build_entry = |cell| {
+            let (shard_index, short_hash) = self.hash_lane(&self.compute_lane_key(self.cells[cell].get_key())?);
+            Some(LaneEntry { shard_index, short_hash, cell })
+        };
+        cells.map(|cell| cell as CellIndex).filter_map(build_entry).collect()
+    }
+
+    /// Lets [`Self::get_final_sequence`] find the lanes of `entries`, whose cells must never be removed.
+    pub fn insert_lane_entries(&mut self, entries: &[LaneEntry]) {
+        for entry in entries {
+            self.lane_cells[entry.shard_index].insert_index(entry.short_hash, entry.cell);
+        }
     }
 
     /// Removes the rows after `counts`, which must all be tentative.
@@ -204,10 +222,6 @@ impl Tables {
                 |reference| self.accounts[key.account].replace_inline_cell(reference, CellReference::NONE);
             if !CellReference::new(index, key.field).is_some_and(remove_inline) {
                 self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].remove(&key);
-            }
-            if let Some(lane_key) = self.compute_lane_key(key) {
-                let (shard_index, short_hash) = self.hash_lane(&lane_key);
-                self.lane_cells[shard_index].remove_index(short_hash, index);
             }
         }
         while self.accounts.len() > counts.accounts
