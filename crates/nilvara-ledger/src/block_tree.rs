@@ -7,6 +7,7 @@ use nilvara_types::{Hash, Payload, Rejections, Transaction};
 
 use crate::{
     PayloadError, SnapshotManifest,
+    prefetch::{BATCH_OPERATION_COUNT, prefetch_senders},
     state::{Delta, State},
     tables::Field,
 };
@@ -164,8 +165,16 @@ impl BlockTree {
             let body = transaction.body();
             body.sequence < tables.get_tip_value(&state.tip, &body.sender, Field::Sequence(body.lane))
         };
-        // The newest transaction is the likeliest to end the search.
-        let is_superseded = |block: &&TentativeBlock| block.payload.transactions.iter().rev().all(is_consumed);
+        let is_batch_consumed = |batch: &[Transaction]| {
+            if !batch.last().is_some_and(is_consumed) {
+                return false;
+            }
+            prefetch_senders(&tables, &state.tip, batch);
+            batch.iter().all(is_consumed)
+        };
+        // The newest transactions are the likeliest to end the search.
+        let is_superseded =
+            |block: &&TentativeBlock| block.payload.transactions.rchunks(BATCH_OPERATION_COUNT).all(is_batch_consumed);
         let hashes: Vec<_> =
             self.list_open_rivals(Duration::MAX).filter(is_superseded).map(|block| block.hash).collect();
         for hash in hashes {

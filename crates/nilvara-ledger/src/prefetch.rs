@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Small enough for the rows of a batch to stay in the L2 cache until they are used.
-const BATCH_OPERATION_COUNT: usize = 128;
+pub const BATCH_OPERATION_COUNT: usize = 128;
 
 /// Splits `transactions` into batches of about [`BATCH_OPERATION_COUNT`] operations, and loads each batch's
 /// transactions.
