@@ -7,6 +7,7 @@
 //! 3. The node validated `B` at least `2Δ` plus its longest hold-out ago, or earlier if nodes may have refused it.
 //! 4. The support that `B` had `2Δ` ago meets [`MarginRule`] against the opposing votes received until now.
 //! 5. `B` has more support than the attacker's mean output since its validation.
+//! 6. The miners have adopted `B`: in one period of `2Δ`, almost no votes arrived that do not support it.
 //!
 //! Confirmation is local and revocable. The tracker reads the block tree a few times per second, so a vote costs
 //! nothing on arrival, and it stores one entry per block of the best chain.
@@ -20,7 +21,7 @@ use std::{collections::VecDeque, time::Duration};
 use cutoff::Anchors;
 use nilvara_risk::{MIN_VOTE_RISK, MarginRule};
 use nilvara_types::{Hash, Parameters};
-use tracked_block::{Evaluation, TrackedBlock};
+use tracked_block::{Adoption, Evaluation, TrackedBlock};
 use vote_rate::RateMeter;
 
 use crate::{BlockTree, Effect, TreeBlock};
@@ -41,6 +42,8 @@ pub struct MarginStatus {
     pub required_margin: Option<f64>,
     /// The time from validation to confirmation, if the block is confirmed now.
     pub confirmed_after: Option<Duration>,
+    /// Whether honest miners still vote on other blocks, although all should have validated this one.
+    pub has_lagging_miners: bool,
 }
 
 #[derive(Debug)]
@@ -151,7 +154,7 @@ impl Confirmation {
             |index: usize| tree.get_best_block(self.base_height + index as u64).expect("the best chain was followed");
 
         let mut recent_work = 0;
-        for index in indexes.clone().rev() {
+        for index in (first_index - 1..self.blocks.len()).rev() {
             let block = get_block(index);
             recent_work += evaluation.sum_recent_work(block);
             let side_children = tree.list_children(block).filter(|child| !tree.is_on_best_chain(child));
@@ -161,13 +164,15 @@ impl Confirmation {
             self.blocks[index].recent_work = recent_work;
         }
 
+        let root_recent_work = self.blocks[(tree.root().height() - self.base_height) as usize].recent_work;
         let min_interval = MIN_EVALUATION_INTERVAL.max(MIN_INTERVAL_PER_BLOCK * indexes.len() as u32);
         let mut deadline = now + maturity / 16;
         self.confirmed_tip = tree.final_block().hash();
         for index in indexes {
             let (block, parent) = (get_block(index), self.blocks[index - 1]);
             let tracked = &mut self.blocks[index];
-            let likely_time = tracked.evaluate_margin(&evaluation, block, &parent);
+            let lagging_work = root_recent_work.max(parent.recent_work) - tracked.recent_work;
+            let likely_time = tracked.evaluate_margin(&evaluation, block, &parent, lagging_work);
             if let Some(time) = likely_time.filter(|_| parent.confirmed_at.or(parent.rooted_at).is_some()) {
                 deadline = deadline.min(time);
             }
@@ -201,6 +206,7 @@ impl Confirmation {
         self.list_tracked_from(block).next().map_or_else(MarginStatus::default, |tracked| MarginStatus {
             required_margin: tracked.required_margin,
             confirmed_after: tracked.confirmed_at.zip(block.validated_at()).map(|(end, start)| end - start),
+            has_lagging_miners: tracked.adoption == Adoption::Late,
         })
     }
 

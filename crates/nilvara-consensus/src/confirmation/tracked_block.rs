@@ -8,6 +8,12 @@ use nilvara_types::{Hash, Parameters};
 use super::cutoff::Cutoff;
 use crate::{BlockTree, TreeBlock, chain::find_admission_time};
 
+/// The lagging votes of `2Δ` may be those of the target rate divided by this, so that a few slow miners delay nothing.
+const LAG_TOLERANCE_DIVISOR: f64 = 64.0;
+
+/// Lagging votes that the attacker can have mined alone delay a block by at most this multiple of `2Δ`.
+const ADOPTION_TIMEOUT_FACTOR: u32 = 2;
+
 /// The inputs that all blocks share in one evaluation.
 pub struct Evaluation<'a> {
     pub parameters: &'a Parameters,
@@ -31,6 +37,17 @@ impl Evaluation<'_> {
     }
 }
 
+/// Whether the honest miners have the block in their fork choice. A miner that is still fetching or executing the
+/// payload votes on another block, and the attacker cannot hide those votes. See `journal/slow-payloads.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Adoption {
+    Pending,
+    /// The timeout has passed, and the lagging votes exceed the attacker's rate.
+    Late,
+    /// Permanent, because no node loses a validation.
+    Complete,
+}
+
 /// The votes of a block whose hold-out has ended at every honest node.
 #[derive(Clone, Copy, Debug)]
 struct Tally {
@@ -47,6 +64,7 @@ pub struct TrackedBlock {
     pub rooted_at: Option<Duration>,
     /// The part of the support that is younger than `2Δ`.
     pub recent_work: u128,
+    pub adoption: Adoption,
     tally: Option<Tally>,
     /// Whether every honest vote supported the block between the last two evaluations, both shifted back by `Δ`.
     is_unanimous: bool,
@@ -64,6 +82,7 @@ impl TrackedBlock {
             cutoff,
             rooted_at: None,
             recent_work: 0,
+            adoption: Adoption::Pending,
             tally: None,
             is_unanimous: false,
             required_margin: None,
@@ -78,8 +97,14 @@ impl TrackedBlock {
     }
 
     /// Applies the rule to `block`, which `self` tracks. If the block can become confirmed, returns the earliest
-    /// likely time.
-    pub fn evaluate_margin(&mut self, evaluation: &Evaluation, block: &TreeBlock, parent: &Self) -> Option<Duration> {
+    /// likely time. `lagging_work` has arrived within `2Δ`, and supports the root or `parent`, but not `block`.
+    pub fn evaluate_margin(
+        &mut self,
+        evaluation: &Evaluation,
+        block: &TreeBlock,
+        parent: &Self,
+        lagging_work: u128,
+    ) -> Option<Duration> {
         let Evaluation { parameters, rule, tree, now, maturity, .. } = *evaluation;
         let (previous_tally, confirmed_at) = (self.tally.take(), self.confirmed_at.take());
         (self.is_unanimous, self.required_margin, self.vote_risk) = (false, None, 1.0);
@@ -113,6 +138,16 @@ impl TrackedBlock {
             find_admission_time(parameters, tree, block)? + block.omission().get_longest_holdout(parameters) + maturity;
         if now < eligible_at {
             return Some(eligible_at);
+        }
+        if self.adoption != Adoption::Complete {
+            let has_timed_out = now >= eligible_at + ADOPTION_TIMEOUT_FACTOR * maturity;
+            let max_rate =
+                if has_timed_out { attacker_rate } else { parameters.get_vote_rate() / LAG_TOLERANCE_DIVISOR };
+            if lagging_work as f64 / vote_work > max_rate * maturity.as_secs_f64() {
+                self.adoption = if has_timed_out { Adoption::Late } else { Adoption::Pending };
+                return None;
+            }
+            self.adoption = Adoption::Complete;
         }
         self.tally = Some(Tally { mature_support, opposing });
         // Support that the attacker could have mined alone indicates that the node is cut off.

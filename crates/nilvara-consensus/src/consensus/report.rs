@@ -60,6 +60,7 @@ impl Consensus {
             Some(block) if tree.get_rival_support(block) * RIVAL_SUPPORT_DIVISOR > tree.get_support(block) => {
                 PendingReason::RivalVotes
             }
+            Some(block) if self.confirmation.get_margin(block).has_lagging_miners => PendingReason::DelayExceeded,
             Some(_) => PendingReason::AwaitingVotes,
         })
     }

@@ -68,6 +68,7 @@ fn a_long_holdout_delays_the_block_and_its_descendants() {
 #[test]
 fn a_burst_of_support_counts_only_after_two_delay_bounds() {
     let mut observer = Observer::new(Parameters { holdout_ms: 0, ..Profile::Fast.to_parameters() });
+    observer.round_trip = Duration::ZERO;
     let block = observer.mine_blocks(3);
     observer.add_votes(block, 5_000);
     assert!((4.0..4.3).contains(&observer.mine_until_confirmed(block).unwrap()));
@@ -100,12 +101,40 @@ fn public_attacker_votes_on_a_sibling_are_not_counted_twice() {
     let (mut observer, block) = create_observer();
     observer.mine_blocks(1);
     let sibling = add_sibling(&mut observer, block);
-    for _ in 0..10 * 512 / 3 {
+    // The votes count until the adoption timeout at 14 s. If all counted, confirmation would take over 20 s.
+    for _ in 0..15 * 512 / 3 {
         (0..3).for_each(|_| _ = observer.mine_vote());
         observer.add_votes(sibling, 1);
         observer.update_confirmation();
     }
     assert!(observer.is_confirmed(block));
+}
+
+/// Returns the seconds until a new block is confirmed, if `percentage` of the target vote rate stays on its parent for
+/// `lag_seconds`, in addition to the votes on the tip.
+fn measure_confirmation_with_lag(percentage: u64, lag_seconds: u64) -> f64 {
+    let (mut observer, block) = create_observer();
+    let (start, parent) = (observer.now, observer.tree.tip().parent());
+    for vote_index in 0.. {
+        observer.mine_vote();
+        let is_lagging = observer.now < start + Duration::from_secs(lag_seconds);
+        observer.add_votes(parent, usize::from(is_lagging && vote_index * percentage % 100 < percentage));
+        observer.update_confirmation();
+        if observer.is_confirmed(block) {
+            break;
+        }
+    }
+    (observer.now - start).as_secs_f64()
+}
+
+#[test]
+fn lagging_votes_delay_confirmation_without_limit_only_above_the_attacker_rate() {
+    for (percentage, lag_seconds, expected_seconds) in
+        [(1, 60, 7.3..7.5), (10, 3, 7.3..7.7), (10, 8, 11.0..12.0), (33, 60, 14.0..14.3), (70, 60, 60.0..61.0)]
+    {
+        let seconds = measure_confirmation_with_lag(percentage, lag_seconds);
+        assert!(expected_seconds.contains(&seconds), "{percentage}% for {lag_seconds} s: {seconds} s");
+    }
 }
 
 #[test]

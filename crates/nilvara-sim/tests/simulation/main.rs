@@ -4,4 +4,5 @@ mod attacks;
 mod block_variants;
 mod faults;
 mod honest_nodes;
+mod slow_payloads;
 mod vote_bound;
