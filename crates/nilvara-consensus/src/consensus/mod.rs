@@ -1,6 +1,7 @@
 //! The honest engine: composes the chain, confirmation and finality.
 
 mod report;
+mod stall_limit;
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,6 +11,7 @@ use nilvara_types::{
     Block, BlockRisk, Certificate, CertificateError, Checkpoint, ConsensusMessage, FinalityProof, Hash, PeerId,
     PendingReason, Phase, SignerTable,
 };
+use stall_limit::{Progress, StallLimit};
 
 use crate::{
     BlockTree, Chain, ConsensusStatus, Effect, Engine, EngineSetup, Finalization, Input, Now, Omission, TreeBlock,
@@ -38,6 +40,7 @@ pub struct Consensus {
     is_isolated: bool,
     /// While set, the node drops all votes and blocks, its own too. See [`Self::update_pause`].
     is_paused: bool,
+    stall_limit: StallLimit,
     /// When a certificate last made a block final.
     finalized_at: Option<Duration>,
 }
@@ -87,6 +90,7 @@ impl Consensus {
         Ok(Self {
             confirmation: Confirmation::new(chain.parameters(), now.monotonic),
             finality: Finality::new(&setup, chain.build_checkpoint(), now),
+            stall_limit: StallLimit::new(chain.parameters()),
             chain,
             sign_without_margin: setup.options.sign_without_margin,
             peers: HashSet::default(),
@@ -164,12 +168,23 @@ impl Consensus {
     }
 
     /// Pauses the chain while it is `2 * stall_heights` above the root and too few signers are reachable to certify any
-    /// of it. That bounds the memory of a stall, and the branches to exchange after it. To the rest of the protocol, a
-    /// pause is a disconnection.
+    /// of it, or while the [`StallLimit`] is reached. That bounds the memory of a stall, and the branches to exchange
+    /// after it. To the rest of the protocol, a pause is a disconnection.
     fn update_pause(&mut self, now: Now) {
-        let uncertified_heights = self.tree().tip().height() - self.tree().root().height();
-        let is_paused = uncertified_heights >= 2 * self.chain.parameters().stall_heights
-            && self.finality.find_withheld_reason(now).is_some_and(|reason| reason != PendingReason::Syncing);
+        let (tree, withheld_reason) = (self.chain.tree(), self.finality.find_withheld_reason(now));
+        let is_limit_reached = self.stall_limit.evaluate_progress(now, || Progress {
+            final_height: tree.final_block().height(),
+            tip_height: tree.tip().height(),
+            vote_work: tree.tip().vote_work(),
+            received_work: tree.get_received_work(),
+            signed_heights: [Phase::Prepare, Phase::Commit].map(|phase| self.finality.find_quorum_height(phase)),
+            has_timely_quorum: withheld_reason.is_none(),
+            signing_weights: self.finality.list_signing_weights(now),
+            total_weight: self.finality.get_checkpoint().table.compute_total_weight(),
+        });
+        let lacks_signers = tree.tip().height() - tree.root().height() >= 2 * self.chain.parameters().stall_heights
+            && withheld_reason.is_some();
+        let is_paused = (is_limit_reached || lacks_signers) && withheld_reason != Some(PendingReason::Syncing);
         if is_paused != self.is_paused {
             self.is_paused = is_paused;
             self.confirmation.record_reconnection(now.monotonic);

@@ -97,12 +97,24 @@ impl DelayMonitor {
         self.next_evaluation_at = now.monotonic;
     }
 
-    /// Returns each sample that is not overdue, with its signer's weight. One lost heartbeat is tolerated.
+    /// One lost heartbeat is tolerated.
+    fn is_present(&self, now: Now, sample: &Sample) -> bool {
+        now.monotonic <= sample.received_at + 2 * self.get_heartbeat_interval() + self.delay_bound
+    }
+
+    /// Returns each sample that is not overdue, with its signer's weight.
     fn list_present_samples(&self, now: Now, table: &SignerTable) -> impl Iterator<Item = (Sample, u128)> {
-        let timeout = 2 * self.get_heartbeat_interval() + self.delay_bound;
         self.samples.iter().zip(&table.signers).filter_map(move |(sample, signer)| {
-            Some((sample.filter(|sample| now.monotonic <= sample.received_at + timeout)?, signer.weight.into()))
+            Some((sample.filter(|sample| self.is_present(now, sample))?, signer.weight.into()))
         })
+    }
+
+    /// Returns by signer index the weight of a signer that is timely and signs, and 0 for any other.
+    pub fn list_signing_weights(&self, now: Now, table: &SignerTable) -> Vec<u64> {
+        let is_signing =
+            |sample: Sample| self.is_present(now, &sample) && sample.delay <= self.delay_bound && sample.is_signing;
+        let entries = self.samples.iter().zip(&table.signers);
+        entries.map(|(sample, signer)| signer.weight * u64::from(sample.is_some_and(is_signing))).collect()
     }
 
     /// Updates the weights and the suspension if that is due, and returns when it is due next.

@@ -346,6 +346,25 @@ impl Finality {
             .collect()
     }
 
+    /// Returns the highest height at or above which a quorum has signed in `phase`, on any blocks, or else 0.
+    pub fn find_quorum_height(&self, phase: Phase) -> u64 {
+        let attestations = self.pool.list_latest_attestations().filter(|found| found.statement.phase == phase);
+        let mut heights = Vec::from_iter(attestations.map(|found| (found.statement.height, found.signer_index)));
+        heights.sort_unstable();
+        let table = &self.checkpoint.table;
+        let (total_weight, mut weight_sum) = (table.compute_total_weight(), 0);
+        let quorum_entry = heights.into_iter().rfind(|(_, signer_index)| {
+            weight_sum += u128::from(table.signers[usize::from(*signer_index)].weight);
+            is_quorum(weight_sum, total_weight)
+        });
+        let certificate = self.pool.list_certificates().find(|found| found.statement.phase == phase);
+        quorum_entry.map(|(height, _)| height).max(certificate.map(|found| found.statement.height)).unwrap_or(0)
+    }
+
+    pub fn list_signing_weights(&self, now: Now) -> Vec<u64> {
+        self.monitor.list_signing_weights(now, &self.checkpoint.table)
+    }
+
     pub fn get_checkpoint(&self) -> &Checkpoint {
         &self.checkpoint
     }

@@ -4,5 +4,6 @@ mod attacks;
 mod block_variants;
 mod faults;
 mod honest_nodes;
+mod long_stalls;
 mod slow_payloads;
 mod vote_bound;
