@@ -167,7 +167,7 @@ impl Chain {
             return Ok(None);
         }
         let parent_state = &self.states[&block.parent()];
-        let state = check_transition(&self.genesis, parent_state, block)?;
+        let state = check_transition(&self.genesis, parent_state, block, source == BlockSource::Disk)?;
         check_certificate_signatures(parent_state, block, layer)?;
         Ok(Some(state))
     }

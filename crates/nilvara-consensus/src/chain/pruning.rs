@@ -21,7 +21,7 @@ impl Chain {
         let (hash, final_hash) = (block.hash(), self.tree.final_block().hash());
         assert!(block.parent() == final_hash, "final block {hash} does not extend final block {final_hash}");
         if self.tree.get_block(&hash).is_none() {
-            let state = check_transition(&self.genesis, &self.states[&final_hash], block);
+            let state = check_transition(&self.genesis, &self.states[&final_hash], block, true);
             self.insert_block(
                 now,
                 block,

@@ -147,6 +147,12 @@ impl ChainState {
         self.get_next_table(parameters).map(SignerTable::compute_hash)
     }
 
+    /// Gives the block's children the table of the children of `parent`.
+    pub fn keep_table(&mut self, parent: &Self) {
+        let epoch = Arc::make_mut(&mut self.epochs).last_mut().expect("the state holds an epoch");
+        epoch.table = parent.child_epoch().table.clone();
+    }
+
     /// Returns the checkpoint of the epoch that the block's children belong to.
     pub fn build_checkpoint(&self, genesis: &Genesis) -> Checkpoint {
         let epoch = self.child_epoch();

@@ -66,11 +66,13 @@ pub(super) fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block
 }
 
 /// Checks a well-formed block against the state after its parent, except for its certificates' signatures. Returns the
-/// state after the block.
+/// state after the block. A stored or final boundary may precede the rule of vacant weight, so with `is_stored` it may
+/// keep the previous table.
 pub(super) fn check_transition(
     genesis: &Genesis,
     parent: &ChainState,
     block: &Block,
+    is_stored: bool,
 ) -> Result<ChainState, BlockError> {
     let (parameters, header) = (&genesis.parameters, block.header());
     let (actual, expected) = (header.height, parent.height() + 1);
@@ -81,6 +83,9 @@ pub(super) fn check_transition(
     ensure!(count == 0 || !parent.is_child_stalled(parameters), BlockError::StalledPayload(count));
 
     let mut state = parent.apply_body(genesis, block.body())?;
+    if is_stored && header.next_table_hash != state.compute_next_table_hash(parameters) {
+        state.keep_table(parent);
+    }
     ensure!(header.next_table_hash == state.compute_next_table_hash(parameters), BlockError::NextTableHash);
     ensure!(header.chain_state_hash == state.compute_snapshot_hash(parameters), BlockError::ChainStateHash);
     state.set_block_hash(parameters, block.hash());

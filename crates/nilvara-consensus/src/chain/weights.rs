@@ -9,7 +9,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use nilvara_risk::{SignerSample, compute_signer_risk};
+use nilvara_risk::{MIN_VOTE_RISK, SignerSample, compute_signer_risk};
 use nilvara_types::{Genesis, MAX_SIGNERS, PublicKey, Signer, SignerTable, Work};
 
 /// One epoch tracks the keys with the most work, up to this many. The work of the others earns no weight.
@@ -17,6 +17,17 @@ const MAX_TRACKED_KEYS: usize = 2 * MAX_SIGNERS;
 
 /// The weight that one epoch of the window distributes.
 const EPOCH_WEIGHT: u128 = 1 << 32;
+
+/// Holds the *vacant weight*, which raises the quorum and never signs: no curve point has the coordinate `y = 2`. See
+/// `journal/weight-floor.md`.
+const VACANT_KEY: PublicKey = {
+    let mut bytes = [0; 32];
+    bytes[0] = 2;
+    PublicKey(bytes)
+};
+
+/// The vacant weight is at most the total divided by this, so that the signers can still form a quorum.
+const MAX_VACANT_SHARE_DIVISOR: u128 = 8;
 
 /// The votes of one block, summed by miner.
 #[derive(Debug, Default)]
@@ -86,9 +97,9 @@ impl WeightWindow {
         }
     }
 
-    /// Returns the table of the complete epochs, or `None` if its `signer_risk` exceeds the risk bound. The founders
-    /// hold the weight of the window's epochs that precede the genesis block. `open_contested_work` is contested work
-    /// that has not been added yet.
+    /// Returns the table of the complete epochs, or `None` if its `signer_risk` exceeds the risk bound even with vacant
+    /// weight. The founders hold the weight of the window's epochs that precede the genesis block.
+    /// `open_contested_work` is contested work that has not been added yet.
     pub fn build_table(&self, genesis: &Genesis, open_contested_work: u128) -> Option<SignerTable> {
         let total_work: u128 = self.complete.iter().map(|epoch| epoch.total_work).sum();
         let mut mined: BTreeMap<PublicKey, u128> = BTreeMap::new();
@@ -97,8 +108,9 @@ impl WeightWindow {
         }
 
         let (window_epochs, mined_epochs) = (u128::from(genesis.parameters.window_epochs), self.complete.len() as u128);
+        let to_weight = |work: u128| work * EPOCH_WEIGHT / total_work.max(1) * mined_epochs;
         let mut weights: BTreeMap<PublicKey, u128> =
-            mined.iter().map(|(miner, work)| (*miner, work * EPOCH_WEIGHT / total_work * mined_epochs)).collect();
+            mined.iter().map(|(miner, work)| (*miner, to_weight(*work))).collect();
         let founding_weight: u128 = genesis.founders.iter().map(|founder| u128::from(founder.weight)).sum();
         for founder in &genesis.founders {
             *weights.entry(founder.key).or_default() +=
@@ -110,21 +122,45 @@ impl WeightWindow {
         let contested_work = open_contested_work + self.complete.iter().map(|epoch| epoch.contested_work).sum::<u128>();
         // In the worst case the attacker mined all contested work, while all honest work went to a rival branch.
         let honest_ratio = (1.0 - genesis.parameters.attacker_share) / genesis.parameters.attacker_share;
-        let sample = SignerSample {
-            weighted_work,
-            lost_work: (total_work - weighted_work).saturating_add((contested_work as f64 * honest_ratio) as u128),
-            founder_work: weighted_work * (window_epochs - mined_epochs) / mined_epochs,
-            max_vote_work: self.complete.iter().map(|epoch| epoch.largest_vote_work).max()?,
+        let max_vote_work = self.complete.iter().map(|epoch| epoch.largest_vote_work).max()?;
+        let compute_risk = |weighted_work: u128| {
+            let sample = SignerSample {
+                weighted_work,
+                lost_work: (total_work - weighted_work).saturating_add((contested_work as f64 * honest_ratio) as u128),
+                founder_work: weighted_work * (window_epochs - mined_epochs) / mined_epochs,
+                max_vote_work,
+            };
+            compute_signer_risk(&genesis.parameters, &sample)
         };
-        let signer_risk = compute_signer_risk(&genesis.parameters, &sample);
+        let mut signer_risk = compute_risk(weighted_work);
+        if signer_risk > genesis.parameters.risk_bound {
+            // More vacant weight than the bound needs would let a silent attacker block the quorum.
+            let max_weight = weights.values().sum::<u128>() / (MAX_VACANT_SHARE_DIVISOR - 1);
+            let target_risk = MIN_VOTE_RISK.min(genesis.parameters.risk_bound);
+            let vacant_work = find_smallest_work(total_work - weighted_work, |work| {
+                to_weight(work + 1) > max_weight || compute_risk(weighted_work + work) <= target_risk
+            });
+            *weights.entry(VACANT_KEY).or_default() += to_weight(vacant_work);
+            signer_risk = compute_risk(weighted_work + vacant_work);
+        }
         let signers = weights.into_iter().map(|(key, weight)| Signer { key, weight: weight as u64 }).collect();
         (signer_risk <= genesis.parameters.risk_bound).then_some(SignerTable { signers, signer_risk })
     }
 }
 
+/// Returns the smallest work for which the monotonic `is_sufficient` holds, or else `max_work`.
+fn find_smallest_work(max_work: u128, is_sufficient: impl Fn(u128) -> bool) -> u128 {
+    let (mut low, mut high) = (0, max_work);
+    while low < high {
+        let middle = u128::midpoint(low, high);
+        if is_sufficient(middle) { high = middle } else { low = middle + 1 }
+    }
+    low
+}
+
 #[cfg(test)]
 mod tests {
-    use nilvara_types::{Parameters, Profile};
+    use nilvara_types::{Hash, Parameters, Profile, Signature, SignatureClaim, is_quorum, verify_batch};
 
     use super::*;
 
@@ -193,12 +229,64 @@ mod tests {
         assert_eq!(find_risk(4_800), None);
     }
 
+    /// Returns a window in which new miners 1 and 2 have all work except `percentage`, which is below the floor.
+    fn create_window_with_small_keys(percentage: u32) -> WeightWindow {
+        let (mut window, vote_count) = (WeightWindow::default(), (100 - percentage as usize) * 200);
+        for _ in 0..4 {
+            let small_keys = (0..percentage * 400).map(|index| (3 + index, 1));
+            add_epoch(&mut window, small_keys.chain([(1, vote_count), (2, vote_count)]));
+        }
+        window
+    }
+
+    #[test]
+    fn a_quarter_of_the_work_below_the_floor_does_not_block_new_miners() {
+        let table = create_window_with_small_keys(25).build_table(&create_genesis(), 0).unwrap();
+        assert!(table.find_index(&create_key(1)).is_some() && table.find_index(&create_key(FOUNDER)).is_none());
+        assert!(table.signer_risk <= MIN_VOTE_RISK);
+    }
+
+    #[test]
+    fn honest_signers_are_a_quorum_unless_honest_work_below_the_floor_nears_a_quarter() {
+        for percentage in [25, 28, 30] {
+            let table = create_window_with_small_keys(percentage).build_table(&create_genesis(), 0).unwrap();
+            // Of the honest 75% of the window, 22% are below the floor.
+            assert!(is_quorum(4 * EPOCH_WEIGHT * 53 / 100, table.compute_total_weight()), "{percentage}%");
+        }
+    }
+
+    #[test]
+    fn every_table_tolerates_an_attacker_that_owns_no_key_below_the_floor() {
+        for percentage in (0..=40).step_by(2) {
+            let table = create_window_with_small_keys(percentage).build_table(&create_genesis(), 0);
+            assert_eq!(table.is_some(), percentage <= 30, "{percentage}%");
+            // The attacker's quarter of the window is one epoch.
+            assert!(table.is_none_or(|table| 3 * EPOCH_WEIGHT < table.compute_total_weight()), "{percentage}%");
+        }
+    }
+
+    #[test]
+    fn the_vacant_weight_is_limited_even_if_the_risk_is_low() {
+        let mut genesis = create_genesis();
+        genesis.parameters.attacker_share = 0.15;
+        assert!(create_window_with_small_keys(55).build_table(&genesis, 0).is_some());
+        assert_eq!(create_window_with_small_keys(60).build_table(&genesis, 0), None);
+    }
+
+    #[test]
+    fn the_signature_that_any_key_of_small_order_accepts_is_invalid_for_the_vacant_key() {
+        for (key, is_valid) in [(PublicKey::default(), true), (VACANT_KEY, false)] {
+            let claim = SignatureClaim { key, message: Hash::ZERO, signature: Signature([0; 64]) };
+            assert_eq!([claim.is_valid(), verify_batch(&[claim; 64])], [is_valid; 2]);
+        }
+    }
+
     #[test]
     fn single_use_keys_are_bounded_and_count_as_lost_work() {
         let mut window = WeightWindow::default();
-        (0..4).for_each(|_| add_epoch(&mut window, (2..30_002).map(|index| (index, 1)).chain([(1, 80_000)])));
+        (0..4).for_each(|_| add_epoch(&mut window, (2..30_002).map(|index| (index, 1)).chain([(1, 60_000)])));
         assert_eq!(window.complete[0].by_miner.len(), MAX_TRACKED_KEYS);
-        assert_eq!(window.complete[0].by_miner[&create_key(1)], 80_000);
+        assert_eq!(window.complete[0].by_miner[&create_key(1)], 60_000);
         assert_eq!(window.build_table(&create_genesis(), 0), None);
     }
 }

@@ -7,7 +7,7 @@ use crate::{Consensus, Engine, Input, Now};
 fn validate_block(fixture: &mut Fixture, block: &Block) -> Result<(), BlockError> {
     let (chain, parent) = (&fixture.chain, &fixture.chain.states[&block.parent()]);
     check_format(chain.parameters(), &*chain.keyring, block)?;
-    check_transition(&chain.genesis, parent, block)?;
+    check_transition(&chain.genesis, parent, block, false)?;
     check_certificate_signatures(parent, block, &mut fixture.layer)
 }
 
@@ -169,6 +169,45 @@ fn a_snapshot_and_a_replay_yield_the_same_state() {
         assert!(matches!(Fixture::from_snapshot(Some(snapshot)), Err(SetupError::SnapshotHash(_))));
     }
     assert_eq!(snapshot_count, 9);
+}
+
+#[test]
+fn only_a_stored_boundary_may_keep_the_table_in_place_of_one_with_vacant_weight() {
+    let mut fixture = Fixture::new();
+    let mut setup = create_setup(None);
+    let parameters = &mut Arc::make_mut(&mut setup.genesis).parameters;
+    (parameters.epoch_length, parameters.window_epochs) = (101, 1);
+    fixture.chain = Chain::new(&setup, Duration::ZERO).unwrap();
+    let mut blocks = fixture.extend_tip(1);
+    for height in 2..=101 {
+        // A quarter of the votes have single-use keys.
+        let parent = fixture.get_tip();
+        let mut late_votes = fixture.mine_votes(&parent, OTHER, 5 * QUORUM_SIZE);
+        late_votes.extend((0..2 * QUORUM_SIZE).flat_map(|index| fixture.mine_votes(&parent, 100 * height + index, 1)));
+        let block = fixture.build_block(&parent, &late_votes, vec![fixture.create_certificate(&parent, Phase::Commit)]);
+        fixture.receive_block(&block);
+        fixture.advance_clock(2_000);
+        blocks.push(block);
+    }
+    let (boundary, old_table) = (blocks.pop().unwrap(), setup.genesis.build_signer_table());
+    assert_ne!(boundary.header().next_table_hash, Some(old_table.compute_hash()));
+    let old_boundary = modify_block(&boundary, |header, _| {
+        header.next_table_hash = Some(old_table.compute_hash());
+    });
+    // The hash of the boundary that the code without vacant weight built.
+    assert_eq!(old_boundary.hash().to_string(), "af764f9fdb65c4e30649afec1a6244c1a4cfb03658363ffa031e563cfa4d9e21");
+    assert_eq!(validate_block(&mut fixture, &old_boundary), Err(BlockError::NextTableHash));
+    fixture.chain.handle_block(fixture.now, old_boundary.clone(), BlockSource::Disk, &mut fixture.layer);
+    assert!(fixture.find_block(&old_boundary).is_some());
+
+    for (boundary, keeps_table) in [(boundary, false), (old_boundary, true)] {
+        let mut chain = Chain::new(&setup, Duration::ZERO).unwrap();
+        blocks
+            .iter()
+            .chain([&boundary])
+            .for_each(|block| chain.handle_final_block(fixture.now, block, &mut fixture.layer));
+        assert_eq!(chain.get_next_table() == Some(&old_table), keeps_table);
+    }
 }
 
 #[test]
