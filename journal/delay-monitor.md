@@ -47,3 +47,29 @@ node reported `delay_exceeded`. The table gives the time until every node has a 
 
 `cargo test -p nilvara-consensus withholding` covers a delay of exactly `Δ`, replayed heartbeats, and a quarter of the
 weight with a clock that is 5 minutes off in either direction. None of them adds latency.
+
+## Slow payloads
+
+On 800 real nodes a cold block took up to 7 s to reach everyone, while every heartbeat was timely. Nodes confirmed it 6 s
+after their own validation, so possibly before others had it.
+
+| Option | Result |
+|---|---|
+| Heartbeats report the own validation time | Rejected on paper. The attacker can report its own 25% as slow, so the threshold must be a third of the weight, which misses a slow minority. A withheld payload also looks slow at every node |
+| Count the votes that do not support the block | Chosen: condition 6 of the confirmation rule. It needs no message and no clock, and a slow miner's votes cannot be hidden |
+| The same without a timeout | Rejected on paper. Anyone can mine on an old block, so 2% of the hash rate would stop finality |
+
+A slow minority and an attacker's imitation of one are indistinguishable. So the wait is limited to `4Δ` unless the
+lagging votes exceed the attacker's rate cap, and only then does the node claim `delay_exceeded`.
+
+Simulated on `fast` with `--nodes 9 --blocks 300 --seeds 5` and a 25% attacker. p99 of submit to final in seconds, from one
+build with the condition off and on:
+
+| Attack | Ordinary delays | Delays up to 2 s (chosen; random without an attacker) |
+|---|---|---|
+| None | 8.7, 8.7 | 20.2, 20.2 |
+| None, 50 nodes and 750 relays, 100 blocks | 10.1, 10.1 | |
+| `silent` | 9.8, 9.8 | 50.1, 50.1 |
+| `withhold` | 26.8, 26.8 | 54.9, 55.7 |
+| `cold-block` | 17.0, 16.9 | 27.6, 27.5 |
+| `bounce` | | 50.5, 47.0 |

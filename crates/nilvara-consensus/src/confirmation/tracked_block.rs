@@ -38,7 +38,7 @@ impl Evaluation<'_> {
 }
 
 /// Whether the honest miners have the block in their fork choice. A miner that is still fetching or executing the
-/// payload votes on another block, and the attacker cannot hide those votes. See `journal/slow-payloads.md`.
+/// payload votes on another block, and the attacker cannot hide those votes. See `journal/delay-monitor.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Adoption {
     Pending,

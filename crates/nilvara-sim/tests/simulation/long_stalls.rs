@@ -72,5 +72,6 @@ fn mining_through_a_pause_earns_blocks_but_no_signer_weight() {
     let report = run_simulation(&create_unpaused_miner_options(1_200)).unwrap();
     assert!(report.attacker_block_share.to_ratio() > 0.3, "{report:?}");
     assert!(report.attacker_weight_share.to_ratio() < 0.27, "{report:?}");
+    assert!(report.final_transfer_count > 2_000_000, "{report:?}");
     assert!(report.conflict_count == 0 && report.longest_recovery_seconds < 60.0, "{report:?}");
 }
