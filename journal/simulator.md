@@ -57,3 +57,32 @@ So 5,000 engines need about 90 GB. `--relays` instead puts 50 engines into a lar
 The first checker counted every confirmed block that a node later left. It reported failures that the bound does not
 claim to prevent: blocks confirmed during a partition, blocks replaced by a tie-break certificate, and blocks whose votes
 were lost when all nodes restarted. The last two now have their own counters, so they stay visible.
+
+### Audit of the classes
+
+A campaign then reported 0 outweighed, 237 overruled and 10,345 uncovered blocks. Reading the checker against the theorem
+found six ways in which a covered loss could have been counted in another class, or in none.
+
+| Gap | Now |
+|---|---|
+| Votes and a certificate arrived in one tick: overruled | Outweighed, if the votes suffice from the old root |
+| One node had a certificate and another had outweighing votes: the lower node index decided | The votes decide |
+| The root was read only when the tip changed, so a root that an epoch change had reset still overruled | Read after every poll |
+| One node's crash, or lost attestations, uncovered every older fork | Neither uncovers any |
+| Nothing counted for a fixed 10 s after a fault, and forks from those 10 s never did | A fork from after the heal counts at once |
+| A block counted once, so an uncovered loss hid a later one | Once per class |
+
+Older forks now count too once the nodes have caught up, which the theorem does not promise. Defining "caught up" took
+three attempts (25% attackers, both partition scenarios, 300 blocks per run):
+
+| A node has caught up when | Runs with "outweighed" blocks | Cause |
+|---|---|---|
+| It has validated every best-chain block that is `Δ` old | 19 of 20 | Each side holds out the other's branch for `3Δ` as overdue, since it omits that side's transfers |
+| Also, no heavier branch is held out | 7 of 40 | The same hold-out on a level branch, or on a block without a sibling |
+| Also, every timed hold-out of those blocks has ended | 0 of 40 | |
+
+That takes 7 to 17 s, so the fixed 10 s was both too long and too short. Only the second row was traced. One of its runs
+shows why the theorem cannot cover such forks: 7 s after the heal, every node had both branches, but one side counted
+15,280 votes for a block and the other 12,382.
+
+Confirmations during a fault were not recorded at all. They are now, so the uncovered count is higher than before.

@@ -20,10 +20,7 @@ from typing import Any
 
 Run = dict[str, Any]
 
-ATTACKS = (
-    "silent private-fork withhold balance equivocate bounce censor cold-block "
-    "combined mixed"
-)
+ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block combined mixed"
 # The attacker's key count, by seed modulo 4.
 KEY_COUNTS = [1, 10, 1, 100]
 # The short epochs change the signer table, and the vote work enables retargeting.
@@ -33,8 +30,8 @@ COMMON_OPTIONS = (
 )
 SPIKES = "--fault '30s load 12000' --fault '35s load 4000' --fault-period 60s"
 PARTITIONS = (
-    "--fault '60s partition 0-3' --fault '120s heal' "
-    "--fault '300s partition 0-1' --fault '340s heal' --fault-period 480s"
+    "--fault '60s partition 0-{half}' --fault '120s heal' "
+    "--fault '300s partition 0-{quarter}' --fault '340s heal' --fault-period 480s"
 )
 SCENARIOS = {
     "ordinary": f"--delays ordinary {SPIKES}",
@@ -57,6 +54,7 @@ MAXIMUM_COLUMNS = {
     "Stall (s)": "longest_stall_outside_faults_seconds",
     "Censorship (s)": "longest_censorship_seconds",
     "Recovery (s)": "longest_recovery_seconds",
+    "Catch-up (s)": "longest_catch_up_seconds",
     "p50 (s)": "latency_p50_seconds",
     "p99 (s)": "latency_p99_seconds",
 }
@@ -72,7 +70,9 @@ def run_campaign(arguments: argparse.Namespace) -> None:
 
     def run_simulation(case: tuple[int, str, str]) -> Run:
         seed, attack, scenario = case
-        options = f"--seed {seed} --attack {attack} {SCENARIOS[scenario]}"
+        half, quarter = (max(0, (arguments.nodes - 1) // parts - 1) for parts in (2, 4))
+        options = SCENARIOS[scenario].format(half=half, quarter=quarter)
+        options += f" --seed {seed} --attack {attack}"
         options += f" --nodes {arguments.nodes} --blocks {arguments.blocks}"
         options += f" --attacker-keys {KEY_COUNTS[seed % len(KEY_COUNTS)]}"
         command = [arguments.binary, "simulate"]

@@ -80,6 +80,7 @@ pub struct Report {
     pub longest_stall_seconds: f64,
     pub longest_stall_outside_faults_seconds: f64,
     pub longest_recovery_seconds: f64,
+    pub longest_catch_up_seconds: f64,
     pub longest_censorship_seconds: f64,
     pub attacker_block_share: Share,
     pub attacker_weight_share: Share,
@@ -134,6 +135,7 @@ impl Report {
             (&mut self.longest_stall_seconds, other.longest_stall_seconds),
             (&mut self.longest_stall_outside_faults_seconds, other.longest_stall_outside_faults_seconds),
             (&mut self.longest_recovery_seconds, other.longest_recovery_seconds),
+            (&mut self.longest_catch_up_seconds, other.longest_catch_up_seconds),
             (&mut self.longest_censorship_seconds, other.longest_censorship_seconds),
             (&mut self.largest_attacker_table_share, other.largest_attacker_table_share),
         ] {

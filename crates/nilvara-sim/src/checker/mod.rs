@@ -1,26 +1,27 @@
 //! Checks what honest nodes report against the promises. It calls no consensus code.
 
 mod confirmations;
+#[cfg(test)]
+mod tests;
 
 use std::{sync::Arc, time::Duration};
 
-pub(crate) use confirmations::ConfirmationChecker;
+use confirmations::{ConfirmationChecker, Coverage, Loss};
 use foldhash::{HashMap, HashSet};
 use nilvara_types::{Block, Genesis, Hash, PendingReason, Phase, PublicKey, SignerTable, Work};
 
 use crate::{
-    Report, Share,
+    Conditions, Report, Share,
     report::to_seconds,
     workload::{BatchCounts, Workload},
 };
 
-/// A node's tip and confirmations count from this long after a network fault or its own restart.
-const SETTLING_TIME: Duration = Duration::from_secs(10);
-
 #[derive(Clone, Default)]
 struct NodeRecord {
     is_down: bool,
-    started_at: Duration,
+    /// From a heal or a restart, at `reconnected_at`, until the node has the other nodes' blocks.
+    is_lagging: bool,
+    reconnected_at: Duration,
     root: Hash,
     tip: Hash,
     confirmed_tip: Hash,
@@ -48,10 +49,9 @@ pub(crate) struct Checker {
     reported_counts: BatchCounts,
     /// When the last network fault ended. `None` during one.
     healed_at: Option<Duration>,
-}
-
-fn has_settled(now: Duration, disturbed_at: Duration) -> bool {
-    disturbed_at.is_zero() || now >= disturbed_at + SETTLING_TIME
+    delay_bound: Duration,
+    /// Whether a partition or an added delay is in effect.
+    exceeds_delay_bound: bool,
 }
 
 fn raise_maximum(maximum_seconds: &mut f64, duration: Duration) {
@@ -88,45 +88,93 @@ impl Checker {
             included_counts: BatchCounts::default(),
             reported_counts: BatchCounts::default(),
             healed_at: Some(Duration::ZERO),
+            delay_bound: Duration::from_millis(genesis.parameters.delay_bound_ms),
+            exceeds_delay_bound: false,
         }
     }
 
     /// Records a block that an honest node has accepted.
     pub fn record_block(&mut self, now: Duration, block: &Block) {
-        self.confirmations.record_block(block.hash(), block.parent());
-        if !has_settled(now, self.healed_at.unwrap_or(now)) {
-            self.confirmations.record_network_fault();
-        }
+        self.confirmations.record_block(now, block.hash(), block.parent());
         self.vote_works.insert(block.hash(), block.header().vote_work);
     }
 
-    /// Returns whether the delay bound, which the vote bound assumes, holds for node `index`.
-    fn is_synchronous(&self, now: Duration, index: usize) -> bool {
-        let disturbed_at = self.healed_at.unwrap_or(now).max(self.nodes[index].started_at);
-        !self.nodes[index].is_down && has_settled(now, disturbed_at)
+    /// Returns whether the fork choice of node `index` counts. That of a restarted node counts once it has caught up.
+    fn is_synchronous(&self, index: usize) -> bool {
+        !self.nodes[index].is_down
+            && match self.confirmations.coverage() {
+                Coverage::None => false,
+                Coverage::NewForks => true,
+                Coverage::Full => !self.nodes[index].is_lagging,
+            }
     }
 
-    fn check_tip(&mut self, now: Duration, index: usize) {
-        if self.is_synchronous(now, index) {
-            self.report.overruled_confirmation_count += self.confirmations.revert_conflicts(&self.nodes[index].root);
-            self.report.reverted_confirmation_count += self.confirmations.revert_conflicts(&self.nodes[index].tip);
+    /// Ends the exclusions after a heal or a restart at the first moment at which the delay bound holds for blocks: a
+    /// node lags while it cannot select a block of another's best chain that is above its final block and `Δ` old.
+    pub fn update_lagging_nodes(&mut self, now: Duration, can_select: impl Fn(usize, &Hash) -> bool) {
+        let is_awaited = |node: &NodeRecord| node.is_lagging && !node.is_down;
+        if self.exceeds_delay_bound || !self.nodes.iter().any(is_awaited) {
+            return;
+        }
+        let tips = self.nodes.iter().filter(|node| !node.is_down).map(|node| &node.tip);
+        let due_time = now.saturating_sub(self.delay_bound);
+        let due_blocks =
+            HashSet::from_iter(tips.map(|tip| self.confirmations.find_ancestor_accepted_by(tip, due_time)));
+        for (index, node) in self.nodes.iter_mut().enumerate().filter(|(_, node)| is_awaited(node)) {
+            let final_hash = &self.final_chain[(node.final_height as usize).min(self.final_chain.len() - 1)];
+            let is_missing = |hash| self.confirmations.is_descendant(hash, final_hash) && !can_select(index, hash);
+            node.is_lagging = due_blocks.iter().any(is_missing);
+            raise_maximum(&mut self.report.longest_catch_up_seconds, now - node.reconnected_at);
+        }
+        if self.confirmations.coverage() == Coverage::NewForks && !self.nodes.iter().any(is_awaited) {
+            self.confirmations.set_coverage(Coverage::Full);
+        }
+        (0..self.nodes.len()).for_each(|index| self.check_tip(index));
+    }
+
+    fn check_tip(&mut self, index: usize) {
+        if self.is_synchronous(index) {
+            self.confirmations.revert_conflicts(&self.nodes[index].root, Loss::Overruled);
+            self.confirmations.revert_conflicts(&self.nodes[index].tip, Loss::Outweighed);
         }
     }
 
-    pub fn record_tip(&mut self, now: Duration, index: usize, root: Hash, tip: Hash) {
+    /// `get_support` returns the support of a block at node `index`.
+    pub fn record_tip(
+        &mut self,
+        now: Duration,
+        index: usize,
+        root: Hash,
+        tip: Hash,
+        get_support: impl Fn(&Hash) -> Option<u128>,
+    ) {
+        if (root, tip) == (self.nodes[index].root, self.nodes[index].tip) {
+            return;
+        }
+        // Votes and a certificate can arrive in one tick. The votes are the cause if they suffice from the old root.
+        if self.is_synchronous(index)
+            && let Some([abandoned, rival]) = self.confirmations.find_fork(&self.nodes[index].tip, &tip)
+            && self.confirmations.find_fork(&self.nodes[index].root, &rival).is_none()
+            && get_support(&abandoned).is_some_and(|support| get_support(&rival) >= Some(support))
+        {
+            self.confirmations.revert_conflicts(&self.nodes[index].root, Loss::Overruled);
+            self.confirmations.revert_conflicts(&rival, Loss::Outweighed);
+        }
         (self.nodes[index].root, self.nodes[index].tip) = (root, tip);
         self.report.extend_transcript(tip, [index as u64, now.as_millis() as u64]);
-        self.check_tip(now, index);
+        self.check_tip(index);
     }
 
     /// A node that has no confirmed block names its final block, which does not count.
-    pub fn record_confirmation(&mut self, now: Duration, index: usize, hash: Hash, get_final_hash: impl Fn() -> Hash) {
-        if self.is_synchronous(now, index)
-            && std::mem::replace(&mut self.nodes[index].confirmed_tip, hash) != hash
+    pub fn record_confirmation(&mut self, index: usize, hash: Hash, get_final_hash: impl Fn() -> Hash) {
+        if std::mem::replace(&mut self.nodes[index].confirmed_tip, hash) != hash
             && hash != get_final_hash()
             && self.confirmations.record_confirmation(&hash)
         {
-            (0..self.nodes.len()).for_each(|index| self.check_tip(now, index));
+            // A certificate at one node must not hide that votes outweigh the block at another.
+            let mut indexes = Vec::from_iter(0..self.nodes.len());
+            indexes.sort_by_cached_key(|index| self.confirmations.find_fork(&self.nodes[*index].root, &hash).is_some());
+            indexes.into_iter().for_each(|index| self.check_tip(index));
         }
     }
 
@@ -161,7 +209,7 @@ impl Checker {
 
     fn extend_final_chain(&mut self, block: &Block, workload: &Workload) {
         self.final_chain.push(block.hash());
-        self.report.overruled_confirmation_count += self.confirmations.revert_conflicts(&block.hash());
+        self.confirmations.record_final_block(&block.hash());
         self.report.attacker_block_share.add_sample(!self.honest_keys.contains(&block.header().leader), 1);
         let body = block.body();
         self.vote_works.extend(body.uncle_headers.iter().map(|header| (header.compute_hash(), header.vote_work)));
@@ -202,8 +250,10 @@ impl Checker {
         }
     }
 
-    /// Records whether a partition or an extra delay is in effect from `now` on.
-    pub fn record_network_state(&mut self, now: Duration, is_faulty: bool) {
+    /// Records the `conditions` that are in effect from `now` on.
+    pub fn record_network_state(&mut self, now: Duration, conditions: &Conditions) {
+        let exceeds_delay_bound = !conditions.sides.is_empty() || !conditions.extra_delay.is_zero();
+        let is_faulty = exceeds_delay_bound || conditions.first_dropped_phase.is_some();
         if is_faulty == self.healed_at.is_some() {
             for node in &mut self.nodes {
                 node.report_stall(now, self.healed_at, &mut self.report);
@@ -211,7 +261,10 @@ impl Checker {
                 node.recovering_since = (!is_faulty && !node.is_down).then_some(now);
             }
             self.healed_at = (!is_faulty).then_some(now);
-            self.confirmations.record_network_fault();
+        }
+        if std::mem::replace(&mut self.exceeds_delay_bound, exceeds_delay_bound) != exceeds_delay_bound {
+            self.confirmations.set_coverage(if exceeds_delay_bound { Coverage::None } else { Coverage::NewForks });
+            self.nodes.iter_mut().for_each(|node| (node.is_lagging, node.reconnected_at) = (true, now));
         }
     }
 
@@ -220,13 +273,16 @@ impl Checker {
         node.report_stall(now, self.healed_at, &mut self.report);
         node.end_recovery(now, &mut self.report);
         node.is_down = true;
-        // Votes are not stored, so a crash loses them as a partition does.
-        self.confirmations.record_network_fault();
+        // Votes are not stored, so they are lost once no node runs.
+        if !self.exceeds_delay_bound && self.nodes.iter().all(|node| node.is_down) {
+            self.confirmations.set_coverage(Coverage::NewForks);
+        }
     }
 
     pub fn record_start(&mut self, now: Duration, index: usize, final_height: u64) {
         self.nodes[index] = NodeRecord {
-            started_at: now,
+            is_lagging: true,
+            reconnected_at: now,
             root: self.final_chain[0],
             tip: self.final_chain[0],
             final_height,
@@ -248,8 +304,10 @@ impl Checker {
         let mut report = Report {
             final_block_count: self.final_chain.len() as u64 - 1,
             conflict_count: self.conflicting_blocks.len() as u64,
-            confirmed_block_count: self.confirmations.confirmed_count,
-            uncovered_confirmation_count: self.confirmations.uncovered_count,
+            confirmed_block_count: self.confirmations.count_confirmed_blocks(),
+            reverted_confirmation_count: self.confirmations.count_losses(Loss::Outweighed),
+            overruled_confirmation_count: self.confirmations.count_losses(Loss::Overruled),
+            uncovered_confirmation_count: self.confirmations.count_losses(Loss::Uncovered),
             published_block_count: self.confirmations.count_blocks(),
             simulated_seconds: now.as_secs() as f64,
             ..self.report.clone()

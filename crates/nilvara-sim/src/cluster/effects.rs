@@ -15,17 +15,7 @@ impl Cluster {
     pub(super) fn apply_effect(&mut self, index: usize, effect: Effect) {
         let is_honest = self.is_honest(index);
         match effect {
-            Effect::Mine(job) => {
-                self.get_process(index).job = Some(job);
-                if is_honest {
-                    self.checker.record_tip(
-                        self.now,
-                        index,
-                        self.get_consensus(index).tree().root().hash(),
-                        job.parent,
-                    );
-                }
-            }
+            Effect::Mine(job) => self.get_process(index).job = Some(job),
             Effect::Broadcast { message, source: None } => self.broadcast_message(index, message),
             Effect::Broadcast { message, source: Some(_) } => self.relay_message(index, message),
             Effect::Send { peer, message } => self.send_message(index, peer.0 as usize, message),

@@ -58,10 +58,7 @@ impl Cluster {
             }
         }
         if self.conditions != old_conditions {
-            let is_faulty = !self.conditions.sides.is_empty()
-                || !self.conditions.extra_delay.is_zero()
-                || self.conditions.first_dropped_phase.is_some();
-            self.checker.record_network_state(self.now, is_faulty);
+            self.checker.record_network_state(self.now, &self.conditions);
             let node = self.nodes.last_mut().expect("a cluster has a node");
             if let (now, Some(attacker)) = (node.read_clocks(self.now), node.get_attacker()) {
                 attacker.observe_conditions(now, &self.conditions);

@@ -10,8 +10,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use gossip::DirectMessages;
-use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, Input, InsecureKeyring};
-use nilvara_types::{Genesis, Hash, Signer};
+use nilvara_consensus::{BlockTree, Consensus, ConsensusStatus, Effect, Engine, Input, InsecureKeyring, TreeBlock};
+use nilvara_types::{Genesis, Hash, Parameters, Signer};
 pub(crate) use node::draw_exponential;
 use node::{LocalEvent, Node, NodeEngine, Process};
 use rand::SeedableRng;
@@ -86,6 +86,17 @@ pub(crate) fn map_seeds<T: Send>(
 ) -> Result<Vec<T>> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(job_count.min(seed_count as usize)).build()?;
     pool.install(|| (0..seed_count).into_par_iter().map(|offset| run_seed(first_seed.wrapping_add(offset))).collect())
+}
+
+/// Returns whether the block `hash` is validated, and no timed hold-out excludes it from the fork choice at `now`.
+fn can_select_block(now: Duration, parameters: &Parameters, tree: &BlockTree, hash: &Hash) -> bool {
+    let is_selectable = |block: &TreeBlock| {
+        let holdout = block.omission().get_longest_holdout(parameters);
+        block.validated_at().is_some_and(|time| !block.is_held_out() || time + holdout <= now)
+    };
+    tree.get_block(hash).is_some_and(|block| {
+        tree.list_ancestors(block).take_while(|block| !tree.is_on_best_chain(block)).all(is_selectable)
+    })
 }
 
 impl Cluster {
@@ -204,6 +215,10 @@ impl Cluster {
                 self.run_node(index);
             }
         }
+        self.checker.update_lagging_nodes(self.now, |index, hash| {
+            let tree = self.nodes[index].get_consensus().map(Consensus::tree);
+            tree.is_some_and(|tree| can_select_block(self.now, &self.options.parameters, tree, hash))
+        });
         if self.now >= self.next_sample_at {
             self.sample_status();
         }
@@ -286,8 +301,10 @@ impl Cluster {
                     ConfirmationRule::Margin => consensus.get_confirmed_tip(),
                     ConfirmationRule::Ak => find_ak_decision(consensus.tree(), &self.options.parameters),
                 };
-                self.checker
-                    .record_confirmation(self.now, index, confirmed_tip, || consensus.tree().final_block().hash());
+                let tree = consensus.tree();
+                let get_support = |hash: &Hash| tree.get_block(hash).map(|block| tree.get_support(block));
+                self.checker.record_tip(self.now, index, tree.root().hash(), tree.tip().hash(), get_support);
+                self.checker.record_confirmation(index, confirmed_tip, || tree.final_block().hash());
             }
         }
         self.effects = effects;

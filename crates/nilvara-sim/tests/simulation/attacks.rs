@@ -30,9 +30,8 @@ fn assert_attack_fails(options: &SimulationOptions, actions: &[&str]) -> Report 
         assert!(report.attacker_counters.get(action) > Some(&0), "{action} is 0 in {:?}", report.attacker_counters);
     }
     assert_eq!((report.conflict_count, report.halt_count, report.honest_penalty_count), (0, 0, 0));
-    if options.faults.is_empty() {
-        assert_eq!(report.reverted_confirmation_count, 0);
-    }
+    assert_eq!(report.reverted_confirmation_count, 0);
+    assert!(report.uncovered_confirmation_count == 0 || !options.faults.is_empty());
     for (name, value, limit) in [
         ("stall", report.longest_stall_outside_faults_seconds, 60.0),
         ("censorship", report.longest_censorship_seconds, 60.0),
@@ -101,7 +100,8 @@ fn equivocation_finalizes_both_sides_of_a_partition_only_above_a_third() {
     let create_partition =
         |share, faults| add_faults(create_options(Equivocate, share, DelayMode::Ordinary, 150), faults);
     let options = create_partition(0.25, &["20s partition 0-2", "80s heal"]);
-    assert_attack_fails(&options, &["equivocated_heights", "votes_to_one_side", "attestations"]);
+    let report = assert_attack_fails(&options, &["equivocated_heights", "votes_to_one_side", "attestations"]);
+    assert!(report.uncovered_confirmation_count > 0);
     assert!(run_simulation(&create_partition(0.4, &["20s partition 0-2"])).unwrap().conflict_count > 0);
 }
 
