@@ -1,7 +1,7 @@
 //! Floods blocks, certificates and tie-breaks, and fetches and serves blocks by hash.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     mem,
     sync::Arc,
     time::Duration,
@@ -12,9 +12,9 @@ use nilvara_types::{Block, Certificate, ConsensusMessage, Hash, PeerId, Signatur
 
 use crate::{
     compact::{CompactBlock, CompactCertificate},
-    context::{Context, Slot, SlotSet},
+    context::{Context, MAX_PEERS, Slot, SlotSet},
     frame::{BlockFrame, Frame},
-    gossip::Gossip,
+    gossip::{Gossip, scale_timeout},
     small_message::SmallMessage,
 };
 
@@ -25,6 +25,9 @@ const MAX_REQUESTS: usize = 1024;
 const RECENT_COUNT: usize = 128;
 /// Added to two round trips to give the timeout of a request.
 const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_millis(150);
+/// An overloaded node only announces a block with more inline votes. After a stall, dozens of rival blocks each have
+/// thousands that are too old for a reference. See `journal/fault-suite.md`.
+const MAX_OVERLOADED_INLINE_VOTES: usize = 256;
 
 #[derive(Default)]
 struct BlockRequest {
@@ -42,6 +45,8 @@ pub struct BlockRelay {
     unsent_messages: Vec<(ConsensusMessage, Option<PeerId>)>,
     /// The hash does not cover the signature, so a copy with a forged signature must not hide the real block.
     delivered_blocks: VecDeque<(Hash, Signature)>,
+    /// The peers that have sent each recent block, and so need no copy.
+    block_senders: VecDeque<(Hash, BTreeSet<PeerId>)>,
     requests: BTreeMap<Hash, BlockRequest>,
 }
 
@@ -116,6 +121,7 @@ impl BlockRelay {
             },
             BlockFrame::CompactBlock(compact) => {
                 let hash = compact.header.compute_hash();
+                self.record_sender(hash, peer);
                 if self.blocks.contains_key(&hash) || self.delivered_blocks.contains(&(hash, compact.signature)) {
                     return;
                 }
@@ -146,6 +152,14 @@ impl BlockRelay {
         }
     }
 
+    fn record_sender(&mut self, hash: Hash, peer: PeerId) {
+        match self.block_senders.iter_mut().rfind(|entry| entry.0 == hash) {
+            Some((_, senders)) if senders.len() < MAX_PEERS => drop(senders.insert(peer)),
+            Some(_) => {}
+            None => push_recent(&mut self.block_senders, (hash, [peer].into())),
+        }
+    }
+
     fn find_certificate(&self, statement: &Statement) -> Option<&Certificate> {
         self.certificates.iter().rfind(|certificate| certificate.statement == *statement)
     }
@@ -159,9 +173,16 @@ impl BlockRelay {
     /// Sends the queued broadcasts and the due requests. The caller has flushed `messages` if a broadcast is queued.
     pub fn poll(&mut self, context: &mut Context, messages: &Gossip<SmallMessage>) {
         for (message, source) in mem::take(&mut self.unsent_messages) {
+            let mut holders = BTreeSet::from_iter(source);
             let frame = match &message {
                 ConsensusMessage::Block(block) => {
-                    BlockFrame::CompactBlock(Arc::new(CompactBlock::new(messages, context.now, block)))
+                    let senders = self.block_senders.iter().filter(|entry| entry.0 == block.hash());
+                    holders.extend(senders.flat_map(|entry| &entry.1));
+                    let mut compact = CompactBlock::new(messages, context.now, block);
+                    if context.is_overloaded && compact.count_inline_votes() > MAX_OVERLOADED_INLINE_VOTES {
+                        compact.remove_votes();
+                    }
+                    BlockFrame::CompactBlock(Arc::new(compact))
                 }
                 ConsensusMessage::Certificate(full) => {
                     BlockFrame::CompactCertificate(Arc::new(CompactCertificate::new(messages, context.now, full)))
@@ -169,7 +190,7 @@ impl BlockRelay {
                 _ => BlockFrame::Message(Box::new(message)),
             };
             for slot in context.get_slots().iter() {
-                if Some(context.get_peer(slot).link.peer) != source {
+                if !holders.contains(&context.get_peer(slot).link.peer) {
                     context.send_frame(slot, Frame::Block(frame.clone()));
                 }
             }
@@ -182,7 +203,8 @@ impl BlockRelay {
             let rank_slot = |&slot: &Slot| (Some(slot) != request.preferred_slot, context.get_round_trip(slot));
             let Some(slot) = candidates.min_by_key(rank_slot) else { return false };
             request.untried_slots.remove(slot);
-            request.retry_time = context.now + 2 * context.get_round_trip(slot) + REQUEST_TIMEOUT_MARGIN;
+            request.retry_time =
+                context.now + 2 * context.get_round_trip(slot) + scale_timeout(context, REQUEST_TIMEOUT_MARGIN);
             context.send_frame(slot, Frame::Block(BlockFrame::GetBlock(hash)));
             true
         });

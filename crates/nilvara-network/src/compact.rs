@@ -131,6 +131,15 @@ impl CompactBlock {
         }
     }
 
+    pub(crate) fn count_inline_votes(&self) -> usize {
+        self.votes.iter().chain(&self.late_votes).filter(|vote| !matches!(vote, CompactVote::Reference(_))).count()
+    }
+
+    /// Removes the votes, so that a receiver requests the whole block unless it has it.
+    pub(crate) fn remove_votes(&mut self) {
+        (self.votes, self.late_votes) = Default::default();
+    }
+
     /// Returns `None` if a reference is missing, or the body does not match the header.
     pub(crate) fn resolve_references(&self, messages: &Messages, slot: Slot) -> Option<Block> {
         let expand_vote = |vote: &CompactVote| match *vote {

@@ -318,7 +318,11 @@ impl<T: Item> Gossip<T> {
     fn announce_recent_items(&mut self, context: &mut Context) {
         let (now, new_children) = (context.now, mem::take(&mut self.new_children));
         for entry in self.cache.iter_mut_since(0).take_while(|entry| entry.get_age(now) < RECOVERY_AGE) {
-            let Some(children) = new_children.get(&entry.tree).filter(|_| entry.is_published) else { continue };
+            // A renewed entry is not recent. The child would repeat its announcement to the whole subtree.
+            let is_recent = entry.get_idle_time(now) < RECOVERY_AGE && entry.arrival != Arrival::Repeated;
+            let Some(children) = new_children.get(&entry.tree).filter(|_| entry.is_published && is_recent) else {
+                continue;
+            };
             for slot in children.intersection(context.get_slots()).difference(entry.holders).iter() {
                 entry.holders.insert(slot);
                 let batch = self.outbox.reserve_bytes(context, slot, REFERENCE_BYTES);
@@ -371,7 +375,7 @@ impl<T: Item> Gossip<T> {
     }
 }
 
-fn scale_timeout(context: &Context, timeout: Duration) -> Duration {
+pub fn scale_timeout(context: &Context, timeout: Duration) -> Duration {
     if context.is_overloaded { OVERLOAD_TIMEOUT_FACTOR * timeout } else { timeout }
 }
 

@@ -341,7 +341,7 @@ impl Protocol {
         self.peer_manager.book.records.iter().map(|(address, record)| (address.as_str(), record.scope))
     }
 
-    pub(crate) fn set_overloaded(&mut self, is_overloaded: bool) {
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.context.is_overloaded = is_overloaded;
     }
 

@@ -241,6 +241,21 @@ fn a_republished_transaction_reaches_a_distant_node_that_refused_it() {
 }
 
 #[test]
+fn a_change_of_parent_does_not_announce_the_backlog() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    submit_transactions(&mut simulation, 0, &create_transactions(0..100));
+    // No payload contains these transactions, so the cache renews them after 20 s.
+    trace_run(&mut simulation, 21 * SECOND);
+    simulation.nodes[NETWORK_SIZE * 3 / 4..].iter_mut().for_each(|node| node.is_silent = true);
+    submit_transactions(&mut simulation, 0, &create_transactions(100..101));
+    let announced_ids = trace_run(&mut simulation, 2 * SECOND).frames.into_iter().flat_map(|frame| match frame {
+        Frame::Transactions(batch) => batch.announcements,
+        _ => Vec::new(),
+    });
+    assert_eq!(announced_ids.collect::<BTreeSet<_>>().len(), 1);
+}
+
+#[test]
 fn a_penalized_peer_cannot_suppress_a_vote_by_sending_it_first() {
     let mut simulation = connect_nodes(NetworkConfig::default(), 3);
     simulation.nodes.iter_mut().for_each(|node| node.is_silent = true);
@@ -276,6 +291,32 @@ fn blocks_and_certificates_refer_to_gossiped_messages_and_fall_back_without_them
         assert!(trace.list_messages(1).ends_with(&expected) && trace.has_payload(1, &[]));
         let block_frames = trace.frames.iter().filter(|frame| matches!(frame, Frame::Block(_)));
         assert_eq!(block_frames.map(|frame| encode(frame).len()).sum::<usize>() > 9000, restarts_receiver);
+    }
+}
+
+#[test]
+fn overloaded_nodes_receive_a_block_with_inline_votes_about_once() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    simulation.nodes.iter_mut().for_each(|node| node.protocol.set_overloaded(true));
+    let body = BlockBody { votes: (0..2000).map(create_vote).collect(), ..BlockBody::default() };
+    let expected = [ConsensusMessage::Block(create_block(1, body, &[]))];
+    broadcast_message(&mut simulation, 0, expected[0].clone());
+    let trace = trace_run(&mut simulation, 3 * SECOND);
+    assert!((1..NETWORK_SIZE).all(|index| trace.list_messages(index) == expected));
+    let block_frames = trace.frames.iter().filter(|frame| matches!(frame, Frame::Block(_)));
+    let copy_count = block_frames.map(|frame| encode(frame).len()).sum::<usize>() / encode(&expected[0]).len();
+    assert!(copy_count <= NETWORK_SIZE, "{copy_count} copies");
+}
+
+#[test]
+fn a_block_is_not_relayed_to_any_peer_that_has_sent_it() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 4);
+    simulation.nodes.iter_mut().for_each(|node| node.is_silent = true);
+    let message = ConsensusMessage::Block(create_block(1, BlockBody::default(), &[]));
+    for (node_index, expected_count) in [3, 2, 1, 0].into_iter().enumerate() {
+        broadcast_message(&mut simulation, node_index, message.clone());
+        let frames = trace_run(&mut simulation, SECOND).frames;
+        assert_eq!(frames.iter().filter(|frame| matches!(frame, Frame::Block(_))).count(), expected_count);
     }
 }
 
