@@ -41,7 +41,7 @@ pub struct Assembly {
     new_key_count: usize,
     /// The keys that have been looked up, and how many of them were missing at that time.
     scanned_key_count: usize,
-    missed_key_count: usize,
+    pub missed_key_count: usize,
     scanned_position: u64,
     chunks: Vec<ChunkState>,
     filled_chunks: Vec<usize>,

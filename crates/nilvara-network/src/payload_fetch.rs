@@ -66,6 +66,8 @@ pub struct PayloadFetch {
     queried_slots: SlotSet,
     query_interval: Duration,
     query_time: Duration,
+    start_time: Duration,
+    manifest_time: Duration,
 }
 
 impl PayloadFetch {
@@ -79,14 +81,27 @@ impl PayloadFetch {
             queried_slots: SlotSet::default(),
             query_interval: QUERY_INTERVAL,
             query_time: now + QUERY_INTERVAL,
+            start_time: now,
+            manifest_time: now,
         }
+    }
+
+    pub fn log_completion(&self, now: Duration) {
+        tracing::debug!(
+            hash = %self.block,
+            manifest_ms = (self.manifest_time - self.start_time).as_millis(),
+            total_ms = (now - self.start_time).as_millis(),
+            missed_count = self.assembly.as_ref().map(|assembly| assembly.missed_key_count),
+            response_count = self.providers.values().map(|provider| provider.response_count).sum::<usize>(),
+            "fetched payload"
+        );
     }
 
     pub fn set_assembly(&mut self, context: &mut Context, slot: Slot, assembly: Assembly) {
         let assembly = self.assembly.insert(assembly);
         self.chunks = (0..assembly.get_chunk_count()).map(|index| (index, ChunkTimes::default())).collect();
         self.chunks.shuffle(&mut context.rng);
-        self.source = Some(slot);
+        (self.source, self.manifest_time) = (Some(slot), context.now);
         self.providers.entry(slot).or_default();
     }
 

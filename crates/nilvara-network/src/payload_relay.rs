@@ -237,6 +237,7 @@ impl PayloadRelay {
                     return false;
                 }
                 if let Some(payload) = assembly.take_payload() {
+                    fetch.log_completion(context.now);
                     context.deliver_event(Event::PayloadComplete { block, payload: payload.clone() });
                     (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
                 }

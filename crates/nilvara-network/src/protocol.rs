@@ -98,6 +98,12 @@ impl Protocol {
         let context = &mut self.context;
         match command {
             Command::Broadcast { message, source } => {
+                // One vote in 256, the same on every node, for `scripts/block_spread.py`.
+                if let ConsensusMessage::Vote(vote) = &message
+                    && vote.hash().0.ends_with(&[0])
+                {
+                    tracing::debug!(hash = %vote.hash(), "validated vote");
+                }
                 if let Some(small_message) = SmallMessage::from_message(&message) {
                     return self.messages.publish_item(context, &small_message, source.is_none());
                 }
