@@ -37,11 +37,11 @@ const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the most recently failed addresses are probed.
 const PROBED_ADDRESS_COUNT: usize = 12;
-const REDRAW_INTERVAL: Duration = Duration::from_millis(400);
+const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer with a shorter dial is always nearby.
 const NEARBY_DIAL_DURATION: Duration = Duration::from_millis(120);
 /// The limit on the dials of one search for nearby peers.
-const MAX_SEARCH_DIALS: usize = 16;
+const MAX_SEARCH_DIALS: usize = 32;
 /// The mean lifetime of an outbound link. Rotation gives inbound peers to nodes that joined late.
 const LINK_LIFETIME: Duration = Duration::from_secs(3600);
 /// An outbound peer whose last gossip is this much older than that of another peer is replaced.
@@ -53,6 +53,7 @@ const MAX_BANS: usize = 1024;
 const MAX_ACCEPTS_PER_ADDRESS: usize = 8;
 const ACCEPT_WINDOW: Duration = Duration::from_secs(60);
 const MAX_RECENT_ACCEPTS: usize = 1024;
+const MAX_DEFERRED_KEYS: usize = 1024;
 
 struct OutboundPeer {
     connection_time: Duration,
@@ -79,6 +80,8 @@ pub struct PeerManager {
     pending_links: BTreeMap<PeerId, (Link, Duration)>,
     bans: VecDeque<(NodeKey, Duration)>,
     recent_accepts: VecDeque<(IpAddr, Duration)>,
+    /// The dialers that `check_inbound_share` has refused once.
+    deferred_keys: VecDeque<NodeKey>,
     search_dial_count: usize,
     maintenance_time: Duration,
     probe_time: Duration,
@@ -133,7 +136,10 @@ impl PeerManager {
             return self.refuse_link(context, &link);
         }
         self.add_addresses(context, link.ip_address, link.address.clone());
-        if self.resolve_identity(context, &link) && self.free_inbound_slot(context, &link) {
+        if self.check_inbound_share(context, &link)
+            && self.resolve_identity(context, &link)
+            && self.free_inbound_slot(context, &link)
+        {
             // No dial can clear the failure while this link lasts, and a failed address is not shared.
             if let Some(record) = self.get_record(&link) {
                 record.failure_time = None;
@@ -147,6 +153,21 @@ impl PeerManager {
     fn refuse_link(&self, context: &mut Context, link: &Link) {
         let refusal = ControlFrame::Refusal(self.book.sample_addresses(&mut context.rng, link.ip_address));
         context.actions.extend([Action::Send(link.peer, Frame::Control(refusal)), Action::Close(link.peer)]);
+    }
+
+    /// Returns `false` for a dialer's first link while this node has more inbound than outbound peers. The dialer then
+    /// draws another address, which evens out the peer counts, and returns only if few nodes have a free slot.
+    fn check_inbound_share(&mut self, context: &Context, link: &Link) -> bool {
+        let inbound_count = context.get_slots().len() - self.outbound_peers.len();
+        let is_allowed = inbound_count <= self.config.outbound_peer_count
+            || !self.is_large_network()
+            || self.deferred_keys.contains(&link.node_key)
+            || context.list_links().any(|(_, other)| other.node_key == link.node_key);
+        if !is_allowed {
+            self.deferred_keys.push_front(link.node_key);
+            self.deferred_keys.truncate(MAX_DEFERRED_KEYS);
+        }
+        is_allowed
     }
 
     /// Counts an inbound link if it is within the limit. A new link has full token buckets, and a new key has no ban.
