@@ -28,6 +28,9 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// The limit on unsent bytes in the kernel, where priorities no longer apply.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_KERNEL_BYTES: u32 = 128 << 10;
+/// The receive window that a new connection can offer: 8 MB/s at a round trip of 250 ms.
+#[cfg(target_os = "linux")]
+const RECEIVE_WINDOW_BYTES: libc::c_int = 2 << 20;
 
 /// The local end of every handshake.
 pub struct Identity {
@@ -105,12 +108,30 @@ fn append_message(output: &mut BytesMut, message: &[u8]) {
     output.extend_from_slice(message);
 }
 
+/// Linux sizes a receive buffer for the past traffic, so a sudden large block would wait several round trips for it to
+/// grow. Raising `SO_RCVLOWAT` grows it at once, and restoring that option does not shrink it. `SO_RCVBUF` would turn
+/// autotuning off, and `net.core.rmem_max` limits it to 208 KiB on most systems. See `journal/cold-blocks.md`.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "neither socket2 nor rustix can set SO_RCVLOWAT")]
+fn configure_kernel_buffers(socket: &TcpStream) -> io::Result<()> {
+    use std::os::fd::AsRawFd;
+
+    for byte_count in [RECEIVE_WINDOW_BYTES, 1] {
+        let (value, length) = ((&raw const byte_count).cast(), size_of_val(&byte_count) as libc::socklen_t);
+        // SAFETY: `socket` is open, and `value` points to `length` readable bytes.
+        if unsafe { libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, length) } != 0 {
+            return Err(io::Error::last_os_error());
+        }
+    }
+    socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)
+}
+
 impl Connection {
     /// `hello` is present for an outbound connection.
     pub fn new(now: Duration, socket: TcpStream, identity: &Identity, hello: Option<Hello>) -> io::Result<Self> {
         socket.set_nodelay(true)?;
         #[cfg(target_os = "linux")]
-        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_KERNEL_BYTES)?;
+        configure_kernel_buffers(&socket)?;
         let (mut phase, mut output) = (Phase::AwaitingPreamble, BytesMut::new());
         if hello.is_some() {
             output.extend_from_slice(&identity.preamble.to_bytes());
