@@ -156,9 +156,14 @@ impl ConsensusWorker {
             }
             Effect::CheckPayload { block, source } => {
                 tracing::debug!(height = block.height(), hash = %block.hash(), "received block");
-                context.send_to_ledger(LedgerTask::CheckPayload { block, source })
+                context.send_to_ledger(LedgerTask::CheckPayload(block.clone()));
+                // The fetch also relays the manifest, so it must not wait for the ledger thread.
+                network.fetch_payload(block, source);
             }
-            Effect::DiscardBlocks(hashes) => context.send_to_ledger(LedgerTask::DiscardBlocks(hashes)),
+            Effect::DiscardBlocks(hashes) => {
+                network.discard_blocks(hashes.clone());
+                context.send_to_ledger(LedgerTask::DiscardBlocks(hashes));
+            }
             Effect::Persist { .. } | Effect::Finalize(_) if context.is_halted.load(Relaxed) => {}
             Effect::Persist { signing_state, blocks, messages } => {
                 self.setup.signing_state = Some(signing_state.clone());

@@ -12,7 +12,7 @@ use nilvara_consensus::{ChainSnapshot, Finalization, Input, Omission, PayloadCon
 use nilvara_http::SubmitError;
 use nilvara_ledger::{Admission, BuiltPayload, Ledger, Origin, Selection};
 use nilvara_network::Network;
-use nilvara_types::{Block, ConsensusMessage, ExecutedBlock, Hash, Payload, PeerId, Transaction};
+use nilvara_types::{Block, ConsensusMessage, ExecutedBlock, Hash, Payload, Transaction};
 
 use crate::{
     consensus_worker::ConsensusTask,
@@ -38,10 +38,7 @@ pub enum LedgerTask {
         built: Box<BuiltPayload>,
         block: Arc<Block>,
     },
-    CheckPayload {
-        block: Arc<Block>,
-        source: Option<PeerId>,
-    },
+    CheckPayload(Arc<Block>),
     /// `is_valid` tells whether every signature is valid.
     PayloadVerified {
         block: Hash,
@@ -133,7 +130,7 @@ impl LedgerWorker {
                 Ok(_) => drop(self.context.tentative_blocks.write().insert(block.hash(), block)),
                 Err(error) => tracing::debug!(%error, "sync has overtaken a proposed block"),
             },
-            LedgerTask::CheckPayload { block, source } => self.start_check(block, source),
+            LedgerTask::CheckPayload(block) => self.start_check(block),
             LedgerTask::PayloadVerified { block, is_valid: false, .. } => {
                 self.unchecked_blocks.remove(&block);
                 self.context.send_input(Input::PayloadChecked { block, verdict: PayloadVerdict::Invalid });
@@ -148,7 +145,6 @@ impl LedgerWorker {
                     self.context.tentative_blocks.write().remove(hash);
                 }
                 self.ledger.discard_blocks(&hashes);
-                self.network.discard_blocks(hashes);
             }
             LedgerTask::Persist { signing_state, blocks, messages } => {
                 // A block that the ledger lacks is final already, or conflicts with a final block.
@@ -198,11 +194,10 @@ impl LedgerWorker {
         }
     }
 
-    fn start_check(&mut self, block: Arc<Block>, source: Option<PeerId>) {
+    fn start_check(&mut self, block: Arc<Block>) {
         let payload = self.ledger.get_executed(&block.hash()).map(|executed| executed.transactions);
-        match &payload {
-            Some(payload) => self.network.publish_payload(block.clone(), payload.clone()),
-            None => self.network.fetch_payload(block.clone(), source),
+        if let Some(payload) = &payload {
+            self.network.publish_payload(block.clone(), payload.clone());
         }
         self.unchecked_blocks.entry(block.hash()).or_insert(UncheckedBlock { block, payload });
         self.execute_ready_blocks();

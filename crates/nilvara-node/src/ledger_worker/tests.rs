@@ -6,7 +6,7 @@ use nilvara_http::FinalityState;
 use nilvara_ledger::{MempoolLimits, SnapshotImporter};
 use nilvara_network::NetworkSetup;
 use nilvara_storage::SnapshotMetadata;
-use nilvara_types::{OpeningBalance, SecretKey, TransactionBody, verify_transactions};
+use nilvara_types::{OpeningBalance, PeerId, SecretKey, TransactionBody, verify_transactions};
 use tokio::sync::{oneshot, watch};
 
 use super::*;
