@@ -37,3 +37,49 @@ The cost, simulated on 800 nodes as in `journal/vote-gossip.md`:
 
 **Not tried.** Five outbound peers instead of six should save a sixth of the packets and vote copies. Another allocator
 should cut the libc share.
+
+## The busiest node
+
+**Problem.** On 800 nodes the mean was 0.16 of a core, but the busiest node used 0.21 to 0.22.
+
+**Cause.** On 160 real nodes, the four busiest were among the first to start, and had 19 to 24 peers against a mean of 12.
+Their network threads took 0.092 to 0.102 of a core, against a mean of 0.069.
+
+**Even peer counts.** A node with more inbound than outbound peers refuses each dialer once. A lower
+`max_inbound_peer_count` would do the same, but would leave no slots for nodes that accept no links. Two networks of 160
+nodes ran side by side on sixteen 8-core AMD EPYC VMs in four regions, for 60 s at 4,000 transfers/s with a burst of 12,000/s
+in every 20 s. The second also had the prefetch and the fewer announcements below. One run:
+
+| | Before | After |
+|---|---|---|
+| Most peers | 24 | 15 |
+| Cores, mean / busiest node | 0.185 / 0.239 | 0.176 / 0.206 |
+| Network thread, mean / of the busiest node | 0.069 / 0.102 | 0.059 / 0.067 |
+
+**Two smaller changes.** Networks of 16 nodes side by side on four such VMs, at 4,000/s, in two runs. A third is left out,
+because the previous run's load was still resending into it.
+
+| Version | Network thread, cores |
+|---|---|
+| Both changes | 0.0522, 0.0518 |
+| Without prefetching a batch's cache entries | 0.0553, 0.0535 |
+| With four announcements of each pushed transaction instead of one | 0.0538, 0.0544 |
+
+In the simulator (200 nodes, 2,000/s), one announcement saves 13% of the transaction bytes. When a quarter of the nodes turn
+silent, it raises a transaction's p99 from 865 to 1,035 ms, and leaves that of payloads at 360 ms.
+
+**One timer per hop for transactions.** A transaction waited 25 ms for its signature batch, and then for the 70 ms flush. Now
+the network thread delivers once per flush interval, the verifier starts after 1 ms, and the flush follows. I expected the
+larger batches to save CPU time, but alone they saved none: clients' submissions then formed small batches of their own. The
+gain came once those waited for the next gossip batch. Networks of 20 nodes side by side, in two runs:
+
+| Version | Cores per node | Verifier | HTTP | Block to 99%, p50 |
+|---|---|---|---|---|
+| Two timers | 0.147, 0.144 | 0.029, 0.028 | 0.021, 0.021 | 0.15, 0.14 s |
+| Two timers, `verification_delay` 60 ms | 0.130, 0.125 | 0.024, 0.023 | 0.013, 0.012 | 0.26, 0.22 s |
+| One timer | 0.148, 0.144 | 0.030, 0.029 | 0.022, 0.022 | 0.15, 0.15 s |
+| **One timer, clients share the batch** | 0.129, 0.126 | 0.024, 0.023 | 0.012, 0.011 | 0.15, 0.15 s |
+
+Over half of the saving is fewer HTTP requests, because the load generator batches while it awaits a response. That part
+reaches only nodes with busy clients. The price is the response to a submission: under load it takes up to one flush
+interval instead of 25 ms. Simulated on 800 nodes, a transaction reaches 99% after 525 ms instead of 505 at the median.

@@ -72,7 +72,7 @@ pub struct LedgerConfig {
     pub max_mempool_bytes: usize,
     /// `None` uses one thread per core, up to 8.
     pub verifier_thread_count: Option<std::num::NonZeroUsize>,
-    /// How long a transaction waits for others to share its verification batch. Trades gossip latency for CPU time.
+    /// How long a client's transaction waits for others to share its verification batch. Trades latency for CPU time.
     #[serde(with = "humantime_serde")]
     pub verification_delay: Duration,
     /// A leader includes only transactions that it has held this long, so that most peers already have them.

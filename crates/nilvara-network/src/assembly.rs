@@ -86,10 +86,11 @@ impl Assembly {
         self.keyed_segments.contains(self.get_chunk_range(chunk_index).start / SEGMENT_LENGTH)
     }
 
-    /// Returns whether the cache has had at least three quarters of the keys so far, or all but one chunk's worth.
+    /// Returns whether, judging by the keys so far, the cache lacks at most a quarter of the payload or four chunks' worth.
     pub fn is_mostly_cached(&self) -> bool {
-        let max_missed_count = (self.scanned_key_count / 4).max(1 << self.manifest.chunk_exponent);
-        self.scanned_key_count > 0 && self.missed_key_count <= max_missed_count
+        let max_missed_count = (self.transactions.len() / 4).max(4 << self.manifest.chunk_exponent);
+        let projected_count = (self.missed_key_count * self.transactions.len()).checked_div(self.scanned_key_count);
+        projected_count.is_some_and(|missed_count| missed_count <= max_missed_count)
     }
 
     pub fn get_chunk_count(&self) -> usize {
@@ -107,9 +108,22 @@ impl Assembly {
 
     /// Takes the matching transactions from `cache`, and verifies some filled chunks.
     pub fn fill_from_cache(&mut self, cache: &mut ItemCache<Transaction>) {
+        // New keys cost a scan of the whole cache. While no key has matched, that waits until their number has doubled.
+        let is_cold = self.missed_key_count == self.scanned_key_count;
+        let lacks_keys = self.scanned_key_count + self.new_key_count < self.transactions.len();
+        if !(is_cold && lacks_keys && (1..self.scanned_key_count).contains(&self.new_key_count)) {
+            self.scan_cache(cache);
+        }
+        for _ in 0..MAX_CHUNKS_PER_POLL {
+            let Some(chunk_index) = self.filled_chunks.pop() else { break };
+            self.verify_chunk(chunk_index);
+        }
+    }
+
+    fn scan_cache(&mut self, cache: &mut ItemCache<Transaction>) {
         let unmatched_count = self.unmatched_keys.len();
         for encoding in self.encodings.clone() {
-            for entry in cache.iter_mut_since(self.scanned_position) {
+            for entry in cache.iter_mut_since(self.scanned_position).filter(|entry| !entry.is_final) {
                 if self.unmatched_keys.is_empty() {
                     break;
                 }
@@ -122,10 +136,6 @@ impl Assembly {
         self.missed_key_count += self.new_key_count.saturating_sub(unmatched_count - self.unmatched_keys.len());
         self.scanned_key_count += std::mem::take(&mut self.new_key_count);
         self.scanned_position = cache.get_end_position();
-        for _ in 0..MAX_CHUNKS_PER_POLL {
-            let Some(chunk_index) = self.filled_chunks.pop() else { break };
-            self.verify_chunk(chunk_index);
-        }
     }
 
     fn fill_index(&mut self, index: usize, transaction: &Transaction) {

@@ -15,13 +15,14 @@ use rand::RngExt;
 use crate::{
     context::{Context, Slot, SlotSet, create_slot_table},
     frame::Frame,
-    item_cache::{Arrival, Entry, Item, ItemCache, ItemId, TreeId},
+    item_cache::{Arrival, Entry, Item, ItemCache, ItemId, PREFETCH_COUNT, TreeId},
     tree_table::TreeTable,
 };
 
 const REPAIR_DELAY: Duration = Duration::from_millis(150);
-/// How many peers outside the tree get the announcement of a pushed item.
-const ANNOUNCEMENT_FANOUT: usize = 4;
+/// How many peers outside the tree get the announcement of a pushed item that probes the tree. One peer gets that of any
+/// other pushed item.
+const PROBE_FANOUT: usize = 4;
 /// Added to the round-trip time to give the timeout of a pull.
 const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
 /// An overloaded node multiplies [`REPAIR_DELAY`] and [`PULL_TIMEOUT_MARGIN`] by this. Its items are then late and not
@@ -212,8 +213,8 @@ impl<T: Item> Gossip<T> {
         entry.holders.insert(slot);
         if needs_delivery(context, entry) {
             entry.arrival = Arrival::Pushed { slot: slot as u8 };
-            if let Some(pull) = self.pulls.get(&(entry.fingerprint as ItemId)) {
-                entry.holders = entry.holders.union(pull.announcers);
+            if let Some(pull) = self.pulls.get_mut(&(entry.fingerprint as ItemId)) {
+                entry.holders = entry.holders.union(mem::take(&mut pull.announcers));
                 if pull.requested_slots.contains(slot) {
                     entry.arrival = Arrival::Pulled { slot: slot as u8 };
                 }
@@ -298,8 +299,9 @@ impl<T: Item> Gossip<T> {
             self.announce_recent_items(context);
         }
         if should_flush {
-            for id in mem::take(&mut self.unsent_ids) {
-                self.route_item(context, id);
+            for ids in mem::take(&mut self.unsent_ids).chunks(PREFETCH_COUNT) {
+                self.cache.prefetch_entries(ids.iter().copied());
+                ids.iter().for_each(|&id| self.route_item(context, id));
             }
         }
         while let Some(&Reverse((due_time, id))) = self.pull_timers.peek()
@@ -347,10 +349,11 @@ impl<T: Item> Gossip<T> {
         let mut other_slots = recipients.difference(push_slots);
         if self.strategy == GossipStrategy::Tree
             && matches!(entry.arrival, Arrival::Pushed { .. })
-            && other_slots.len() > ANNOUNCEMENT_FANOUT
+            && !other_slots.is_empty()
         {
+            let fanout = if self.trees.take_probe(context.now, entry.tree) { PROBE_FANOUT } else { 1 };
             let offset = context.rng.random_range(..other_slots.len());
-            other_slots = other_slots.iter().cycle().skip(offset).take(ANNOUNCEMENT_FANOUT).collect();
+            other_slots = other_slots.iter().cycle().skip(offset).take(fanout).collect();
         }
         for slot in other_slots.iter() {
             self.outbox.reserve_bytes(context, slot, REFERENCE_BYTES).announcements.push((entry.tree, id));
@@ -361,8 +364,8 @@ impl<T: Item> Gossip<T> {
     fn advance_pull(&mut self, context: &mut Context, id: ItemId) {
         let pull = self.pulls.get_mut(&id).expect("each timer has a pull");
         let candidates = pull.announcers.intersection(context.get_slots()).difference(pull.requested_slots);
-        if self.cache.get(id).is_none()
-            && let Some(slot) = candidates.iter().min_by_key(|&slot| context.get_round_trip(slot))
+        if let Some(slot) = candidates.iter().min_by_key(|&slot| context.get_round_trip(slot))
+            && self.cache.get(id).is_none()
         {
             pull.requested_slots.insert(slot);
             self.outbox.reserve_bytes(context, slot, REFERENCE_BYTES).requests.push(id);

@@ -1,6 +1,6 @@
 //! The recent gossip items, in order of arrival.
 
-use std::{collections::VecDeque, io, time::Duration};
+use std::{collections::VecDeque, hint::black_box, io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -21,6 +21,8 @@ pub const RETENTION: Duration = Duration::from_secs(20);
 const INCLUDED_RENEWAL_COUNT: u8 = 6;
 
 const RECENT_COUNT: usize = 4096;
+/// How many entries are prefetched at a time. They stay in the L2 cache until their use.
+pub const PREFETCH_COUNT: usize = 128;
 
 pub trait Item: Clone + PartialEq {
     /// How many further retention periods a published item stays while no payload contains it.
@@ -94,7 +96,7 @@ pub struct Entry<T> {
     /// Whether a payload contains the item.
     is_included: bool,
     /// Whether a final block contains the item.
-    is_final: bool,
+    pub is_final: bool,
     renewal_count: u8,
     insertion_ms: u64,
     /// When the item was last delivered or queued for relay.
@@ -151,6 +153,20 @@ impl<T: Item> ItemCache<T> {
         self.entries.get_mut((self.positions.get(&id)? - self.first_position) as usize)
     }
 
+    /// Loads the entries of the first [`PREFETCH_COUNT`] `ids` into the CPU's cache. A lookup has three dependent cache
+    /// misses, and these short loops let the processor overlap those of many ids. See `journal/network-cpu.md`.
+    pub fn prefetch_entries(&self, ids: impl IntoIterator<Item = ItemId>) {
+        let mut buffer = [0; PREFETCH_COUNT];
+        let id_count = buffer.iter_mut().zip(ids).map(|(value, id)| *value = id).count();
+        let values = &mut buffer[..id_count];
+        for value in values.iter_mut() {
+            *value = self.positions.get(value).map_or(u64::MAX, |position| position - self.first_position);
+        }
+        for entry in values.iter().filter_map(|&index| self.entries.get(index as usize)) {
+            black_box((entry.fingerprint, entry.is_published));
+        }
+    }
+
     /// Returns the entry with the item's id, and whether it is new.
     pub fn get_or_insert(&mut self, now: Duration, item: &T) -> (&mut Entry<T>, bool) {
         let tag = (item.get_probe().wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as u32;
@@ -193,10 +209,16 @@ impl<T: Item> ItemCache<T> {
         is_new
     }
 
-    /// Lets the item expire with its current retention period.
-    pub fn mark_final(&mut self, item: &T) {
-        if let Some(entry) = self.get_mut(item.compute_fingerprint() as ItemId) {
-            entry.is_final = true;
+    /// Lets the items expire with their current retention period.
+    pub fn mark_final(&mut self, items: &[T]) {
+        for chunk in items.chunks(PREFETCH_COUNT) {
+            let ids = chunk.iter().map(|item| item.compute_fingerprint() as ItemId);
+            self.prefetch_entries(ids.clone());
+            for id in ids {
+                if let Some(entry) = self.get_mut(id) {
+                    entry.is_final = true;
+                }
+            }
         }
     }
 
@@ -215,6 +237,11 @@ impl<T: Item> ItemCache<T> {
     }
 
     pub fn evict_entries(&mut self, now: Duration) {
+        let expired_entries = self.entries.iter().take_while(|entry| entry.get_age(now) > RETENTION);
+        self.prefetch_entries(expired_entries.map(|entry| {
+            black_box(entry.item.get_probe());
+            entry.fingerprint as ItemId
+        }));
         loop {
             let is_full = self.byte_count > self.max_bytes;
             let Some(mut entry) = self.entries.pop_front_if(|entry| is_full || entry.get_age(now) > RETENTION) else {

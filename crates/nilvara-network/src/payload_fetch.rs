@@ -19,9 +19,13 @@ use crate::{
     manifest::Availability,
 };
 
-/// The initial limit on one peer's unanswered requests, over all payloads. Each response raises it by one.
+/// The initial limit on one peer's unanswered requests, over all payloads. A timely response raises it by one,
+/// and a late one lowers it, so that requests do not queue at a busy peer or in this node's sockets.
 const INITIAL_WINDOW: usize = 8;
+const MIN_WINDOW: usize = 2;
 const MAX_WINDOW: usize = 64;
+/// Added to one and a half round trips to give the time after which a response is late.
+const QUEUEING_MARGIN: Duration = Duration::from_millis(40);
 /// The limit on one peer's unanswered requests for a payload that is mostly cached.
 pub const MAX_SMALL_REQUESTS: usize = 512;
 /// Added to two round trips to give the time after which a request is overdue.
@@ -38,15 +42,22 @@ struct Request {
     chunk_request: ChunkRequest,
     /// `None` while the peer has not claimed to have the chunk.
     overdue_time: Option<Duration>,
-    expiry_time: Duration,
+    send_time: Duration,
 }
 
-#[derive(Default)]
 struct Provider {
     availability: Option<Availability>,
     requests: BTreeMap<usize, Request>,
     response_count: usize,
+    window: usize,
     is_faulty: bool,
+}
+
+impl Default for Provider {
+    fn default() -> Self {
+        let requests = BTreeMap::new();
+        Self { availability: None, requests, response_count: 0, window: INITIAL_WINDOW, is_faulty: false }
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -131,6 +142,7 @@ impl PayloadFetch {
         let Some((_, request)) = provider.requests.extract_if(chunk_index..=chunk_index, has_same_length).next() else {
             return;
         };
+        gossip.cache.prefetch_entries(transactions.iter().map(|item| item.compute_fingerprint() as ItemId));
         for transaction in &mut transactions {
             // The cached value may carry the verified flag.
             let entry = gossip.cache.get(transaction.compute_fingerprint() as ItemId);
@@ -141,6 +153,9 @@ impl PayloadFetch {
         let previous_count = assembly.verified_chunk_count;
         if assembly.apply_response(&request.chunk_request, &transactions) {
             provider.response_count += 1;
+            let is_late = context.now > request.send_time + context.get_round_trip(slot) * 3 / 2 + QUEUEING_MARGIN;
+            let window = if is_late { provider.window - 1 } else { provider.window + 1 };
+            provider.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
         } else {
             provider.is_faulty = true;
             context.penalize_peer(slot, "a chunk does not match its Merkle root");
@@ -173,17 +188,19 @@ impl PayloadFetch {
     fn request_chunks(&mut self, context: &mut Context, slot: Slot, request_count: &mut usize) {
         let (Some(assembly), Some(provider)) = (&self.assembly, self.providers.get_mut(&slot)) else { return };
         let (now, round_trip) = (context.now, context.get_round_trip(slot));
-        provider.requests.retain(|_, request| now < request.expiry_time);
+        provider.requests.retain(|_, request| now < request.send_time + REQUEST_LIFETIME);
         let mut overdue_times = provider.requests.values().filter_map(|request| request.overdue_time);
         let is_small = assembly.is_mostly_cached();
         *request_count += if is_small { 0 } else { overdue_times.clone().count() };
         if provider.is_faulty || overdue_times.any(|overdue_time| now >= overdue_time) {
             return;
         }
-        let window = (INITIAL_WINDOW + provider.response_count).min(MAX_WINDOW);
         for (chunk_index, times) in &mut self.chunks {
-            let is_full =
-                if is_small { provider.requests.len() >= MAX_SMALL_REQUESTS } else { *request_count >= window };
+            let is_full = if is_small {
+                provider.requests.len() >= MAX_SMALL_REQUESTS
+            } else {
+                *request_count >= provider.window
+            };
             if is_full {
                 break;
             }
@@ -206,8 +223,8 @@ impl PayloadFetch {
             }
             let chunk_request = assembly.build_request(*chunk_index);
             context.send_frame(slot, Frame::Payload(self.block, PayloadFrame::GetChunk(chunk_request.clone())));
-            let (overdue_time, expiry_time) = (has_chunk.then_some(times.overdue_time), now + REQUEST_LIFETIME);
-            provider.requests.insert(*chunk_index, Request { chunk_request, overdue_time, expiry_time });
+            let overdue_time = has_chunk.then_some(times.overdue_time);
+            provider.requests.insert(*chunk_index, Request { chunk_request, overdue_time, send_time: now });
         }
     }
 

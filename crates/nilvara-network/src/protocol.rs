@@ -12,6 +12,7 @@ use crate::{
     context::{Action, Context, Link, NodeKey, Receipt, Slot, SlotSet},
     frame::{ControlFrame, Frame, PayloadFrame, SyncFrame},
     gossip::Gossip,
+    item_cache::{Item, ItemId},
     payload_relay::PayloadRelay,
     peer_manager::PeerManager,
     requests::Requests,
@@ -26,6 +27,8 @@ const TRANSFER_TIME: Duration = Duration::from_millis(50);
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Blocks this far below the final height are still served, to peers that lag too little to need sync.
 const RETAINED_FINAL_HEIGHTS: u64 = 4;
+/// This many new transactions go to the node without waiting for the timer.
+const FULL_DELIVERY_COUNT: usize = 1024;
 const MESSAGE_CACHE_BYTES: usize = 32 << 20;
 
 /// The driver sets the time, passes the inputs, calls [`Protocol::poll`], and executes [`Protocol::take_actions`].
@@ -45,6 +48,7 @@ pub struct Protocol {
     transfer_end_time: Duration,
     delivery_time: Duration,
     vote_flush_time: Duration,
+    transaction_delivery_time: Duration,
     transaction_flush_time: Duration,
 }
 
@@ -68,6 +72,7 @@ impl Protocol {
             transfer_end_time: Duration::ZERO,
             delivery_time: Duration::ZERO,
             vote_flush_time: Duration::ZERO,
+            transaction_delivery_time: Duration::ZERO,
             transaction_flush_time: Duration::ZERO,
             context,
         }
@@ -123,9 +128,7 @@ impl Protocol {
                     self.transactions.publish_item(context, transaction, source.is_none());
                 }
             }
-            Command::ReleaseTransactions(payload) => {
-                payload.iter().for_each(|transaction| self.transactions.cache.mark_final(transaction));
-            }
+            Command::ReleaseTransactions(payload) => self.transactions.cache.mark_final(&payload),
             Command::Prune { final_height } => {
                 let retained_height = final_height.saturating_sub(RETAINED_FINAL_HEIGHTS);
                 self.blocks.remove_blocks_below(retained_height);
@@ -212,7 +215,11 @@ impl Protocol {
             Frame::Payload(block, frame) => {
                 self.payloads.handle_frame(context, &mut self.transactions, slot, block, frame);
             }
-            Frame::Transactions(batch) => self.transactions.handle_batch(context, slot, batch),
+            Frame::Transactions(batch) => {
+                let item_ids = batch.items.iter().map(|(_, item)| item.compute_fingerprint() as ItemId);
+                self.transactions.cache.prefetch_entries(item_ids.chain(batch.announcements.iter().map(|&(_, id)| id)));
+                self.transactions.handle_batch(context, slot, batch);
+            }
             Frame::Sync(frame) => self.requests.handle_frame(context, slot, frame),
         }
     }
@@ -306,7 +313,15 @@ impl Protocol {
         }
     }
 
+    /// Delivers once per `transaction_flush_interval`, and moves the flush to when the node has verified that batch.
     fn deliver_transactions(&mut self) {
+        let (now, delivery_count) = (self.context.now, self.transactions.deliveries.len());
+        if delivery_count > 0 && now >= self.transaction_delivery_time {
+            self.transaction_delivery_time = now + self.transaction_flush_interval;
+            self.transaction_flush_time = now + self.transaction_flush_interval / 5;
+        } else if delivery_count < FULL_DELIVERY_COUNT {
+            return;
+        }
         let mut batches: BTreeMap<PeerId, (Vec<_>, Vec<_>)> = BTreeMap::new();
         for delivery in self.transactions.deliveries.drain(..) {
             batches.entry(delivery.source).or_default().extend([(delivery.id, delivery.item)]);

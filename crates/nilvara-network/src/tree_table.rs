@@ -12,12 +12,15 @@ use crate::{
 const MAX_TREES: usize = 16_384;
 /// Items pulled within this time of a change of parent were announced before the subscription took effect.
 const PARENT_CHANGE_INTERVAL: Duration = Duration::from_secs(1);
+/// The shortest time between two widely announced items of one tree.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Tree {
     parent: Option<Slot>,
     children: SlotSet,
     next_change_time: Duration,
+    next_probe_time: Duration,
     last_use_time: Duration,
 }
 
@@ -35,6 +38,16 @@ impl TreeTable {
     /// Returns the children, and protects the tree from eviction.
     pub fn use_tree(&mut self, now: Duration, id: TreeId) -> SlotSet {
         self.get_or_insert(now, id).children
+    }
+
+    /// Returns `true` at most once per [`PROBE_INTERVAL`] for a tree, and always for id 0.
+    pub fn take_probe(&mut self, now: Duration, id: TreeId) -> bool {
+        let tree = self.get_or_insert(now, id);
+        let is_due = id == 0 || now >= tree.next_probe_time;
+        if is_due {
+            tree.next_probe_time = now + PROBE_INTERVAL;
+        }
+        is_due
     }
 
     /// Returns whether `slot` has become the parent, and needs a subscription.

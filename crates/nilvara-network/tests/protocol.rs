@@ -127,6 +127,21 @@ fn discovery_from_one_address_builds_a_connected_graph_of_bounded_degree() {
 }
 
 #[test]
+fn a_large_network_has_even_peer_counts_and_heals_after_a_partition() {
+    let node_count = 150;
+    let mut simulation = connect_nodes(NetworkConfig::default(), node_count);
+    let max_peer_count = (0..node_count).map(|index| list_neighbors(&simulation, index).len()).max().unwrap();
+    assert!(max_peer_count <= 17, "a node has {max_peer_count} peers, and the mean is 12");
+
+    simulation.nodes[1..=10].iter_mut().for_each(|node| node.side = 1);
+    trace_run(&mut simulation, 40 * SECOND);
+    assert!(count_reached_nodes(&mut simulation) <= 10);
+    simulation.nodes.iter_mut().for_each(|node| node.side = 0);
+    trace_run(&mut simulation, 10 * SECOND);
+    assert_eq!(count_reached_nodes(&mut simulation), node_count);
+}
+
+#[test]
 fn a_long_partition_heals_within_ten_seconds() {
     for minority_count in [1, 10, NETWORK_SIZE / 2] {
         let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
@@ -211,6 +226,25 @@ fn every_strategy_delivers_each_item_once() {
         let copy_count = count_received_transactions(&simulation) as f64 / (30 * (NETWORK_SIZE - 1)) as f64;
         assert_eq!(copy_count <= 1.3, strategy != GossipStrategy::Flood, "{strategy:?} has {copy_count} copies");
     }
+}
+
+#[test]
+fn transactions_from_all_peers_are_delivered_once_per_flush_interval() {
+    let (config, node_count) = (NetworkConfig::default(), 8);
+    let mut simulation = connect_nodes(config.clone(), node_count);
+    let mut delivery_times = Vec::new();
+    for sequence in 0..100 {
+        let origin = 1 + sequence as usize % (node_count - 1);
+        submit_transactions(&mut simulation, origin, &create_transactions(sequence..sequence + 1));
+        simulation.run_for(SECOND / 100, |now, node_index, action| {
+            if node_index == 0 && matches!(action, Action::Deliver(Event::Transactions { .. }, _)) {
+                delivery_times.push(now);
+            }
+        });
+    }
+    delivery_times.dedup();
+    let shortest_interval = delivery_times.windows(2).map(|pair| pair[1] - pair[0]).min();
+    assert!(shortest_interval >= Some(config.transaction_flush_interval), "deliveries at {delivery_times:?}");
 }
 
 #[test]

@@ -23,6 +23,11 @@ use crate::{context::Context, ledger_worker::LedgerTask};
 
 /// Larger batches gain little per signature.
 const BATCH_SIZE: usize = 1024;
+/// The network thread batches gossip itself, so a peer's submission waits only for those of the other peers.
+const GOSSIP_BATCH_DELAY: Duration = Duration::from_millis(1);
+/// After gossip has arrived, a client's submission waits up to this many batch delays to share the next gossip batch.
+/// See `journal/network-cpu.md`.
+const SHARED_BATCH_DELAY_FACTOR: u32 = 4;
 /// Clients are refused long before gossip is dropped, so that overload stops where it enters the network.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
 const MAX_GOSSIP_BACKLOG_BYTES: usize = 96 << 20;
@@ -72,6 +77,7 @@ struct Backlog {
     peers: HashMap<PeerId, PeerUsage>,
     payload_batches: VecDeque<Batch>,
     submissions: VecDeque<QueuedSubmission>,
+    shared_batch_deadline: Option<Instant>,
     transaction_count: usize,
     byte_count: usize,
 }
@@ -104,7 +110,7 @@ pub struct VerifierQueue {
     started_at: Instant,
     backlog: Mutex<Backlog>,
     changed: Condvar,
-    /// How long a submission waits for others to share its batch.
+    /// How long a client's submission waits for others to share its batch.
     batch_delay: Duration,
 }
 
@@ -131,9 +137,21 @@ impl VerifierQueue {
         }
         backlog.byte_count += byte_count;
         backlog.transaction_count += submission.transactions.len();
-        let deadline = Instant::now() + self.batch_delay;
+        let now = Instant::now();
+        let deadline = match submission.submitter {
+            Submitter::Peer(_) => {
+                backlog.shared_batch_deadline = Some(now + self.batch_delay * SHARED_BATCH_DELAY_FACTOR);
+                now + GOSSIP_BATCH_DELAY
+            }
+            Submitter::Client(_) => backlog.shared_batch_deadline.unwrap_or(now).max(now + self.batch_delay),
+        };
+        // The first submission holds the deadline of the batch.
+        let is_earliest = backlog.submissions.front().is_none_or(|first| deadline < first.deadline);
         backlog.submissions.push_back(QueuedSubmission { submission, byte_count, deadline });
-        if backlog.submissions.len() == 1 || backlog.transaction_count >= BATCH_SIZE {
+        if is_earliest {
+            backlog.submissions[0].deadline = deadline;
+        }
+        if is_earliest || backlog.transaction_count >= BATCH_SIZE {
             self.changed.notify_one();
         }
         true
@@ -287,6 +305,23 @@ mod tests {
     fn push_batch(queue: &VerifierQueue, submitter: Submitter) -> bool {
         queue
             .push_submission(Submission { transactions: vec![sign_transaction(0, &Hash::ZERO); BATCH_SIZE], submitter })
+    }
+
+    #[test]
+    fn a_client_submission_shares_the_next_gossip_batch() {
+        let batch_delay = Duration::from_secs(3600);
+        let queue = VerifierQueue::new(batch_delay);
+        let count_batch_delays = |submitter| {
+            assert!(push_batch(&queue, submitter));
+            let deadline = queue.backlog.lock().submissions[0].deadline;
+            deadline.saturating_duration_since(Instant::now()).div_duration_f64(batch_delay).round() as u32
+        };
+        for expected_count in [1, SHARED_BATCH_DELAY_FACTOR] {
+            assert_eq!(count_batch_delays(Submitter::Client(oneshot::channel().0)), expected_count);
+            assert_eq!(count_batch_delays(Submitter::Peer(PeerId(0))), 0);
+            queue.wait_for_batch();
+            queue.wait_for_batch();
+        }
     }
 
     #[test]

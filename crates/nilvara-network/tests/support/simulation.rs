@@ -23,8 +23,8 @@ const MAX_WINDOW_BYTES: usize = 3 << 20;
 const SEGMENT_BYTES: usize = 16 << 10;
 /// A window that has not been full for this long returns to its initial size.
 const WINDOW_DECAY_TIME: Duration = Duration::from_secs(1);
-/// The time for which a node collects transactions before it verifies and relays them.
-const VERIFICATION_INTERVAL: Duration = Duration::from_millis(30);
+/// The time in which a node verifies and admits a batch of transactions.
+const VERIFICATION_INTERVAL: Duration = Duration::from_millis(10);
 
 /// One direction of one TCP connection.
 #[derive(Default)]
