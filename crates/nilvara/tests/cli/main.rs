@@ -5,6 +5,7 @@ mod https;
 mod offline;
 #[path = "../support/process.rs"]
 mod process;
+mod releases;
 mod retries;
 mod simulate;
 mod successor;
