@@ -74,9 +74,25 @@ regression test showed a balance of 200 instead of 100.
 | Wait for the pending transactions that the nodes report | Misses one that another node has just accepted |
 | **Wait for the delay bound, then for those transactions** | Chosen |
 
-The 2 s overlap with reading the history, and a run with no unpaid row or a dry run skips them. The set to wait for is
-fixed once, so an account that sends continuously costs one finality round. A transfer on the far side of a partition
-remains invisible. Only the second or third option would cover it.
+A run with no unpaid row or a dry run skips the 2 s. The set to wait for is fixed once, so an account that sends
+continuously costs one finality round. A transfer that is pending on the minority side of a partition remains invisible.
+Only the second or third option would cover it.
+
+## A partitioned node
+
+The wait above was not enough when the node of `pay` was the partitioned one. On four real nodes, node 3 was cut off, a
+transfer became final through node 0, and `pay` then ran against node 3. That node was not `syncing`, answered with its
+old state, and accepted the row. After the partition healed, the recipient had 2.00 USD instead of 1.00, and both
+commands had exited with 0. A paused node did not show this, because it caught up within the 2 s.
+
+| Option | Result |
+|---|---|
+| Require a null `withheld_reason` | A node sets the reason only 8 s into a partition, and a transfer can be final by then |
+| Compare the final block's timestamp with the clock | Trusts the leader's timestamp and the client's clock |
+| Settle a no-op first | Exact, but costs a fee and a second finality round, about 7 s |
+| **Wait for a new final block, then for the delay bound** | Chosen. Adds at most about one block interval, and the 2 s no longer overlap with reading the history |
+
+A node that keeps finalizing blocks, but receives everything later than the delay bound, can still hide a transfer.
 
 ## Amounts
 

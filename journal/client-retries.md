@@ -52,6 +52,9 @@ Version 1 keeps its bytes and ids, and remains the format wherever signing again
 `pay` and exchanges. An exchange with a nonce is invalid. Otherwise the taker could settle under another id, while the
 maker reads `conflict`. The wallet does not sign again after a conflict, because a conflict is also how a user cancels.
 
+Two runs with one `--transaction-file` had another false answer. The second looked for the file at start-up, waited for
+the lock, and then exited with 1, "not paid", if its node had failed meanwhile. It now looks after the failure.
+
 ## Repeated acceptances
 
 `exchange accept` keeps no state, so it cannot tell a first run from a repetition. It exited with 1, "not settled", when

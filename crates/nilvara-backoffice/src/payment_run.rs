@@ -12,11 +12,11 @@ use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{MAX_OPERATIONS, NATIVE_ASSET, Operation, SecretKey, Transaction, TransactionBody};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::{
     Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors,
-    pending_transfers::wait_for_pending_transfers,
+    pending_transfers::AccountPoller,
     reference::PaymentKey,
     sent_history::{SettledTransaction, scan_settled_transactions},
 };
@@ -30,10 +30,10 @@ pub struct HistoryScope {
     pub from_height: u64,
     /// Also reads the wallet lanes, and so recognizes a row that `transfer` or an SDK has paid. Default true.
     pub includes_other_lanes: bool,
-    /// With `includes_other_lanes`, first waits for the network's delay bound, so that a transfer which another node has
-    /// just accepted arrives. Default true. A run that will send nothing can omit it.
+    /// With `includes_other_lanes`, first waits for a new final block and then for the network's delay bound, so that
+    /// the transfers which other nodes have accepted arrive. Default true. A run that will send nothing can omit it.
     pub awaits_propagation: bool,
-    /// With `includes_other_lanes`, how long to wait for the outcomes of pending transfers. Default 5 minutes.
+    /// With `includes_other_lanes`, how long to wait for that block and for pending transfers. Default 5 minutes.
     pub pending_timeout: Duration,
 }
 
@@ -71,7 +71,6 @@ impl PaymentRun {
         predecessors: &Predecessors,
     ) -> Result<Self> {
         predecessors.check_coverage(client.genesis(), &key.public_key())?;
-        let propagation_deadline = Instant::now() + Duration::from_millis(client.genesis().parameters.delay_bound_ms);
         let mut account = client.get_account(&key.public_key()).await?;
         let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
@@ -82,10 +81,11 @@ impl PaymentRun {
         }
         run.read_history(&account, errors).await?;
         if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
+            let mut poller = AccountPoller::new(&run.client, &account, scope.pending_timeout);
             if scope.awaits_propagation {
-                sleep_until(propagation_deadline).await;
+                poller.wait_for_propagation().await?;
             }
-            account = wait_for_pending_transfers(&run.client, &account.address, scope.pending_timeout).await?;
+            account = poller.wait_for_pending_transfers().await?;
             run.read_history(&account, RowErrors::new()).await?;
         }
         run.check_balances(&account)?;

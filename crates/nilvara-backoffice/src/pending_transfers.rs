@@ -1,8 +1,7 @@
-//! Waits for the pending transactions of an account's wallet lanes, any of which may pay a row of the file.
+//! Waits for the transactions of an account's wallet lanes that a node lacks or holds pending. Any may pay a row.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use anyhow::Result;
 use nilvara_api::Account;
 use nilvara_client::{Client, FIRST_BULK_LANE};
 use nilvara_types::PublicKey;
@@ -10,47 +9,90 @@ use tokio::time::{Instant, sleep};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// A transaction of `transfer` or an SDK has no outcome yet, and may still pay any row.
+/// A transaction of `transfer` or an SDK may pay any row, or may have paid it.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "the timeout has passed, and sequence number {sequence} of the sender's lane {lane}, which may pay a row, has no \
-     outcome yet; if a gap blocks that lane, the next transfer in it fills the gap"
-)]
-pub struct PendingTransferError {
-    pub lane: u16,
-    pub sequence: u64,
+pub enum PendingTransferError {
+    #[error(
+        "the timeout has passed, and sequence number {sequence} of the sender's lane {lane}, which may pay a row, has \
+         no outcome yet; if a gap blocks that lane, the next transfer in it fills the gap"
+    )]
+    NoOutcome { lane: u16, sequence: u64 },
+    #[error(
+        "the timeout has passed, and no node reports height {min_height} as final, so the nodes may lack a \
+         transfer that has paid a row; check `nilvara status`"
+    )]
+    StalledNodes { min_height: u64 },
 }
 
-/// Returns the account at a height at which every wallet transaction that a reachable node holds now has an outcome.
-/// Later transactions do not extend the wait.
-pub(crate) async fn wait_for_pending_transfers(
-    client: &Client,
-    sender: &PublicKey,
+/// Polls the sender's account on all nodes. Its waits share one timeout.
+pub(crate) struct AccountPoller<'a> {
+    client: &'a Client,
+    sender: PublicKey,
+    /// Answers count only if one of them has at least this final height.
+    min_height: u64,
+    start_time: Instant,
     timeout: Duration,
-) -> Result<Account> {
-    let start_time = Instant::now();
-    let mut accounts = client.list_account_views(sender).await?;
-    let mut last_sequences = BTreeMap::<u16, u64>::new();
-    for view in accounts.iter().flat_map(|account| &account.lanes).filter(|view| view.lane < FIRST_BULK_LANE) {
-        if let Some(range) = view.pending_sequences.last() {
-            let last_sequence = last_sequences.entry(view.lane).or_default();
-            *last_sequence = range.last.max(*last_sequence);
-        }
+}
+
+impl<'a> AccountPoller<'a> {
+    pub fn new(client: &'a Client, account: &Account, timeout: Duration) -> Self {
+        Self { client, sender: account.address, min_height: account.height, start_time: Instant::now(), timeout }
     }
-    loop {
-        let account = accounts.into_iter().max_by_key(|account| account.height).expect("a node has answered");
-        for view in &account.lanes {
-            if last_sequences.get(&view.lane).is_some_and(|&sequence| sequence < view.next_sequence) {
-                last_sequences.remove(&view.lane);
+
+    /// Waits until a node finalizes another block, which a partitioned node cannot, and then for the delay bound.
+    pub async fn wait_for_propagation(&mut self) -> Result<(), PendingTransferError> {
+        self.min_height += 1;
+        self.poll_current_views().await?;
+        sleep(Duration::from_millis(self.client.genesis().parameters.delay_bound_ms)).await;
+        Ok(())
+    }
+
+    /// Returns the account at a height at which every wallet transaction that a reachable node holds now has an
+    /// outcome. Later transactions do not extend the wait.
+    pub async fn wait_for_pending_transfers(&self) -> Result<Account, PendingTransferError> {
+        let mut accounts = self.poll_current_views().await?;
+        let mut last_sequences = BTreeMap::<u16, u64>::new();
+        for view in accounts.iter().flat_map(|account| &account.lanes).filter(|view| view.lane < FIRST_BULK_LANE) {
+            if let Some(range) = view.pending_sequences.last() {
+                let last_sequence = last_sequences.entry(view.lane).or_default();
+                *last_sequence = range.last.max(*last_sequence);
             }
         }
-        let Some((&lane, &sequence)) = last_sequences.first_key_value() else { return Ok(account) };
-        if start_time.elapsed() >= timeout {
-            return Err(PendingTransferError { lane, sequence }.into());
+        loop {
+            let account = accounts.into_iter().max_by_key(|account| account.height).expect("a node has answered");
+            for view in &account.lanes {
+                if last_sequences.get(&view.lane).is_some_and(|&sequence| sequence < view.next_sequence) {
+                    last_sequences.remove(&view.lane);
+                }
+            }
+            let Some((&lane, &sequence)) = last_sequences.first_key_value() else { return Ok(account) };
+            self.wait_for_next_poll(PendingTransferError::NoOutcome { lane, sequence }).await?;
+            accounts = self.list_views().await;
+            accounts.push(account);
+        }
+    }
+
+    /// Returns the answers of the reachable nodes, once one of them has reached `min_height`.
+    async fn poll_current_views(&self) -> Result<Vec<Account>, PendingTransferError> {
+        loop {
+            let accounts = self.list_views().await;
+            if accounts.iter().any(|account| account.height >= self.min_height) {
+                return Ok(accounts);
+            }
+            self.wait_for_next_poll(PendingTransferError::StalledNodes { min_height: self.min_height }).await?;
+        }
+    }
+
+    /// A failed request gives no answers instead of an error, so that a wait survives the restart of a node.
+    async fn list_views(&self) -> Vec<Account> {
+        self.client.list_account_views(&self.sender).await.unwrap_or_default()
+    }
+
+    async fn wait_for_next_poll(&self, timeout_error: PendingTransferError) -> Result<(), PendingTransferError> {
+        if self.start_time.elapsed() >= self.timeout {
+            return Err(timeout_error);
         }
         sleep(POLL_INTERVAL).await;
-        // A failed request is repeated until the timeout, so that the wait survives the restart of a node.
-        accounts = client.list_account_views(sender).await.unwrap_or_default();
-        accounts.push(account);
+        Ok(())
     }
 }

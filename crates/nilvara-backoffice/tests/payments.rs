@@ -184,7 +184,8 @@ async fn a_transfer_that_is_still_propagating_is_recognized_by_default() {
         node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
     };
     let nodes = [&node];
-    let run = tokio::join!(deliver_transfer, prepare_scoped_run(&nodes, &rows, HistoryScope::default())).1.unwrap();
+    let preparation = node.finalize_until(prepare_scoped_run(&nodes, &rows, HistoryScope::default()));
+    let run = tokio::join!(deliver_transfer, preparation).1.unwrap();
     assert_eq!(run.file().count_payments(PaymentStatus::AlreadyPaid), 1);
 }
 

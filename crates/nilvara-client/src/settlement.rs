@@ -44,6 +44,8 @@ pub struct SettlementError {
     pub cause: SettlementFailure,
     /// The last known status of each transaction, in the order of the request.
     pub statuses: Vec<TransactionStatus>,
+    /// The signed transactions of the call, for resending. Empty after [`Client::wait_for_outcomes`].
+    pub transactions: Vec<Transaction>,
     /// The index of the first transaction that `cause` concerns.
     pub index: usize,
 }
@@ -176,11 +178,10 @@ impl<'a> Settlement<'a> {
                 SettlementFailure::Timeout { last_error: self.last_error.map(Box::new) },
             ))
         });
-        let statuses = self.entries.into_iter().map(|entry| entry.status).collect();
-        match failure {
-            None => Ok(statuses),
-            Some((index, cause)) => Err(SettlementError { cause, statuses, index }),
-        }
+        let (statuses, transactions): (_, Vec<_>) =
+            self.entries.into_iter().map(|entry| (entry.status, entry.transaction)).unzip();
+        let Some((index, cause)) = failure else { return Ok(statuses) };
+        Err(SettlementError { cause, statuses, transactions: transactions.into_iter().flatten().collect(), index })
     }
 
     /// Returns `None` once every entry has reached the goal.

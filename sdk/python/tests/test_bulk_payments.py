@@ -27,7 +27,9 @@ def test_killed_and_concurrent_runs_pay_each_row_once(devnet: Devnet, tmp_path: 
     with start_command(*command) as process:
         wait_until(count_used_lanes)
         process.kill()
-    run_command(*prepare_command(1, range(250, 750)), "--timeout", "500ms", expected_exit_code=3)
+    # Without --ignore-other-transfers, the timeout could pass before the run sends anything.
+    command = [*prepare_command(1, range(250, 750)), "--ignore-other-transfers", "--timeout", "500ms"]
+    run_command(*command, expected_exit_code=3)
     with start_command(*prepare_command(2, reversed(range(900)))) as process:
         summary = json.loads(run_command(*prepare_command(3, range(1000))))
         process.communicate()

@@ -89,6 +89,22 @@ async fn timeout_names_the_transaction_and_a_rerun_pays_once() {
 }
 
 #[tokio::test]
+async fn a_lost_transfer_can_be_resent_from_its_timeout_error() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let wallet = open_wallet(&client).await;
+    node.set_submit_hook(|_| Some(Ok(())));
+    let options = WaitOptions { timeout: Duration::from_millis(300), ..WAIT };
+    let result = wallet.send_transfer(create_transfer(1, 5), options).await;
+    let Err(nilvara_client::Error::Settlement(error)) = result else { panic!("expected a timeout: {result:?}") };
+
+    node.set_submit_hook(|_| None);
+    let outcomes = node.finalize_until(wallet.settle_transactions(&error.transactions, WAIT, |_| {})).await.unwrap();
+    assert_eq!((outcomes[0].id, outcomes[0].status), (error.statuses[0].id, Status::Final));
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
+}
+
+#[tokio::test]
 async fn batches_above_the_body_limit_are_split() {
     let node = TestNode::start();
     let client = create_client(&[&node]);

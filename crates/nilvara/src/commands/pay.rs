@@ -39,9 +39,9 @@ pub struct Arguments {
     /// Ignores the history below this height, as a pruned node requires. A row that was paid below it is paid again.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
-    /// Neither reads nor waits for what `transfer` and the SDKs have sent, which saves the delay bound (2 s), and more on
-    /// a busy account. Off because a row that they paid is then paid again. Use it if they never pay these rows. See
-    /// journal/bulk-payments.md.
+    /// Neither reads nor waits for what `transfer` and the SDKs have sent, which saves up to a block interval and the
+    /// delay bound (2 s), and more on a busy account. Off because a row that they paid is then paid again. Use it if
+    /// they never pay these rows. See journal/bulk-payments.md.
     #[arg(long)]
     ignore_other_transfers: bool,
     /// On a successor network: the sender's file from `successor history`, once for each replaced network.

@@ -73,17 +73,23 @@ impl VersionedFile for TransactionFile {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let is_resend = arguments.transaction_file.as_deref().is_some_and(Path::exists);
-    send_transfer(&arguments).await.map_err(|error| if is_resend { mark_unresolved(error) } else { error })
+    let mut is_new_transaction = false;
+    let result = send_transfer(&arguments, &mut is_new_transaction).await;
+    // Checked after the failure, because a concurrent run can create the file and send its transaction at any time.
+    let may_file_exist = arguments.transaction_file.is_some_and(|path| path.try_exists().unwrap_or(true));
+    result.map_err(|error| if may_file_exist && !is_new_transaction { mark_unresolved(error) } else { error })
 }
 
-async fn send_transfer(arguments: &Arguments) -> Result<()> {
+/// Sets `is_new_transaction` once this run has signed the transaction that it sends.
+async fn send_transfer(arguments: &Arguments, is_new_transaction: &mut bool) -> Result<()> {
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
     // Concurrent commands with one key would otherwise sign the same sequence number.
     let key_lock = lock_key_file(&arguments.key_file)?;
     let wallet = Wallet::open(client.clone(), key, arguments.lane).await?.with_validity(arguments.expires_in);
-    let transactions = [prepare_transaction(arguments, &client, &wallet).await?];
+    let (transaction, is_new) = prepare_transaction(arguments, &client, &wallet).await?;
+    *is_new_transaction = is_new;
+    let transactions = [transaction];
     let shutdown = listen_for_shutdown()?;
     eprintln!("Sending transaction {}", transactions[0].id());
 
@@ -124,8 +130,9 @@ fn save_transaction(path: &Path, transaction: &Transaction) -> Result<()> {
     create_versioned_file(path, &content)
 }
 
-/// Returns the saved transaction if there is one, and otherwise signs and saves a new one.
-async fn prepare_transaction(arguments: &Arguments, client: &Client, wallet: &Wallet) -> Result<Transaction> {
+/// Returns the saved transaction if there is one, and otherwise signs and saves a new one. Also returns whether the
+/// transaction is new.
+async fn prepare_transaction(arguments: &Arguments, client: &Client, wallet: &Wallet) -> Result<(Transaction, bool)> {
     let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
     let transfer = Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
     if let Some(path) = &arguments.transaction_file
@@ -143,11 +150,11 @@ async fn prepare_transaction(arguments: &Arguments, client: &Client, wallet: &Wa
             path.display(),
             transaction.id()
         );
-        return Ok(transaction);
+        return Ok((transaction, false));
     }
     let transaction = wallet.sign_transfers(&[transfer], 1).await?.remove(0);
     if let Some(path) = &arguments.transaction_file {
         save_transaction(path, &transaction)?;
     }
-    Ok(transaction)
+    Ok((transaction, true))
 }

@@ -1,6 +1,6 @@
 //! Repeated and concurrent commands, against servers that do not gossip and whose blocks each test controls.
 
-use std::process::Stdio;
+use std::{fs, process::Stdio, time::Duration};
 
 use nilvara_config::write_key_file;
 use nilvara_http::test_node::{TestNode, derive_account_key, derive_address};
@@ -30,6 +30,12 @@ fn format_transfer_arguments() -> String {
     format!("transfer --key 0.key --to {} --amount 1 --asset USD --reference INV-1", derive_address(10))
 }
 
+/// Writes `rows.csv` with the payment of [`format_transfer_arguments`].
+fn write_payment_file(directory: &TempDir) {
+    let content = format!("recipient,asset,amount,reference\n{},USD,1,INV-1\n", derive_address(10));
+    fs::write(directory.path().join("rows.csv"), content).unwrap();
+}
+
 #[tokio::test]
 async fn identical_transfers_through_disconnected_nodes_report_one_success() {
     let (directory, nodes) = (create_key_directory(), [TestNode::start(), TestNode::start()]);
@@ -44,15 +50,56 @@ async fn identical_transfers_through_disconnected_nodes_report_one_success() {
 #[tokio::test]
 async fn pay_sends_nothing_until_a_pending_transfer_has_an_outcome() {
     let (directory, node, recipient) = (create_key_directory(), TestNode::start(), derive_address(10));
-    let content = format!("recipient,asset,amount,reference\n{recipient},USD,1,INV-1\n");
-    std::fs::write(directory.path().join("rows.csv"), content).unwrap();
+    write_payment_file(&directory);
     run_on_node(&directory, &node, &format!("{} --no-wait", format_transfer_arguments())).await.parse_json(0);
-    let output = run_on_node(&directory, &node, "pay rows.csv --key 0.key --timeout 500ms").await;
-    assert_eq!(output.exit_code, 3, "{}", output.stderr);
+    let finalize_empty_blocks = async {
+        loop {
+            node.finalize_transactions(&[]);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let output = tokio::select! {
+        output = run_on_node(&directory, &node, "pay rows.csv --key 0.key --timeout 3s") => output,
+        output = finalize_empty_blocks => output,
+    };
+    assert!(output.exit_code == 3 && output.stderr.contains("has no outcome yet"), "{}", output.stderr);
     let summary = run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0);
     let account = run_on_node(&directory, &node, &format!("balance {recipient}")).await.parse_json(0);
     assert_eq!(account["balances"]["USD"], "100");
     assert_eq!(summary["already_paid_count"], 1);
+}
+
+#[tokio::test]
+async fn pay_sends_nothing_through_a_node_that_lacks_a_final_transfer() {
+    let (directory, node, partitioned_node) = (create_key_directory(), TestNode::start(), TestNode::start());
+    write_payment_file(&directory);
+    run_on_node(&directory, &node, &format!("{} --no-wait", format_transfer_arguments())).await.parse_json(0);
+    let block = node.finalize_mempool();
+    let output = run_on_node(&directory, &partitioned_node, "pay rows.csv --key 0.key --timeout 500ms").await;
+    assert_eq!(output.exit_code, 3, "{}", output.stderr);
+
+    partitioned_node.finalize_block(&block);
+    assert_eq!(partitioned_node.finalize_mempool().payload.len(), 0);
+    let summary = run_with_blocks(&directory, &partitioned_node, "pay rows.csv --key 0.key").await.parse_json(0);
+    assert_eq!(summary["already_paid_count"], 1);
+}
+
+#[tokio::test]
+async fn transfer_whose_file_a_concurrent_run_has_created_has_an_unknown_outcome() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    let arguments = format!("{} --transaction-file 1.json --no-wait", format_transfer_arguments());
+    let key_lock = fs::File::open(directory.path().join("0.key")).unwrap();
+    key_lock.lock().unwrap();
+    let mut command = build_command(directory.path(), &format!("{arguments} --node {}", node.url()));
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    assert!(lines.next_line().await.unwrap().unwrap().starts_with("Waiting for another command"));
+
+    write_key_file(&directory.path().join("copy.key"), &derive_account_key(0)).unwrap();
+    run_on_node(&directory, &node, &arguments.replace("0.key", "copy.key")).await.parse_json(0);
+    node.stop_server();
+    key_lock.unlock().unwrap();
+    assert_eq!(child.wait().await.unwrap().code(), Some(3));
 }
 
 #[tokio::test]
