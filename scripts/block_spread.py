@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Prints how long blocks and a sample of the votes take to be validated by 99% of the nodes.
 
-The input is one log per honest node, run with NILVARA_LOG_LEVEL=debug and synchronized clocks. A time starts at the first
-validation, which for an honest vote is that of its miner. A node that never validates an item counts as infinitely late.
+The input is one log per honest node, run with NILVARA_LOG_LEVEL=debug and synchronized clocks. A time starts at the
+first validation, which for an honest vote is that of its miner. A node that never validates an item counts as
+infinitely late.
 """
 
 import argparse
