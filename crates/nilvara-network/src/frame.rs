@@ -31,6 +31,8 @@ pub struct Stream {
     pub max_queue_bytes: usize,
 }
 
+pub const TRANSACTION_STREAM_INDEX: usize = 3;
+
 pub const STREAMS: [Stream; 5] = [
     Stream { index: 0, channel: Channel::Consensus, max_frame_bytes: 512 << 10, max_queue_bytes: 2 << 20 },
     Stream { index: 1, channel: Channel::Consensus, max_frame_bytes: 8 << 20, max_queue_bytes: 16 << 20 },
@@ -121,7 +123,7 @@ impl Frame {
             Self::Control(_) => &STREAMS[0],
             Self::Block(_) => &STREAMS[1],
             Self::Payload(..) => &STREAMS[2],
-            Self::Transactions(_) => &STREAMS[3],
+            Self::Transactions(_) => &STREAMS[TRANSACTION_STREAM_INDEX],
             Self::Sync(_) => &STREAMS[4],
         }
     }

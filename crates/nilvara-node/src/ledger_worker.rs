@@ -12,7 +12,7 @@ use nilvara_consensus::{ChainSnapshot, Finalization, Input, Omission, PayloadCon
 use nilvara_http::SubmitError;
 use nilvara_ledger::{Admission, BuiltPayload, Ledger, Origin, Selection};
 use nilvara_network::Network;
-use nilvara_types::{Block, ConsensusMessage, ExecutedBlock, Hash, Payload, Transaction};
+use nilvara_types::{Block, ConsensusMessage, ExecutedBlock, Hash, Payload, PendingReason, Transaction};
 
 use crate::{
     consensus_worker::ConsensusTask,
@@ -339,7 +339,10 @@ impl LedgerWorker {
         self.ledger.evict_stale(now);
         let expected_wait =
             REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
-        let max_count = if self.network.is_overloaded() { MAX_OVERLOADED_REGOSSIP_COUNT } else { MAX_REGOSSIP_COUNT };
+        // Leaders propose no transactions during `DelayExceeded`, so a long wait is then no sign of lost gossip.
+        let is_delayed = self.context.consensus_status.read().withheld_reason == Some(PendingReason::DelayExceeded);
+        let max_count =
+            if is_delayed || self.network.is_overloaded() { MAX_OVERLOADED_REGOSSIP_COUNT } else { MAX_REGOSSIP_COUNT };
         let mut waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), max_count);
         let waiting_count = self.context.ledger.get_mempool_usage().waiting_count;
         waiting.truncate((waiting.len() * max_count).div_ceil(waiting_count.max(1)));

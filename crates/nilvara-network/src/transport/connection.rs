@@ -170,12 +170,14 @@ impl Connection {
             Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.is_readable = false;
+                self.demultiplexer.record_read(now, false);
                 return Ok(());
             }
             result => result?,
         };
         // A short read has emptied the socket, which saves the call that would return `WouldBlock`.
         self.is_readable = byte_count == BUFFER_BYTES || self.is_read_closed;
+        self.demultiplexer.record_read(now, self.is_readable);
         self.last_read_time = now;
         workspace.statistics.received_bytes += byte_count as u64;
         let mut input = mem::take(&mut self.input);
@@ -199,6 +201,7 @@ impl Connection {
             input.advance(length.len() + message.len());
         }
         self.input = input;
+        workspace.statistics.queue_drop_count += mem::take(&mut self.demultiplexer.dropped_frame_count);
         Ok(())
     }
 

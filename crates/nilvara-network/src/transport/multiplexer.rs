@@ -3,18 +3,21 @@
 //! A record is a stream index followed by the next bytes of that stream. A stream is a sequence of frames, each
 //! preceded by its length as a little-endian `u32`.
 
-use std::io;
+use std::{io, time::Duration};
 
 use borsh::BorshSerialize;
 use bytes::{Buf, BufMut, BytesMut};
 
-use crate::frame::{Channel, Frame, STREAMS, create_data_error};
+use crate::frame::{Channel, Frame, STREAMS, TRANSACTION_STREAM_INDEX, create_data_error};
 
 /// A Noise message has at most 65,535 bytes, of which 16 are the authentication tag.
 const MAX_RECORD_BYTES: usize = 65_535 - 16;
 const LENGTH_BYTES: usize = 4;
 /// A buffer that has held more than this is freed once it is empty.
 const MAX_IDLE_BUFFER_BYTES: usize = 128 << 10;
+/// Transaction gossip is dropped undecoded once the socket has had unread bytes for this long. Payloads and sync
+/// responses wait behind it, so the node would otherwise fall ever further behind. See `journal/fault-suite.md`.
+const MAX_READ_BACKLOG_AGE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct StreamBuffer {
@@ -75,9 +78,18 @@ impl Multiplexer {
 #[derive(Default)]
 pub struct Demultiplexer {
     buffers: [StreamBuffer; STREAMS.len()],
+    /// The time of the first of the consecutive reads that have not emptied the socket.
+    backlog_start: Option<Duration>,
+    drops_transactions: bool,
+    pub dropped_frame_count: u64,
 }
 
 impl Demultiplexer {
+    pub fn record_read(&mut self, now: Duration, has_unread_bytes: bool) {
+        self.backlog_start = has_unread_bytes.then(|| self.backlog_start.unwrap_or(now));
+        self.drops_transactions = self.backlog_start.is_some_and(|start| now >= start + MAX_READ_BACKLOG_AGE);
+    }
+
     /// Appends the result of decoding each frame that `record` completes. An error of the call itself ends the link.
     pub fn push_record(
         &mut self,
@@ -100,7 +112,11 @@ impl Demultiplexer {
             if encoding.first() != Some(&index) {
                 return Err(create_data_error(format!("a frame does not belong to stream {index}")));
             }
-            frames.push(borsh::from_slice(encoding));
+            if self.drops_transactions && stream.index == TRANSACTION_STREAM_INDEX {
+                self.dropped_frame_count += 1;
+            } else {
+                frames.push(borsh::from_slice(encoding));
+            }
             buffer.consume_bytes(LENGTH_BYTES + length);
         }
         Ok(())
@@ -140,6 +156,25 @@ mod tests {
         assert_eq!(multiplexer.count_queued_bytes(), 0);
         assert_eq!((0..10).filter(|_| multiplexer.push_frame(&create_response(4 << 20))).count(), 8);
         assert!(multiplexer.push_frame(&Frame::Control(ControlFrame::Ping(0))));
+    }
+
+    #[test]
+    fn only_transaction_gossip_is_dropped_during_a_read_backlog() {
+        let (mut multiplexer, mut demultiplexer) = (Multiplexer::default(), Demultiplexer::default());
+        let mut buffer = vec![0; MAX_RECORD_BYTES];
+        for (seconds, has_unread_bytes, expected_streams) in
+            [(10, true, &[3, 4][..]), (11, true, &[3, 4]), (12, true, &[4]), (13, false, &[3, 4]), (20, true, &[3, 4])]
+        {
+            assert!(multiplexer.push_frame(&Frame::Transactions(Default::default())));
+            assert!(multiplexer.push_frame(&create_response(1)));
+            demultiplexer.record_read(Duration::from_secs(seconds), has_unread_bytes);
+            let mut frames = Vec::new();
+            while let length @ 1.. = multiplexer.pop_record(&mut buffer) {
+                demultiplexer.push_record(Channel::Bulk, &buffer[..length], &mut frames).unwrap();
+            }
+            let streams: Vec<_> = frames.into_iter().map(|frame| frame.unwrap().get_stream().index).collect();
+            assert_eq!(streams, expected_streams, "at {seconds} s");
+        }
     }
 
     #[test]
