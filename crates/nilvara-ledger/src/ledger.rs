@@ -223,13 +223,31 @@ impl Ledger {
         transactions: Payload,
         now: Duration,
     ) -> Result<ExecutedPayload, PayloadError> {
-        if let Some(payload) = self.get_executed(&block.hash()) {
-            return Ok(payload);
+        self.check_and_report_payload(block, transactions, now, |_| {})
+    }
+
+    /// Like [`Self::check_payload`], but calls `report_validity` for a valid block before the mempool is updated, so that
+    /// votes need not wait for that. Its argument answers [`Self::omits_overdue`] for the block.
+    pub fn check_and_report_payload(
+        &mut self,
+        block: &Block,
+        transactions: Payload,
+        now: Duration,
+        report_validity: impl FnOnce(&mut dyn FnMut(Duration) -> bool),
+    ) -> Result<ExecutedPayload, PayloadError> {
+        let hash = block.hash();
+        let is_new = self.tree.get_block(&hash).is_err();
+        if is_new {
+            let tentative = self.execute_block(block, transactions)?;
+            self.tree.push_tip(tentative, Duration::ZERO);
         }
-        let tentative = self.execute_block(block, transactions)?;
-        let (payload, first_arrival) = (tentative.payload.clone(), self.record_inclusions(&tentative, now));
-        self.tree.push_tip(tentative, first_arrival);
-        Ok(payload)
+        // The block's own transactions still count as waiting, but their consumed slots exclude them from omissions.
+        report_validity(&mut |arrived_by| self.omits_overdue(&hash, arrived_by));
+        if is_new {
+            let first_arrival = self.record_inclusions(self.tree.get_block(&hash)?, now);
+            self.tree.set_first_arrival(&hash, first_arrival);
+        }
+        Ok(self.tree.get_block(&hash)?.payload.clone())
     }
 
     /// Returns the payload of a validated tentative block.

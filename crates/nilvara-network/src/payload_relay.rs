@@ -12,6 +12,7 @@ use crate::{
     context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
     frame::{ChunkRequest, Frame, PayloadFrame},
     gossip::Gossip,
+    item_cache::{Item, ItemId, PREFETCH_COUNT},
     manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
     payload_fetch::{MAX_SMALL_REQUESTS, PayloadFetch},
 };
@@ -109,8 +110,11 @@ impl PayloadRelay {
         if let Some(state) = self.activate_block(block)
             && !matches!(state.content, Content::Complete(_))
         {
-            for transaction in payload.iter() {
-                gossip.cache.insert_included(now, transaction);
+            for chunk in payload.chunks(PREFETCH_COUNT) {
+                gossip.cache.prefetch_entries(chunk.iter().map(|item| item.compute_fingerprint() as ItemId));
+                for transaction in chunk {
+                    gossip.cache.insert_included(now, transaction);
+                }
             }
             (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
         }

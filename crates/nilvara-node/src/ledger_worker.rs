@@ -213,29 +213,24 @@ impl LedgerWorker {
         candidates.sort_unstable_by_key(|(block, _)| block.height());
         for (block, payload) in candidates {
             let (hash, start_time) = (block.hash(), Instant::now());
-            let verdict = match self.ledger.check_payload(&block, payload, self.get_time()) {
-                Ok(_) => {
-                    tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = self.context.ledger.get_mempool_usage().waiting_count, "executed payload");
-                    let now = self.context.read_clocks();
-                    self.context.histograms.observe_block(now, &block);
-                    self.context.tentative_blocks.write().insert(hash, block);
-                    let omits_arrival = |arrived_by| self.ledger.omits_overdue(&hash, arrived_by);
-                    PayloadVerdict::Valid {
-                        omission: Omission::classify_block(
-                            &self.context.genesis.parameters,
-                            now.monotonic,
-                            omits_arrival,
-                        ),
-                    }
-                }
+            let context = &self.context;
+            let report_validity = |omits_arrival: &mut dyn FnMut(Duration) -> bool| {
+                tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = context.ledger.get_mempool_usage().waiting_count, "executed payload");
+                let now = context.read_clocks();
+                context.histograms.observe_block(now, &block);
+                context.tentative_blocks.write().insert(hash, block.clone());
+                let omission = Omission::classify_block(&context.genesis.parameters, now.monotonic, omits_arrival);
+                context.send_input(Input::PayloadChecked { block: hash, verdict: PayloadVerdict::Valid { omission } });
+            };
+            match self.ledger.check_and_report_payload(&block, payload, self.get_time(), report_validity) {
+                Ok(_) => {}
                 Err(error) if error.is_invalid_block() => {
                     tracing::warn!(block = %hash, %error, "invalid payload");
-                    PayloadVerdict::Invalid
+                    context.send_input(Input::PayloadChecked { block: hash, verdict: PayloadVerdict::Invalid });
                 }
                 Err(_) => continue,
-            };
+            }
             self.unchecked_blocks.remove(&hash);
-            self.context.send_input(Input::PayloadChecked { block: hash, verdict });
         }
     }
 

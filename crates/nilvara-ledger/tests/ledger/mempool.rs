@@ -134,6 +134,24 @@ fn selection_is_oldest_first_within_the_age_and_size_limits() {
 }
 
 #[test]
+fn omissions_are_reported_before_the_mempool_records_the_block() {
+    let transactions = [create_noop(0, 0), create_noop(0, 1)];
+    for (included_count, expected_omission) in [(1, true), (2, false)] {
+        let setup = Setup::with_two_accounts();
+        let (mut leader, mut validator) = (setup.create_chain(), setup.create_chain());
+        validator.ledger.admit_transactions(&transactions, Origin::Peer, START);
+        let (block, executed) = leader.propose_block(Selection::Given(&transactions[..included_count]));
+        let (reader, mut report) = (validator.ledger.reader(), None);
+        let report_validity = |omits_arrival: &mut dyn FnMut(_) -> bool| {
+            report = Some((omits_arrival(START), reader.get_mempool_usage().waiting_count));
+        };
+        validator.ledger.check_and_report_payload(&block, executed.transactions, START, report_validity).unwrap();
+        assert_eq!(report, Some((expected_omission, 2)));
+        assert_eq!(reader.get_mempool_usage().waiting_count, 2 - included_count);
+    }
+}
+
+#[test]
 fn payloads_of_a_backlog_grow_after_fast_blocks_and_shrink_after_slow_ones() {
     let mut setup = Setup::with_two_accounts();
     let noop_bytes = create_noop(0, 0).encoded_length() as u64;
