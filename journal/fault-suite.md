@@ -92,6 +92,35 @@ Costs:
 - An attacker that can keep the leaders' network threads busy can delay a block by `10Δ` with a withheld payload. That
   was not measured.
 
+## What saturated the network thread
+
+Steps 4 to 6 reacted to the overload without explaining it. Temporary counters of the bytes and the time per kind of frame
+did. These runs had 32 nodes on one dedicated 8-core VM, confined with `taskset`: on 8 or 7 cores the collapse was too
+rare to study (four runs, all passed).
+
+| Step | Finding, per node | Change |
+|---|---|---|
+| 7a | After `delay`, one height had 24 rival blocks without a transaction. Their late votes were too old for a reference, so a node sent 150 MB of "compact" blocks in 40 s, and 59 MB of whole ones | An overloaded node only announces such a block, and waits longer before it asks another peer. No node sends a block to a peer that has sent it |
+| 7b | Batches of announcements took up to 1.2 MB/s, about as much as the transactions. The cache renews a waiting transaction every 20 s, which made it look recent. Each change of a tree parent announced those to the new child, which repeated them to its whole subtree | Renewed entries are not announced |
+| 8a | Two nodes stayed a minute behind. One, with 20 peers, read ten times 256 KiB per second, and its payload keys and sync responses waited behind gossip. Each unfinished payload slowed its loop further. Meanwhile it proposed full blocks at old heights | Transaction gossip is dropped undecoded once a socket has had unread bytes for 2 s |
+| 8b | Origins repeated 16,384 announcements every 5 s during `delay_exceeded`, when no leader includes anything | The overloaded limit applies then too |
+
+Time to recovery, one run each:
+
+| Version | `delay`, 6 cores | `partition-one-way`, 6 cores | The same, 5 cores |
+|---|---|---|---|
+| Before (a939fbc) | 43.9 s | **Failed** | |
+| Step 7 | 23.3 s | 26.3 s | **Failed** |
+| Steps 7 and 8 | | | 35.0 s |
+
+The parts of a step were not timed separately, and the rows also differ by other commits: step 7 by the adoption rule, and
+step 8 by [cheaper gossip](network-cpu.md). The counters do separate 7a: compact blocks fell from 150 to 6 MB, and whole
+ones from 59 to 21 MB. In the network's simulation, 7a cuts 216 copies of such a block to at most 32, and 7b cuts 101
+announced ids to one. On real nodes, 7b did not lower the peak rate of announcements after `delay`.
+
+Not built: announcing every large block. An attacker chooses the size of its blocks, and with many links to a node it could
+then announce one on each and serve it on none. A pushed block is immune to that, so only an overloaded node announces.
+
 ## Results before step 4
 
 32 nodes and 4,000 transfers/s at 7305d41. Recovery is the time until every node has finalized a new block. The load

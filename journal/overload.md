@@ -30,8 +30,32 @@ Only transactions that were executable on arrival count as congestion. Otherwise
 broker for free, with transactions behind a gap. A sender with under 64 KiB waiting is never throttled.
 
 Admission is still bursty: each block frees room, clients refill it at once, and that gossip competes with the next block.
-A batched overload therefore settles less than the highest steady load does. So does an offer of 240,000 single transfers/s,
-at which throughput fell from 66,000 to 38,000/s within 30 s; that run was not profiled. Pacing admission is untried.
+A batched overload therefore settles less than the highest steady load does. Pacing admission is untried.
+
+## Three times the capacity
+
+At 240,000 single transfers/s, throughput fell from 66,000 to 38,000/s within 30 s. Slow builds of full blocks caused
+rivals. The first changes made refusals cheaper and earlier: a request over 64 KiB is refused undecoded during congestion,
+and reordered lanes and many small senders count as congestion too. No figures remain of their own gain.
+
+The runs below include them and a faster ledger and verifier, and send from a million accounts. One run of 50 s each,
+with rates from the nodes' logs:
+
+| Version | Final per second | Slowest node's validation |
+|---|---|---|
+| As described | 68,000, then 48,000 after 30 s | Up to 1.1 s |
+| Blocks of 40 MiB | 77,000, then 54,000 | Up to 2.4 s |
+| 24 MiB, and a hash table in the load generator | 74,000, then 73,000 | Up to 0.8 s |
+
+**The remaining decay was the load generator's.** It kept five million transactions in an ordered map under one lock, settled
+only 20,000/s, fell 37 s behind its schedule, and after `--resend-timeout` sent transactions that were long final. The
+nodes were then partly idle, and answered those resends from disk.
+
+With `MIMALLOC_ALLOW_THP=2` the last row settled about 80,000/s, by the generator's progress lines. That is a tuning
+option: its memory does not fit the budget at 4,000/s.
+
+A full block of 135,000 transfers takes 1.7 s: 1 s for its votes, 0.1 s of queueing, 0.28 s to build, 0.1 s to rebuild from
+short ids, and 0.24 s to execute.
 
 ## `max_payload_bytes` of `fast`
 
