@@ -177,7 +177,7 @@ impl Consensus {
             tip_height: tree.tip().height(),
             vote_work: tree.tip().vote_work(),
             received_work: tree.get_received_work(),
-            signed_heights: [Phase::Prepare, Phase::Commit].map(|phase| self.finality.find_quorum_height(phase)),
+            signed_heights: [Phase::Prepare, Phase::Commit].map(|phase| self.finality.find_signed_heights(phase)),
             has_timely_quorum: withheld_reason.is_none(),
             signing_weights: self.finality.list_signing_weights(now),
             total_weight: self.finality.get_checkpoint().table.compute_total_weight(),

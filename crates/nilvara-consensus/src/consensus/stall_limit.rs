@@ -31,8 +31,9 @@ pub(super) struct Progress {
     pub tip_height: u64,
     pub vote_work: Work,
     pub received_work: u128,
-    /// By phase: the highest height at or above which a quorum has signed, not necessarily the same block.
-    pub signed_heights: [u64; 2],
+    /// By phase: the highest heights at or above which a third and a quorum have signed. The third matters when a
+    /// restart has lost the attestations of the others.
+    pub signed_heights: [[u64; 2]; 2],
     pub has_timely_quorum: bool,
     /// By signer index: the weight of a signer that is timely and signs, or else 0.
     pub signing_weights: Vec<u64>,
@@ -48,7 +49,7 @@ pub(super) struct StallLimit {
     start: Option<(Duration, Progress)>,
     previous: Progress,
     /// When each of the signs in [`Self::detect_recovery`] last occurred.
-    sign_times: [Duration; 4],
+    sign_times: [Duration; 6],
     run_end: Duration,
     /// The time that signs of recovery have added in this stall.
     added_duration: Duration,
@@ -126,12 +127,10 @@ impl StallLimit {
     fn detect_recovery(&mut self, now: Duration, progress: Progress) -> bool {
         let previous = std::mem::replace(&mut self.previous, progress);
         let progress = &self.previous;
-        let signs = [
-            progress.has_timely_quorum,
-            progress.tip_height > previous.tip_height,
-            progress.signed_heights[0] > previous.signed_heights[0],
-            progress.signed_heights[1] > previous.signed_heights[1],
-        ];
+        let heights = progress.signed_heights.as_flattened().iter().zip(previous.signed_heights.as_flattened());
+        let signs = [progress.has_timely_quorum, progress.tip_height > previous.tip_height]
+            .into_iter()
+            .chain(heights.map(|(height, previous_height)| height > previous_height));
         let mut has_recovered = false;
         for (time, _) in self.sign_times.iter_mut().zip(signs).filter(|(_, has_occurred)| *has_occurred) {
             has_recovered |= std::mem::replace(time, now) + self.run_duration / IDLE_TIME_DIVISOR <= now;
@@ -174,8 +173,8 @@ mod tests {
         let changes: [fn(&mut Progress); 6] = [
             |progress| progress.has_timely_quorum = true,
             |progress| progress.tip_height = 1,
-            |progress| progress.signed_heights[0] = 1,
-            |progress| progress.signed_heights[1] = 1,
+            |progress| progress.signed_heights[0][0] = 1,
+            |progress| progress.signed_heights[1][1] = 1,
             |progress| progress.final_height = 1,
             |progress| progress.vote_work = 15,
         ];

@@ -346,19 +346,23 @@ impl Finality {
             .collect()
     }
 
-    /// Returns the highest height at or above which a quorum has signed in `phase`, on any blocks, or else 0.
-    pub fn find_quorum_height(&self, phase: Phase) -> u64 {
+    /// Returns the highest heights at or above which a third of the weight, and a quorum, have signed in `phase`, on any
+    /// blocks, or else 0.
+    pub fn find_signed_heights(&self, phase: Phase) -> [u64; 2] {
         let attestations = self.pool.list_latest_attestations().filter(|found| found.statement.phase == phase);
         let mut heights = Vec::from_iter(attestations.map(|found| (found.statement.height, found.signer_index)));
         heights.sort_unstable();
         let table = &self.checkpoint.table;
-        let (total_weight, mut weight_sum) = (table.compute_total_weight(), 0);
-        let quorum_entry = heights.into_iter().rfind(|(_, signer_index)| {
-            weight_sum += u128::from(table.signers[usize::from(*signer_index)].weight);
-            is_quorum(weight_sum, total_weight)
-        });
+        let total_weight = table.compute_total_weight();
         let certificate = self.pool.list_certificates().find(|found| found.statement.phase == phase);
-        quorum_entry.map(|(height, _)| height).max(certificate.map(|found| found.statement.height)).unwrap_or(0)
+        [1, 2].map(|third_count| {
+            let mut weight_sum = 0;
+            let entry = heights.iter().rfind(|(_, signer_index)| {
+                weight_sum += u128::from(table.signers[usize::from(*signer_index)].weight);
+                3 * weight_sum > third_count * total_weight
+            });
+            entry.map(|(height, _)| *height).max(certificate.map(|found| found.statement.height)).unwrap_or(0)
+        })
     }
 
     pub fn list_signing_weights(&self, now: Now) -> Vec<u64> {
