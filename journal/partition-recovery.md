@@ -104,3 +104,43 @@ at random. The cost is the mean difference from the first row on the same seeds,
 
 The last two rows gain nothing, and those rules were dropped. Changes 8 and 9 concern cases too rare for this sample, and
 stay for their traces. None of the six touches the safety rules or a format.
+
+## Confirmations at the partition's fork
+
+A stricter checker then counted 7 of 37,207 confirmations as outweighed in the same scenario. In five of six traced runs,
+a node confirmed its own side of the partition's fork 8 to 14 s after the heal. It had the other side's blocks, but not
+all of its votes, and it had never lost every peer, so its anchors had stayed. The sixth was a change of root at an epoch
+boundary.
+
+11. **The return of an absent quorum now discards the anchors.** This is for correctness, and costs time: no block can be
+    confirmed until its parent includes a vote from after the heal. Sending all the votes instead was not tried, because
+    a node could not tell when it has them. A side that keeps a quorum, if only with the attacker's heartbeats, keeps
+    its anchors too.
+12. **A signer named a rival of a block that it had just prepared** with a third of the weight. The wait of `2Δ` applied
+    only after a tie-break, and now applies after any prepare in a stall.
+13. **Change 8 ignored the other side's branch as overdue**, which excluded two signers for 30 s in `silent` seed 115.
+    Overdue blocks are now eligible for `4Δ` after signing resumes. An attacker alone cannot suspend signing.
+14. **A boundary made signers confirm again** what they had just committed, which took `2Δ`. They now repeat the commit.
+
+| Version; `silent`, `bounce`, `censor` and `equivocate`, seeds 100 to 111 | Mean recovery | Outweighed | Overruled |
+|---|---|---|---|
+| With 12 | 27.6 s | 0 | 26 |
+| With 12 and 13 | 27.2 s | 3 | 20 |
+| With 11 to 13 | 29.7 s | 0 | 0 of 12,960 |
+
+Change 12 alone left the mean unchanged, and lowered the longest of 440 `bounce` heals from 56.5 s to 47.9 s. Change 13
+lowered the longest heal of its traced run from 54.5 s to 40.0 s.
+
+## Rejected: slower tie-breaks
+
+Under `bounce`, two turns can fall within `Δ`, and a signer that prepares the second cannot commit the first. Four rules
+against that did not help, and those that wait overruled more confirmations. The columns are for `bounce`, with 640 heals
+(440 in the last row, whose own baseline was 44 s, 57 s and 45).
+
+| Rule | p99 | Longest | Overruled |
+|---|---|---|---|
+| None | 41 s | 58 s | 13 |
+| Follow no rival of a lower tie-break that arrived within `2Δ` | 41 s | 70 s | 5 |
+| The same, and follow each tie-break only `Δ` after its arrival | 46 s | 74 s | 47 |
+| The same, except for the stall's first | 41 s | 54 s | 32 |
+| Name a block only `Δ` after the tip has reached its height, except for the first | 45 s | 57 s | 102 |

@@ -91,8 +91,13 @@ impl Confirmation {
 
     /// Records that the node may have missed votes before `now`. This revokes every confirmation.
     pub fn record_reconnection(&mut self, now: Duration) {
-        self.anchors.record_reconnection();
         self.rate_meter.record_reconnection();
+        self.discard_anchors(now);
+    }
+
+    /// Like [`Self::record_reconnection`], but keeps the measured vote rate.
+    pub fn discard_anchors(&mut self, now: Duration) {
+        self.anchors.record_reconnection();
         self.blocks.clear();
         self.deadline = now;
     }

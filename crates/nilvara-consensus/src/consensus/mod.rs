@@ -272,6 +272,10 @@ impl Engine for Consensus {
         let root = self.finality.find_root(&self.view());
         self.chain.update_fork_choice(now.monotonic, &root);
         self.update_pause(now);
+        // Peers send only the newest of the votes that a partition has lost. See `journal/partition-recovery.md`.
+        if self.finality.take_quorum_return() {
+            self.confirmation.discard_anchors(now.monotonic);
+        }
         self.chain.set_delay_exceeded(self.finality.find_withheld_reason(now) == Some(PendingReason::DelayExceeded));
         let chain_deadline = self.chain.poll_timers(now.monotonic, &self.finality);
         self.chain.drain_effects(effects);

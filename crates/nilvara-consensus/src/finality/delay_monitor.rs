@@ -37,6 +37,8 @@ pub(super) struct DelayMonitor {
     /// By signer index.
     samples: Vec<Option<Sample>>,
     weights: Weights,
+    /// Whether a quorum was present at the last [`Self::take_quorum_return`]. `None` until one has been.
+    was_quorum_present: Option<bool>,
     /// Why the node may not sign, and until when if the cause does not recur.
     suspension: Option<(PendingReason, Duration)>,
     next_evaluation_at: Duration,
@@ -52,6 +54,7 @@ impl DelayMonitor {
             delay_bound,
             samples: vec![None; table.signers.len()],
             weights: Weights { total: table.compute_total_weight(), ..Weights::default() },
+            was_quorum_present: None,
             suspension: Some((PendingReason::InsufficientSigners, now.monotonic + 2 * delay_bound)),
             next_evaluation_at: now.monotonic,
         }
@@ -141,6 +144,16 @@ impl DelayMonitor {
         self.suspension.take_if(|(_, end)| now.monotonic >= *end);
         self.next_evaluation_at = now.monotonic + self.delay_bound / 8;
         self.next_evaluation_at
+    }
+
+    /// Returns whether a quorum is present again. The first quorum after the start does not count.
+    pub fn take_quorum_return(&mut self) -> bool {
+        let is_present = is_quorum(self.weights.present, self.weights.total);
+        let has_returned = is_present && self.was_quorum_present == Some(false);
+        if is_present || self.was_quorum_present.is_some() {
+            self.was_quorum_present = Some(is_present);
+        }
+        has_returned
     }
 
     pub fn get_weights(&self) -> Weights {

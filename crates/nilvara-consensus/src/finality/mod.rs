@@ -103,6 +103,8 @@ pub struct Finality {
     relied_certificate: Option<Certificate>,
     own_votes: OwnVotes,
     last_signed_height: Option<u64>,
+    /// The last block that this process has committed, in any epoch.
+    last_commit: Option<BlockId>,
 
     monitor: DelayMonitor,
     next_heartbeat_at: Duration,
@@ -148,6 +150,7 @@ impl Finality {
             relied_certificate: record.and_then(|record| record.certificate),
             own_votes: OwnVotes::default(),
             last_signed_height: None,
+            last_commit: None,
             // The offset spreads the heartbeats of nodes that start together.
             next_heartbeat_at: now.monotonic + monitor.get_heartbeat_interval() * u32::from(key.0[0]) / 256,
             earliest_heartbeat_at: Duration::MAX,
@@ -367,6 +370,11 @@ impl Finality {
 
     pub fn list_signing_weights(&self, now: Now) -> Vec<u64> {
         self.monitor.list_signing_weights(now, &self.checkpoint.table)
+    }
+
+    /// Returns whether an absent quorum of the signers has returned since the last call.
+    pub fn take_quorum_return(&mut self) -> bool {
+        self.monitor.take_quorum_return()
     }
 
     pub fn get_checkpoint(&self) -> &Checkpoint {

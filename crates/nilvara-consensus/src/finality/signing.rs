@@ -24,6 +24,10 @@ const CENSORED_BLOCK_COUNT: usize = 2;
 /// After this many stall timeouts a tie-break may select an overdue block, in case all blocks are.
 const OVERDUE_TIMEOUT_COUNT: u32 = 5;
 
+/// A tie-break may also select an overdue block for this many delay bounds after signing resumes, because each side of
+/// a partition finds the other's blocks overdue. See `journal/partition-recovery.md`.
+const RESUMPTION_FACTOR: u32 = 4;
+
 /// A tie-break, or any signer's prepare, this many heights above the tip is followed even if it does not extend the
 /// root. A signer that has prepared it could otherwise prepare nothing until the tip has passed it. See
 /// `journal/partition-recovery.md`.
@@ -60,8 +64,8 @@ impl<C: ChainView> SafetyView for EpochView<'_, C> {
 pub(super) struct Stall {
     /// The tip's height at the start, or at the last time that the stall timeout was exceeded.
     end_height: u64,
-    /// The last tie-break that this signer followed, and when its certificate is overdue.
-    followed_tie_break: Option<(BlockId, Duration)>,
+    /// The last block that this signer prepared, and when its certificate is overdue.
+    last_prepare: Option<(BlockId, Duration)>,
 }
 
 impl Finality {
@@ -89,7 +93,7 @@ impl Finality {
         let final_height = self.history.get_height();
         let has_timed_out = now.monotonic >= self.advanced_at + self.timeouts.stall;
         if is_censored || has_timed_out {
-            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, followed_tie_break: None });
+            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, last_prepare: None });
             // After a partition, blocks from before the fork become final first. They must not end the stall.
             if has_timed_out {
                 stall.end_height = tip.height;
@@ -112,8 +116,10 @@ impl Finality {
         };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
         let accepts_overdue_at = self.advanced_at.max(self.suspended_at) + OVERDUE_TIMEOUT_COUNT * self.timeouts.stall;
-        let is_eligible = |block: BlockId| now.monotonic >= accepts_overdue_at || !chain.is_overdue(&block.hash);
-        // Naming a rival of a tie-break whose certificate is still forming would split the signers.
+        let has_just_resumed = now.monotonic < self.suspended_at + RESUMPTION_FACTOR * self.timeouts.delay_bound;
+        let accepts_overdue = has_just_resumed || now.monotonic >= accepts_overdue_at;
+        let is_eligible = |block: BlockId| accepts_overdue || !chain.is_overdue(&block.hash);
+        // Naming a rival of an own prepare whose certificate is still forming would split the signers.
         let contradicts_tip = |(block, overdue_at)| {
             now.monotonic <= overdue_at && is_descendant(chain, block, root) && !is_descendant(chain, tip, block)
         };
@@ -122,7 +128,7 @@ impl Finality {
         if tip.height > root.height
             && !awaits_root
             && is_eligible(tip)
-            && self.stall.is_some_and(|stall| !stall.followed_tie_break.is_some_and(contradicts_tip))
+            && self.stall.is_some_and(|stall| !stall.last_prepare.is_some_and(contradicts_tip))
         {
             self.name_tie_break(now, chain, root, tip, effects);
         }
@@ -145,9 +151,6 @@ impl Finality {
         };
         let far_prepares = self.pool.list_prepared_blocks().take_while(is_far_ahead);
         let tie_break_block = self.tie_breaks.list_blocks().chain(far_prepares).filter(can_follow).max();
-        if let Some((stall, block)) = self.stall.as_mut().zip(tie_break_block) {
-            stall.followed_tie_break = Some((block, now.monotonic + 2 * self.timeouts.delay_bound));
-        }
         let previous_root = (self.previous_root.filter(is_unprepared))
             .filter(|&block| is_descendant(chain, block, root) && is_compatible(chain, block, confirmed));
         // A skipped height gets no certificate, so its block would wait for the confirmation of a higher one.
@@ -158,8 +161,11 @@ impl Finality {
         let prepares = (supported_blocks.filter(|&block| is_validated(chain, block)).take(MAX_SIGNED_AT_ONCE))
             .chain(selected_blocks.filter(|_| !awaits_root).flat_map(list_unprepared_ancestors))
             .map(|block| self.build_statement(block, Phase::Prepare));
+        // A boundary discards the root, and with it the confirmation on which a commit above the boundary relied.
         let commits = (self.pool.list_certified_blocks().take_while(|block| block.height > state.commit_height))
-            .filter(|&block| is_descendant(chain, commit_tip, block))
+            .filter(|&block| {
+                self.last_commit.into_iter().chain([commit_tip]).any(|end| is_descendant(chain, end, block))
+            })
             .take(MAX_SIGNED_AT_ONCE)
             .map(|block| self.build_statement(block, Phase::Commit));
         let mut statements: Vec<_> =
@@ -173,6 +179,9 @@ impl Finality {
             .filter(is_prepare)
             .filter(|statement| { rules }.authorize_statement(statement, &view).is_ok());
         if let Some(highest) = allowed.map(BlockId::from).min_by_key(|block| Reverse(block.height)) {
+            if let Some(stall) = &mut self.stall {
+                stall.last_prepare = Some((highest, now.monotonic + 2 * self.timeouts.delay_bound));
+            }
             statements.retain(|statement| !is_prepare(&statement) || is_descendant(chain, highest, statement.into()));
         }
         statements.sort_by_key(|statement| statement.height);
@@ -203,6 +212,9 @@ impl Finality {
             self.relied_certificate =
                 self.relied_certificate.iter().chain(certificate).max_by_key(|found| found.statement).cloned();
             self.last_signed_height = Some(statement.height);
+            if statement.phase == Phase::Commit {
+                self.last_commit = Some((&statement).into());
+            }
             let ancestors = list_ancestors(chain, statement.block);
             blocks.extend(ancestors.take_while(|block| block.height() > self.history.get_height()).cloned());
             let signature = self.keyring.sign(&statement.compute_signing_hash());

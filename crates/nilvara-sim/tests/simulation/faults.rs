@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use nilvara_sim::{AttackerOptions, Report, ScheduledFault, SimulationOptions, attack::AttackKind, run_simulation};
+use nilvara_sim::{
+    AttackerOptions, Cluster, Report, ScheduledFault, SimulationOptions, attack::AttackKind, run_simulation,
+};
 use nilvara_types::Profile;
 
 fn create_options(seconds: u64, faults: &[&str]) -> SimulationOptions {
@@ -39,6 +41,23 @@ fn transfers_stay_pending_with_a_reason_during_a_partition_or_an_excess_delay() 
         let report = run_and_check(&create_options(145, &[fault, "80s heal"]));
         assert!(report.final_transfer_count >= 80 * 4_000, "{fault}: {report:?}");
     }
+}
+
+#[test]
+fn the_end_of_a_partition_revokes_the_confirmations_from_within_it() {
+    let mut cluster =
+        Cluster::new(create_options(120, &["20s partition 0-1", "80s drop-attestations", "80s partition 0-3"]))
+            .unwrap();
+    let has_confirmed_up_to = |cluster: &Cluster, index: usize, height: u64| {
+        let (consensus, final_height) = (cluster.get_consensus(index), cluster.get_status(index).final_height);
+        let confirmed_tip = consensus.tree().get_block(&consensus.get_confirmed_tip()).unwrap();
+        (final_height + 1..=height).contains(&confirmed_tip.height())
+    };
+    cluster.run_for(Duration::from_secs(79));
+    let height = cluster.get_consensus(0).tree().tip().height();
+    assert!(has_confirmed_up_to(&cluster, 0, height));
+    cluster.run_for(Duration::from_secs(5));
+    assert!((0..4).all(|index| !has_confirmed_up_to(&cluster, index, height)));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use nilvara_types::*;
 use super::{cluster::Cluster, node::*};
 use crate::{
     Effect, EngineOptions, Now,
-    finality::{BlockId, draw_tie_break_signer},
+    finality::{BlockId, ChainView, draw_tie_break_signer},
 };
 
 fn get_max_latency(cluster: &Cluster) -> u64 {
@@ -288,4 +288,57 @@ fn tie_break_signers_are_drawn_by_weight() {
     let draw_count =
         (0..4_000).filter(|&height| draw_tie_break_signer(&checkpoint, height) == Some(derive_key(0))).count();
     assert!((850..1_150).contains(&draw_count), "a quarter of the weight won {draw_count} of 4000 draws");
+}
+
+#[test]
+fn tie_break_selects_overdue_blocks_only_for_four_delay_bounds_after_signing_resumes() {
+    let mut cluster = Cluster::new(4);
+    cluster.conditions.iter_mut().for_each(|conditions| conditions.confirmation_ms = None);
+    cluster.run_for(15_000);
+    cluster.nodes.iter_mut().for_each(|node| node.chain.is_every_block_overdue = true);
+    cluster.conditions[2..].iter_mut().for_each(|conditions| conditions.side = 1);
+    cluster.run_for(15_000);
+    cluster.conditions.iter_mut().for_each(|conditions| conditions.side = 0);
+    cluster.run_until(10_000, |cluster| cluster.nodes[0].finality.monitor.find_suspension_reason().is_none());
+    let resumed_height = cluster.branch_tips[0].height();
+    cluster.run_for(20_000);
+    let root_height = cluster.nodes[0].finality.pool.list_certified_blocks().next().unwrap().height;
+    assert!((resumed_height + 7..=resumed_height + 8).contains(&root_height), "{resumed_height} {root_height}");
+}
+
+#[test]
+fn signer_names_no_rival_of_a_block_that_it_prepared_with_a_third_of_the_weight() {
+    for (signer_count, expected_count) in [(1, 1), (2, 0)] {
+        let ((mut node, rival), now) = (build_stalled_node(12), build_now(12_000));
+        let next_block = build_block(node.chain.find_validated_block(&node.chain.tip).unwrap(), 0, Vec::new());
+        node.chain.insert_block(&rival);
+        node.chain.tip = next_block.parent();
+        let (statement, own_index) =
+            (node.finality.build_statement((&rival).into(), Phase::Prepare), node.finality.own_index);
+        for index in (0..4).filter(|index| own_index != Some(*index)).take(signer_count) {
+            node.handle_message(
+                now,
+                PeerId(1),
+                ConsensusMessage::Attestation(build_attestation(statement, index.into())),
+            );
+        }
+        // The own prepare is not delivered, so no certificate forms.
+        node.finality.poll_messages(now, &node.chain, &mut Vec::new());
+        node.finality.poll_signing(now, &node.chain, &mut Vec::new());
+        node.chain.insert_block(&next_block);
+        assert_eq!(poll_named_blocks(&mut node, now).len(), expected_count);
+    }
+}
+
+#[test]
+fn own_commit_above_a_boundary_is_repeated_without_a_new_confirmation() {
+    let mut cluster = Cluster::with_options(build_genesis(4, 5), 4, EngineOptions::default());
+    cluster.conditions.iter_mut().for_each(|conditions| conditions.confirmation_ms = None);
+    cluster.run_for(8_000);
+    cluster.nodes.iter_mut().for_each(|node| node.chain.confirmed_tip = node.chain.tip);
+    let is_commit = |signed: &&(usize, Statement)| (signed.1.phase, signed.1.height) == (Phase::Commit, 8);
+    cluster.run_until(500, |cluster| cluster.signed.iter().filter(is_commit).count() == 4);
+    cluster.nodes.iter_mut().for_each(|node| node.chain.confirmed_tip = node.chain.final_block.hash());
+    cluster.run_for(3_000);
+    assert_eq!(cluster.nodes[0].get_final_height(), 8);
 }

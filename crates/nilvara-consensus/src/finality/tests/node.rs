@@ -91,6 +91,7 @@ pub struct TestChain {
     pub final_block: Arc<Block>,
     pub tip: Hash,
     pub confirmed_tip: Hash,
+    pub is_every_block_overdue: bool,
 }
 
 impl TestChain {
@@ -124,6 +125,10 @@ impl ChainView for TestChain {
 
     fn contains_block(&self, hash: &Hash) -> bool {
         self.blocks.contains_key(hash)
+    }
+
+    fn is_overdue(&self, _hash: &Hash) -> bool {
+        self.is_every_block_overdue
     }
 
     fn get_tip(&self) -> Hash {
@@ -168,6 +173,7 @@ impl TestNode {
                 blocks: [(hash, block.clone())].into(),
                 final_block: block,
                 tip: hash,
+                is_every_block_overdue: false,
                 confirmed_tip: hash,
             },
             next_table: genesis.build_signer_table(),
