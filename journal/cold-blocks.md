@@ -31,7 +31,7 @@ not reached 99% when their run ended are left out.
 - With 4 nodes per VM, unchanged code took 1.65, 0.99, 1.10 and 1.02 s, at 1.02 copies per transaction. That network had
   only 128 nodes, so the run does not separate CPU time from path length.
 
-## Tried and not adopted
+## First attempts
 
 **Repeat delay.** An overloaded node treats its own queue as slow peers, and requests chunks again. The change repeated no
 request of a cold payload within 20 ms of a newly verified chunk.
@@ -70,4 +70,48 @@ The first honest validation came 0.7 to 5.0 s after the block's newest vote. Whe
 already, and the remaining time tends to be shorter. A leader with fast peers therefore makes the figure worse. The run with
 large receive buffers had early first validations, 0.7 to 0.9 s, and reached 99% after 2.5 to 3.9 s from the newest vote,
 against 3.3 to 7.4 s for unchanged code. One run cannot tell the buffers from the peer graph. With the default, a link with a
-round trip of 200 ms and little traffic had a receive window of 123 kB, so this is the next thing to measure.
+round trip of 200 ms and little traffic had a receive window of 123 kB.
+
+## Second attempt
+
+Real nodes on sixteen 8-core VMs, in the same regions and with the same MTU. The debug line `fetched payload` now splits a
+block's delay into header, manifest, download and execution.
+
+| Change | Cause | Evidence |
+|---|---|---|
+| The consensus thread starts the fetch | A node relayed no manifest while its ledger thread executed another block | For ordinary blocks of 37,000 to 57,000 transfers among the slowest of the first pair below, the manifest's p99 followed the header's by 0.07 to 0.78 s before, and by 0.08 to 0.14 s after |
+| A late response lowers the peer's request window | Requests queued at a busy peer, and were then repeated elsewhere | On saturated VMs, 1.11 copies instead of 1.20, and 1.25 instead of 1.67 at the worst node. One run, together with [even peer counts](network-cpu.md#the-busiest-node). Little effect in the simulator |
+| A receive window of 2 MiB from the start | Linux sizes the window for past traffic | See the next table |
+| The cache scan skips final transactions, and "fewer scans" above is adopted | The scan had 7% of the network thread's samples even with both | Not measured alone |
+
+One TCP connection with a round trip of 200 ms carried 43 kB/s for 7 s, and then 2 MB at once. Seconds until the receiver's
+reply, in three runs with BBR. CUBIC was up to 0.2 s faster.
+
+| Segment size | Default window | 2 MiB |
+|---|---|---|
+| 60,000 bytes | 1.34, 1.22, 1.21 | 0.58, 0.59, 0.58 |
+| 1,460 bytes | 1.65, 1.66, 1.66 | 1.37, 1.37, 1.38 |
+
+With ordinary segments the sender's slow start remains, so an MTU of 60,000 favors every figure on this page. The simulator
+models slow start, and needs 1.6 to 1.7 s from the release on 200 nodes, without CPU time.
+
+**All changes**, with those of [network-cpu.md](network-cpu.md#the-busiest-node). Two networks of 128 nodes ran side by side for
+60 s, so a node had half a core, and the VMs were 73 to 83% busy.
+
+| Pair | Version | Cold blocks: p50 / maximum | Over 2 s | Copies |
+|---|---|---|---|---|
+| 1 | Before | 1.87 / 3.01 s | 3 of 12 | 1.10 |
+| 1 | After | 1.29 / 2.21 s | 2 of 15 | 1.04 |
+| 2 | Before | 1.07 / 2.43 s | 1 of 12 | 1.06 |
+| 2 | After | 1.35 / 2.00 s | 0 of 11 | 1.06 |
+| 3 | After, with the default receive window | 0.92 / 1.66 s | 0 of 12 | 1.03 |
+| 3 | After | 1.29 / 2.33 s | 1 of 11 | 1.03 |
+
+At half a core the gain is within the noise of the peer graph, and the receive window shows none. It stays for its gain on a
+single link.
+
+With 160 nodes and 0.8 of a core each, 12 cold blocks took 0.63 to 1.08 s, although every VM lost 0.1% of its packets. An
+earlier build, without the first change and with a slower ledger and verifier, took 0.66 to 1.67 s for 14.
+
+**Rarest chunk first** was not adopted. On 200 simulated nodes it took 1,560, 1,705 and 1,570 ms, against 1,560, 1,710 and
+1,715 ms in random order.

@@ -83,3 +83,7 @@ gain came once those waited for the next gossip batch. Networks of 20 nodes side
 Over half of the saving is fewer HTTP requests, because the load generator batches while it awaits a response. That part
 reaches only nodes with busy clients. The price is the response to a submission: under load it takes up to one flush
 interval instead of 25 ms. Simulated on 800 nodes, a transaction reaches 99% after 525 ms instead of 505 at the median.
+
+**Result.** 256 nodes on the sixteen VMs, for 88 s at 4,000/s with one burst: 0.116 of a core on average and 0.135 at the
+busiest node, at 1.005 copies. All 77 blocks reached 99% of the nodes within 0.38 s, and 162 sampled votes within 0.29 s.
+This build also had the faster verifier and ledger.
