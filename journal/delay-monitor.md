@@ -73,3 +73,22 @@ build with the condition off and on:
 | `withhold` | 26.8, 26.8 | 54.9, 55.7 |
 | `cold-block` | 17.0, 16.9 | 27.6, 27.5 |
 | `bounce` | | 50.5, 47.0 |
+
+The cost is a new way to add latency, which none of those attacks uses. `LaggingMiner` in the simulator's
+`slow_payloads.rs` mines just above the confirmed tip. With 7 nodes, 4 seeds and 100 blocks, off and on, worst of three
+release intervals:
+
+| Attacker | p99 (s) | Longest stall (s) |
+|---|---|---|
+| 3% | 8.8, 10.8 | 8.1, 8.1 |
+| 25% | 12.2, 16.8 | 9.4, 10.7 |
+| 25%, 2 s delays | 43.7, 42.3 | 23.8, 23.8 |
+| 25%, 2 s delays, `one-block` | 49.0, 48.6 | 43.4, 43.4 |
+| 25%, 2 s delays, `k51` | 95.3, 94.6 | 58.0, 58.0 |
+| 3%, mining on the root instead | 8.8, 16.2 | 8.2, 17.8 |
+| 25%, mining on the root instead | 12.2, 17.3 | 10.3, 18.7 |
+
+With the condition off, two tests in that file fail: a block is confirmed less than `Δ` after one slow node in ten has
+validated it, and four slow nodes in ten do not withhold finality as `delay_exceeded`. When every payload check takes 30 to
+60 s, nodes build rivals and mostly report `rival_votes` or `awaiting_certificate`. Votes then outweighed 3 confirmations
+in 1,500 final blocks, without a conflict. Slow payloads were not injected into real processes.

@@ -1,6 +1,6 @@
 # Memory and recovery in a long stall
 
-All figures are simulated: `fast` profile, 100-600 ms delays, a partition that drops messages without disconnecting.
+Figures are simulated unless marked: `fast` profile, 100-600 ms delays, a partition that drops messages without disconnecting.
 Memory is the growth of the simulator's resident size divided by the node count. Recovery is the time from the heal
 until every node has finalized 20 more blocks.
 
@@ -49,3 +49,60 @@ One quorum lets its leader sign any number of blocks. Evicting the weakest sibli
 confirmation needs, and a fixed cap would let an attacker fill it before the honest block arrives. So the price of a
 further sibling doubles, in votes, and a refused sibling counts as a rival with that many votes. That and the eviction
 of side branches both turned out to lose votes; `bound-review.md` has the fixes.
+
+## Signers that are reachable but certify nothing
+
+The pause above needs missing heartbeats. If only attestations are lost, or prepares succeed and commits do not, the tree
+gained 3,400 blocks per hour. The earlier extrapolation of 200 MB per hour was too low: real nodes grew by about 450 MB.
+
+| Option | Result |
+|---|---|
+| Pause permanently at a fixed height above the final block | Rejected on paper. Signers that have prepared rivals need new heights, and confirmation needs new votes, so it can deadlock |
+| Resume periodically | Rejected on paper. Recovery within 60 s needs the chain to run at least a third of the time, so growth stays linear |
+| Resume on a sign of recovery, and once per doubling of the stall | Chosen: `stall_limit.rs`. Growth is logarithmic |
+
+Two defects of the first version:
+
+- Signs had one shared limit. In a 2:6 partition, a 25% attacker completes the quorum, so it could use up the limit by
+  switching its heartbeats on and off. The real heal then started no run. Returning signers now start runs of their own,
+  and each counts once per stall. Found by reading, and covered by a unit test.
+- Only a quorum's signatures were a sign. After half of the nodes had restarted and lost their commits, the heal started
+  no run, in five of five seeds. A third of the weight now suffices.
+
+Simulated with `--nodes 8 --duration 3740s --stall-timeout 2h`, a fault from 20 s to 3,620 s, and three to five seeds.
+Only the two rows with a partial restart include the second fix. No run had conflicting final blocks.
+
+| Fault | Largest tree (blocks) | Longest recovery (s) |
+|---|---|---|
+| `drop-attestations`, `drop-commits` | 808, 807 | 11, 13 |
+| The same with `--delays maximal` | 677, 644 | 35, 37 |
+| The same, and all nodes restart at the heal | 795, 807 | 36, 30 |
+| The same, and four nodes restart at 3,000 s | 1,088, 1,170 | 14, 14 |
+| The same, and three nodes each restart at 2,000 s and 3,000 s | 1,291, 1,440 | 15, 15 |
+| `drop-commits` with a silent 25% attacker | 713 | 31 |
+| 4:4 partition | 425 | 17 |
+| Three nodes down | 224 | 34 |
+| `payload-delay 60s 0-3` | 1,857 | **over 120** |
+
+The last row is a cost of the limit. That fault delays even empty blocks, and its end produces no event, so the nodes wait
+for the wall clock. With four nodes and a fault of 980 s, finality resumed after about 255 s, and after 33 s without the
+limit.
+
+A restarted node has a new limit, so after a partial restart some nodes run while others pause. That acts as a partition
+that heartbeats do not show: the running nodes confirm blocks that the others lack. Up to 762 such confirmations in three
+seeds counted as outweighed. None was final, since a paused node commits nothing.
+
+### An attacker that mines through the pauses
+
+`UnpausedMiner` in the simulator's `long_stalls.rs` has 25% and serves its branch. With four honest nodes and six seeds,
+for ordinary and for 2 s delays:
+
+| `drop-attestations` until | Largest tree | Recovery (s) | Its share of final blocks | Its share of weight |
+|---|---|---|---|---|
+| 600 s | 362, 437 | 11, 43 | 26%, 57% | 25.1%, 25.0% |
+| 1,200 s | 574, 704 | 14, 44 | 35%, 64% | 25.1%, 25.1% |
+| 3,620 s | 1,270, 1,514 | 15, 45 | 54%, 77% | 25.0%, 25.0% |
+
+Its blocks of the pauses become final, but they are stalled blocks, without transactions or weight. An attacker that
+hoards those votes for the first blocks after the stall was not simulated. Late votes limit it to `32 × 8k` votes per
+stall, 0.3% of the window (computed).

@@ -28,3 +28,16 @@ that met the bound before has no vacant weight and keeps its hash.
 
 The weight belongs to a key that is no curve point, and not to a new field, so tables, receipts and epoch proofs keep
 their format. The all-zero key would have been wrong: it has small order, and anyone can sign for it.
+
+## Stored chains
+
+An older build may have kept a table where this one computes a new one. A boundary that is stored or final may therefore
+keep the previous table, while one from a peer may not.
+
+Tested with four real processes, `epoch_length=20` and `window_epochs=2`. A build of 36ba8d4 wrote four epochs, a receipt
+and a checkpoint: once unchanged, and once with a miner patched to put a quarter of its votes on single-use keys. In both
+cases the new build opened the directories, an empty node replayed the chain, the old receipt verified, and a new receipt
+verified against the old checkpoint. Without the exception, the replay of the second chain fails with `NextTableHash`.
+
+With the same miner patch on the new build and `window_epochs=3`, the tables of epochs 4 and 6 had vacant weight, and the
+same checks passed.
