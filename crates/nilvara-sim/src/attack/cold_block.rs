@@ -22,6 +22,8 @@ const WITHHOLDING_CYCLE: [Withholding; 6] = [
 ];
 /// After this many heights without a full block, the attacker publishes one even if it is not the leader.
 const MAX_FULL_BLOCK_INTERVAL: u64 = 12;
+/// Honest leaders include the transfers of a losing cold block, which looks like a load spike for this many heights.
+const TRIGGER_COOLDOWN_HEIGHTS: u64 = 6;
 
 pub struct ColdBlock {
     payloads: PayloadSource,
@@ -80,7 +82,8 @@ impl Strategy for ColdBlock {
         self.supported_block.take_if(|(_, end)| *end <= participant.now.monotonic);
         self.payload = self.payload.take().or_else(|| self.payloads.poll_cold_payload());
         // A full block costs the most while the nodes are busy with a load spike or a rival branch.
-        self.is_triggered |= participant.take_trigger().is_some();
+        self.is_triggered |= participant.tree().tip().height() >= self.full_block_height + TRIGGER_COOLDOWN_HEIGHTS
+            && participant.take_trigger().is_some();
         participant.release_all_votes();
 
         let tip = participant.tree().tip();

@@ -8,13 +8,13 @@ use nilvara_sim::{
 };
 use nilvara_types::{ConsensusMessage, Profile, Vote};
 
-const NODE_COUNT: usize = 10;
+const SIGNER_COUNT: usize = 10;
 const DELAY_BOUND: Duration = Duration::from_secs(2);
 const STEP: Duration = Duration::from_millis(100);
 
 fn create_cluster(faults: &[&str]) -> Cluster {
     let faults = faults.iter().map(|fault| fault.parse().unwrap()).collect();
-    Cluster::new(SimulationOptions { faults, ..SimulationOptions::new(Profile::Fast, NODE_COUNT, u64::MAX, 1) })
+    Cluster::new(SimulationOptions { faults, ..SimulationOptions::new(Profile::Fast, SIGNER_COUNT, u64::MAX, 1) })
         .unwrap()
 }
 
@@ -26,7 +26,7 @@ fn a_block_is_confirmed_only_a_delay_bound_after_the_last_node_has_validated_it(
         let mut cluster = create_cluster(&faults);
         for now in (1..=600).map(|step_count| STEP * step_count) {
             cluster.run_for(STEP);
-            let nodes = (0..NODE_COUNT).map(|index| cluster.get_consensus(index));
+            let nodes = (0..SIGNER_COUNT).map(|index| cluster.get_consensus(index));
             for hash in nodes.clone().map(|node| node.get_confirmed_tip()).filter(|_| now > DELAY_BOUND) {
                 for node in nodes.clone() {
                     let validated_at = node.tree().get_block(&hash).and_then(|block| block.validated_at());
