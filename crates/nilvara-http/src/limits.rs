@@ -233,6 +233,7 @@ mod tests {
             std::iter::from_fn(acquire_active).collect::<Vec<_>>()
         };
         let permits = ["192.0.2.1", "::ffff:192.0.2.1", "2001:db8::1", "2001:db8::2", "192.0.2.2"].map(acquire_all);
+        assert_eq!(["192.0.2.3", "192.0.2.4"].map(acquire_all).map(|permits| permits.len()), [1, 0]);
         assert_eq!(permits.map(|permits| permits.len()), [48, 0, 12, 0, 3]);
         assert!(limit.usage.lock().clients.is_empty());
     }

@@ -7,31 +7,32 @@ use nilvara_sim::{Attacker, AttackerFactory, AttackerOptions, DelayMode, Simulat
 use nilvara_types::Profile;
 
 /// Without a pause, the tree gains over 2,500 blocks in an hour.
-const MAX_TREE_BLOCK_COUNT: u64 = 1_250;
-
-fn assert_bounded_hour(faults: &[&str]) {
+fn assert_bounded_hour(faults: &[&str], max_block_count: u64) {
     let options = SimulationOptions {
         max_duration: Duration::from_secs(3_685),
         faults: faults.iter().chain(&["3620s heal"]).map(|fault| fault.parse().unwrap()).collect(),
         ..SimulationOptions::new(Profile::Fast, 4, u64::MAX, 1)
     };
     let report = run_simulation(&options).unwrap();
-    assert!(
-        report.longest_stall_seconds > 3_590.0 && report.largest_tree_block_count < MAX_TREE_BLOCK_COUNT,
-        "{report:?}"
-    );
+    assert!(report.longest_stall_seconds > 3_590.0 && report.largest_tree_block_count < max_block_count, "{report:?}");
     assert!(report.withheld_reasons["awaiting_certificate"] > 2_500, "{report:?}");
     assert!(report.conflict_count == 0 && report.longest_recovery_seconds < 60.0, "{report:?}");
 }
 
 #[test]
 fn the_block_tree_is_bounded_through_an_hour_without_attestations() {
-    assert_bounded_hour(&["20s drop-attestations"]);
+    assert_bounded_hour(&["20s drop-attestations"], 1_100);
+}
+
+#[test]
+fn the_block_tree_is_bounded_through_an_hour_without_commits() {
+    assert_bounded_hour(&["20s drop-commits"], 1_100);
 }
 
 #[test]
 fn a_pause_ends_although_a_restart_has_lost_half_of_the_commits() {
-    assert_bounded_hour(&["20s drop-commits", "3000s restart 0-1"]);
+    // A restart resets the stall limit, so the restarted nodes add blocks.
+    assert_bounded_hour(&["20s drop-commits", "3000s restart 0-1"], 1_250);
 }
 
 /// Mines, proposes and serves its branch throughout a pause, and signs nothing. Its engine never pauses, because a wall
