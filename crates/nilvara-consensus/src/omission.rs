@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_types::Parameters;
 
-/// The age class of the oldest vote, transaction or commit certificate that a block has space for but omits.
+/// The age class of the oldest vote, transaction or certificate that a block has space for but omits.
 ///
 /// Honest nodes disagree on such an age by at most `2Δ`: `Δ` on the item's arrival and `Δ` on the block's. So a block
 /// that is `Overdue` on any honest node is at least `Suspected` on every other.

@@ -1,6 +1,6 @@
 //! When a block with a valid payload enters the fork choice.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use nilvara_types::{ConsensusMessage, Hash, Statement, Vote};
 
@@ -9,6 +9,14 @@ use crate::{Effect, Omission, PayloadVerdict, TreeBlock};
 
 /// A block may omit `k` divided by this many overdue votes, so that a few lost messages cause no hold-out.
 const OMISSION_TOLERANCE_DIVISOR: usize = 16;
+
+/// Appends `entry`, and keeps only the newest of the entries that are at least `max_age` older.
+fn push_recent_entry<T>(entries: &mut VecDeque<(Duration, T)>, entry: (Duration, T), max_age: Duration) {
+    while entries.get(1).is_some_and(|(time, _)| *time + max_age <= entry.0) {
+        entries.pop_front();
+    }
+    entries.push_back(entry);
+}
 
 impl Chain {
     /// Validates the block, and those of its descendants whose verdicts arrived first.
@@ -40,6 +48,7 @@ impl Chain {
         let omission = omission.max(Omission::classify_block(self.parameters(), now, |arrived_by| {
             self.omits_certificate(block, arrived_by)
         }));
+        let omission = omission.max(self.classify_root_omission(now, block));
 
         let end = if omission == Omission::Overdue {
             now + omission.get_longest_holdout(self.parameters())
@@ -80,10 +89,8 @@ impl Chain {
 
     /// Records that a commit certificate over `statement` has made a block final.
     pub(crate) fn record_commit(&mut self, now: Duration, statement: Statement) {
-        while self.recent_commits.get(1).is_some_and(|(time, _)| *time + 4 * self.delay_bound() <= now) {
-            self.recent_commits.pop_front();
-        }
-        self.recent_commits.push_back((now, statement));
+        let max_age = 4 * self.delay_bound();
+        push_recent_entry(&mut self.recent_commits, (now, statement), max_age);
     }
 
     /// Returns whether the block could have carried the latest commit certificate that the node had by `arrived_by`,
@@ -92,6 +99,27 @@ impl Chain {
         self.recent_commits.iter().rfind(|(time, _)| *time <= arrived_by).is_some_and(|(_, statement)| {
             [block.parent(), block.hash()].iter().all(|hash| self.states[hash].check_statement(statement).is_ok())
         })
+    }
+
+    pub(super) fn record_root_height(&mut self, now: Duration) {
+        let (height, max_age) = (self.tree.root().height(), 4 * self.delay_bound());
+        let recorded_height = self.recent_root_heights.back().map_or(0, |(_, height)| *height);
+        if height > recorded_height.max(self.tree.final_block().height()) {
+            push_recent_entry(&mut self.recent_root_heights, (now, height), max_age);
+        }
+    }
+
+    /// Classifies the block by the age of a root that is over `stall_heights` above every certificate in its chain. A
+    /// branch that was mined during a pause includes no later certificate. See `journal/pause-mining.md`.
+    fn classify_root_omission(&self, now: Duration, block: &TreeBlock) -> Omission {
+        let stall_heights = self.parameters().stall_heights;
+        let max_height = self.states[&block.hash()].get_certified_height() + stall_heights;
+        let omission = Omission::classify_block(self.parameters(), now, |arrived_by| {
+            self.recent_root_heights.iter().any(|(time, height)| *time <= arrived_by && *height > max_height)
+        });
+        // An honest leader cannot include the certificate of a root that is far below its tip.
+        let is_includable = self.tree.tip().height() - self.tree.root().height() <= stall_heights;
+        if is_includable { omission } else { omission.min(Omission::Suspected) }
     }
 
     /// Returns the turn of `child`'s leader among the first `3k/4` arrivals on `parent`. Nodes disagree on the latest

@@ -57,6 +57,8 @@ pub struct Chain {
     holdouts: BTreeSet<(Duration, Hash)>,
     /// The commit certificates that finalized blocks in the last `4Δ`, and the one before, with their times.
     recent_commits: VecDeque<(Duration, Statement)>,
+    /// The same for each new maximum of the root's height.
+    recent_root_heights: VecDeque<(Duration, u64)>,
     peers: HashMap<PeerId, PeerState>,
     /// The block whose payload the driver is building.
     proposal: Option<Proposal>,
@@ -90,6 +92,7 @@ impl Chain {
             own_votes: HashMap::default(),
             holdouts: BTreeSet::new(),
             recent_commits: VecDeque::new(),
+            recent_root_heights: VecDeque::new(),
             peers: HashMap::default(),
             proposal: None,
             propose_eagerly: setup.options.propose_eagerly,
@@ -128,6 +131,12 @@ impl Chain {
     /// Returns whether a child of `parent` is a stalled block, which must have no transactions.
     pub fn is_child_stalled(&self, parent: &Hash) -> bool {
         self.states.get(parent).is_some_and(|state| state.is_child_stalled(self.parameters()))
+    }
+
+    /// Returns how far the root is above the highest block whose certificate the root or an ancestor includes.
+    pub(crate) fn compute_root_distance(&self) -> u64 {
+        let root = self.tree.root();
+        root.height() - self.states[&root.hash()].get_certified_height()
     }
 
     /// Returns the checkpoint of the epoch that the final block's children belong to.
@@ -178,6 +187,7 @@ impl Chain {
     pub(crate) fn update_fork_choice(&mut self, now: Duration, root: &Hash) {
         self.end_holdouts(now);
         self.tree.update_fork_choice(root);
+        self.record_root_height(now);
     }
 
     /// Mines and proposes on the tip, and acts on expired timers. Returns the time of the next timer.

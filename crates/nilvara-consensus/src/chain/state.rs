@@ -134,6 +134,11 @@ impl ChainState {
         self.retarget.vote_work
     }
 
+    /// Returns the height of the highest block with an included certificate.
+    pub fn get_certified_height(&self) -> u64 {
+        self.prepared.sample.height
+    }
+
     pub fn is_child_stalled(&self, parameters: &Parameters) -> bool {
         self.height() + 1 - self.committed_height > parameters.stall_heights
     }

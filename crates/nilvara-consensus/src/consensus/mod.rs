@@ -175,6 +175,8 @@ impl Consensus {
         let is_limit_reached = self.stall_limit.evaluate_progress(now, || Progress {
             final_height: tree.final_block().height(),
             tip_height: tree.tip().height(),
+            root_height: tree.root().height(),
+            is_root_distant: self.chain.compute_root_distance() > self.chain.parameters().late_vote_heights,
             vote_work: tree.tip().vote_work(),
             received_work: tree.get_received_work(),
             signed_heights: [Phase::Prepare, Phase::Commit].map(|phase| self.finality.find_signed_heights(phase)),

@@ -29,6 +29,9 @@ const RETURNED_WEIGHT_DIVISOR: u128 = 16;
 pub(super) struct Progress {
     pub final_height: u64,
     pub tip_height: u64,
+    pub root_height: u64,
+    /// Whether the root's chain includes no certificate of its last `late_vote_heights` blocks.
+    pub is_root_distant: bool,
     pub vote_work: Work,
     pub received_work: u128,
     /// By phase: the highest heights at or above which a third and a quorum have signed. The third matters when a
@@ -99,6 +102,11 @@ impl StallLimit {
             (self.added_duration, self.returned_weight) = (Duration::ZERO, 0);
             self.seen_weights.clone_from(&progress.signing_weights);
         } else if self.detect_returned_signers(&progress) {
+            self.run_end = now.monotonic + self.run_duration;
+        }
+        // Honest blocks include the root's certificate, so only blocks from a pause repeat this. Another pause would
+        // let their miner replace them. See `journal/pause-mining.md`.
+        if progress.is_root_distant && progress.root_height > self.previous.root_height {
             self.run_end = now.monotonic + self.run_duration;
         }
         if self.detect_recovery(now.monotonic, progress) {
@@ -202,6 +210,18 @@ mod tests {
         let [unhealed, healed] = [DAY_SECONDS, 50_000].map(list_seconds);
         assert!(!unhealed.contains(&50_000));
         assert!((50_000..).take(RUN_SECONDS).all(|second| healed.contains(&second)));
+    }
+
+    #[test]
+    fn a_rising_root_prevents_every_pause_only_if_its_chain_lacks_recent_certificates() {
+        let [ordinary_count, distant_count] = [false, true].map(|is_root_distant| {
+            let change = |second, progress: &mut Progress| {
+                (progress.root_height, progress.is_root_distant) = (second / 100, is_root_distant);
+            };
+            list_growth_seconds(0, change).len()
+        });
+        assert!(ordinary_count <= 384 + 9 * RUN_SECONDS, "{ordinary_count} s");
+        assert_eq!(distant_count as u64, DAY_SECONDS);
     }
 
     #[test]

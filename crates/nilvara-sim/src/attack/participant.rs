@@ -244,6 +244,11 @@ impl Participant {
         groups.map(|(_, votes)| votes.len()).sum()
     }
 
+    #[cfg(test)]
+    pub fn discard_hidden_votes(&mut self) {
+        self.hidden_votes.clear();
+    }
+
     pub fn find_lowest_hidden_height(&self) -> Option<u64> {
         self.hidden_votes.keys().next().map(|(height, _)| *height)
     }

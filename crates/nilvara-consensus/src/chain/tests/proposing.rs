@@ -288,6 +288,27 @@ fn an_omitted_commit_certificate_causes_the_long_holdout_once_it_is_overdue() {
 }
 
 #[test]
+fn a_chain_without_a_certificate_near_the_root_causes_the_long_holdout_once_that_root_is_overdue() {
+    for (root_height, tip_height, age_ms, is_carried, expected) in [
+        (STALL_HEIGHTS + 1, STALL_HEIGHTS + 1, 8_000, false, Omission::Overdue),
+        (STALL_HEIGHTS + 1, STALL_HEIGHTS + 1, 7_900, false, Omission::Suspected),
+        (STALL_HEIGHTS + 1, 2 * STALL_HEIGHTS + 2, 8_000, false, Omission::Suspected),
+        (STALL_HEIGHTS + 1, STALL_HEIGHTS + 1, 8_000, true, Omission::None),
+        (STALL_HEIGHTS, STALL_HEIGHTS + 1, 8_000, false, Omission::None),
+    ] {
+        let mut fixture = Fixture::new();
+        let blocks = fixture.extend_tip(tip_height);
+        let root = &blocks[root_height - 1];
+        fixture.chain.update_fork_choice(fixture.now, &root.hash());
+        fixture.now += Duration::from_millis(age_ms);
+        let certificates = Vec::from_iter(is_carried.then(|| fixture.create_certificate(root, Phase::Prepare)));
+        let block = fixture.build_block(&blocks[tip_height - 1], &[], certificates);
+        fixture.receive_block(&block);
+        assert_eq!(fixture.find_block(&block).unwrap().omission(), expected);
+    }
+}
+
+#[test]
 fn an_overdue_block_is_held_out_until_it_has_the_support_of_its_siblings_combined() {
     let mut fixture = Fixture::new();
     let parent = fixture.get_tip();
