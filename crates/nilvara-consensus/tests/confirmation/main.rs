@@ -70,6 +70,8 @@ fn a_burst_of_support_counts_only_after_two_delay_bounds() {
     let mut observer = Observer::new(Parameters { holdout_ms: 0, ..Profile::Fast.to_parameters() });
     observer.round_trip = Duration::ZERO;
     let block = observer.mine_blocks(3);
+    // The block is then old enough after 1 s, so only the age of the burst delays it.
+    observer.now += Duration::from_secs(3);
     observer.add_votes(block, 5_000);
     assert!((4.0..4.3).contains(&observer.mine_until_confirmed(block).unwrap()));
 }
