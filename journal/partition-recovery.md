@@ -131,6 +131,18 @@ boundary.
 Change 12 alone left the mean unchanged, and lowered the longest of 440 `bounce` heals from 56.5 s to 47.9 s. Change 13
 lowered the longest heal of its traced run from 54.5 s to 40.0 s.
 
+Change 11 left a gap: blocks can arrive before the heartbeats, and in `withhold` seed 123 four nodes confirmed their own
+side in that second. Two more changes followed.
+
+15. **A node has no anchors for as long as its quorum is absent**, so it confirms nothing in a partition.
+16. **Signing resumes as soon as a timely quorum returns.** The wait of `2Δ` protected confirmations, and without anchors
+    none is possible that early. On `silent`, `withhold` and `bounce`, the mean fell from 33.7 s to 32.6 s, and the heals
+    over 50 s from 6 of 768 to 3 of 1,728.
+
+Naming an ancestor in a recent turn was tried again on top: the same mean, and 1 of 1,728 heals over 50 s, with 50.8 s
+against 56.5 s at worst. That difference is within chance, so the rule stayed out. It would help when the attacker has
+the first turns after the heal, as in `silent` seed 109.
+
 ## Rejected: slower tie-breaks
 
 Under `bounce`, two turns can fall within `Δ`, and a signer that prepares the second cannot commit the first. Four rules

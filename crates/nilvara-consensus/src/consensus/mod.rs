@@ -38,6 +38,9 @@ pub struct Consensus {
     peers: HashSet<PeerId>,
     /// Whether the node has lost all its peers, and so may have missed votes.
     is_isolated: bool,
+    /// While set, the node may be in a partition and miss votes that it will never receive, so it has no anchors. See
+    /// `journal/partition-recovery.md`.
+    is_quorum_lost: bool,
     /// While set, the node drops all votes and blocks, its own too. See [`Self::update_pause`].
     is_paused: bool,
     stall_limit: StallLimit,
@@ -95,6 +98,7 @@ impl Consensus {
             sign_without_margin: setup.options.sign_without_margin,
             peers: HashSet::default(),
             is_isolated: false,
+            is_quorum_lost: false,
             is_paused: false,
             finalized_at: None,
         })
@@ -226,7 +230,9 @@ impl Engine for Consensus {
             Input::VoteMined(_) if self.is_paused => {}
             Input::VoteMined(vote) => {
                 self.chain.handle_own_vote(time, vote);
-                self.confirmation.record_own_vote(time, self.chain.tree());
+                if !self.is_quorum_lost {
+                    self.confirmation.record_own_vote(time, self.chain.tree());
+                }
                 self.finality.handle_own_vote(&vote);
             }
             Input::PayloadBuilt { request_id, commitment } => {
@@ -274,8 +280,8 @@ impl Engine for Consensus {
         let root = self.finality.find_root(&self.view());
         self.chain.update_fork_choice(now.monotonic, &root);
         self.update_pause(now);
-        // Peers send only the newest of the votes that a partition has lost. See `journal/partition-recovery.md`.
-        if self.finality.take_quorum_return() {
+        let was_quorum_lost = std::mem::replace(&mut self.is_quorum_lost, self.finality.is_quorum_lost());
+        if self.is_quorum_lost && !was_quorum_lost {
             self.confirmation.discard_anchors(now.monotonic);
         }
         self.chain.set_delay_exceeded(self.finality.find_withheld_reason(now) == Some(PendingReason::DelayExceeded));

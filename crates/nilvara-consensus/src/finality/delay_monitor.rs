@@ -37,8 +37,8 @@ pub(super) struct DelayMonitor {
     /// By signer index.
     samples: Vec<Option<Sample>>,
     weights: Weights,
-    /// Whether a quorum was present at the last [`Self::take_quorum_return`]. `None` until one has been.
-    was_quorum_present: Option<bool>,
+    /// Whether a quorum has been present since the start.
+    has_had_quorum: bool,
     /// Why the node may not sign, and until when if the cause does not recur.
     suspension: Option<(PendingReason, Duration)>,
     next_evaluation_at: Duration,
@@ -54,7 +54,7 @@ impl DelayMonitor {
             delay_bound,
             samples: vec![None; table.signers.len()],
             weights: Weights { total: table.compute_total_weight(), ..Weights::default() },
-            was_quorum_present: None,
+            has_had_quorum: false,
             suspension: Some((PendingReason::InsufficientSigners, now.monotonic + 2 * delay_bound)),
             next_evaluation_at: now.monotonic,
         }
@@ -134,7 +134,12 @@ impl DelayMonitor {
                 weights.not_ahead += weight * u128::from(sample.final_height <= final_height);
             }
         }
+        // A lost quorum leaves no anchors, so the next confirmation is at least 2Δ away even without a suspension.
+        if self.is_quorum_lost() {
+            self.suspension = None;
+        }
         self.weights = weights;
+        self.has_had_quorum |= is_quorum(weights.present, weights.total);
         if !is_quorum(weights.timely, weights.total) {
             let is_reachable = is_quorum(weights.present, weights.total);
             let reason = if is_reachable { PendingReason::DelayExceeded } else { PendingReason::InsufficientSigners };
@@ -146,14 +151,8 @@ impl DelayMonitor {
         self.next_evaluation_at
     }
 
-    /// Returns whether a quorum is present again. The first quorum after the start does not count.
-    pub fn take_quorum_return(&mut self) -> bool {
-        let is_present = is_quorum(self.weights.present, self.weights.total);
-        let has_returned = is_present && self.was_quorum_present == Some(false);
-        if is_present || self.was_quorum_present.is_some() {
-            self.was_quorum_present = Some(is_present);
-        }
-        has_returned
+    pub fn is_quorum_lost(&self) -> bool {
+        self.has_had_quorum && !is_quorum(self.weights.present, self.weights.total)
     }
 
     pub fn get_weights(&self) -> Weights {

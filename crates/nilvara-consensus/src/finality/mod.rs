@@ -372,9 +372,9 @@ impl Finality {
         self.monitor.list_signing_weights(now, &self.checkpoint.table)
     }
 
-    /// Returns whether an absent quorum of the signers has returned since the last call.
-    pub fn take_quorum_return(&mut self) -> bool {
-        self.monitor.take_quorum_return()
+    /// Returns whether heartbeats show no quorum, although they have shown one since the start.
+    pub fn is_quorum_lost(&self) -> bool {
+        self.monitor.is_quorum_lost()
     }
 
     pub fn get_checkpoint(&self) -> &Checkpoint {

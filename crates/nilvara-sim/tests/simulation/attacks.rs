@@ -101,7 +101,8 @@ fn equivocation_finalizes_both_sides_of_a_partition_only_above_a_third() {
         |share, faults| add_faults(create_options(Equivocate, share, DelayMode::Ordinary, 150), faults);
     let options = create_partition(0.25, &["20s partition 0-2", "80s heal"]);
     let report = assert_attack_fails(&options, &["equivocated_heights", "votes_to_one_side", "attestations"]);
-    assert!(report.uncovered_confirmation_count > 0);
+    // Neither side has a quorum, so neither confirms its branch.
+    assert_eq!(report.uncovered_confirmation_count, 0);
     assert!(run_simulation(&create_partition(0.4, &["20s partition 0-2"])).unwrap().conflict_count > 0);
 }
 

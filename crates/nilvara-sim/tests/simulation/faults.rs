@@ -44,20 +44,17 @@ fn transfers_stay_pending_with_a_reason_during_a_partition_or_an_excess_delay() 
 }
 
 #[test]
-fn the_end_of_a_partition_revokes_the_confirmations_from_within_it() {
-    let mut cluster =
-        Cluster::new(create_options(120, &["20s partition 0-1", "80s drop-attestations", "80s partition 0-3"]))
-            .unwrap();
-    let has_confirmed_up_to = |cluster: &Cluster, index: usize, height: u64| {
-        let (consensus, final_height) = (cluster.get_consensus(index), cluster.get_status(index).final_height);
-        let confirmed_tip = consensus.tree().get_block(&consensus.get_confirmed_tip()).unwrap();
-        (final_height + 1..=height).contains(&confirmed_tip.height())
+fn a_side_without_a_quorum_confirms_nothing_until_a_block_has_its_votes_from_after_the_heal() {
+    let mut cluster = Cluster::new(create_options(120, &["20s partition 0-1", "80s heal"])).unwrap();
+    let mut count_confirming_nodes_after = |seconds| {
+        cluster.run_for(Duration::from_secs(seconds));
+        let nodes = (0..4).map(|index| cluster.get_consensus(index));
+        nodes.filter(|node| node.get_confirmed_tip() != node.tree().final_block().hash()).count()
     };
-    cluster.run_for(Duration::from_secs(79));
-    let height = cluster.get_consensus(0).tree().tip().height();
-    assert!(has_confirmed_up_to(&cluster, 0, height));
-    cluster.run_for(Duration::from_secs(5));
-    assert!((0..4).all(|index| !has_confirmed_up_to(&cluster, index, height)));
+    // The quorum is lost by 30 s. A confirmation takes 2Δ, so none at 84 s can rest on votes from after the heal.
+    assert_eq!([25, 54, 2, 3].map(&mut count_confirming_nodes_after), [4, 0, 0, 0]);
+    cluster.run_for(Duration::from_secs(30));
+    assert!(cluster.build_report().longest_recovery_seconds < 30.0);
 }
 
 #[test]
