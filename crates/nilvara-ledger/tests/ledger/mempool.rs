@@ -222,6 +222,19 @@ fn rival_that_one_branch_has_superseded_still_counts_on_another() {
 }
 
 #[test]
+fn rival_with_one_unconsumed_slot_at_any_index_is_not_superseded() {
+    let transactions: Vec<_> = (0..300).map(|lane| create_transaction(0, lane, 0, &[Operation::Noop])).collect();
+    for omitted_index in 0..transactions.len() {
+        let mut chain = Setup::with_two_accounts().create_chain();
+        let mut included = transactions.clone();
+        let omitted = included.remove(omitted_index);
+        chain.propose_block(Selection::Given(&transactions));
+        let (block, _) = chain.propose_block(Selection::Given(&included));
+        assert_eq!(*chain.propose_on(&block, &[], WHOLE_MEMPOOL).1.transactions, [omitted]);
+    }
+}
+
+#[test]
 fn eviction_removes_only_old_transactions_that_cannot_execute() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let timeout = MempoolLimits::default().stale_timeout;
