@@ -92,8 +92,95 @@ prefetch loop overlapped few of them. The new table's address follows from the h
 Admitting, checking and finalizing a single transfer now take 2.7 µs against 3.4 (one run each, `--blocks 24`), so the
 budget of 2 µs is still missed. Most of the rest is the mempool's slot map.
 
+## A million senders
+
+Once every account could send, the state no longer stayed near its opening size. A transfer can create a lane and a
+balance, so the devnet's 2 million cells grow toward 7.7 million, and nearly every pending transaction has its own sender.
+
+`ledger_benchmark`, five alternating runs on an otherwise idle 32-core AMD EPYC VM. "Large" is `--blocks 24`, and "small" is
+`--blocks 150 --transfers-per-block 4000 --rivals 1`. Times are µs to admit, check and finalize a transfer, as the median
+and the range. Resident memory is the median.
+
+| Version (each includes the previous) | Large, µs | MB | Small, µs | MB |
+|---|---|---|---|---|
+| Second round | 3.1 (2.9-3.3) | 596 | 3.8 (3.5-5.0) | 268 |
+| Eight tagged cell references per account; tables in segments | 2.7 (2.3-3.5) | 603 | 3.4 (2.8-4.2) | 282 |
+| Cells of 16 bytes instead of 24, with separate tip differences | 3.0 (2.8-3.5) | 576 | 3.9 (3.2-4.9) | 248 |
+| Mempool entries and senders in slabs | 2.7 (2.6-3.1) | 478 | 3.1 (3.0-4.3) | 230 |
+| Compaction of the tip differences | 2.5 (2.5-3.2) | 472 | 2.9 (2.8-4.4) | 228 |
+| Lanes indexed only when final | 2.5 (2.3-2.6) | 471 | 2.8 (2.5-4.2) | 229 |
+| **Prefetching a rival block's lanes** | 3.0 (2.4-3.6) | 470 | 2.9 (2.5-3.7) | 228 |
+| Not adopted: prefetching the slabs' vacancies and removals | 2.7 (2.2-2.9) | 469 | 2.9 (2.3-3.9) | 229 |
+| Not adopted: huge pages for the tables only | 2.6 (2.3-3.3) | 467 | 2.7 (2.4-3.8) | 224 |
+
+The host's noise exceeds every single step: "large" has no rivals, so its sixth and seventh rows run the same code. On a
+4-core Zen 5 VM, the first and the chosen version took 2.9, 3.1, 3.3 and 2.2, 2.5, 3.4 µs. The budget of 2 µs is still
+missed. The slowest query fell from 21 to 12 ms.
+
+With `--fill-lanes --blocks 40 --transfers-per-block 4000`, which makes 8 million cells, the two versions hold 437 and
+314 MB, and a state root takes 85 and 107 ms (one run each). An export used to copy all values, another 64 MB at that
+size (computed). It now logs the changes of later blocks and subtracts them.
+
+### Versions side by side in one network
+
+Nodes of one devnet see the same blocks and the same noise, so running a different build on each resolves a few percent.
+CPU seconds per real node over 170 s, at 4,000/s with bursts and uniform senders, on a shared VM:
+
+| Network | Version | Ledger thread | Whole node | Peak MB |
+|---|---|---|---|---|
+| 6 nodes | Slabs | 6.10, 6.07 | 31.9, 31.7 | 343, 341 |
+| | Chosen | 5.72, 5.78 | 31.2, 31.3 | 330, 328 |
+| 9 nodes | Chosen | 5.36, 5.42, 5.30 | 30.2, 30.4, 30.3 | 321, 321, 321 |
+| | With prefetched vacancies and removals | 5.16, 5.33, 5.23 | 30.2, 30.4, 29.9 | 322, 321, 318 |
+| | With huge pages too | 4.88, 4.71, 4.86 | 30.4, 29.8, 30.4 | 321, 322, 322 |
+
+The profile had put 11% of the thread on the slabs' insertions and removals, but prefetching them gained 2%. Huge pages
+(`madvise` on the tables) gained 8%, and needed `unsafe` and a kernel in `madvise` mode. Neither shows in the whole node,
+of which the ledger is under a fifth, so both were dropped.
+
+### What holds a node's memory
+
+`heaptrack` on a real node, at the peak of its second burst of the default load, before compaction existed:
+
+| Holder | MB |
+|---|---|
+| Accounts and their hash table | 87 |
+| Cells and the index of lanes | 42 |
+| Transactions, which the gossip cache keeps for 20 s | 48 |
+| The gossip cache's entries | 17 |
+| The mempool's indexes | 16 |
+| Tip differences | 9 |
+| The storage index | 8 |
+| Other heap memory | 28 |
+| Code, stacks and the allocator's overhead | 45 |
+
+The tip differences should have been small. But every new cell has one until its block is final, so each shard kept about
+10 bytes per created cell, more than the smaller cell had saved. A shard is now compacted once three quarters of it are
+free. The allocator was a wrong suspect: the peaks were 315 and 313 MB with mimalloc, 311 MB with
+`MIMALLOC_PURGE_DELAY=50`, and 295 MB with glibc.
+
+Peak resident MB of the largest real node over 10 minutes at 4,000/s, with bursts of 12,000/s. One run each:
+
+| Version | Nodes | One sender per broker | Default load | Uniform senders |
+|---|---|---|---|---|
+| `36ba8d4` | 2 | 348 | 379 | |
+| Slabs | 2 | | 368 | 431 |
+| Chosen | 2 | | 343 | 390 |
+| Chosen | 8 | | 333 | |
+
+The four runs of the first and third rows ran at the same time. In reading order, a node used 0.173, 0.195, 0.160 and 0.162
+of a core; the newer build also has the changes to gossip and HTTP that were made meanwhile.
+
+Two nodes then settled 100 million transfers from uniform senders (`--rate 125000 --transfers-per-transaction 10`), with a
+p99 of 8.2 s. Between snapshots they held about 625, 640, 660 and 660 MB after each quarter, and 722 MB at most. That run
+creates nearly every possible cell. The default load on its state peaked at 448 MB, and at 464 MB after a restart, which took 8 s.
+
 ## Testing
 
 A model that copies the whole state for every transaction is compared with three ledgers (leader, validator, and a
 follower restored from each snapshot) on random block trees. It fails under each of four injected bugs: no rollback
 after a rejection, an expiry off by one, rows kept after leaving a branch, and admitted transactions dropped with a block.
+
+Three nodes of `36ba8d4` with a million accounts ran to height 254 and were restarted with the new tables: one without
+snapshots, one with only that of height 90, and one with both. Their replay matched the state roots in the old headers, all
+three wrote the snapshot of height 270, and the history checker's replay from genesis passed.

@@ -45,7 +45,7 @@ coordinates of one point in a register, so it cannot help there.
 | A vector square root only | Impossible: the library cannot build a point from coordinates |
 | **Own decompression and multiscalar multiplication, one point per lane** | Chosen: `nilvara-batch-verify` |
 
-It keeps one sum per radix-16 digit, so each group of eight points needs one small table, and the cost depends little on
+The first version kept one sum per radix-16 digit, so eight points needed one small table, and the cost depended little on
 the batch size. Scalars and SHA-512 stay with the libraries. Real µs per signature from `signature_benchmark`, three
 alternating runs on an otherwise idle AMD EPYC (Zen 5) VM. "Skewed" has 300 senders, five of which send half.
 
@@ -72,3 +72,40 @@ The first threshold, four signatures, was too low; batches under eight go to the
   constant weights, and an unreduced response accepted.
 
 The code has had no external audit, and its tests are skipped on a processor without AVX-512 IFMA.
+
+## Distinct senders: the bucket method
+
+With 300 senders, a batch merged most keys, and the work was on the nonces' half-length coefficients. With a million
+senders, nearly every signature adds a key with a full-length one, and cost 3.8 µs instead of 2.3.
+
+- **Buckets.** The usual vector form puts eight points in the lanes, and two of them may need the same bucket. Here a lane
+  holds one window of a single point's coefficient and has its own buckets, so nothing collides. A signature takes 6 to 9
+  vector additions instead of 14, or 12 in a batch of under 112 terms. Weights have 126 bits instead of 128, so that a signed
+  digit never carries into the high half. An invalid batch passes with a probability of at most 2^-126.
+- **A shorter multiplication.** The low halves accumulate onto the doubled high halves, and one 64-bit multiplication by 19
+  reduces each column. That instruction needs AVX-512 DQ, which is detected too. Limbs are below 2^51 + 2^18, so a high half
+  is below 2^51, a column below 10 · 2^52, and `low + 19 · high` below 2^60.
+
+Real µs per signature from `signature_benchmark`, three alternating runs on an otherwise idle 4-core Zen 5 VM:
+
+| Senders | Batch | Radix 16 | Buckets | Buckets and shorter multiplication |
+|---|---|---|---|---|
+| Skewed | 16 | 6.3, 6.7, 6.5 | 5.6, 5.9, 5.6 | 4.7, 4.8, 4.8 |
+| Skewed | 128 | 3.2, 3.3, 3.2 | 2.8, 2.8, 2.6 | 2.2, 2.3, 2.2 |
+| Skewed | 1,024 | 2.3, 2.4, 2.3 | 1.9, 1.7, 1.8 | 1.5, 1.6, 1.5 |
+| All distinct | 16 | 7.0, 9.5, 7.6 | 6.1, 6.4, 9.4 | 5.2, 5.5, 6.1 |
+| All distinct | 128 | 4.1, 4.2, 4.3 | 3.3, 3.6, 4.4 | 2.6, 2.8, 3.6 |
+| All distinct | 1,024 | 3.8, 3.6, 3.9 | 4.4, 2.5, 4.0 | 2.1, 2.4, 2.7 |
+
+Each change gains 12 to 24% on skewed senders, and both together a third on distinct ones. On the last row the buckets alone
+show no gain above the host's noise, under which ed25519-zebra took 10.9 to 16.5 µs. On a processor that lacks the
+instructions, all three versions took about 18 µs.
+
+A distinct signature in a batch of 1,024 needs about 4,200 vector multiplier instructions, half of them for its two square
+roots. At an assumed two per cycle and 3.5 GHz that is 0.6 µs, a quarter of the measured cost. In a node's verifier
+threads, point additions take 38% of the samples, decompression 13%, scalar arithmetic 10% and SHA-512 5%. Untried:
+interleaving two bucket additions, and lazily reduced scalars.
+
+The differential test had at most 25 signatures per batch, and so reached only one of the three window layouts. One batch
+in 100 now has up to 1,100. A million batches again had no disagreement. The unit tests fail under each of four injected
+bugs: a bucket left out, half of the lanes left out, cofactor 4, and no curve check on the second interleaved vector.

@@ -26,6 +26,19 @@ transactions per second, and every double spend, are also asked about directly a
 A `devnet.json` that lists 4 real nodes 200 times each gives the generator the connections of 800. With a history, 20 s
 at 4,000/s then cost it 19 s of CPU and 300 MB, with a lag of 0.016 s. Its memory follows the backlog, not the total.
 
+The same method rehearsed the full run, with all accounts sending: 10 minutes with bursts and a history, against 8 real
+nodes listed 100 times each, all on one otherwise idle 8-core VM. Neither tool needed a change.
+
+| Tool | Time | CPU | Memory | Result |
+|---|---|---|---|---|
+| `load` | 616 s | 0.82 core | 466 MB | 2,805,506 transfers, none pending; schedule lag 0.07 s; a history of 3.1 GB |
+| `check-history` | 28 s | 1 core | 2.0 GB | Passed |
+
+**Who sends?** At first only one account per broker did. That understated a node's cost: a signature batch merged equal keys, the
+senders' rows stayed in the cache, and the state had 800 lanes. A broker's accounts now send by Zipf's law, which led to
+changes in the [verifier](signature-verification.md#distinct-senders-the-bucket-method) and the
+[ledger](ledger-state.md#a-million-senders). `--senders-per-broker 1` gives the earlier load.
+
 **Whose latency is it when a node fails?** Taking the earliest report among the broker's nodes would hide a node that
 lags. So a client stays with its node while that answers, and moves only on what a real client can see: a broken
 connection, 2 s of silence, or `syncing`. The time until it notices counts.
