@@ -30,6 +30,24 @@ from one run.
 | Chosen, 4 s | | | 109 |
 | Chosen, 12 s | | | 99 |
 
+With the final signing rules, six runs with ordinary delays (seeds 1 to 3) recovered in 50 to 86 s. Nine of ten runs with
+chosen delays (seeds 1 to 4) recovered in 65 to 107 s, and **one did not within 900 s**. No run had conflicting final
+blocks or an outweighed confirmation. After partitions of 60 s and 300 s, an attacker that mined privately throughout
+delayed recovery to at most 50 s (24 runs, before the last change of those rules).
+
+## Tried for the remaining stall
+
+In that run (seed 2, 4 s), a certificate moved the root to an honest side branch 130 heights below the tip. A trace of a
+run with the same symptom showed two signers that had prepared the attacker's branch 197 heights above the new root. The
+other two dropped those prepares as too far above their tip, and never fetched the block.
+
+| Experiment; chosen delays | Result |
+|---|---|
+| Accept an attestation at any height if its block is validated | That run recovered in 107 s, but two of five others did not within 400 s |
+| Also renew the run while the tip approaches a prepared block | One of those two recovered in 662 s. In the other, the nodes without the block paused while the rest ran |
+
+Neither was kept. The next step would be to fetch the block of a far prepare, with a rate limit per signer.
+
 ## Rejected on paper
 
 | Option | Reason |
