@@ -156,3 +156,30 @@ against that did not help, and those that wait overruled more confirmations. The
 | The same, and follow each tie-break only `Δ` after its arrival | 46 s | 74 s | 47 |
 | The same, except for the stall's first | 41 s | 54 s | 32 |
 | Name a block only `Δ` after the tip has reached its height, except for the first | 45 s | 57 s | 102 |
+
+## Results on new seeds
+
+Simulated with changes 1 to 16: `scripts/attack_campaign.py run --scenarios partition-chosen --first-seed 1000 --seeds 32`,
+which has ten attacks with 1, 10 or 100 keys. In 320 runs with 160,646 final blocks and no conflict, a run's longest
+recovery had a median of 35.6 s and a maximum of 50.3 s (`bounce`, seed 1005). It had been 44 s and 73.5 s.
+
+The checker counted 15 of 160,803 confirmations as outweighed, in `withhold` seed 1023 and `cold-block` seed 1029. In both,
+a tie-break had certified a lighter branch, and an epoch boundary then discarded that root. The tips moved to the heavier
+rival before change 9 had certified the root again. The theorem excludes a change of root, and none of the blocks was final.
+
+## The 15 s profiles
+
+| Simulated, from seed 1000 | Before change 5 | With changes 5 to 16 |
+|---|---|---|
+| `k51`, chosen delays, 400 runs of 100 blocks: runs with a stall over 120 s; longest | 37; 184 s | 4; 142 s |
+| `k51`, `partition-chosen`, 32 runs: median and longest recovery | 106 s, 144 s | 115 s, 145 s |
+| `one-block`, the same | 67 s, 135 s | 75 s, 90 s |
+
+The medians after a partition rose, presumably because change 11 waits for a block with new anchors. That stays: the
+earlier confirmations were outside the theorem's assumptions. Two rules against `k51`'s stalls failed:
+
+- A stall timeout of `stall_timeout + T` instead of `+ 2T` gave 24 stalls over 90 s instead of 15, in 70 runs.
+- Preparing the own chain below the heights that a tie-break can name gave 3 stalls over 120 s instead of 1, in 240 runs.
+
+An attacker knows the draw for the whole epoch, and can wait for several consecutive turns. At 24 s per height, only more
+than one round per height would bound that, which changes rule P1 and was not tried.
