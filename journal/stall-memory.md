@@ -92,6 +92,18 @@ A restarted node has a new limit, so after a partial restart some nodes run whil
 that heartbeats do not show: the running nodes confirm blocks that the others lack. Up to 762 such confirmations in three
 seeds counted as outweighed. None was final, since a paused node commits nothing.
 
+### Real processes
+
+Four idle nodes on one shared machine, in a build that was patched to drop received attestations and certificates while a
+file existed. Each row is one run, from before the second fix and those of `pause-mining.md`. Sizes are of the largest node.
+
+| Case | Resident MB after 0, 10, 30 and 60 minutes | Recovery (s) |
+|---|---|---|
+| Without the limit | 34, 111, 258, 485 | 7.1 |
+| With the limit | 33, 94, 122, 143 | 8.6 |
+| Healed after 25 minutes | | 10.6 |
+| The same, and all nodes restart | | 33.6 |
+
 ### An attacker that mines through the pauses
 
 `UnpausedMiner` in the simulator's `long_stalls.rs` has 25% and serves its branch. With four honest nodes and six seeds,
@@ -106,3 +118,5 @@ for ordinary and for 2 s delays:
 Its blocks of the pauses become final, but they are stalled blocks, without transactions or weight. An attacker that
 hoards those votes for the first blocks after the stall was not simulated. Late votes limit it to `32 × 8k` votes per
 stall, 0.3% of the window (computed).
+
+This attacker publishes its whole branch at once. One that releases it in parts is much stronger: see `pause-mining.md`.
