@@ -167,6 +167,9 @@ The checker counted 15 of 160,803 confirmations as outweighed, in `withhold` see
 a tie-break had certified a lighter branch, and an epoch boundary then discarded that root. The tips moved to the heavier
 rival before change 9 had certified the root again. The theorem excludes a change of root, and none of the blocks was final.
 
+17. **The fork choice now stays on the block whose commit certificate ended the epoch**, until the new epoch has a root.
+    Both seeds then have no outweighed confirmation. A prepare certificate would not do, because those can conflict.
+
 ## The 15 s profiles
 
 | Simulated, from seed 1000 | Before change 5 | With changes 5 to 16 |

@@ -58,6 +58,7 @@ pub struct Confirmation {
     confirmed_tip: Hash,
     /// The final block and the root at the last evaluation.
     certified_blocks: [Hash; 2],
+    has_interim_root: bool,
     evaluated_at: Duration,
     deadline: Duration,
     /// The highest height that has met each of `RISK_LEVELS` while final, and the highest reported.
@@ -77,6 +78,7 @@ impl Confirmation {
             base_height: 0,
             confirmed_tip: Hash::ZERO,
             certified_blocks: [Hash::ZERO; 2],
+            has_interim_root: false,
             evaluated_at: now,
             deadline: now,
             achieved_heights: Default::default(),
@@ -100,6 +102,12 @@ impl Confirmation {
         self.anchors.record_reconnection();
         self.blocks.clear();
         self.deadline = now;
+    }
+
+    /// Sets whether the tree's root is from the previous epoch. Other nodes may never get its certificate, so condition 1
+    /// then accepts only the final block.
+    pub fn set_interim_root(&mut self, has_interim_root: bool) {
+        self.has_interim_root = has_interim_root;
     }
 
     /// Evaluates the rule if it is due, and returns the time by which it must be called again. The queries reflect the
@@ -131,7 +139,7 @@ impl Confirmation {
             let cutoff = self.anchors.compute_cutoff(tree, block, self.blocks.back().and_then(|parent| parent.cutoff));
             self.blocks.push_back(TrackedBlock::new(block.hash(), cutoff));
         }
-        let root_height = tree.root().height();
+        let root_height = if self.has_interim_root { tree.final_block() } else { tree.root() }.height();
         for (height, tracked) in (self.base_height..).zip(&mut self.blocks) {
             tracked.rooted_at = (height <= root_height).then(|| tracked.rooted_at.unwrap_or(now));
         }

@@ -278,7 +278,9 @@ impl Engine for Consensus {
             self.finalize_blocks(now, proof, effects);
         }
         let root = self.finality.find_root(&self.view());
-        self.chain.update_fork_choice(now.monotonic, &root);
+        let interim_root = self.finality.find_interim_root(&self.view());
+        self.chain.update_fork_choice(now.monotonic, &interim_root.unwrap_or(root));
+        self.confirmation.set_interim_root(interim_root.is_some());
         self.update_pause(now);
         let was_quorum_lost = std::mem::replace(&mut self.is_quorum_lost, self.finality.is_quorum_lost());
         if self.is_quorum_lost && !was_quorum_lost {

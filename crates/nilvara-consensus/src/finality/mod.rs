@@ -308,6 +308,14 @@ impl Finality {
         root.map_or(chain.get_final_block().hash(), |block| block.hash)
     }
 
+    /// Returns the block above the boundary whose commit certificate ended the previous epoch, until this epoch has a
+    /// root. All such blocks lie on one chain. See `journal/partition-recovery.md`.
+    pub fn find_interim_root(&self, chain: &impl ChainView) -> Option<Hash> {
+        let block = BlockId::from(&self.final_certificate.as_ref()?.statement);
+        let is_open = block.height > self.history.get_height() && is_validated(chain, block);
+        (is_open && self.find_root(chain) == chain.get_final_block().hash()).then_some(block.hash)
+    }
+
     /// Signs and resends what is due, and returns the monotonic time by which the engine must poll again.
     pub fn poll_signing(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) -> Duration {
         effects.append(&mut self.queued_effects);

@@ -342,3 +342,18 @@ fn own_commit_above_a_boundary_is_repeated_without_a_new_confirmation() {
     cluster.run_for(3_000);
     assert_eq!(cluster.nodes[0].get_final_height(), 8);
 }
+
+#[test]
+fn commit_certificate_above_a_boundary_is_the_interim_root_until_the_next_epoch_has_a_root() {
+    let mut cluster = Cluster::with_options(build_genesis(4, 5), 4, EngineOptions::default());
+    cluster.conditions.iter_mut().for_each(|conditions| conditions.confirmation_ms = None);
+    cluster.run_for(8_000);
+    let statement = cluster.nodes[0].finality.build_statement((&cluster.branch_tips[0]).into(), Phase::Commit);
+    let certificate = ConsensusMessage::Certificate(build_certificate(statement, 0..3));
+    (0..4).for_each(|index| cluster.inject_message(index, certificate.clone()));
+    let interim_roots = [50, 500].map(|duration_ms| {
+        cluster.run_for(duration_ms);
+        cluster.nodes[0].finality.find_interim_root(&cluster.nodes[0].chain)
+    });
+    assert_eq!(interim_roots, [Some(statement.block), None]);
+}
