@@ -283,7 +283,9 @@ impl TestBackend {
         if let Some(result) = self.submit_hook.lock()(transaction) {
             return result;
         }
-        if self.ledger.precheck_transaction(transaction).map_err(SubmitError::Admission)? == Admission::Duplicate {
+        if self.ledger.precheck_transactions(std::slice::from_ref(transaction))[0].map_err(SubmitError::Admission)?
+            == Admission::Duplicate
+        {
             return Ok(());
         }
         let transactions = std::slice::from_ref(transaction);

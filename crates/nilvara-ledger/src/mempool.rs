@@ -30,6 +30,9 @@ const CONGESTION_DIVISOR: usize = 2;
 const CONGESTED_SHARE_DIVISOR: usize = 4096;
 /// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
 const GOSSIP_RESERVE_DIVISOR: usize = 3;
+/// A client's transaction may follow a gap only while unexecutable ones fill at most 1/8 of the mempool. They would
+/// otherwise take the space in which reordered gossip waits. See `journal/overload.md`.
+const CLIENT_GAP_DIVISOR: usize = 8;
 
 type EntryIndex = u32;
 type SenderIndex = u32;
@@ -223,6 +226,18 @@ impl Mempool {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Returns whether a sequence from `next_sequence` up to that of `transaction` has no pending transaction.
+    pub fn follows_gap(&self, transaction: &Transaction, next_sequence: u64) -> bool {
+        let body = transaction.body();
+        let has_predecessors =
+            |sender: &Sender| sender.sequences.contains_range(body.lane, next_sequence..body.sequence);
+        body.sequence > next_sequence && !self.find_sender(&body.sender).is_some_and(has_predecessors)
+    }
+
+    pub fn refuses_client_gaps(&self) -> bool {
+        self.indexes.waiting_bytes - self.indexes.executable_bytes > self.limits.max_bytes / CLIENT_GAP_DIVISOR
     }
 
     /// Checks that there is space for a transaction that is not pending. Returns whether it is executable.

@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use foldhash::HashSet;
 use nilvara_types::{
     Amount, AssetId, Genesis, LaneKey, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, TransactionId,
 };
@@ -10,7 +11,7 @@ use parking_lot::RwLock;
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
     admission::{SenderState, check_includable},
-    mempool::Mempool,
+    mempool::{Mempool, Slot, get_slot},
     tables::{Field, Tables},
 };
 
@@ -81,23 +82,34 @@ impl LedgerReader {
         self.mempool.read().list_pending_sequences(sender)
     }
 
-    /// Predicts [`Ledger::admit_transactions`](crate::Ledger::admit_transactions) for a client's transaction, before
+    /// Predicts [`Ledger::admit_transactions`](crate::Ledger::admit_transactions) for a client's request, before
     /// the cost of verifying its signatures. Counts only final funds toward the fee, and refuses a busy sender earlier
     /// if the mempool is congested.
     ///
     /// Returns [`Admission::Duplicate`] only if a client has already submitted this id here, so that admitting it again
     /// would have no effect.
-    pub fn precheck_transaction(&self, transaction: &Transaction) -> Result<Admission, AdmissionError> {
+    pub fn precheck_transactions(&self, transactions: &[Transaction]) -> Vec<Result<Admission, AdmissionError>> {
+        let mut gapless_slots = HashSet::default();
+        transactions.iter().map(|transaction| self.precheck_transaction(transaction, &mut gapless_slots)).collect()
+    }
+
+    /// `gapless_slots` collects the slots of the request that have passed and that follow no gap.
+    fn precheck_transaction(
+        &self,
+        transaction: &Transaction,
+        gapless_slots: &mut HashSet<Slot>,
+    ) -> Result<Admission, AdmissionError> {
         let (next_sequence, balance) = {
             let tables = self.tables.read();
             let next_sequence = check_includable(&self.genesis, &tables, transaction.body())?;
             (next_sequence, tables.get_final_value(&transaction.body().sender, Field::Balance(NATIVE_ASSET)))
         };
         let mempool = self.mempool.read();
-        if mempool.is_local(transaction.id()) {
-            return Ok(Admission::Duplicate);
-        }
-        if !mempool.is_pending(transaction.id()) {
+        let (lane_key, sequence) = get_slot(transaction.id());
+        let follows_gap =
+            mempool.follows_gap(transaction, next_sequence) && !gapless_slots.contains(&(lane_key, sequence - 1));
+        let is_pending = mempool.is_pending(transaction.id());
+        if !is_pending {
             // During a finalization the pending fees include some that `balance` has already paid, so only the
             // admission itself compares their sum.
             let fee = transaction.body().fee;
@@ -105,12 +117,19 @@ impl LedgerReader {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
             mempool.check_congestion(transaction, self.genesis.parameters.max_payload_bytes)?;
+            if follows_gap && mempool.refuses_client_gaps() {
+                return Err(AdmissionError::Full);
+            }
+            let next_sequence = if follows_gap { next_sequence } else { sequence };
             mempool.check_capacity(transaction, SenderState { next_sequence, native_balance: balance })?;
         }
-        Ok(Admission::Admitted)
+        if !follows_gap {
+            gapless_slots.insert((lane_key, sequence));
+        }
+        Ok(if is_pending && mempool.is_local(transaction.id()) { Admission::Duplicate } else { Admission::Admitted })
     }
 
-    /// Returns whether [`Self::precheck_transaction`] refuses busy senders.
+    /// Returns whether [`Self::precheck_transactions`] refuses busy senders.
     pub fn is_congested(&self) -> bool {
         self.mempool.read().is_congested(self.genesis.parameters.max_payload_bytes)
     }

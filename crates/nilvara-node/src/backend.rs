@@ -72,8 +72,7 @@ impl Backend for NodeBackend {
             if self.get_consensus_status().withheld_reason == Some(PendingReason::Syncing) {
                 return vec![Err(SubmitError::Syncing); transactions.len()];
             }
-            let prechecks: Vec<_> =
-                transactions.iter().map(|transaction| self.ledger().precheck_transaction(transaction)).collect();
+            let prechecks = self.ledger().precheck_transactions(&transactions);
             let new_transactions =
                 transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
             let mut results = self.verify_and_admit(new_transactions.map(|entry| entry.0).collect()).await.into_iter();

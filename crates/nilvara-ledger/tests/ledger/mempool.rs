@@ -24,7 +24,7 @@ fn precheck_and_admission_name_the_cause() {
         (create_variant(14), Err(AdmissionError::TooManyConflicts)),
         (create_variant(10), Ok(Duplicate)),
     ] {
-        assert_eq!(chain.ledger.reader().precheck_transaction(&transaction), expected);
+        assert_eq!(chain.ledger.reader().precheck_transactions(std::slice::from_ref(&transaction))[0], expected);
         assert_eq!(chain.admit_one(&transaction), expected);
     }
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, [create_variant(10)]);
@@ -87,7 +87,7 @@ fn a_reordered_lane_counts_as_congestion_and_clients_leave_a_reserve_to_gossip()
     assert!(!ledger.reader().is_congested());
     ledger.admit_transactions(&[create_noop(0, 0)], Origin::Peer, START);
     assert!(ledger.reader().is_congested());
-    assert_eq!(ledger.reader().precheck_transaction(&create_noop(1, 0)), Err(AdmissionError::Full));
+    assert_eq!(ledger.reader().precheck_transactions(&[create_noop(1, 0)])[0], Err(AdmissionError::Full));
     assert_eq!(ledger.admit_transactions(&[create_noop(1, 0)], Origin::Peer, START), [Ok(Admitted)]);
 }
 
@@ -98,16 +98,34 @@ fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
         (130_000, 1 << 20, 0, Err(AdmissionError::SenderLimit)),
         (1 << 20, 10_000, 0, Err(AdmissionError::SenderLimit)),
         (1 << 20, 1 << 20, 0, Ok(Admitted)),
-        (130_000, 10_000, 1, Ok(Admitted)),
+        (1 << 20, 10_000, 1, Ok(Admitted)),
     ] {
         (setup.limits.max_bytes, setup.genesis.parameters.max_payload_bytes) = (max_bytes, max_payload_bytes);
         let mut ledger = setup.create_ledger().unwrap();
         let transactions: Vec<_> = (first_sequence..100).map(|sequence| create_noop(0, sequence)).collect();
         ledger.admit_transactions(&transactions, Origin::Peer, START);
-        assert_eq!(ledger.reader().precheck_transaction(&create_noop(0, 100)), expected);
-        assert_eq!(ledger.reader().precheck_transaction(&create_noop(1, 0)), Ok(Admitted));
+        assert_eq!(ledger.reader().precheck_transactions(&[create_noop(0, 100)])[0], expected);
+        assert_eq!(ledger.reader().precheck_transactions(&[create_noop(1, 0)])[0], Ok(Admitted));
         assert_eq!(ledger.admit_transactions(&[create_noop(0, 101)], Origin::Peer, START), [Ok(Admitted)]);
-        assert_eq!(ledger.reader().precheck_transaction(&create_noop(0, 100)), Ok(Admitted));
+        assert_eq!(ledger.reader().precheck_transactions(&[create_noop(0, 100)])[0], Ok(Admitted));
+    }
+}
+
+#[test]
+fn a_mempool_full_of_gaps_accepts_a_request_in_order_and_refuses_further_gaps() {
+    // At 150 of 200, `check_capacity` too refuses a transaction behind a gap.
+    for gap_count in [26, 150] {
+        let mut setup = Setup::with_two_accounts();
+        setup.limits.max_bytes = 200 * estimate_memory(&create_noop(0, 0));
+        let mut ledger = setup.create_ledger().unwrap();
+        let transactions: Vec<_> = (10..10 + gap_count).map(|sequence| create_noop(0, sequence)).collect();
+        assert!(ledger.admit_transactions(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
+        assert!(!ledger.reader().is_congested());
+        let request = [(0, 0), (1, 0), (0, 1), (1, 1), (0, 3), (0, 4)];
+        let results =
+            ledger.reader().precheck_transactions(&request.map(|(sender, sequence)| create_noop(sender, sequence)));
+        assert_eq!(results[..4], [Ok(Admitted); 4]);
+        assert_eq!(results[4..], [Err(AdmissionError::Full); 2]);
     }
 }
 
@@ -183,7 +201,7 @@ fn reorganization_keeps_admitted_transactions_and_drops_the_others() {
     chain.ledger.admit_transactions(&transactions[..1], Origin::Peer, START);
     chain.admit_one(&transactions[1]).unwrap();
     let (losing_block, _) = chain.propose_block(Selection::Given(&transactions));
-    assert_eq!(reader.precheck_transaction(&transactions[2]), Ok(Admitted));
+    assert_eq!(reader.precheck_transactions(&transactions[2..3])[0], Ok(Admitted));
     assert_eq!(chain.admit_one(&transactions[2]), Ok(Duplicate));
     assert_eq!(reader.find_pending(transactions[3].id()).unwrap().blocks, [(1, losing_block.hash())]);
     assert_eq!(chain.ledger.list_local_waiting(SECOND, 10), []);
