@@ -97,7 +97,7 @@ impl Profile {
             epoch_length: 3_600_000 / block_interval_ms,
             window_epochs: 24,
 
-            snapshot_interval: (90_000 / block_interval_ms).max(16),
+            snapshot_interval: (50_000 / block_interval_ms).max(16),
             max_payload_bytes: if self == Self::Fast { 24 << 20 } else { 64 << 20 },
         }
     }
