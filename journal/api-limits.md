@@ -27,3 +27,7 @@ One run with real processes on a busy 32-core AMD EPYC VM (load average 64): one
 | 5,000 status queries/s | None failed |
 | 1,500 requests that wait 12 s | All answered with 200 |
 | 720 event streams, and 20 that are never read | All still open after 12 s |
+
+Without a proxy, one node answered 20,000 status queries/s from one address for 30 s with no failure
+([figures](../docs/performance.md#status-queries)). The limits are per node, and without `--query-rate` the load generator
+holds about ten connections to each, whatever the number of nodes.

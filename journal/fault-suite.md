@@ -3,8 +3,8 @@
 All figures are from real processes on loopback, with `nilvara fault-suite --seed 1`. Two kinds of AMD EPYC machines
 were used: dedicated ones with 8 virtual cores, and one with 32 that other work shared.
 
-**None of 110 histories had a violation, those of the failed scenarios included. Recovery from a stall still fails
-at times when a node has only a quarter of a core.**
+**None of the first 110 histories had a violation, those of the failed scenarios included. Until step 8 below, recovery from a
+stall failed at times when a node had only a quarter of a core.**
 
 ## The checker
 
@@ -117,6 +117,14 @@ The parts of a step were not timed separately, and the rows also differ by other
 step 8 by [cheaper gossip](network-cpu.md). The counters do separate 7a: compact blocks fell from 150 to 6 MB, and whole
 ones from 59 to 21 MB. In the network's simulation, 7a cuts 216 copies of such a block to at most 32, and 7b cuts 101
 announced ids to one. On real nodes, 7b did not lower the peak rate of announcements after `delay`.
+
+With both steps (faf24dc), 15 of 15 runs passed:
+
+| Time to recovery | `delay` | `pause` | `partition-half` | `partition-one-way` | `partition-flapping` |
+|---|---|---|---|---|---|
+| 8 cores, seed 1 | 13.6 s | 14.3 s | 15.3 s | 19.5 s | 16.4 s |
+| 8 cores, seed 2 | 13.5 s | 14.6 s | 16.2 s | 17.0 s | 12.0 s |
+| 6 cores, seed 1 | 14.9 s | 18.7 s | 21.1 s | 21.1 s | 24.2 s |
 
 Not built: announcing every large block. An attacker chooses the size of its blocks, and with many links to a node it could
 then announce one on each and serve it on none. A pushed block is immune to that, so only an overloaded node announces.

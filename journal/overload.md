@@ -47,7 +47,7 @@ with rates from the nodes' logs:
 | Blocks of 40 MiB | 77,000, then 54,000 | Up to 2.4 s |
 | 24 MiB, and a hash table in the load generator | 74,000, then 73,000 | Up to 0.8 s |
 
-**The remaining decay was the load generator's.** It kept five million transactions in an ordered map under one lock, settled
+**The decay in these runs was the load generator's.** It kept five million transactions in an ordered map under one lock, settled
 only 20,000/s, fell 37 s behind its schedule, and after `--resend-timeout` sent transactions that were long final. The
 nodes were then partly idle, and answered those resends from disk.
 
@@ -56,6 +56,39 @@ option: its memory does not fit the budget at 4,000/s.
 
 A full block of 135,000 transfers takes 1.7 s: 1 s for its votes, 0.1 s of queueing, 0.28 s to build, 0.1 s to rebuild from
 short ids, and 0.24 s to execute.
+
+### Gaps
+
+Runs of 50 s were too short. In the first run of three minutes, throughput halved after 85 s, and 130,000 transactions still
+waited after the load had ended. The cause was found by reading, and the fix confirms it:
+
+1. A refused client moves to its next node, which reorders its lanes. Transactions behind a gap did not count as congestion,
+   so they accumulated.
+2. Above three quarters of the mempool, such transactions are refused. But the precheck judged each transaction of a request
+   alone, so all but the first of a lane seemed to follow a gap. A long gap was then filled at one transaction per request.
+
+The precheck now sees the whole request, and clients' gaps may fill an eighth of the mempool. The two were not measured
+separately. The price: a few keys that fill that eighth force every client to submit each lane in order.
+
+| One run each, on the same machines | Final per second in each minute | Slowest 10 s | Waiting afterwards |
+|---|---|---|---|
+| Before | 72,000, 56,000, 42,000 | 17,000/s | 130,000 |
+| After | 86,000, 78,000, 75,000 | 66,000/s | 0 |
+
+The remaining drop after the first minute was not traced, and no longer run was made.
+
+### Attempts to raise the saturation point
+
+Eight nodes pinned to two cores each of one 32-core VM, offered 240,000/s for 40 s, in alternating runs. That machine needed
+about 25 µs per transfer, so the nodes used 1.9 cores, against 1.1 on the separate VMs.
+
+| Version | Blocks of 24 MiB | Blocks of 48 MiB, twice the mempool |
+|---|---|---|
+| A block is reported valid after the mempool has recorded it | 68,800, 75,700, 79,900 | 69,900, 81,500, 76,300 |
+| Before that (kept) | 75,800, 74,500, 79,500 | 75,900, 79,200, 73,400 |
+
+Neither gains throughput where the CPU is the limit. The earlier report is kept because it lowered the median block delay
+from the 0.6 s bucket to that of 0.5 s in all three runs of 24 MiB. Larger blocks raised the p99 from under 1 s to as much as 2 s.
 
 ## `max_payload_bytes` of `fast`
 
@@ -69,3 +102,9 @@ the block size, not the CPU, bounds throughput.
 A restart replays the blocks since the last snapshot. At 200,000/s, 240 heights hold about 60 million transfers, or 18 s
 at 0.3 µs each (computed), against a limit of 10 s. The interval is now 90. A snapshot of a million accounts costs 0.33 s of
 CPU time, so 0.004 of a core.
+
+With a million senders the replay takes about 0.45 µs per transfer, and [pacing](snapshot-pacing.md) adds up to seven blocks. Restarts
+under 200,000/s took 10.8 and 11.6 s, which misses the limit again. The guess was a cold disk, but three reader threads gave
+13.6 s, and 11.5 s with a warm page cache. On one directory with 136 blocks to replay, one reader took 14.8 s, three 16.7 s,
+and three with huge pages 16.6 s. Execution on one thread is the limit. About a tenth of the profile only removes tip differences
+that a replay does not need. An interval of 60 would give about 8 s, for 0.002 of a core more (computed).
