@@ -30,4 +30,4 @@ One run with real processes on a busy 32-core AMD EPYC VM (load average 64): one
 
 Without a proxy, one node answered 20,000 status queries/s from one address for 30 s with no failure
 ([figures](../docs/performance.md#status-queries)). The limits are per node, and without `--query-rate` the load generator
-holds about ten connections to each, whatever the number of nodes.
+has about ten requests open at each at most, whatever the number of nodes (from its code, not measured).

@@ -85,7 +85,7 @@ about 25 µs per transfer, so the nodes used 1.9 cores, against 1.1 on the separ
 | Version | Blocks of 24 MiB | Blocks of 48 MiB, twice the mempool |
 |---|---|---|
 | A block is reported valid after the mempool has recorded it | 68,800, 75,700, 79,900 | 69,900, 81,500, 76,300 |
-| Before that (kept) | 75,800, 74,500, 79,500 | 75,900, 79,200, 73,400 |
+| It is reported valid first (kept) | 75,800, 74,500, 79,500 | 75,900, 79,200, 73,400 |
 
 Neither gains throughput where the CPU is the limit. The earlier report is kept because it lowered the median block delay
 from the 0.6 s bucket to that of 0.5 s in all three runs of 24 MiB. Larger blocks raised the p99 from under 1 s to as much as 2 s.
