@@ -1,64 +1,88 @@
 # Mining through a pause
 
+All figures are simulated seconds of recovery: `fast`, four honest nodes, a 25% attacker, and a fault from 20 s to 3,620 s.
+
 ## Problem
 
-Honest nodes pause in a long stall (`stall-memory.md`), and an attacker need not. In a partition of one hour, a 25%
-attacker builds a private branch of about 760 heights. After the heal it releases a part every few seconds, and prepares
-the last block. Signers follow any prepare three heights above their tip, so the root returns to that branch before an
-honest block is confirmed. Its blocks include no honest vote, so they give no anchor, and nothing becomes final.
+Honest nodes pause in a long stall (`stall-memory.md`), and an attacker need not. In one hour it builds a private branch of
+about 700 heights. After the heal it releases a part every few seconds, and prepares the last block. Signers follow any
+prepare three heights above their tip, so the root returns to that branch before an honest block is confirmed. The nodes
+then pause again, and the attacker mines more than it has spent.
 
-The branch outlasts the run of 160 s that the heal starts. The nodes then pause again, and the attacker mines more than it
-has spent, so the stall does not end. A review of the two rules together predicted this. The earlier test had missed it,
-because its attacker published the whole branch at once.
+Under rule P1 a height is a round number. The cause is that old work could raise it without limit.
 
-## Changes
+## First attempt
 
-1. **No pause while such blocks arrive.** An honest block includes the root's certificate. A root whose chain includes no
-   certificate of its last 32 heights therefore renews the run, without a limit. The attacker's branch is used up.
-2. **Such blocks become overdue.** A block that was mined during the pause cannot include a later certificate. It is
-   overdue `4Δ` after a root over `stall_heights` above its last included certificate. Omitted votes did not suffice,
-   because a release of 32 heights puts them beyond the range of late votes.
+1. A root whose chain includes no certificate of its last 32 heights renewed the run. Removed since.
+2. A block is overdue `4Δ` after a root over `stall_heights` above its last included certificate. This stays, because it
+   also acts in stalls too short for the height limit.
 
-Simulated: `fast`, four honest nodes, seed 1, a partition from 20 s to 3,620 s. The figures are seconds of recovery, each
-from one run.
-
-| Delays, interval of the releases | Neither | Change 1 | Both |
+| Delays, interval of the releases (seed 1) | Neither | Change 1 | Both |
 |---|---|---|---|
 | Ordinary, 6 s | none within 900 | 387 | 57 |
-| Ordinary, 4 s | none within 900 | | 82 |
 | Chosen, 8 s | | 105 | 105 |
-| Chosen, 4 s | | | 109 |
-| Chosen, 12 s | | | 99 |
 
-With the final signing rules, six runs with ordinary delays (seeds 1 to 3) recovered in 50 to 86 s. Nine of ten runs with
-chosen delays (seeds 1 to 4) recovered in 65 to 107 s, and **one did not within 900 s**. No run had conflicting final
-blocks or an outweighed confirmation. After partitions of 60 s and 300 s, an attacker that mined privately throughout
-delayed recovery to at most 50 s (24 runs, before the last change of those rules).
+Fifteen further runs took 50 to 107 s, and one did not recover within 900 s: two signers had prepared 197 heights above a
+new root. Accepting attestations at any validated height fixed that run and broke two of five others. Also renewing the run
+while the tip approached a prepared block gave 662 s and a failure. With the attackers below and chosen delays, 4 of 18 runs
+did not recover within 200 s, and one took 187 s.
 
-## Tried for the remaining stall
+## Chosen: a height limit on validation
 
-In that run (seed 2, 4 s), a certificate moved the root to an honest side branch 130 heights below the tip. A trace of a
-run with the same symptom showed two signers that had prepared the attacker's branch 197 heights above the new root. The
-other two dropped those prepares as too far above their tip, and never fetched the block.
+`height_limit.rs` and `docs/protocol.md` have the rule. It acts at validation, so mining, the fork choice and signing obey
+it without rules of their own. The attacker's branch gains single heights until the first new certificate, and then none.
+Increments need no signature, because signers that have prepared rivals at the limit need a new height, and a restart
+loses attestations. They slow down, so that no signer gets far ahead of the others.
 
-| Experiment; chosen delays | Result |
-|---|---|
-| Accept an attestation at any height if its block is validated | That run recovered in 107 s, but two of five others did not within 400 s |
-| Also renew the run while the tip approaches a prepared block | One of those two recovered in 662 s. In the other, the nodes without the block paused while the rest ran |
+| Change | Case | Before | After |
+|---|---|---|---|
+| Defer blocks above the limit | Chosen delays, a lead of 6 every 4 s | none within 300 | 77 |
+| Drop blocks 32 heights above it, whose votes raised `V` | 33 blocks per 4 s (chosen) and per 6 s (ordinary) | 120, 52 | 65, 18 |
+| No pause before 192 heights. Sides had paused at 157 and 196, and a signer prepared between their limits | 1:3 partition, chosen delays | none within 200 | 67 |
+| No proposal above the limit while paused. Deferred blocks had used up every node's proposal on the tip | `drop-attestations`, chosen delays | deadlock | 36 |
 
-Neither was kept. The next step would be to fetch the block of a far prepare, with a rate limit per signer.
+Three rules come from reading, and their own gain is not measured: the runs below a prepared height, the resend of a blocked
+tip, and proposals without a leading vote. Behind 430,000 withheld votes, an honest vote takes a mean of 70 s to enter the
+16 smallest, and longer than a run in one case of ten (computed).
+
+Without an attacker, 30 minutes of `drop-attestations` on eight nodes now leave 262 blocks in the tree, not 643. With 2 s
+delays the later pause costs memory: 724 blocks, not 516, and 747, not 445, under `drop-commits`.
+
+## Result
+
+The last two rows above were each the one failure in a batch of new seeds (40 and 35 runs). This is a third batch, seeds
+301 to 332, on the final rules. `PauseMiner` in `pause_tests.rs` had 1 or 20 keys, leads of 3 to 30 heights or batches of 13
+to 46 blocks, and intervals of 1 to 11 s. Temporary variants sent to one node only, completed a quorum's heartbeats in a 1:3
+partition, or released votes at a fixed rate. The faults were partitions, `drop-attestations` and `drop-commits`.
+
+| The attacker releases | Ordinary delays | Chosen delays |
+|---|---|---|
+| Blocks | 13 to 27 (11 runs) | 28 to 79 (17 runs, 9 over 60) |
+| All its votes at once | 60, 61 | |
+| 3,500 votes per second | 69 | **136** |
+
+No run had conflicting final blocks or an outweighed confirmation. Twelve campaign runs, eight of them with partitions of
+up to 60 s, have the same transcript hash with and without the limit.
 
 ## Rejected on paper
 
 | Option | Reason |
 |---|---|
-| Follow a prepare off the root only once per stall, or only just after the heal | The attacker can make 9% of the weight prepare a far higher block at the limit. Rule P1 then blocks the quorum until the chain reaches that height |
-| Refuse the blocks of change 2 | Nodes that admitted one just before the deadline would mine on a branch that the others lack |
+| Follow a prepare off the root only once per stall, or once per signer | Rule P1 then blocks the quorum, or the attacker's keys buy several moves of the root |
+| Fetch the block of every far prepare | Frees the locked signers, but lets the attacker spend its whole branch |
+| Raise the limit at the honest block rate | With chosen delays, the attacker stays three heights ahead |
+| Raise it only when a quorum has prepared at it | Deadlocks when that height's tie-break is the attacker's, or after a restart |
 | No pause while the root rises | A stall without commits would have no memory bound |
+| A paused node's heartbeat says that it does not sign | Paused nodes would keep each other paused |
 
 ## Not solved
 
-Recovery misses the 60 s target under this attack. Signers accept overdue blocks after 60 s, so an attacker that
-prevents finality until then can continue while its branch lasts, as in the column for change 1. An attacker that
-releases blocks so fast that no certificate forms would not trigger change 1. That takes about two heights per second
-and control of the delays, and was not built.
+- With chosen delays, fetching the other side's 192 blocks takes three round trips, about 30 s. An attacker that released
+  nothing caused 77 s in one run.
+- Withheld votes on old blocks count in confirmation's `V`. The delay at the best release rate grows with the square root
+  of the pause (computed). Five runs before the last fixes took 114 to 153 s with chosen delays. Dropping such votes changes the inputs of
+  the vote bound, and must also cover late votes and side branches. It was not built.
+- Limits can differ by up to 192 heights, if a node restarts in a stall with prepare certificates, or the attacker completes
+  certificates on one side. A signer that prepares between them blocks a quorum that needs it until the tip gets there.
+- With epochs shorter than the stall's heights, the tip cannot include the stalled epoch's certificate, so the limit keeps
+  rising by one height per `2Δ`.

@@ -52,6 +52,8 @@ of side branches both turned out to lose votes; `bound-review.md` has the fixes.
 
 ## Signers that are reachable but certify nothing
 
+The figures of this section predate the height limit of `pause-mining.md`.
+
 The pause above needs missing heartbeats. If only attestations are lost, or prepares succeed and commits do not, the tree
 gained 3,400 blocks per hour. The earlier extrapolation of 200 MB per hour was too low: real nodes grew by about 450 MB.
 

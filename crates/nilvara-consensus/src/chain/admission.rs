@@ -10,7 +10,7 @@ use super::{
     state::{ChainState, group_by_parent},
     validation::{check_certificate_signatures, check_format, check_transition},
 };
-use crate::{BlockTree, Effect, TreeBlock};
+use crate::{BlockTree, Effect, LOCAL_PEER, TreeBlock};
 
 /// A recent block admits this many children, and the children of this many leader ranks, without votes on them.
 const FREE_CHILD_COUNT: usize = 8;
@@ -151,7 +151,8 @@ impl Chain {
             }
             return Ok(None);
         };
-        if parent.is_payload_invalid() {
+        if parent.is_payload_invalid() || peer.is_some_and(|peer| peer != LOCAL_PEER && self.is_far_above_limit(parent))
+        {
             return Ok(None);
         }
         check_format(self.parameters(), &*self.keyring, block)?;

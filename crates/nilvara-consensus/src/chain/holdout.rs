@@ -26,11 +26,18 @@ impl Chain {
             PayloadVerdict::Invalid => None,
         };
         self.tree.set_payload_result(&hash, omission);
+        self.validate_subtree(now, hash);
+    }
+
+    pub(super) fn validate_subtree(&mut self, now: Duration, hash: Hash) {
         let mut stack = vec![hash];
         while let Some(hash) = stack.pop() {
             if let Some(block) = self.tree.get_block(&hash).filter(|block| self.tree.is_ready_for_validation(block)) {
-                stack.extend(self.tree.list_children(block).map(TreeBlock::hash));
-                self.start_holdout(now, hash);
+                let children = Vec::from_iter(self.tree.list_children(block).map(TreeBlock::hash));
+                if !self.defer_block(hash) {
+                    stack.extend(children);
+                    self.start_holdout(now, hash);
+                }
             }
         }
     }

@@ -4,6 +4,7 @@ mod absent_blocks;
 mod admission;
 mod assembly;
 mod error;
+mod height_limit;
 mod holdout;
 mod orphans;
 mod peers;
@@ -26,6 +27,8 @@ use absent_blocks::PendingHeaders;
 pub(crate) use admission::{BlockSource, find_admission_time};
 pub use error::BlockError;
 use foldhash::HashMap;
+use height_limit::HeightLimit;
+pub(crate) use height_limit::{PreparedHeights, get_pause_distance};
 use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable, Statement};
 use orphans::OrphanPool;
 use peers::PeerState;
@@ -59,6 +62,7 @@ pub struct Chain {
     recent_commits: VecDeque<(Duration, Statement)>,
     /// The same for each new maximum of the root's height.
     recent_root_heights: VecDeque<(Duration, u64)>,
+    height_limit: HeightLimit,
     peers: HashMap<PeerId, PeerState>,
     /// The block whose payload the driver is building.
     proposal: Option<Proposal>,
@@ -93,6 +97,7 @@ impl Chain {
             holdouts: BTreeSet::new(),
             recent_commits: VecDeque::new(),
             recent_root_heights: VecDeque::new(),
+            height_limit: HeightLimit::default(),
             peers: HashMap::default(),
             proposal: None,
             propose_eagerly: setup.options.propose_eagerly,
@@ -131,12 +136,6 @@ impl Chain {
     /// Returns whether a child of `parent` is a stalled block, which must have no transactions.
     pub fn is_child_stalled(&self, parent: &Hash) -> bool {
         self.states.get(parent).is_some_and(|state| state.is_child_stalled(self.parameters()))
-    }
-
-    /// Returns how far the root is above the highest block whose certificate the root or an ancestor includes.
-    pub(crate) fn compute_root_distance(&self) -> u64 {
-        let root = self.tree.root();
-        root.height() - self.states[&root.hash()].get_certified_height()
     }
 
     /// Returns the checkpoint of the epoch that the final block's children belong to.
@@ -193,7 +192,8 @@ impl Chain {
     /// Mines and proposes on the tip, and acts on expired timers. Returns the time of the next timer.
     pub(crate) fn poll_timers(&mut self, now: Duration, layer: &impl CertificateLayer) -> Duration {
         self.update_mining_job();
-        let proposal_at = self.poll_proposal(now).unwrap_or(Duration::MAX);
+        let proposal_at = if self.height_limit.is_tip_blocked() { None } else { self.poll_proposal(now) };
+        let proposal_at = proposal_at.unwrap_or(Duration::MAX);
         if self.orphans.next_request_at() <= now {
             self.request_missing_blocks(now);
         }

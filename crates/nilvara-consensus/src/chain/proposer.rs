@@ -5,7 +5,9 @@ use std::time::Duration;
 use nilvara_types::{BlockBody, Certificate, Hash, PayloadCommitment, Vote};
 
 use super::{BlockSource, CertificateLayer, Chain};
-use crate::{Effect, MiningJob, Omission, PayloadContent, PayloadRequest, PayloadVerdict, TreeBlock};
+use crate::{
+    Effect, MiningJob, Omission, PayloadContent, PayloadRequest, PayloadVerdict, TreeBlock, tree::LEADING_VOTE_COUNT,
+};
 
 /// A node waits for a rival's payload this many times as long as it needed to validate the parent.
 const PAYLOAD_TIMEOUT_FACTOR: u32 = 2;
@@ -104,6 +106,32 @@ impl Chain {
             .unwrap_or_default()
     }
 
+    /// Returns when a node without a leading vote on `tip` proposes, because votes from a pause can take all leading
+    /// ranks. The expected number of such proposers doubles with each `leader_timeout`. See `journal/pause-mining.md`.
+    fn compute_fallback_turn_time(&self, now: Duration, tip: &TreeBlock) -> Option<Duration> {
+        let start = (self.height_limit.find_resumption_time()?)
+            .max(tip.validated_at()?)
+            .max(tip.vote_times()[self.quorum_size() - 1]);
+        let own_vote = tip.votes().iter().rev().take(self.quorum_size()).find(|vote| vote.miner() == self.own_key)?;
+        let distance = tip.hash().get_prefix() ^ Hash(self.own_key.0).get_prefix();
+        let rank = LEADING_VOTE_COUNT.saturating_sub(distance.leading_zeros() as usize);
+        let turn_at = start + Duration::from_millis(self.parameters().leader_timeout_ms * rank as u64);
+        Some(turn_at.max(self.compute_rival_deadline(now, tip, own_vote)))
+    }
+
+    /// Returns when this node may propose a child of `tip`, which has `k` votes.
+    fn compute_own_turn_time(&self, now: Duration, tip: &TreeBlock) -> Option<Duration> {
+        let Some(own_entry) = tip.leading_votes().iter().find(|entry| entry.vote.miner() == self.own_key) else {
+            return self.compute_fallback_turn_time(now, tip);
+        };
+        let mut turn_at = self.compute_turn_time(tip, &own_entry.vote, usize::MAX)?;
+        if own_entry.arrival_index >= self.quorum_size() && self.can_defer_proposal(tip) {
+            // The first quorum had another leader, whose block is probably in transit.
+            turn_at = turn_at.max(tip.vote_times()[self.quorum_size() - 1] + self.delay_bound() / 4);
+        }
+        Some(turn_at.max(self.compute_rival_deadline(now, tip, &own_entry.vote)))
+    }
+
     /// Requests a payload if it is this node's turn on the tip. Returns the time of that turn if it lies ahead.
     pub(super) fn poll_proposal(&mut self, now: Duration) -> Option<Duration> {
         let tip = self.tree.tip();
@@ -111,17 +139,12 @@ impl Chain {
         if self.is_syncing
             || tip.votes().len() < self.quorum_size()
             || self.proposal.as_ref().is_some_and(|proposal| proposal.parent == parent)
-            || self.tree.list_children(tip).any(|child| child.block().header().leader == self.own_key)
+            || (self.tree.list_children(tip))
+                .any(|child| child.block().header().leader == self.own_key && !self.height_limit.is_deferred(child))
         {
             return None;
         }
-        let own_entry = tip.leading_votes().iter().find(|entry| entry.vote.miner() == self.own_key)?;
-        let mut turn_at = self.compute_turn_time(tip, &own_entry.vote, usize::MAX)?;
-        if own_entry.arrival_index >= self.quorum_size() && self.can_defer_proposal(tip) {
-            // The first quorum had another leader, whose block is probably in transit.
-            turn_at = turn_at.max(tip.vote_times()[self.quorum_size() - 1] + self.delay_bound() / 4);
-        }
-        turn_at = turn_at.max(self.compute_rival_deadline(now, tip, &own_entry.vote));
+        let turn_at = self.compute_own_turn_time(now, tip)?;
         if turn_at > now {
             return Some(turn_at);
         }
@@ -139,8 +162,8 @@ impl Chain {
         None
     }
 
-    /// Publishes the proposal with `certificates`, which a child of the tip may carry, unless the tip has changed or
-    /// the node now waits for a rival's payload.
+    /// Publishes the proposal with `certificates`, which a child of the tip may carry, unless the tip has changed,
+    /// the node now waits for a rival's payload, or the block would be deferred.
     pub(crate) fn handle_built_payload(
         &mut self,
         now: Duration,
@@ -152,6 +175,11 @@ impl Chain {
         let Some(proposal) = self.proposal.take_if(|proposal| proposal.request_id == request_id) else { return };
         let tip = self.tree.tip();
         if proposal.parent != tip.hash() || self.compute_rival_deadline(now, tip, &proposal.body.votes[0]) > now {
+            return;
+        }
+        let heights = certificates.iter().map(|certificate| certificate.statement.height);
+        let certified_height = heights.fold(self.states[&tip.hash()].get_certified_height(), u64::max);
+        if self.exceeds_height_limit(tip.height() + 1, certified_height) {
             return;
         }
         let body = BlockBody { certificates, ..proposal.body };

@@ -28,6 +28,7 @@ impl Chain {
                 state.unwrap_or_else(|error| panic!("final block {hash} is invalid: {error}")),
             );
         }
+        self.height_limit.raise_to(block.height());
         self.handle_payload_verdict(now, hash, PayloadVerdict::Valid { omission: Omission::None });
         assert!(self.tree.get_validated(&hash).is_some(), "final block {hash} has an invalid payload");
         let snapshot = self.finalize_block(&hash);

@@ -15,7 +15,7 @@ use stall_limit::{Progress, StallLimit};
 
 use crate::{
     BlockTree, Chain, ConsensusStatus, Effect, Engine, EngineSetup, Finalization, Input, Now, Omission, TreeBlock,
-    chain::{BlockSource, CertificateLayer},
+    chain::{BlockSource, CertificateLayer, PreparedHeights, get_pause_distance},
     confirmation::Confirmation,
     finality::{ChainView, Finality},
 };
@@ -43,12 +43,24 @@ pub struct Consensus {
     is_quorum_lost: bool,
     /// While set, the node drops all votes and blocks, its own too. See [`Self::update_pause`].
     is_paused: bool,
+    /// While set, the node drops its own votes, because the height limit lets no block include them.
+    is_mining_blocked: bool,
     stall_limit: StallLimit,
     /// When a certificate last made a block final.
     finalized_at: Option<Duration>,
 }
 
 struct View<'a>(&'a Chain, &'a Confirmation);
+
+impl View<'_> {
+    fn select_certificates(&self, finality: &Finality, parent: &Hash) -> Vec<Certificate> {
+        let find_certificate = |phase| {
+            let certificate = finality.find_highest_certificate(self, parent, phase);
+            certificate.filter(|certificate| self.0.can_include_certificate(parent, certificate)).cloned()
+        };
+        Vec::from_iter(find_certificate(Phase::Commit).or_else(|| find_certificate(Phase::Prepare)))
+    }
+}
 
 impl ChainView for View<'_> {
     fn get_final_block(&self) -> &Arc<Block> {
@@ -65,6 +77,10 @@ impl ChainView for View<'_> {
 
     fn is_overdue(&self, hash: &Hash) -> bool {
         self.0.tree().get_block(hash).is_some_and(|block| block.omission() == Omission::Overdue)
+    }
+
+    fn find_height_limit(&self) -> Option<u64> {
+        self.0.find_height_limit()
     }
 
     fn get_tip(&self) -> Hash {
@@ -100,6 +116,7 @@ impl Consensus {
             is_isolated: false,
             is_quorum_lost: false,
             is_paused: false,
+            is_mining_blocked: false,
             finalized_at: None,
         })
     }
@@ -129,11 +146,7 @@ impl Consensus {
     /// Returns the certificates for a child of `parent`: the newest commit certificate that its ancestors lack, or else
     /// the newest such prepare certificate.
     pub fn select_certificates(&self, parent: &Hash) -> Vec<Certificate> {
-        let find_certificate = |phase| {
-            let certificate = self.finality.find_highest_certificate(&self.view(), parent, phase);
-            certificate.filter(|certificate| self.chain.can_include_certificate(parent, certificate)).cloned()
-        };
-        Vec::from_iter(find_certificate(Phase::Commit).or_else(|| find_certificate(Phase::Prepare)))
+        self.view().select_certificates(&self.finality, parent)
     }
 
     fn handle_message(&mut self, now: Now, source: PeerId, message: ConsensusMessage) {
@@ -179,8 +192,8 @@ impl Consensus {
         let is_limit_reached = self.stall_limit.evaluate_progress(now, || Progress {
             final_height: tree.final_block().height(),
             tip_height: tree.tip().height(),
-            root_height: tree.root().height(),
-            is_root_distant: self.chain.compute_root_distance() > self.chain.parameters().late_vote_heights,
+            height_limit: self.chain.find_height_limit().unwrap_or(0),
+            highest_prepared_height: self.finality.get_highest_prepared_height(),
             vote_work: tree.tip().vote_work(),
             received_work: tree.get_received_work(),
             signed_heights: [Phase::Prepare, Phase::Commit].map(|phase| self.finality.find_signed_heights(phase)),
@@ -188,11 +201,16 @@ impl Consensus {
             signing_weights: self.finality.list_signing_weights(now),
             total_weight: self.finality.get_checkpoint().table.compute_total_weight(),
         });
-        let lacks_signers = tree.tip().height() - tree.root().height() >= 2 * self.chain.parameters().stall_heights
+        let lacks_signers = tree.tip().height() - tree.root().height() >= get_pause_distance(self.chain.parameters())
             && withheld_reason.is_some();
         let is_paused = (is_limit_reached || lacks_signers) && withheld_reason != Some(PendingReason::Syncing);
-        if is_paused != self.is_paused {
-            self.is_paused = is_paused;
+        self.chain.update_recovery(now.monotonic, is_paused, |chain| {
+            let view = View(chain, &self.confirmation);
+            view.select_certificates(&self.finality, &view.get_tip()).first().map(|found| found.statement.height)
+        });
+        let is_mining_blocked = self.chain.is_mining_blocked(now.monotonic);
+        if (is_paused, is_mining_blocked) != (self.is_paused, self.is_mining_blocked) {
+            (self.is_paused, self.is_mining_blocked) = (is_paused, is_mining_blocked);
             self.confirmation.record_reconnection(now.monotonic);
         }
     }
@@ -227,7 +245,7 @@ impl Engine for Consensus {
         let time = now.monotonic;
         match input {
             Input::Message { source, message } => self.handle_message(now, source, message),
-            Input::VoteMined(_) if self.is_paused => {}
+            Input::VoteMined(_) if self.is_paused || self.is_mining_blocked => {}
             Input::VoteMined(vote) => {
                 self.chain.handle_own_vote(time, vote);
                 if !self.is_quorum_lost {
@@ -274,6 +292,13 @@ impl Engine for Consensus {
     fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
         self.chain.drain_effects(effects);
         self.finality.poll_messages(now, &View(&self.chain, &self.confirmation), effects);
+        let has_timely_quorum = self.finality.find_withheld_reason(now).is_none();
+        self.chain.raise_height_limit(now.monotonic, has_timely_quorum, || {
+            let [third, quorum] = self.finality.find_signed_heights(Phase::Prepare);
+            let certified = self.finality.get_certified_height();
+            let own = self.finality.get_own_prepared_height();
+            PreparedHeights { own, third: third.max(certified), quorum: quorum.max(certified) }
+        });
         while let Some(proof) = self.finality.find_finality_proof(&self.view()) {
             self.finalize_blocks(now, proof, effects);
         }

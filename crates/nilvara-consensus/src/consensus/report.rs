@@ -52,7 +52,7 @@ impl Consensus {
         if self.finalized_at.is_some_and(|time| now < time + Duration::from_millis(timeout_ms)) {
             return None;
         }
-        if self.is_paused || self.get_confirmed_tip() != tree.final_block().hash() {
+        if self.is_paused || self.is_mining_blocked || self.get_confirmed_tip() != tree.final_block().hash() {
             return Some(PendingReason::AwaitingCertificate);
         }
         Some(match tree.get_best_block(tree.root().height() + 1) {

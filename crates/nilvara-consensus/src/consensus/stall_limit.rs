@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use nilvara_types::{Parameters, Work};
 
-use crate::Now;
+use crate::{Now, chain::get_pause_distance};
 
 /// A run lasts this many rounds of `T + 2Δ`: over twice the slowest simulated recovery from a partition.
 const RUN_ROUND_COUNT: u32 = 32;
@@ -29,9 +29,10 @@ const RETURNED_WEIGHT_DIVISOR: u128 = 16;
 pub(super) struct Progress {
     pub final_height: u64,
     pub tip_height: u64,
-    pub root_height: u64,
-    /// Whether the root's chain includes no certificate of its last `late_vote_heights` blocks.
-    pub is_root_distant: bool,
+    /// The height up to which any block is validated, and so may have been prepared.
+    pub height_limit: u64,
+    /// The highest uncertified height that any signer has prepared.
+    pub highest_prepared_height: u64,
     pub vote_work: Work,
     pub received_work: u128,
     /// By phase: the highest heights at or above which a third and a quorum have signed. The third matters when a
@@ -48,6 +49,9 @@ pub(super) struct StallLimit {
     run_duration: Duration,
     evaluation_interval: Duration,
     free_vote_count: u128,
+    pause_distance: u64,
+    /// The votes that `pause_distance` heights take at the full delay.
+    slow_vote_count: u128,
     /// When the stall started, and the progress by then.
     start: Option<(Duration, Progress)>,
     previous: Progress,
@@ -60,6 +64,8 @@ pub(super) struct StallLimit {
     seen_weights: Vec<u64>,
     /// The growth of their sum since it last started a run.
     returned_weight: u128,
+    /// The height up to which the signers that returned last may have validated blocks.
+    returned_height_limit: u64,
     next_evaluation_at: Duration,
     is_reached: bool,
 }
@@ -68,7 +74,10 @@ impl StallLimit {
     pub fn new(parameters: &Parameters) -> Self {
         let round = Duration::from_millis(parameters.block_interval_ms + 2 * parameters.delay_bound_ms);
         let stall_vote_count = u128::from(parameters.stall_heights) * u128::from(parameters.votes_per_block);
+        let pause_distance = get_pause_distance(parameters);
         Self {
+            pause_distance,
+            slow_vote_count: (pause_distance as f64 * round.as_secs_f64() * parameters.get_vote_rate()) as u128,
             run_duration: RUN_ROUND_COUNT * round,
             evaluation_interval: Duration::from_millis(parameters.delay_bound_ms) / 4,
             free_vote_count: FREE_STALL_HEIGHTS_FACTOR * stall_vote_count,
@@ -93,7 +102,10 @@ impl StallLimit {
         let run_ms = self.run_duration.as_millis();
         let doubling_count = ((now.monotonic - *started_at).as_millis() / run_ms).max(1).ilog2();
         let vote_count = (progress.received_work - start.received_work) / u128::from(progress.vote_work);
-        let is_free = doubling_count == 0 || vote_count < self.free_vote_count;
+        // All sides of a partition should pause at the same height, because that becomes their height limit.
+        let is_short =
+            progress.tip_height < start.tip_height + self.pause_distance && vote_count < self.slow_vote_count;
+        let is_free = doubling_count == 0 || vote_count < self.free_vote_count || is_short;
 
         // On the wall clock, the runs of a node are also runs of every node that has been stalled for less time.
         let remaining_ms = run_ms.saturating_sub(u128::from(now.wall_ms) % (run_ms << doubling_count.max(2)));
@@ -103,10 +115,11 @@ impl StallLimit {
             self.seen_weights.clone_from(&progress.signing_weights);
         } else if self.detect_returned_signers(&progress) {
             self.run_end = now.monotonic + self.run_duration;
+            self.returned_height_limit = progress.tip_height + self.pause_distance;
         }
-        // Honest blocks include the root's certificate, so only blocks from a pause repeat this. Another pause would
-        // let their miner replace them. See `journal/pause-mining.md`.
-        if progress.is_root_distant && progress.root_height > self.previous.root_height {
+        // The quorum may need a signer that has prepared above the tip. See `journal/pause-mining.md`.
+        let end_height = progress.highest_prepared_height.min(self.returned_height_limit).max(progress.height_limit);
+        if (self.previous.tip_height + 1..end_height).contains(&progress.tip_height) {
             self.run_end = now.monotonic + self.run_duration;
         }
         if self.detect_recovery(now.monotonic, progress) {
@@ -160,8 +173,12 @@ mod tests {
     fn list_growth_seconds(start_second: u64, change: impl Fn(u64, &mut Progress)) -> Vec<u64> {
         let mut limit = StallLimit::new(&Profile::Fast.to_parameters());
         Vec::from_iter((start_second..DAY_SECONDS).filter(|&second| {
-            let mut progress =
-                Progress { vote_work: 16, received_work: u128::from(second) * 512 * 16, ..Progress::default() };
+            let mut progress = Progress {
+                tip_height: (second - start_second).min(192),
+                vote_work: 16,
+                received_work: u128::from(second) * 512 * 16,
+                ..Progress::default()
+            };
             change(second, &mut progress);
             let now =
                 Now { monotonic: Duration::from_secs(second - start_second), wall_ms: (1_234_567 + second) * 1_000 };
@@ -180,7 +197,7 @@ mod tests {
     fn each_sign_of_recovery_starts_a_run() {
         let changes: [fn(&mut Progress); 6] = [
             |progress| progress.has_timely_quorum = true,
-            |progress| progress.tip_height = 1,
+            |progress| progress.tip_height += 1,
             |progress| progress.signed_heights[0][0] = 1,
             |progress| progress.signed_heights[1][1] = 1,
             |progress| progress.final_height = 1,
@@ -213,15 +230,36 @@ mod tests {
     }
 
     #[test]
-    fn a_rising_root_prevents_every_pause_only_if_its_chain_lacks_recent_certificates() {
-        let [ordinary_count, distant_count] = [false, true].map(|is_root_distant| {
+    fn a_rising_tip_prevents_every_pause_only_below_the_height_limit() {
+        let [above_count, below_count] = [0, u64::MAX].map(|height_limit| {
             let change = |second, progress: &mut Progress| {
-                (progress.root_height, progress.is_root_distant) = (second / 100, is_root_distant);
+                (progress.tip_height, progress.height_limit) = (second, height_limit);
             };
             list_growth_seconds(0, change).len()
         });
-        assert!(ordinary_count <= 384 + 9 * RUN_SECONDS, "{ordinary_count} s");
-        assert_eq!(distant_count as u64, DAY_SECONDS);
+        assert!(above_count <= 384 + 9 * RUN_SECONDS, "{above_count} s");
+        assert_eq!(below_count as u64, DAY_SECONDS);
+    }
+
+    #[test]
+    fn a_slow_chain_pauses_only_at_the_pause_distance_or_after_its_votes_at_the_full_delay() {
+        for (height_seconds, expected_second) in [(4, 768), (30, 960)] {
+            let seconds = list_growth_seconds(0, |second, progress| progress.tip_height = second / height_seconds);
+            assert!((0..expected_second).all(|second| seconds.contains(&second)) && !seconds.contains(&1_000));
+        }
+    }
+
+    #[test]
+    fn a_prepare_above_the_tip_extends_the_run_of_returning_signers_by_at_most_the_pause_distance() {
+        let count_seconds = |prepared_height| {
+            let seconds = list_growth_seconds(0, |second, progress| {
+                progress.tip_height += second.saturating_sub(50_000) / 4;
+                progress.highest_prepared_height = prepared_height;
+                (progress.signing_weights, progress.total_weight) = (vec![9 * u64::from(second >= 50_000)], 100);
+            });
+            (50_000..).take_while(|second| seconds.contains(second)).count()
+        };
+        assert_eq!([0, 242, u64::MAX].map(count_seconds), [1, 49, 191].map(|count| RUN_SECONDS + 4 * count));
     }
 
     #[test]

@@ -35,6 +35,10 @@ pub trait ChainView {
     fn is_overdue(&self, _hash: &Hash) -> bool {
         false
     }
+    /// Returns the limit on the height of validated blocks, if one applies.
+    fn find_height_limit(&self) -> Option<u64> {
+        None
+    }
     fn get_tip(&self) -> Hash;
     /// Returns the highest block that is confirmed now, or the final block if no higher block is.
     fn get_confirmed_tip(&self) -> Hash;

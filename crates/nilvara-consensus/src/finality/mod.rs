@@ -96,6 +96,8 @@ pub struct Finality {
     /// When the node last could not sign.
     suspended_at: Duration,
     tip_height: u64,
+    /// The height up to which honest signers may have validated blocks, as far as the node knows.
+    reachable_height: u64,
     is_syncing: bool,
     is_halted: bool,
 
@@ -144,6 +146,7 @@ impl Finality {
             synced_at: now.monotonic,
             suspended_at: now.monotonic,
             tip_height: final_block.height,
+            reachable_height: final_block.height,
             is_syncing: false,
             is_halted: false,
             rules: SafetyRules::new(record.as_ref().map(|record| record.state)),
@@ -233,6 +236,10 @@ impl Finality {
     /// Verifies and relays the received messages, and detects conflicting certificates.
     pub fn poll_messages(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         self.tip_height = resolve_block(chain, chain.get_tip()).height;
+        // The height limit of another node rises at most once per 2Δ.
+        let increment_count = (now.monotonic - self.advanced_at).div_duration_f64(2 * self.timeouts.delay_bound) as u64;
+        self.reachable_height =
+            (chain.find_height_limit()).map_or(self.tip_height, |limit| limit.max(self.tip_height) + increment_count);
         self.tie_breaks.prune_below(self.history.get_height(), self.tip_height);
         self.process_inbox(effects);
         self.send_contested_certificates(effects);
@@ -325,7 +332,7 @@ impl Finality {
         self.send_heartbeat(now, effects);
         let next_evaluation_at = self.monitor.evaluate_samples(now, &self.checkpoint.table, self.history.get_height());
         self.sign_blocks(now, chain, effects);
-        self.resend_signatures(now, effects);
+        self.resend_signatures(now, chain, effects);
         // An epoch change has released deferred messages if the inbox is not empty here.
         if self.inbox.is_empty() { next_evaluation_at.min(self.next_heartbeat_at) } else { now.monotonic }
     }
@@ -374,6 +381,21 @@ impl Finality {
             });
             entry.map(|(height, _)| *height).max(certificate.map(|found| found.statement.height)).unwrap_or(0)
         })
+    }
+
+    /// Returns the height of this key's highest prepare in the current epoch, or 0.
+    pub fn get_own_prepared_height(&self) -> u64 {
+        self.rules.get_state().find_for_epoch(self.checkpoint.epoch).map_or(0, |state| state.prepared.height)
+    }
+
+    /// Returns the height of the current epoch's highest certificate, or 0.
+    pub fn get_certified_height(&self) -> u64 {
+        self.pool.list_certificates().next().map_or(0, |certificate| certificate.statement.height)
+    }
+
+    /// Returns the highest uncertified height that any signer has prepared, or 0.
+    pub fn get_highest_prepared_height(&self) -> u64 {
+        self.pool.list_prepared_blocks().next().map_or(0, |block| block.height)
     }
 
     pub fn list_signing_weights(&self, now: Now) -> Vec<u64> {

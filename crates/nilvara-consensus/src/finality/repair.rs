@@ -9,6 +9,7 @@ use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase, Statement};
 
 use super::{
     ChainView, Finality,
+    chain_view::list_ancestors,
     verification::{Received, SignedMessage},
 };
 use crate::{Effect, LOCAL_PEER, Now};
@@ -69,7 +70,7 @@ impl Finality {
 
     /// Sends the highest certificates and each signer's latest attestations to every new peer and, while finality is
     /// overdue, to one peer per delay bound.
-    pub(super) fn resend_signatures(&mut self, now: Now, effects: &mut Vec<Effect>) {
+    pub(super) fn resend_signatures(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         if self.is_finality_overdue(now)
             && now.monotonic >= self.repair.next_resend_at
             && let Some(&peer) = self.repair.peers.front()
@@ -77,6 +78,12 @@ impl Finality {
             self.repair.peers.rotate_left(1);
             self.repair.due_peers.push(peer);
             self.repair.next_resend_at = now.monotonic + self.timeouts.delay_bound;
+            // At the height limit, no new block makes a peer on another branch request this one.
+            if chain.find_height_limit() == Some(self.tip_height) {
+                let blocks = list_ancestors(chain, chain.get_tip()).take(2).filter(|block| block.height() > 0);
+                let messages = blocks.cloned().map(ConsensusMessage::Block);
+                effects.extend(messages.map(|message| Effect::Send { peer, message }));
+            }
         }
         for peer in std::mem::take(&mut self.repair.due_peers) {
             let find_highest = |phase| self.pool.list_open_certificates().find(|found| found.statement.phase == phase);

@@ -146,7 +146,7 @@ impl Finality {
                     offenders.insert(received.source, reason);
                     return false;
                 }
-                statement.height <= self.tip_height + MAX_HEIGHTS_ABOVE_TIP && self.pool.is_useful(attestation)
+                statement.height <= self.reachable_height + MAX_HEIGHTS_ABOVE_TIP && self.pool.is_useful(attestation)
             }
             SignedMessage::TieBreak(tie_break) => {
                 tie_break.boundary == self.checkpoint.boundary

@@ -15,6 +15,7 @@ use std::{cmp::Reverse, collections::VecDeque, iter, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use nilvara_types::{Block, BlockHeader, Hash, Vote};
+pub(crate) use tree_block::LEADING_VOTE_COUNT;
 use tree_block::PayloadState;
 pub use tree_block::{LeadingVote, TreeBlock};
 

@@ -8,6 +8,8 @@ mod cold_block;
 mod combined;
 mod equivocate;
 mod participant;
+#[cfg(test)]
+mod pause_tests;
 mod payloads;
 mod private_fork;
 #[cfg(test)]

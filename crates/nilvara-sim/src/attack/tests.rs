@@ -1,13 +1,13 @@
-//! Attacks that need a fault which an engine cannot cause: a false clock, or a partition of one hour.
+//! An attack on retargeting. It needs a false clock, which the simulator provides and an engine cannot set.
 
 use nilvara_consensus::PayloadContent;
-use nilvara_types::{Phase, Profile, Work};
+use nilvara_types::{Profile, Work};
 
 use super::{
     participant::{Audience, BlockPlan, DraftId},
     *,
 };
-use crate::{AttackerFactory, AttackerOptions, Cluster, DelayMode, Fault, SimulationOptions, run_simulation};
+use crate::{AttackerFactory, AttackerOptions, Cluster, Fault, SimulationOptions};
 
 const INITIAL_WORK: Work = 32;
 const PARTICIPANT_COUNT: usize = 7;
@@ -62,83 +62,4 @@ fn leader_with_false_timestamps_cannot_keep_moving_the_vote_work() {
         assert!(block_share > 0.9, "the attacker led {block_share} of the blocks");
         assert!(works.iter().all(|work| work.abs_diff(INITIAL_WORK) <= INITIAL_WORK / 3), "vote_work: {works:?}");
     }
-}
-
-/// Extends a private branch from the first pause on. While honest nodes mine, it releases and prepares a part of that
-/// branch every `3Δ`, which moves the root before any honest block is confirmed. See `journal/pause-mining.md`.
-#[derive(Default)]
-struct PauseMiner {
-    honest_vote_at: Option<Duration>,
-    resumed_at: Option<Duration>,
-    next_release_at: Duration,
-    draft: Option<DraftId>,
-    private_tip: Option<Hash>,
-    /// By height.
-    hidden_blocks: BTreeMap<u64, DraftId>,
-}
-
-impl PauseMiner {
-    const LEAD_HEIGHTS: u64 = 6;
-    /// Signers accept overdue blocks from this long after the heal.
-    const OVERDUE_TIMEOUT: Duration = Duration::from_secs(70);
-
-    fn release_blocks(&mut self, participant: &mut Participant) -> Option<()> {
-        let now = participant.now.monotonic;
-        let mut height = participant.tree().tip().height() + Self::LEAD_HEIGHTS;
-        if now < *self.resumed_at.get_or_insert(now) + Self::OVERDUE_TIMEOUT {
-            // The votes that the last block omits must be beyond the range of late votes.
-            height = height.max(self.hidden_blocks.keys().next()? + participant.parameters().late_vote_heights);
-        }
-        let drafts = self.hidden_blocks.extract_if(..=height, |_, _| true);
-        let block = drafts.filter_map(|(_, id)| participant.release_block(id, Audience::All)).last()?;
-        participant.publish_attestation(participant.build_statement(&block, Phase::Prepare), Audience::All);
-        Some(())
-    }
-}
-
-impl Strategy for PauseMiner {
-    fn observe_message(&mut self, participant: &Participant, _source: PeerId, message: &ConsensusMessage) {
-        if matches!(message, ConsensusMessage::Vote(vote) if !participant.owns_key(&vote.miner())) {
-            self.honest_vote_at = Some(participant.now.monotonic);
-        }
-    }
-
-    fn run_step(&mut self, participant: &mut Participant) {
-        let (now, tip) = (participant.now.monotonic, participant.tree().tip().hash());
-        if self.honest_vote_at.is_some_and(|time| time + 2 * participant.delay_bound() < now) {
-            self.private_tip.get_or_insert(tip);
-        } else if self.private_tip.is_some() && now >= self.next_release_at {
-            self.next_release_at = now + 3 * participant.delay_bound();
-            self.release_blocks(participant);
-        }
-        if let Some((id, block)) = self.draft.and_then(|id| Some((id, participant.find_block(id)?))) {
-            self.hidden_blocks.insert(block.height(), id);
-            (self.draft, self.private_tip) = (None, Some(block.hash()));
-        }
-        participant.mine_on(self.private_tip.unwrap_or(tip));
-        let Some(parent) = self.private_tip else { return participant.discard_hidden_votes() };
-        if self.draft.is_none() && participant.count_hidden_votes(&parent) >= participant.quorum_size() {
-            self.draft = participant.request_block(parent, BlockPlan::without_transactions());
-            participant.discard_hidden_votes();
-        }
-    }
-}
-
-#[test]
-fn a_branch_that_was_mined_during_a_pause_does_not_prevent_recovery() {
-    let factory: AttackerFactory = Arc::new(|setup, now, _| {
-        let participant = Participant::new(setup, now).unwrap();
-        Box::new(AttackEngine { participant, strategy: Box::<PauseMiner>::default() })
-    });
-    let options = SimulationOptions {
-        attacker: Some(AttackerOptions { share: 0.25, factory }),
-        delay_mode: DelayMode::Ordinary,
-        max_duration: Duration::from_secs(3_750),
-        faults: ["20s partition 0-1", "3620s heal"].map(|fault| fault.parse().unwrap()).into(),
-        ..SimulationOptions::new(Profile::Fast, 5, u64::MAX, 1)
-    };
-    let report = run_simulation(&options).unwrap();
-    assert!(report.attacker_counters["released_blocks"] > 300, "{report:?}");
-    assert_eq!((report.conflict_count, report.reverted_confirmation_count), (0, 0));
-    assert!(report.longest_recovery_seconds < 120.0, "{report:?}");
 }

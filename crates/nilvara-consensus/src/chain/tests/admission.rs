@@ -164,7 +164,7 @@ fn a_header_needs_a_vote_and_the_height_and_work_of_a_child() {
 
 #[test]
 fn a_new_peer_obtains_a_long_rival_branch_and_its_votes() {
-    let (mut source, mut fixture) = (Fixture::new(), Fixture::new());
+    let (mut source, mut fixture) = (Fixture::without_height_limit(), Fixture::without_height_limit());
     // The fork lies more than one batch above the nearest locator entry.
     source.extend_tip(120).iter().for_each(|block| drop(fixture.receive_block(block)));
     fixture.next_nonce = 1 << 40;
@@ -198,11 +198,11 @@ fn branch_requests_are_limited_in_rate_and_size() {
 
 #[test]
 fn a_branch_response_continues_above_its_target_for_one_batch() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::without_height_limit();
     let blocks = fixture.extend_tip(BRANCH_BATCH_SIZE + 2);
     let request = BranchRequest { target: blocks[2].hash(), known: vec![blocks[0].hash()] };
     fixture.chain.handle_branch_request(fixture.now, PEER, &request);
-    let mut requester = Fixture::new();
+    let mut requester = Fixture::without_height_limit();
     requester.receive_block(&blocks[0]);
     deliver_messages(&mut fixture, &mut requester);
     assert_eq!(requester.get_tip().hash(), blocks[BRANCH_BATCH_SIZE].hash());

@@ -1,4 +1,5 @@
 mod admission;
+mod height_limit;
 mod partition;
 mod proposing;
 mod validation;
@@ -80,6 +81,13 @@ fn create_variant(block: &Block, index: usize) -> Arc<Block> {
 impl Fixture {
     fn new() -> Self {
         Self::from_snapshot(None).unwrap()
+    }
+
+    /// For chains of over `2 * STALL_HEIGHTS` blocks without a certificate.
+    fn without_height_limit() -> Self {
+        let mut fixture = Self::new();
+        fixture.chain.height_limit.raise_to(u64::MAX);
+        fixture
     }
 
     fn from_snapshot(snapshot: Option<ChainSnapshot>) -> Result<Self, SetupError> {

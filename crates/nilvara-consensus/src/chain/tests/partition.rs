@@ -6,7 +6,7 @@ use crate::chain::peers::BRANCH_BATCH_SIZE;
 #[test]
 fn new_peer_gets_the_chain_above_the_final_block_unless_it_exceeds_one_batch() {
     for (length, expected_count) in [(BRANCH_BATCH_SIZE, BRANCH_BATCH_SIZE), (BRANCH_BATCH_SIZE + 1, 2)] {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::without_height_limit();
         let blocks = fixture.extend_tip(length);
         fixture.chain.handle_peer_connected(PEER);
         let sent_hashes = fixture.poll_effects().into_iter().filter_map(|effect| match effect {

@@ -296,7 +296,7 @@ fn a_chain_without_a_certificate_near_the_root_causes_the_long_holdout_once_that
         (STALL_HEIGHTS + 1, STALL_HEIGHTS + 1, 8_000, true, Omission::None),
         (STALL_HEIGHTS, STALL_HEIGHTS + 1, 8_000, false, Omission::None),
     ] {
-        let mut fixture = Fixture::new();
+        let mut fixture = Fixture::without_height_limit();
         let blocks = fixture.extend_tip(tip_height);
         let root = &blocks[root_height - 1];
         fixture.chain.update_fork_choice(fixture.now, &root.hash());

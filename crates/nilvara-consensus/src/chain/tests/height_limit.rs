@@ -1,0 +1,93 @@
+use super::*;
+use crate::chain::PreparedHeights;
+
+impl Fixture {
+    /// Returns a chain that has paused at height 6, without a certificate.
+    fn from_pause() -> Self {
+        let mut fixture = Self::new();
+        fixture.extend_tip(6);
+        fixture.chain.update_recovery(fixture.now, true, |_| None);
+        fixture
+    }
+
+    /// Polls once per second with a timely quorum, and returns the effects.
+    fn run_recovery(&mut self, second_count: u64, heights: PreparedHeights, includable: Option<u64>) -> Vec<Effect> {
+        Vec::from_iter((0..second_count).flat_map(|_| {
+            self.chain.raise_height_limit(self.now, true, || heights);
+            self.chain.update_fork_choice(self.now, &self.chain.tree.final_block().hash());
+            self.chain.update_recovery(self.now, false, |_| includable);
+            self.advance_clock(1_000)
+        }))
+    }
+}
+
+#[test]
+fn increments_of_the_height_limit_slow_down_until_a_quorum_reaches_it() {
+    let mut fixture = Fixture::from_pause();
+    let mut measure_increment = |quorum| {
+        let block = fixture.extend_tip(1).remove(0);
+        (0..100).find(|_| {
+            fixture.run_recovery(1, PreparedHeights { own: 0, third: quorum, quorum }, None);
+            fixture.get_tip() == block
+        })
+    };
+    let poll_counts = [0, 0, 0, 0, 0, 11].map(|quorum| measure_increment(quorum).unwrap() + 1);
+    assert_eq!(poll_counts, [5, 4, 4, 8, 16, 4]);
+}
+
+#[test]
+fn includable_certificate_stops_the_height_limit_and_exempts_its_block() {
+    let mut fixture = Fixture::from_pause();
+    fixture.extend_tip(2);
+    fixture.run_recovery(60, PreparedHeights { own: 6, third: 6, quorum: 6 }, Some(6));
+    assert!(fixture.get_tip().height() == 6 && !fixture.chain.is_mining_blocked(fixture.now));
+    let block = fixture.extend_with_certificate(Phase::Prepare);
+    assert!(fixture.chain.tree.get_validated(&block.hash()).is_some());
+}
+
+#[test]
+fn height_limit_follows_the_own_prepare_and_a_third_of_the_weight() {
+    for (own, third) in [(8, 0), (0, 8)] {
+        let mut fixture = Fixture::from_pause();
+        fixture.extend_tip(3);
+        fixture.run_recovery(1, PreparedHeights { own, third, quorum: 0 }, None);
+        assert_eq!(fixture.get_tip().height(), 8);
+    }
+}
+
+#[test]
+fn block_far_above_the_height_limit_is_dropped_unless_it_is_final() {
+    let mut fixture = Fixture::new();
+    let blocks = fixture.extend_tip(2 * STALL_HEIGHTS + LATE_VOTE_HEIGHTS + 2);
+    assert_eq!(fixture.get_tip().height(), 2 * STALL_HEIGHTS as u64);
+    assert!(fixture.find_block(blocks.last().unwrap()).is_none());
+    blocks.iter().for_each(|block| fixture.chain.handle_final_block(fixture.now, block, &mut fixture.layer));
+    assert_eq!(fixture.chain.tree.final_block().block(), blocks.last().unwrap());
+}
+
+#[test]
+fn miner_without_a_leading_vote_proposes_only_after_a_pause() {
+    for (mut fixture, expects_proposal) in [(Fixture::new(), false), (Fixture::from_pause(), true)] {
+        let tip = fixture.get_tip();
+        let mut votes = fixture.mine_votes(&tip, OTHER, 3 * QUORUM_SIZE);
+        votes.sort_by_key(Vote::hash);
+        let hashes = votes[QUORUM_SIZE].hash()..votes[2 * QUORUM_SIZE].hash();
+        votes.push(fixture.find_vote(tip.hash(), OWN, |vote| hashes.contains(&vote.hash())));
+        fixture.receive_votes(&votes);
+        let effects = fixture.run_recovery(33, PreparedHeights::default(), Some(tip.height()));
+        assert_eq!(effects.iter().any(|effect| matches!(effect, Effect::BuildPayload(_))), expects_proposal);
+    }
+}
+
+#[test]
+fn blocked_node_proposes_only_once_it_can_include_a_certificate_even_if_it_is_paused() {
+    for is_paused in [false, true] {
+        let mut fixture = Fixture::from_pause();
+        let votes = fixture.mine_votes(&fixture.get_tip(), OWN, QUORUM_SIZE);
+        let has_proposed = [None, Some(6)].map(|includable_height| {
+            fixture.chain.update_recovery(fixture.now, is_paused, |_| includable_height);
+            fixture.receive_votes(&votes).iter().any(|effect| matches!(effect, Effect::BuildPayload(_)))
+        });
+        assert_eq!(has_proposed, [false, true]);
+    }
+}
