@@ -43,7 +43,8 @@ loses attestations. They slow down, so that no signer gets far ahead of the othe
 
 Three rules come from reading, and their own gain is not measured: the runs below a prepared height, the resend of a blocked
 tip, and proposals without a leading vote. Behind 430,000 withheld votes, an honest vote takes a mean of 70 s to enter the
-16 smallest, and longer than a run in one case of ten (computed).
+16 smallest, and longer than a run in one case of ten (computed). The simulated attacker did not achieve that: without the
+rule, four runs recovered in 16 to 42 s.
 
 Without an attacker, 30 minutes of `drop-attestations` on eight nodes now leave 262 blocks in the tree, not 643. With 2 s
 delays the later pause costs memory: 724 blocks, not 516, and 747, not 445, under `drop-commits`.
@@ -53,7 +54,7 @@ delays the later pause costs memory: 724 blocks, not 516, and 747, not 445, unde
 The last two rows above were each the one failure in a batch of new seeds (40 and 35 runs). This is a third batch, seeds
 301 to 332, on the final rules. `PauseMiner` in `pause_tests.rs` had 1 or 20 keys, leads of 3 to 30 heights or batches of 13
 to 46 blocks, and intervals of 1 to 11 s. Temporary variants sent to one node only, completed a quorum's heartbeats in a 1:3
-partition, or released votes at a fixed rate. The faults were partitions, `drop-attestations` and `drop-commits`.
+partition, or released only votes. The faults were partitions, `drop-attestations` and `drop-commits`.
 
 | The attacker releases | Ordinary delays | Chosen delays |
 |---|---|---|

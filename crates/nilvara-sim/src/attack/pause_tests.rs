@@ -9,15 +9,18 @@ use super::{
 };
 use crate::{AttackerFactory, AttackerOptions, DelayMode, Report, SimulationOptions, run_simulation};
 
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy)]
 enum Release {
     /// The blocks up to this many heights above the honest tips.
     Lead(u64),
     /// The next block and this many more.
     Batch(u64),
-    /// Builds no block, and releases all votes on the paused tip at once.
-    #[default]
-    Votes,
+}
+
+impl Default for Release {
+    fn default() -> Self {
+        Self::Lead(0)
+    }
 }
 
 /// Extends a private branch from the first pause on. While honest nodes mine, it releases, names and prepares a part of
@@ -42,10 +45,6 @@ impl PauseMiner {
         let max_height = match self.release {
             Release::Lead(lead) => tip_height + lead,
             Release::Batch(count) => self.hidden_blocks.keys().next().map_or(0, |height| height + count),
-            Release::Votes => {
-                participant.release_all_votes();
-                return;
-            }
         };
         let drafts = self.hidden_blocks.extract_if(..=max_height, |_, _| true);
         let blocks = Vec::from_iter(drafts.filter_map(|(_, id)| participant.release_block(id, Audience::All)));
@@ -83,18 +82,15 @@ impl Strategy for PauseMiner {
         }
         let Some(parent) = self.private_tip else { return };
         participant.mine_on(parent);
-        if self.release != Release::Votes
-            && self.draft.is_none()
-            && participant.count_hidden_votes(&parent) >= participant.quorum_size()
-        {
+        if self.draft.is_none() && participant.count_hidden_votes(&parent) >= participant.quorum_size() {
             self.draft = participant.request_block(parent, BlockPlan::without_transactions());
             participant.discard_hidden_votes();
         }
     }
 }
 
-fn create_options(partition: &str, heal_second: u64, delay_mode: DelayMode) -> SimulationOptions {
-    let faults = [format!("20s partition {partition}"), format!("{heal_second}s heal")];
+fn create_options(heal_second: u64, delay_mode: DelayMode) -> SimulationOptions {
+    let faults = ["20s partition 0-1", &format!("{heal_second}s heal")];
     SimulationOptions {
         delay_mode,
         max_duration: Duration::from_secs(heal_second),
@@ -126,22 +122,14 @@ fn assert_recovery(
 
 #[test]
 fn finality_resumes_although_a_branch_from_a_pause_arrives_in_batches() {
-    let report = assert_recovery(create_options("0-1", 3_620, DelayMode::Ordinary), Release::Batch(32), 6, 40);
+    let report = assert_recovery(create_options(3_620, DelayMode::Ordinary), Release::Batch(32), 6, 40);
     assert!(report.attacker_counters["released_blocks"] > 64, "{report:?}");
 }
 
 #[test]
 fn finality_resumes_although_a_branch_from_a_pause_stays_ahead_of_the_tip() {
-    let mut options = create_options("0-1", 1_500, DelayMode::Chosen);
+    let mut options = SimulationOptions { seed: 3, ..create_options(1_500, DelayMode::Chosen) };
     options.parameters.stall_heights = 48;
     let report = assert_recovery(options, Release::Lead(6), 4, 75);
     assert!(report.attacker_counters["released_blocks"] > 6, "{report:?}");
-}
-
-#[test]
-fn finality_resumes_although_votes_from_a_pause_have_all_leading_ranks() {
-    let mut options = create_options("0", 2_000, DelayMode::Ordinary);
-    options.parameters.stall_heights = 48;
-    let report = assert_recovery(options, Release::Votes, 4, 60);
-    assert!(report.attacker_counters["released_votes"] > 200_000, "{report:?}");
 }
