@@ -23,3 +23,23 @@ The fourth row ran beside a second 800-node network on other VMs, possibly of th
 Seven minutes after that run's load had ended, 575 nodes exited within a second, at final height 720. The second run
 reproduced it with the logs kept: eight nodes shared an 8 GiB disk, all wrote their 78 MB snapshot at the same height, and
 stopped with `ENOSPC`, as designed. Snapshots coincide on all nodes, so equally sized disks fill together.
+
+## With a million senders
+
+The rows above send from one account per broker, which flatters batch verification and the caches. These send from all
+accounts, at eeb19f9, for 600 s. Between the two commits lie [even peer counts and one verification per flush](network-cpu.md),
+[paced snapshots](snapshot-pacing.md), the [bucket method](signature-verification.md) and [smaller cells](ledger-state.md).
+
+| Cores per VM | p50 / p99 | Cores per node, mean / busiest | Blocks over 1 s | Cold blocks over 2 s |
+|---|---|---|---|---|
+| 4, at 797f970 with the lighter load | 8.6 / 12.5 and 8.5 / 10.3 s | 0.16 / 0.22 | 25 of 461, 9 of 468 | Not run |
+| 4 | 8.6 / 10.5 s | 0.148 / 0.198 | 6 of 485 | 3 of 8 |
+| 8 | 8.2 / 9.2 s | 0.143 / 0.208 | 0 of 501 | 0 of 9 |
+
+The 8-core run followed because the 4-core run still missed the block target. Its VMs were 58% busy on average, and a burst
+triples the load. With the same binary and twice the cores, the slowest block fell from 1.25 to 0.58 s, so the rest of
+that tail is queueing for a core. In the slow cold blocks, most of the last nodes were on two VMs.
+
+The busiest node now depends on its machine, not on its peer count. All 13 nodes above 0.2 of a core were on three VMs, of
+which one had 47% steal time. The four busiest had 13 peers, against a mean of 12. The network thread is still the largest
+part, at 0.057 of a core, followed by the ledger (0.026), the verifier (0.022) and consensus (0.020).

@@ -100,11 +100,13 @@ the block size, not the CPU, bounds throughput.
 ## `snapshot_interval` of `fast`
 
 A restart replays the blocks since the last snapshot. At 200,000/s, 240 heights hold about 60 million transfers, or 18 s
-at 0.3 µs each (computed), against a limit of 10 s. The interval is now 90. A snapshot of a million accounts costs 0.33 s of
+at 0.3 µs each (computed), against a limit of 10 s. The interval became 90. A snapshot of a million accounts costs 0.33 s of
 CPU time, so 0.004 of a core.
 
 With a million senders the replay takes about 0.45 µs per transfer, and [pacing](snapshot-pacing.md) adds up to seven blocks. Restarts
 under 200,000/s took 10.8 and 11.6 s, which misses the limit again. The guess was a cold disk, but three reader threads gave
 13.6 s, and 11.5 s with a warm page cache. On one directory with 136 blocks to replay, one reader took 14.8 s, three 16.7 s,
 and three with huge pages 16.6 s. Execution on one thread is the limit. About a tenth of the profile only removes tip differences
-that a replay does not need. An interval of 60 would give about 8 s, for 0.002 of a core more (computed).
+that a replay does not need. The interval is now 50. Three restarts at the worst height, with 54 blocks to replay, took 6.8,
+8.8 and 9.5 s, so little slack remains at that load. Snapshots cost 0.004 of a core on 800 nodes, and a joining node has
+less time to fetch one before its peers delete it.
