@@ -40,6 +40,18 @@ In both slow recoveries the attacker gave each of the eight nodes its own block,
 30 and 44 s. A node that mines alone needs about 8 s per height, and each height has one tie-break, so a few failed ones
 exceed the target. Why each of them failed was not traced.
 
+The last campaign (c3a9b35, seeds 6000 to 6039, 1,002,632 blocks) met every target, with a longest recovery of 52.5 s.
+That is a matter of seeds: 5022 and 5024 are as slow at that commit as before.
+
+Dropping the anchors removed nearly all uncovered confirmations (30 remain), but probably has a cost where recovery was
+already short or blocks are slow. Other rules changed between these commits too, and were not measured apart.
+
+| Measurement | Before | After |
+|---|---|---|
+| Real processes, 12 runs: longest latency across a 30 s partition | 42 to 55 s, median 46 (fe30a2b) | 42 to 53 s, median 51 (6af7e60) |
+| `k51`, 80 partition runs: mean of the longest recovery | 98 s (ab4ada5) | 111 s (f22c568) |
+| `k51`, 200 runs: stalls over 120 s | 3 | 26 |
+
 ## An attacker that triggered itself
 
 `cold-block` publishes a full block at each load spike, and took its own blocks for spikes. Ignoring own blocks was not
