@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use nilvara_config::{NodeConfig, get_balances_path, read_genesis, write_genesis, write_key_file};
 use nilvara_sim::attack::derive_extra_keys;
-use nilvara_types::{Genesis, SecretKey, Signer};
+use nilvara_types::{Genesis, Parameters, SecretKey, Signer};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -50,6 +50,9 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
     let path = directory.join(GENESIS_FILE);
     if path.exists() {
         let existing = read_genesis(&path)?;
+        // The default `snapshot_interval` depends on the release, so only an explicit value must match.
+        let parameters = Parameters { snapshot_interval: existing.parameters.snapshot_interval, ..genesis.parameters };
+        let genesis = Genesis { parameters: apply_assignments(parameters, &options.parameter_overrides)?, ..genesis };
         check_same_network(&existing, &genesis).with_context(|| format!("cannot resume {}", directory.display()))?;
         return Ok(existing);
     }
@@ -188,5 +191,17 @@ mod tests {
         let genesis = prepare(4).unwrap();
         assert!(format!("{:#}", prepare(5).unwrap_err()).contains("another --nodes"));
         assert_eq!(prepare(4).unwrap(), genesis);
+    }
+
+    #[test]
+    fn resuming_compares_only_an_explicit_snapshot_interval() {
+        let directory = tempfile::tempdir().unwrap();
+        let prepare = |assignment: Option<&str>| {
+            let parameter_overrides = Vec::from_iter(assignment.map(|text| text.parse().unwrap()));
+            prepare_genesis(&DevnetOptions { parameter_overrides, ..DevnetOptions::new("", 4) }, directory.path())
+        };
+        let genesis = prepare(Some("snapshot_interval=90")).unwrap();
+        assert_eq!(prepare(None).unwrap(), genesis);
+        assert!(format!("{:#}", prepare(Some("snapshot_interval=50")).unwrap_err()).contains("--parameter"));
     }
 }
