@@ -10,13 +10,14 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from promise_check.brokers import Brokers
 from promise_check.checks import FOLLOWER_EVENT_COUNTS
+from promise_check.maintenance import REPLACED_NODE, probe_missing_history, run_maintenance, upgrade_nodes
 from promise_check.network import HONEST_NODES, Network, inject_faults
 from promise_check.observers import follow_payments, poll_node, read_final_ledger
 from promise_check.probes import probe_defaults, send_bad_input, verify_receipts
@@ -57,41 +58,63 @@ def run_clients(brokers: Brokers) -> None:
         network.wait_for_new_final_block()
 
 
+@contextmanager
+def run_load(network: Network, recorder: Recorder, options: argparse.Namespace, *disk_options: str) -> Iterator[None]:
+    """Runs the background load during the context, and then passes its history and `disk_options` to the checker."""
+    history_file = network.directory / f"history-{len(list(network.directory.glob('history-*')))}.jsonl"
+    command = ["load", "--devnet", network.devnet_directory, "--rate", options.rate, "--duration", "1h"]
+    command += ["--senders-per-broker", "1"]
+    command += ["--conflict-share", 0.005, "--retry-share", 0.005, "--overdraft-share", 0.005]
+    load = network.start_command("load.log", *command, "--seed", options.seed, "--history", history_file)
+    yield
+    load.send_signal(signal.SIGINT)
+    load.wait()
+    process = network.run_command("check-history", history_file, *disk_options)
+    exit_codes = {"load_exit_code": load.returncode, "exit_code": process.returncode}
+    recorder.write_entry("check_history", output=process.stdout + process.stderr, **exit_codes)
+
+
 def record_run(options: argparse.Namespace, record_file: Path) -> None:
-    directory = record_file.parent
+    directory, first_binary = record_file.parent, (options.upgrade_from or options.binary).resolve()
     directory.mkdir(parents=True)
-    history_file = directory / "history.jsonl"
     with record_file.open("w") as file:
         recorder = Recorder(file)
         with ExitStack() as exit_stack:
-            network = Network(exit_stack, options.binary.resolve(), directory, options.attack, options.seed)
-            brokers, risk_bound = Brokers(network, recorder, options.seed), network.genesis.parameters["risk_bound"]
-            recorder.write_entry("header", version=RECORD_VERSION, recipient=brokers.recipient, risk_bound=risk_bound)
-            command = ["load", "--devnet", network.devnet_directory, "--rate", options.rate, "--duration", "1h"]
-            command += ["--senders-per-broker", "1"]
-            command += ["--conflict-share", 0.005, "--retry-share", 0.005, "--overdraft-share", 0.005]
-            load = network.start_command("load.log", *command, "--seed", options.seed, "--history", history_file)
-            run_clients(brokers)
-            load.send_signal(signal.SIGINT)
-            load.wait()
-            for function in (send_bad_input, probe_defaults, read_final_ledger):
+            network = Network(exit_stack, first_binary, directory, options.attack, options.seed)
+            if options.upgrade_from:
+                with run_load(network, recorder, options, "--intact-disks"):
+                    upgrade_nodes(network, recorder, options.binary.resolve())
+            brokers = Brokers(network, recorder, options.seed)
+            header = {"recipient": brokers.recipient, "risk_bound": network.genesis.parameters["risk_bound"]}
+            header |= {"schedule": options.schedule, "has_upgrade": bool(options.upgrade_from)}
+            recorder.write_entry("header", version=RECORD_VERSION, **header)
+            if options.schedule == "maintenance":
+                with run_load(network, recorder, options, f"--replaced-disks={REPLACED_NODE}"):
+                    run_task(recorder, run_maintenance, brokers)
+                final_tasks = [read_final_ledger, probe_missing_history]
+            else:
+                with run_load(network, recorder, options, "--intact-disks"):
+                    run_clients(brokers)
+                final_tasks = [send_bad_input, probe_defaults, read_final_ledger]
+            for function in final_tasks:
                 run_task(recorder, function, brokers)
         # No node runs any more, so the verification is offline.
         run_task(recorder, verify_receipts, network, recorder, read_record(record_file))
-        process = network.run_command("check-history", history_file, "--intact-disks")
-        exit_codes = {"load_exit_code": load.returncode, "exit_code": process.returncode}
-        recorder.write_entry("check_history", output=process.stdout + process.stderr, **exit_codes)
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="a new directory for the devnet and record.jsonl")
     parser.add_argument("--binary", type=Path, default=Path(__file__).parents[1] / "target/release/nilvara")
+    parser.add_argument("--schedule", choices=["faults", "maintenance"], default="faults")
+    parser.add_argument("--upgrade-from", type=Path, metavar="BINARY", help="starts the network on this older release")
     parser.add_argument("--rate", type=int, default=1000, help="transfers per second of the background load")
     parser.add_argument("--attack", help="adds an attacker with a 25%% share and this strategy, such as equivocate")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--check-only", action="store_true", help="checks the existing record in output_directory")
     options = parser.parse_args()
+    if options.attack and (options.upgrade_from or options.schedule == "maintenance"):
+        parser.error("--attack excludes --upgrade-from and --schedule maintenance")
     record_file = options.output_directory.resolve() / "record.jsonl"
     if not options.check_only:
         if options.output_directory.exists():

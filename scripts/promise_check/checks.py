@@ -174,8 +174,39 @@ def check_bad_input(record: Record) -> Cases:
 
 
 def check_safe_defaults(record: Record) -> Cases:
-    for probe in record["default"]:
-        yield probe["actual"] == probe["expected"], probe
+    yield from _compare_probes(record["default"])
+
+
+def check_reported_transfers(record: Record) -> Cases:
+    """Of identical or resumed `transfer` commands, as many exit with 0 as payments settle."""
+    final_entries = _group_entries(record["ledger"], "status")["final"]
+    counts = Counter(leg[4] for entry in final_entries for leg in entry["legs"])
+    for commands in record["transfer_commands"]:
+        payment_count = counts[commands["reference"]]
+        yield commands["exit_codes"].count(0) == payment_count > 0, (commands, payment_count)
+
+
+def check_unknown_outcomes(record: Record) -> Cases:
+    yield from _compare_probes(record["unknown_outcome"])
+
+
+def check_restore(record: Record) -> Cases:
+    yield from _compare_probes(record["restore"])
+
+
+def check_missing_history(record: Record) -> Cases:
+    yield from _compare_probes(record["missing_history"])
+
+
+def check_client_limit(record: Record) -> Cases:
+    yield from _compare_probes(record["client_limit"])
+
+
+def check_upgrade(record: Record) -> Cases:
+    """`check_load_history` compares the hashes and outcomes from before and after the upgrade."""
+    for upgrade in record["upgrade"]:
+        for before, after in zip(upgrade["heights_before"], upgrade["heights_after"], strict=True):
+            yield 0 < before <= after, upgrade
 
 
 def check_liveness(record: Record) -> Cases:
@@ -189,6 +220,11 @@ def check_liveness(record: Record) -> Cases:
 def check_load_history(record: Record) -> Cases:
     for result in record["check_history"]:
         yield (result["load_exit_code"], result["exit_code"]) == (0, 0), result
+
+
+def _compare_probes(probes: list[Json]) -> Cases:
+    for probe in probes:
+        yield probe["actual"] == probe["expected"], probe
 
 
 def _check_groups(record: Record, *kinds: str) -> Cases:

@@ -1,12 +1,13 @@
 """A devnet, its command-line tool, and the schedule of faults."""
 
+import fcntl
 import json
 import os
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
 
@@ -44,11 +45,29 @@ class Network:
         options += ["--parameter", "epoch_length=20", "--parameter", "snapshot_interval=10"]
         if attack:
             options += ["--attacker-share", 0.25, "--attack", attack]
-        self.start_command("devnet.log", "devnet", "--nodes", HONEST_NODE_COUNT + bool(attack), *options)
-        wait_until((self.devnet_directory / "devnet.json").exists, 60)
-        self.nodes: list[Json] = json.loads((self.devnet_directory / "devnet.json").read_text())["nodes"]
+        self._devnet_command = ["devnet", "--nodes", HONEST_NODE_COUNT + bool(attack), *options]
+        self._start_devnet()
+
+    def _start_devnet(self) -> None:
+        previous_nodes = self._read_nodes()
+        self._devnet_process = self.start_command("devnet.log", *self._devnet_command)
+        wait_until(lambda: self._read_nodes() not in ([], previous_nodes), 60)
+        self.nodes = self._read_nodes()
         self.urls: list[str] = [node["api_url"] for node in self.nodes if node["honest"]]
         self.genesis = Genesis.from_file(self.genesis_file)
+
+    def _read_nodes(self) -> list[Json]:
+        with suppress(FileNotFoundError):
+            return json.loads((self.devnet_directory / "devnet.json").read_text())["nodes"]
+        return []
+
+    def replace_binary(self, binary: Path) -> None:
+        """Kills all nodes and resumes the devnet with `binary`. Its proxy accepts only its own wire version."""
+        self.signal_nodes(range(len(self.nodes)), signal.SIGKILL)
+        self._devnet_process.terminate()
+        self._devnet_process.wait()
+        self._binary = binary
+        self._start_devnet()
 
     def start_command(self, log_name: str, *arguments: object) -> subprocess.Popen[bytes]:
         with (self.directory / log_name).open("ab") as log_file:
@@ -79,12 +98,24 @@ class Network:
         tip_height = max(self.get_heights("tip_height"))
         return wait_until(lambda: min(self.get_heights("final_height")) > tip_height, RECOVERY_TIMEOUT)
 
+    def record_recovery(self, recorder: Recorder) -> None:
+        start_time = time.monotonic()
+        is_recovered = self.wait_for_new_final_block()
+        recorder.write_entry("recovery", is_recovered=is_recovered, duration=time.monotonic() - start_time)
+        time.sleep(5)
+
     def set_link_fault(self, *arguments: object) -> None:
         self.run_command("fault", "--devnet", self.devnet_directory, *arguments).check_returncode()
 
     def signal_nodes(self, node_indexes: Iterable[int], signal_number: int) -> None:
         for index in node_indexes:
             os.kill(self.nodes[index]["pid"], signal_number)
+
+    def stop_node(self, node_index: int) -> None:
+        """Sends SIGTERM, and waits until the node has released the lock of its data directory."""
+        self.signal_nodes([node_index], signal.SIGTERM)
+        with Path(self.nodes[node_index]["data_directory"], "lock").open() as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
 
     def restart_nodes(self, node_indexes: Iterable[int]) -> None:
         for node in (self.nodes[index] for index in node_indexes):
@@ -105,42 +136,36 @@ def inject_faults(network: Network, recorder: Recorder) -> None:
         hold_fault(fault, FAULT_DURATION, stalled_nodes)
         network.set_link_fault("heal")
 
-    def record_recovery() -> None:
-        start_time = time.monotonic()
-        is_recovered = network.wait_for_new_final_block()
-        recorder.write_entry("recovery", is_recovered=is_recovered, duration=time.monotonic() - start_time)
-        time.sleep(5)
-
     def kill_nodes(name: str, node_indexes: range) -> None:
         network.signal_nodes(node_indexes, signal.SIGKILL)
         hold_fault(name, 10)
         recorder.write_entry("restart", nodes=list(node_indexes))
 
-    record_recovery()
+    network.record_recovery(recorder)
 
     kill_nodes("kill two nodes", range(2))
     network.restart_nodes(range(2))
-    record_recovery()
+    network.record_recovery(recorder)
 
     network.signal_nodes([2, 5], signal.SIGSTOP)
     hold_fault("pause two nodes", FAULT_DURATION)
     network.signal_nodes([2, 5], signal.SIGCONT)
-    record_recovery()
+    network.record_recovery(recorder)
 
     hold_link_fault("partition 0-3", HONEST_NODES)
-    record_recovery()
+    network.record_recovery(recorder)
 
     # An attacker reaches both sides and serves final blocks, so the minority is cut off only while it is paused.
     network.signal_nodes(attackers, signal.SIGSTOP)
     hold_link_fault("partition 6-7", [6, 7])
     network.signal_nodes(attackers, signal.SIGCONT)
-    record_recovery()
+    network.record_recovery(recorder)
     if attackers:
         hold_link_fault("partition 6-7", [])
-        record_recovery()
+        network.record_recovery(recorder)
 
     hold_link_fault("delay 5s", HONEST_NODES)
-    record_recovery()
+    network.record_recovery(recorder)
 
     # Each node restarts without peers, so its answers can come only from its own disk.
     kill_nodes("kill all nodes", range(len(network.nodes)))
@@ -149,4 +174,4 @@ def inject_faults(network: Network, recorder: Recorder) -> None:
     hold_fault("restart without peers", 15)
     network.restart_nodes(attackers)
     network.set_link_fault("heal")
-    record_recovery()
+    network.record_recovery(recorder)

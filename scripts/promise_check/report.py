@@ -3,9 +3,12 @@
 from collections.abc import Callable
 
 from . import checks
+from .network import HONEST_NODE_COUNT
 from .record import Json, Record
 
 Mutation = Callable[[list[Json]], list[Json]]
+# A check, the entry type that its mutation changes, and that mutation.
+Check = tuple[Callable[[Record], checks.Cases], str, Mutation]
 
 
 def set_fields(condition: Callable[[Json], object] = bool, /, **fields: object) -> Mutation:
@@ -38,11 +41,15 @@ def drop_second_legs(entries: list[Json]) -> list[Json]:
     return [entry | {"legs": entry["legs"][:1]} for entry in entries]
 
 
-# Each check, with the entry type that its mutation changes.
-CHECKS: list[tuple[Callable[[Record], checks.Cases], str, Mutation]] = [
+COMMON_CHECKS: list[Check] = [
+    (checks.check_one_final_prefix, "block", set_fields(hash="other")),
+    (checks.check_receipts, "verification", set_fields(exit_code=1)),
+    (checks.check_liveness, "recovery", set_fields(is_recovered=False)),
+    (checks.check_load_history, "check_history", set_fields(exit_code=1)),
+]
+FAULT_CHECKS: list[Check] = [
     (checks.check_never_reversed, "answer", set_fields(lambda answer: answer["position"], position=[1, 9, ""])),
     (checks.check_no_double_spend, "answer", set_fields(lambda answer: answer["reason"] == "conflict", reason="final")),
-    (checks.check_one_final_prefix, "block", set_fields(hash="other")),
     (checks.check_survives_restart, "node_status", reverse_heights),
     (checks.check_finality_withheld, "fault", extend_faults),
     (checks.check_risk, "risk_wait", set_fields(lambda wait: wait["max_risk"] == 1e-9, risk=2e-9)),
@@ -50,21 +57,32 @@ CHECKS: list[tuple[Callable[[Record], checks.Cases], str, Mutation]] = [
     (checks.check_exit_codes, "command", set_fields(lambda command: command["is_signed"], exit_code=1)),
     (checks.check_event_streams, "payment", lambda entries: entries[1:]),
     (checks.check_atomic_exchange, "ledger", drop_second_legs),
-    (checks.check_receipts, "verification", set_fields(exit_code=1)),
     (checks.check_altered_receipts, "alteration", set_fields(exit_code=0)),
     (checks.check_pay_once, "ledger", repeat_payment("INV-")),
     (checks.check_statements, "ledger", repeat_payment("sdk-")),
     (checks.check_bad_input, "bad_input", set_fields(actual=500)),
     (checks.check_safe_defaults, "default", set_fields(actual="other")),
-    (checks.check_liveness, "recovery", set_fields(is_recovered=False)),
-    (checks.check_load_history, "check_history", set_fields(exit_code=1)),
 ]
+MAINTENANCE_CHECKS: list[Check] = [
+    (checks.check_reported_transfers, "transfer_commands", set_fields(exit_codes=[0, 0])),
+    (checks.check_pay_once, "ledger", repeat_payment("pending")),
+    (checks.check_unknown_outcomes, "unknown_outcome", set_fields(actual=1)),
+    (checks.check_restore, "restore", set_fields(actual=False)),
+    (checks.check_missing_history, "missing_history", set_fields(actual="a later event")),
+    (checks.check_client_limit, "client_limit", set_fields(actual=429)),
+]
+UPGRADE_CHECK: Check = (checks.check_upgrade, "upgrade", set_fields(heights_after=[0] * HONEST_NODE_COUNT))
+
+
+def select_checks(header: Json) -> list[Check]:
+    selected = (MAINTENANCE_CHECKS if header["schedule"] == "maintenance" else FAULT_CHECKS) + COMMON_CHECKS
+    return [UPGRADE_CHECK, *selected] if header["has_upgrade"] else selected
 
 
 def print_report(record: Record) -> bool:
     """Returns whether every check examined a case, found no violation, and detected its injected violation."""
     is_passed = True
-    for check, entry_type, mutation in CHECKS:
+    for check, entry_type, mutation in select_checks(record["header"][0]):
         cases = list(check(record))
         violations = [evidence for holds, evidence in cases if not holds]
         if violations:
