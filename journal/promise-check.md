@@ -6,38 +6,53 @@ Python SDK, without reading the node.
 
 ## The promises
 
-Cases are those of the two runs at 797f970, without and with an attacker.
+Cases are those of the two runs at b610b25, without and with an attacker.
 
 | Promise | Check | Cases |
 |---|---|---|
-| A final transfer is never reversed or reordered | `never_reversed` | 4,291; 5,254 |
-| No two final transfers spend the same slot or balance, and all balances replay | `no_double_spend` | 6,007; 7,286 |
-| Honest nodes share one final prefix | `one_final_prefix` | 8,680; 10,158 |
+| A final transfer is never reversed or reordered | `never_reversed` | 4,268; 5,045 |
+| No two final transfers spend the same slot or balance, and all balances replay | `no_double_spend` | 5,916; 6,986 |
+| Honest nodes share one final prefix | `one_final_prefix` | 8,876; 10,129 |
 | What a node reported final survives its restart, also without peers | `survives_restart` | 10; 10 |
-| Nodes say pending, with a reason, in a partition or an excess delay | `finality_withheld` | 1,214; 945 |
-| Every outcome states a risk within the bound, or within a stricter `max_risk` | `risk` | 4,455; 5,462 |
-| A resend, or a killed and repeated `transfer`, settles once | `idempotent_resend` | 1,801; 2,201 |
-| `transfer` never says "not paid" for a transaction that can settle | `exit_codes` | 269; 337 |
-| An event stream neither skips nor repeats across nodes | `event_streams` | 9,290; 11,268 |
-| An exchange settles both legs or neither, and not after its expiry | `atomic_exchange` | 409; 499 |
-| A receipt verifies offline from the genesis or a checkpoint, with the CLI and Python | `receipts` | 189; 231 |
-| Any altered field of a receipt fails in both | `altered_receipts` | 684; 699 |
-| `pay` pays a row once, over killed, concurrent and overlapping runs | `pay_once` | 13,545; 16,555 |
-| A statement reconciles with the blocks | `statements` | 45; 55 |
+| Nodes say pending, with a reason, in a partition or an excess delay | `finality_withheld` | 1,048; 1,108 |
+| Every outcome states a risk within the bound, or within a stricter `max_risk` | `risk` | 4,448; 5,257 |
+| A resend, or a killed and repeated `transfer`, settles once | `idempotent_resend` | 1,801; 2,121 |
+| `transfer` never says "not paid" for a transaction that can settle | `exit_codes` | 267; 322 |
+| An event stream neither skips nor repeats across nodes | `event_streams` | 9,108; 10,784 |
+| An exchange settles both legs or neither, and not after its expiry | `atomic_exchange` | 409; 481 |
+| A receipt verifies offline from the genesis or a checkpoint, with the CLI and Python | `receipts` | 189; 225 |
+| Any altered field of a receipt fails in both | `altered_receipts` | 699; 654 |
+| `pay` pays a row once, over killed, concurrent and overlapping runs | `pay_once` | 13,545; 15,953 |
+| A statement reconciles with the blocks | `statements` | 45; 53 |
 | Bad input, such as a replayed offer, gets a 4xx status and a message | `bad_input` | 27; 27 |
 | Key files have mode 600, others are refused, and the API listens on loopback | `safe_defaults` | 24; 25 |
-| Finality resumes within 60 s, and every client operation ends | `liveness` | 337; 408 |
-| The background load passes `check-history` | `load_history` | 308,232; 378,037 transactions |
+| Finality resumes within 60 s, and every client operation ends | `liveness` | 337; 394 |
+| The background load passes `check-history` | `load_history` | 308,436; 356,840 transactions |
 
-In every run, each check must also detect a violation that is injected
-into a copy of the record. That shows that the checks can fail. No run used a deliberately broken node.
+The changes since release 36ba8d4, and the operator's procedures, had no check on several nodes under load. They have
+their own schedule, `--schedule maintenance`, so that the first one keeps its workload and timing.
 
-Not covered: power loss, pruned nodes, successor networks, the Rust SDK other than through the CLI, and whether a stated
-risk is true. A client that runs every 6 s on eight nodes finds only frequent races.
+| Promise | Check | Cases | On the binary and SDK of 36ba8d4 |
+|---|---|---|---|
+| Identical `transfer` commands on both sides of a partition, and a resumed one, report success once per settled payment | `reported_transfers` | 2 | **Fails**: two successes for one payment; nothing to resume |
+| `pay` does not pay a row whose transfer is pending | `pay_once` | 2 | **Fails**: paid twice |
+| An interrupted `transfer`, a partitioned `pay` and an `exchange accept` without a node exit with 3 | `unknown_outcomes` | 3 | **Fails** in all three |
+| One address gets at most 768 streams, and another is still served | `client_limit` | 2 | **Fails** |
+| A node restored from a backup says `syncing` until it has caught up, then agrees and signs | `restore` | 50 | Passes |
+| Without old blocks, look-ups, `pay`, statements, receipts and followers fail instead of answering in part | `missing_history` | 5 | Passes |
+| An upgrade of all nodes loses nothing final, finality resumes, and an old client still pays | `upgrade`, `liveness`, `load_history` | 8 nodes; 60,007 transactions | Not applicable |
+
+In every run, each check must also detect a violation that is injected into a copy of the record. For all but the four
+that fail on the release, that is the only evidence that they can fail.
+
+Not covered: power loss, successor networks, HTTPS, a wrong `consensus.checkpoint`, the refusal of large submissions under
+congestion, vacant signer weight, the Rust SDK other than through the CLI, and whether a stated risk is true.
+`missing_history` uses a node that has joined from a snapshot; only the fault suite deletes segments. The upgrade happens
+before the first epoch boundary is final. A client that runs every 6 s on eight nodes finds only frequent races.
 
 ## Runs
 
-Real processes on loopback, with eight honest nodes, on a shared 32-core AMD EPYC VM. These are all runs.
+Real processes on loopback, with eight honest nodes, on a shared 32-core AMD EPYC VM. The [runs at b610b25](#runs-at-b610b25) follow below.
 
 | Build | Options | Result | Longest recovery |
 |---|---|---|---|
@@ -52,10 +67,9 @@ synchronized the majority's certified blocks. All hashes agreed. The script now 
 keeps the assertion. It then repeats the partition with the attacker running, where all other checks apply. Both
 warnings belong to that second partition.
 
-The fault suite passed all 15 scenarios at the same commit, each in its only run
-([results](../docs/fault-testing.md#results)).
+The fault suite passed all 15 scenarios at the same commit, each in its only run.
 
-Two small findings remain:
+Two small findings, both fixed since:
 
 - A repeated `exchange accept` that reaches no node exits with 1, although the exchange may have settled. `transfer`
   exits with 3 there. Repeating it is safe.
@@ -109,7 +123,42 @@ accepted submissions. The second command could not see the first one's pending s
 yet reached the other nodes. The node now refuses both under the same condition, which the peerless restart test asserts.
 
 Two identical payments can still become one if the second command cannot reach any node that holds the first. Distinct
-references turn that case into a reported conflict.
+references turn that case into a reported conflict. The nonce of transaction version 2 has since closed it.
 
 After that fix (14282b5), its author reran the unchanged checks, once each: the script without an attacker passed 18 of
 18, and the fault suite 15 of 15 on 32 nodes at 4,000 transfers/s with seed 2.
+
+## Runs at b610b25
+
+The check was repeated after the last change of the consensus rules, by someone who wrote none of the node. All runs use
+`--seed 2` and 1,000 transfers/s, beside the fault suite and simulations. These are all runs, those that developed the new
+schedule included.
+
+| Build | Options | Result | Longest recovery |
+|---|---|---|---|
+| f6ab653 | `maintenance` | 10 of 10 | 10 s |
+| 36ba8d4 | `maintenance`, as a control | 4 of 10 fail, as expected | 14 s |
+| f6ab653 | `maintenance`, upgrade from 36ba8d4 | **No recovery after the upgrade** (1) | |
+| b610b25 | The same | 11 of 11, with too little evidence (2) | 28 s |
+| b610b25 | The same | 11 of 11 | 29 s, after the upgrade |
+| b610b25 | `faults` | **Aborted at the second fault** (3) | |
+| b610b25 | `faults` | 18 of 18 | 16 s |
+| b610b25 | `faults`, `--attack equivocate` | 18 of 18, with the two warnings of the partition with a running attacker | 15 s |
+
+None of the three was a defect of the node.
+
+1. The script replaced the nodes but not the devnet process, whose proxy parses the preamble and refuses wire version 2.
+   The nodes had no peers, and correctly stayed `syncing`. The script now resumes the devnet with the new binary.
+2. That fix deleted `devnet.json`, so the nodes got new ports and the old load never reached them. Its history passed with
+   `no evidence` for `survives_restart`. The script now keeps the file, and raises an error if a URL changes.
+3. The script ran as a background job, and the two nodes under SIGSTOP got SIGHUP when its shell exited. A stopped `sleep`
+   does the same. The script could then not read the final ledger, so the checks that compare with it failed. The repeat
+   ran unchanged in the foreground.
+
+The fault suite passed [15 of 15](../docs/fault-testing.md#results) on 32 nodes at 4,000 transfers/s. A first start of
+`old-disk` was stopped before its fault, because the machine was 85% busy. Against 797f970, one run each, recovery rose from
+11.1 to 16.7 s in `partition-minority` and from 10.6 to 15.7 s in `partition-flapping`. The p99 rose by about 7 s in
+`partition-one-way`, `partition-flapping` and `delay`. The machine's load differed, and the cause was not traced.
+
+While every node was down or `syncing`, the load generator of 36ba8d4 resent about 200,000 transactions per second, and
+one such run left 2.5 GB of files. The current generator was not measured.
