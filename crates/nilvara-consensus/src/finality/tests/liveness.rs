@@ -312,7 +312,11 @@ fn signer_names_no_rival_of_a_block_that_it_prepared_with_a_third_of_the_weight(
         let ((mut node, rival), now) = (build_stalled_node(12), build_now(12_000));
         let next_block = build_block(node.chain.find_validated_block(&node.chain.tip).unwrap(), 0, Vec::new());
         node.chain.insert_block(&rival);
-        node.chain.tip = next_block.parent();
+        // At a height of its own tie-break, the node would prepare its tip instead of `rival`.
+        let (checkpoint, own_key) = (&node.finality.checkpoint, node.finality.keyring.public_key());
+        let tip = crate::finality::chain_view::list_ancestors(&node.chain, next_block.parent())
+            .find(|block| draw_tie_break_signer(checkpoint, block.height()) != Some(own_key));
+        node.chain.tip = tip.unwrap().hash();
         let (statement, own_index) =
             (node.finality.build_statement((&rival).into(), Phase::Prepare), node.finality.own_index);
         for index in (0..4).filter(|index| own_index != Some(*index)).take(signer_count) {
