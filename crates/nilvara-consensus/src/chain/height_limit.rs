@@ -141,7 +141,11 @@ impl Chain {
         find_includable_height: impl FnOnce(&Self) -> Option<u64>,
     ) {
         let (tip_height, certified_height) = (self.tree.tip().height(), self.get_certified_height(self.tree.tip()));
-        if is_paused || tip_height >= certified_height + get_pause_distance(self.parameters()) {
+        let pause_distance = get_pause_distance(self.parameters());
+        // A node that starts during a stall has not paused, and would otherwise mine far above the others' limit.
+        let is_far_above_final =
+            self.height_limit.pause_height.is_none() && tip_height >= self.tree.final_block().height() + pause_distance;
+        if is_paused || is_far_above_final || tip_height >= certified_height + pause_distance {
             self.height_limit.pause_height = self.height_limit.pause_height.max(Some(tip_height));
             self.height_limit.raise_to(tip_height);
         }

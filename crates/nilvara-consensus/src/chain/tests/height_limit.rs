@@ -91,3 +91,13 @@ fn blocked_node_proposes_only_once_it_can_include_a_certificate_even_if_it_is_pa
         assert_eq!(has_proposed, [false, true]);
     }
 }
+
+#[test]
+fn node_that_has_not_paused_applies_the_recovery_limit_far_above_its_final_block() {
+    let mut fixture = Fixture::new();
+    fixture.extend_tip(2 * STALL_HEIGHTS - 1);
+    let height = fixture.extend_with_certificate(Phase::Prepare).height();
+    fixture.chain.update_recovery(fixture.now, false, |_| None);
+    fixture.extend_tip(6);
+    assert_eq!(fixture.get_tip().height(), height + 3);
+}
