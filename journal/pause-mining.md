@@ -87,6 +87,7 @@ up to 60 s, have the same transcript hash with and without the limit.
   certificates on one side. A signer that prepares between them blocks a quorum that needs it until the tip gets there.
   With four nodes, no attacker and the faults `20s drop-commits`, `601s crash 3`, `700s restart 0` and `1500s heal`, that took
   460 s. With `600s partition 0` too and the heal at 1,800 s, it took 1,310 s, and 15 s with the limit disabled.
-  A recovery now also starts 192 heights above the final block, which gave 22 and 14 s. A pause at fewer heights is not covered.
+  A recovery now also starts 192 heights above the final block, which gave 22 and 14 s. Nine more seeds took 14 to 185 s,
+  three of them over 60 s. The slowest took 31 s with the limit disabled. A pause at fewer heights is not covered.
 - With epochs shorter than the stall's heights, the tip cannot include the stalled epoch's certificate, so the limit keeps
   rising by one height per `2Δ`.
