@@ -162,3 +162,9 @@ The fault suite passed [15 of 15](../docs/fault-testing.md#results) on 32 nodes 
 
 While every node was down or `syncing`, the load generator of 36ba8d4 resent about 200,000 transactions per second, and
 one such run left 2.5 GB of files. The current generator was not measured.
+
+## After the last rule change
+
+db29947 changed the height limit, so both checks ran again on it, once each and unchanged. The promise check passed 18 of
+18. The fault suite passed 15 of 15 with seed 3. `partition-minority` again took 16 s to recover, and
+`partition-flapping` 9 s.
