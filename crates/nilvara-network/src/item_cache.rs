@@ -30,6 +30,10 @@ pub trait Item: Clone + PartialEq {
 
     /// Returns 128 bits of a cryptographic hash of the item.
     fn compute_fingerprint(&self) -> u128;
+
+    fn compute_item_id(&self) -> ItemId {
+        self.compute_fingerprint() as ItemId
+    }
     /// Returns a number that is cheap to get and differs between most items.
     fn get_probe(&self) -> u64;
     /// Returns the item's size in memory, which is at least its size on the wire.
@@ -212,7 +216,7 @@ impl<T: Item> ItemCache<T> {
     /// Lets the items expire with their current retention period.
     pub fn mark_final(&mut self, items: &[T]) {
         for chunk in items.chunks(PREFETCH_COUNT) {
-            let ids = chunk.iter().map(|item| item.compute_fingerprint() as ItemId);
+            let ids = chunk.iter().map(|item| item.compute_item_id());
             self.prefetch_entries(ids.clone());
             for id in ids {
                 if let Some(entry) = self.get_mut(id) {

@@ -15,7 +15,7 @@ use crate::{
     context::{Context, Slot, SlotSet},
     frame::{ChunkRequest, Frame, PayloadFrame},
     gossip::Gossip,
-    item_cache::{Item, ItemId},
+    item_cache::Item,
     manifest::Availability,
 };
 
@@ -142,10 +142,10 @@ impl PayloadFetch {
         let Some((_, request)) = provider.requests.extract_if(chunk_index..=chunk_index, has_same_length).next() else {
             return;
         };
-        gossip.cache.prefetch_entries(transactions.iter().map(|item| item.compute_fingerprint() as ItemId));
+        gossip.cache.prefetch_entries(transactions.iter().map(|item| item.compute_item_id()));
         for transaction in &mut transactions {
             // The cached value may carry the verified flag.
-            let entry = gossip.cache.get(transaction.compute_fingerprint() as ItemId);
+            let entry = gossip.cache.get(transaction.compute_item_id());
             if let Some(entry) = entry.filter(|entry| entry.item == *transaction) {
                 *transaction = entry.item.clone();
             }

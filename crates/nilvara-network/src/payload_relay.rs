@@ -12,7 +12,7 @@ use crate::{
     context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
     frame::{ChunkRequest, Frame, PayloadFrame},
     gossip::Gossip,
-    item_cache::{Item, ItemId, PREFETCH_COUNT},
+    item_cache::{Item, PREFETCH_COUNT},
     manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
     payload_fetch::{MAX_SMALL_REQUESTS, PayloadFetch},
 };
@@ -111,7 +111,7 @@ impl PayloadRelay {
             && !matches!(state.content, Content::Complete(_))
         {
             for chunk in payload.chunks(PREFETCH_COUNT) {
-                gossip.cache.prefetch_entries(chunk.iter().map(|item| item.compute_fingerprint() as ItemId));
+                gossip.cache.prefetch_entries(chunk.iter().map(|item| item.compute_item_id()));
                 for transaction in chunk {
                     gossip.cache.insert_included(now, transaction);
                 }

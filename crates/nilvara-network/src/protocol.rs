@@ -12,7 +12,7 @@ use crate::{
     context::{Action, Context, Link, NodeKey, Receipt, Slot, SlotSet},
     frame::{ControlFrame, Frame, PayloadFrame, SyncFrame},
     gossip::Gossip,
-    item_cache::{Item, ItemId},
+    item_cache::Item,
     payload_relay::PayloadRelay,
     peer_manager::PeerManager,
     requests::Requests,
@@ -216,7 +216,7 @@ impl Protocol {
                 self.payloads.handle_frame(context, &mut self.transactions, slot, block, frame);
             }
             Frame::Transactions(batch) => {
-                let item_ids = batch.items.iter().map(|(_, item)| item.compute_fingerprint() as ItemId);
+                let item_ids = batch.items.iter().map(|(_, item)| item.compute_item_id());
                 self.transactions.cache.prefetch_entries(item_ids.chain(batch.announcements.iter().map(|&(_, id)| id)));
                 self.transactions.handle_batch(context, slot, batch);
             }
