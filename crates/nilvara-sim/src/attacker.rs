@@ -37,6 +37,16 @@ pub struct Conditions {
     pub is_load_spike: bool,
 }
 
+impl Conditions {
+    pub fn exceeds_delay_bound(&self) -> bool {
+        !self.sides.is_empty() || !self.extra_delay.is_zero()
+    }
+
+    pub fn is_faulty(&self) -> bool {
+        self.exceeds_delay_bound() || self.first_dropped_phase.is_some()
+    }
+}
+
 pub trait Attacker: Engine {
     /// Returns the delay of `delivery`, which the simulator limits so that validation ends within the delay bound. It
     /// is called before the attacker receives the message.

@@ -7,6 +7,7 @@ mod chunk_delays;
 mod cold_block;
 mod combined;
 mod equivocate;
+mod hoard;
 mod participant;
 #[cfg(test)]
 mod pause_tests;
@@ -21,12 +22,13 @@ use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};
 
 pub use chunk_delays::ChunkDelays;
 use combined::{CombinedStrategy, Schedule};
+use hoard::{Hoard, HoardPlan};
 use nilvara_consensus::{ConsensusStatus, Effect, Engine, EngineSetup, Input, Keyring, Now, SetupError};
 use nilvara_types::{ConsensusMessage, Hash, ParseError, PeerId, PublicKey, SecretKey};
 use participant::Participant;
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
 
-use crate::{Attacker, Delivery};
+use crate::{Attacker, Conditions, Delivery};
 
 /// The longest time between two steps of a strategy.
 const STEP_INTERVAL: Duration = Duration::from_millis(50);
@@ -58,10 +60,11 @@ pub enum AttackKind {
     ColdBlock,
     Combined,
     Mixed,
+    Hoard,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 10] = [
+    pub const ALL: [Self; 11] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -72,6 +75,7 @@ impl AttackKind {
         Self::ColdBlock,
         Self::Combined,
         Self::Mixed,
+        Self::Hoard,
     ];
 }
 
@@ -88,6 +92,7 @@ impl fmt::Display for AttackKind {
             Self::ColdBlock => "cold-block",
             Self::Combined => "combined",
             Self::Mixed => "mixed",
+            Self::Hoard => "hoard",
         })
     }
 }
@@ -153,6 +158,9 @@ fn create_strategy(
         AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
         AttackKind::Combined => Box::new(CombinedStrategy::new(Schedule::Adaptive, participant, account)),
         AttackKind::Mixed => Box::new(CombinedStrategy::new(Schedule::Random, participant, account)),
+        AttackKind::Hoard => {
+            Box::new(Hoard::new(HoardPlan::from_seed(participant.tree().base().hash()), participant, account))
+        }
     }
 }
 
@@ -203,6 +211,10 @@ impl Attacker for AttackEngine {
 
     fn get_chunk_delay(&self, block: &Hash) -> Duration {
         self.participant.chunk_delays.get_delay(block)
+    }
+
+    fn observe_conditions(&mut self, _now: Now, conditions: &Conditions) {
+        self.participant.is_fault_active = conditions.is_faulty();
     }
 
     fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {

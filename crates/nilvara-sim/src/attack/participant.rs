@@ -89,6 +89,8 @@ pub struct Participant {
     pub triggers: TriggerMonitor,
     /// Every own block omits votes and certificates, whatever its plan says.
     pub censors_all_blocks: bool,
+    /// Whether a simulated fault prevents finality. A real process is not told.
+    pub is_fault_active: bool,
     pub chunk_delays: ChunkDelays,
     pub keyrings: BTreeMap<PublicKey, Arc<dyn Keyring>>,
     network_id: NetworkId,
@@ -115,6 +117,7 @@ impl Participant {
             keyrings: BTreeMap::from([(keyring.public_key(), keyring)]),
             network_id,
             censors_all_blocks: false,
+            is_fault_active: false,
             hidden_votes: BTreeMap::new(),
             drafts: BTreeMap::new(),
             next_draft_id: 0,
@@ -244,9 +247,8 @@ impl Participant {
         groups.map(|(_, votes)| votes.len()).sum()
     }
 
-    #[cfg(test)]
-    pub fn discard_hidden_votes(&mut self) {
-        self.hidden_votes.clear();
+    pub fn take_hidden_votes(&mut self) -> impl Iterator<Item = Vote> + use<> {
+        std::mem::take(&mut self.hidden_votes).into_values().flatten()
     }
 
     pub fn find_lowest_hidden_height(&self) -> Option<u64> {

@@ -252,8 +252,7 @@ impl Checker {
 
     /// Records the `conditions` that are in effect from `now` on.
     pub fn record_network_state(&mut self, now: Duration, conditions: &Conditions) {
-        let exceeds_delay_bound = !conditions.sides.is_empty() || !conditions.extra_delay.is_zero();
-        let is_faulty = exceeds_delay_bound || conditions.first_dropped_phase.is_some();
+        let (exceeds_delay_bound, is_faulty) = (conditions.exceeds_delay_bound(), conditions.is_faulty());
         if is_faulty == self.healed_at.is_some() {
             for node in &mut self.nodes {
                 node.report_stall(now, self.healed_at, &mut self.report);
