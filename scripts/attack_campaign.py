@@ -20,7 +20,7 @@ from typing import Any
 
 Run = dict[str, Any]
 
-ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block combined mixed"
+ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block combined mixed hoard"
 # The attacker's key count, by seed modulo 4.
 KEY_COUNTS = [1, 10, 1, 100]
 # The short epochs change the signer table, and the vote work enables retargeting.
@@ -40,6 +40,19 @@ SCENARIOS = {
     "partition-ordinary": f"--delays ordinary {PARTITIONS}",
     "partition-chosen": f"--delays chosen {PARTITIONS}",
 }
+PAUSE_FAULTS = {
+    "half": "partition 0-{half}",
+    "quarter": "partition 0-{quarter}",
+    "delay": "delay 5s",
+    "commits": "drop-commits",
+}
+# Only these make honest nodes pause, and `hoard` differs from the other attacks only in a pause.
+PAUSE_SCENARIOS = {
+    f"hour-{name}-{delays}": f"--delays {delays} --fault '60s {fault}' --fault '3660s heal' --tick 50ms"
+    for name, fault in PAUSE_FAULTS.items()
+    for delays in ("ordinary", "chosen")
+}
+ALL_SCENARIOS = SCENARIOS | PAUSE_SCENARIOS
 SUMMED_COLUMNS = {
     "Final blocks": "final_block_count",
     "Conflicts": "conflict_count",
@@ -71,7 +84,7 @@ def run_campaign(arguments: argparse.Namespace) -> None:
     def run_simulation(case: tuple[int, str, str]) -> Run:
         seed, attack, scenario = case
         half, quarter = (max(0, (arguments.nodes - 1) // parts - 1) for parts in (2, 4))
-        options = SCENARIOS[scenario].format(half=half, quarter=quarter)
+        options = ALL_SCENARIOS[scenario].format(half=half, quarter=quarter)
         options += f" --seed {seed} --attack {attack}"
         options += f" --nodes {arguments.nodes} --blocks {arguments.blocks}"
         options += f" --attacker-keys {KEY_COUNTS[seed % len(KEY_COUNTS)]}"
@@ -87,7 +100,11 @@ def run_campaign(arguments: argparse.Namespace) -> None:
         return run | dict(json.loads(result.stdout.splitlines()[-1]))
 
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    cases = itertools.product(seeds, arguments.attacks, arguments.scenarios)
+    cases = [
+        (seed, attack, scenario)
+        for seed, attack in itertools.product(seeds, arguments.attacks)
+        for scenario in arguments.scenarios or (PAUSE_SCENARIOS if attack == "hoard" else SCENARIOS)
+    ]
     with ThreadPoolExecutor(arguments.jobs) as executor:
         for run in executor.map(run_simulation, cases):
             print(json.dumps(run), flush=True)
@@ -161,8 +178,8 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--blocks", type=int, default=500, help="final blocks per run")
     run.add_argument("--options", default="", help="such as --options='--profile k51'")
     run.add_argument("--jobs", type=int, default=os.cpu_count())
-    for name, choices in [("--attacks", ATTACKS.split()), ("--scenarios", SCENARIOS)]:
-        run.add_argument(name, nargs="+", choices=choices, default=choices)
+    run.add_argument("--attacks", nargs="+", choices=ATTACKS.split(), default=ATTACKS.split())
+    run.add_argument("--scenarios", nargs="+", choices=ALL_SCENARIOS, help="default: hour-* for hoard, else the others")
     table = commands.add_parser("table", help="merges outputs, and checks the targets")
     table.set_defaults(run_command=print_table)
     table.add_argument("files", type=Path, nargs="+")

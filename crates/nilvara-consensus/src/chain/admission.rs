@@ -65,6 +65,8 @@ impl Chain {
     pub(crate) fn handle_own_vote(&mut self, now: Duration, vote: Vote) {
         if let Some(parent) = self.tree.get_block(&vote.parent()) {
             self.own_votes.entry(vote.hash()).or_insert(OwnVote { parent_height: parent.height(), mined_at: now });
+            let is_kept = |smallest: &Vote| smallest.parent() == vote.parent() && smallest.is_smaller_than(&vote);
+            self.smallest_own_vote = self.smallest_own_vote.filter(is_kept).or(Some(vote));
             self.handle_vote(now, vote, None);
         }
     }

@@ -10,15 +10,15 @@ use nilvara_types::{Hash, Parameters};
 use super::Chain;
 use crate::TreeBlock;
 
-/// After a pause, a block is exempt from the limit up to this many heights above the last certificate in its chain.
+/// In a recovery, a block is exempt from the limit only this many heights above the last certificate in its chain,
+/// unless that certificate is above the pause and the final block is near.
 const RECOVERY_EXEMPT_HEIGHTS: u64 = 4;
-
-/// This many increments above the height that a quorum has prepared take `2Δ` each. Each further one takes twice as
-/// long as the previous one, so an isolated signer cannot prepare far above the others.
-const FAST_INCREMENT_COUNT: u64 = 3;
 
 /// Mining stops once the limit has blocked the tip for this many delay bounds, which bounds the votes on the tip.
 const MINING_TIMEOUT_FACTOR: u32 = 8;
+
+/// A node pauses only after this many rounds of `T + 2Δ` in which the limit has not risen.
+const IDLE_ROUND_COUNT: u32 = 4;
 
 /// Returns the number of heights without a certificate at which the chain stops growing freely.
 pub(crate) fn get_pause_distance(parameters: &Parameters) -> u64 {
@@ -30,7 +30,8 @@ pub(crate) fn get_pause_distance(parameters: &Parameters) -> u64 {
 pub(crate) struct PreparedHeights {
     pub own: u64,
     pub third: u64,
-    pub quorum: u64,
+    /// Whether the node holds its own prepare, and so resends it. A restart loses it.
+    pub is_own_published: bool,
 }
 
 #[derive(Default)]
@@ -38,14 +39,16 @@ pub(super) struct HeightLimit {
     max_height: u64,
     /// The tip's height at the last pause, until the final block's chain includes a higher certificate.
     pause_height: Option<u64>,
-    /// The number of increments of `max_height` that no quorum has reached.
-    increment_count: u64,
+    /// The number of increments of `max_height` since the node has prepared above the others.
+    increment_count: u32,
     /// Since when an own child of the tip would be deferred.
     blocked_at: Option<Duration>,
     /// The deferred blocks that have a validated parent, by height.
     deferred_blocks: BTreeSet<(u64, Hash)>,
     /// When the node was last paused or blocked.
     resumed_at: Duration,
+    /// The latest value of `max_height`, and since when.
+    last_raise: (u64, Duration),
     next_evaluation_at: Duration,
 }
 
@@ -73,10 +76,14 @@ impl Chain {
         self.states[&block.hash()].get_certified_height()
     }
 
+    fn is_far_above_final(&self, height: u64) -> bool {
+        height >= self.tree.final_block().height() + get_pause_distance(self.parameters())
+    }
+
     pub(super) fn exceeds_height_limit(&self, height: u64, certified_height: u64) -> bool {
         let exempt_heights = match self.height_limit.pause_height {
-            Some(_) => RECOVERY_EXEMPT_HEIGHTS,
-            None => get_pause_distance(self.parameters()),
+            Some(pause_height) if certified_height <= pause_height || self.is_far_above_final(height) => RECOVERY_EXEMPT_HEIGHTS,
+            _ => get_pause_distance(self.parameters()),
         };
         height > self.height_limit.max_height.max(certified_height + exempt_heights)
     }
@@ -107,11 +114,18 @@ impl Chain {
         self.height_limit.blocked_at.is_some_and(|time| time + MINING_TIMEOUT_FACTOR * self.delay_bound() <= now)
     }
 
-    /// Raises the limit if an evaluation is due, and validates the deferred blocks that no longer exceed it.
+    /// Returns whether the other nodes have stopped raising the limit, so that a pause leaves none of them mining alone.
+    pub(crate) fn is_height_limit_idle(&self, now: Duration) -> bool {
+        let round = Duration::from_millis(self.parameters().block_interval_ms) + 2 * self.delay_bound();
+        self.height_limit.last_raise.1 + IDLE_ROUND_COUNT * round <= now
+    }
+
+    /// Raises the limit if an evaluation is due, and validates the deferred blocks that no longer exceed it. Unless
+    /// `can_increment`, the limit only follows the signers.
     pub(crate) fn raise_height_limit(
         &mut self,
         now: Duration,
-        has_timely_quorum: bool,
+        can_increment: bool,
         read_heights: impl FnOnce() -> PreparedHeights,
     ) {
         if self.find_height_limit().is_none() || now < self.height_limit.next_evaluation_at {
@@ -120,10 +134,12 @@ impl Chain {
         let (heights, delay_bound, limit) = (read_heights(), self.delay_bound(), &mut self.height_limit);
         limit.next_evaluation_at = now + delay_bound / 8;
         limit.raise_to(heights.third.max(heights.own));
-        limit.increment_count = limit.increment_count.min(limit.max_height - heights.quorum);
-        let doubling_count = (limit.increment_count + 1).saturating_sub(FAST_INCREMENT_COUNT);
-        let timeout = 2 * delay_bound * 2_u32.saturating_pow(doubling_count as u32);
-        if limit.blocked_at.take_if(|time| has_timely_quorum && *time + timeout <= now).is_some() {
+        // Each increment quadruples the timeout of an isolated signer, so that it cannot prepare far above the others.
+        if !heights.is_own_published || heights.own <= heights.third {
+            limit.increment_count = 0;
+        }
+        let timeout = 2 * delay_bound * 4_u32.saturating_pow(limit.increment_count);
+        if limit.blocked_at.take_if(|time| can_increment && *time + timeout <= now).is_some() {
             limit.raise_to(self.tree.tip().height() + 1);
             limit.increment_count += 1;
         }
@@ -133,19 +149,20 @@ impl Chain {
     }
 
     /// Starts and ends the recovery from a pause, and records whether the limit blocks the tip. `find_includable_height`
-    /// returns the height of the certificate that an own child of the tip would include.
+    /// returns the height of the certificate that an own child of the tip would include. `is_stopping` holds during a
+    /// pause, and while the node waits for the limit to become idle before one.
     pub(crate) fn update_recovery(
         &mut self,
         now: Duration,
-        is_paused: bool,
+        is_stopping: bool,
         find_includable_height: impl FnOnce(&Self) -> Option<u64>,
     ) {
         let (tip_height, certified_height) = (self.tree.tip().height(), self.get_certified_height(self.tree.tip()));
         let pause_distance = get_pause_distance(self.parameters());
         // A node that starts during a stall has not paused, and would otherwise mine far above the others' limit.
-        let is_far_above_final =
-            self.height_limit.pause_height.is_none() && tip_height >= self.tree.final_block().height() + pause_distance;
-        if is_paused || is_far_above_final || tip_height >= certified_height + pause_distance {
+        let is_far_above_final = self.height_limit.pause_height.is_none() && self.is_far_above_final(tip_height);
+        let is_idle = is_stopping || self.is_mining_blocked(now);
+        if is_idle || is_far_above_final || tip_height >= certified_height + pause_distance {
             self.height_limit.pause_height = self.height_limit.pause_height.max(Some(tip_height));
             self.height_limit.raise_to(tip_height);
         }
@@ -154,7 +171,10 @@ impl Chain {
         let is_deferred = |certified_height| self.exceeds_height_limit(tip_height + 1, certified_height);
         let is_blocked = is_deferred(certified_height) && find_includable_height(self).is_none_or(is_deferred);
         self.height_limit.blocked_at = is_blocked.then(|| self.height_limit.blocked_at.unwrap_or(now));
-        if is_paused || is_blocked {
+        if self.height_limit.last_raise.0 < self.height_limit.max_height {
+            self.height_limit.last_raise = (self.height_limit.max_height, now);
+        }
+        if is_stopping || is_blocked {
             self.height_limit.resumed_at = now;
         }
     }

@@ -18,7 +18,7 @@ mod validation;
 mod weights;
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -29,7 +29,7 @@ pub use error::BlockError;
 use foldhash::HashMap;
 use height_limit::HeightLimit;
 pub(crate) use height_limit::{PreparedHeights, get_pause_distance};
-use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable, Statement};
+use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable, Statement, Vote};
 use orphans::OrphanPool;
 use peers::PeerState;
 use proposer::Proposal;
@@ -56,6 +56,8 @@ pub struct Chain {
     orphans: OrphanPool,
     pending_headers: PendingHeaders,
     own_votes: HashMap<Hash, OwnVote>,
+    /// The smallest of the latest own votes that share a parent.
+    smallest_own_vote: Option<Vote>,
     /// The held-out blocks, by the end of their hold-out.
     holdouts: BTreeSet<(Duration, Hash)>,
     /// The commit certificates that finalized blocks in the last `4Δ`, and the one before, with their times.
@@ -63,7 +65,7 @@ pub struct Chain {
     /// The same for each new maximum of the root's height.
     recent_root_heights: VecDeque<(Duration, u64)>,
     height_limit: HeightLimit,
-    peers: HashMap<PeerId, PeerState>,
+    peers: BTreeMap<PeerId, PeerState>,
     /// The block whose payload the driver is building.
     proposal: Option<Proposal>,
     propose_eagerly: bool,
@@ -94,11 +96,12 @@ impl Chain {
             orphans: OrphanPool::new(Duration::from_millis(genesis.parameters.delay_bound_ms) / 2),
             pending_headers: PendingHeaders::default(),
             own_votes: HashMap::default(),
+            smallest_own_vote: None,
             holdouts: BTreeSet::new(),
             recent_commits: VecDeque::new(),
             recent_root_heights: VecDeque::new(),
             height_limit: HeightLimit::default(),
-            peers: HashMap::default(),
+            peers: BTreeMap::new(),
             proposal: None,
             propose_eagerly: setup.options.propose_eagerly,
             next_request_id: 0,
@@ -202,6 +205,7 @@ impl Chain {
             self.sweep_tree(now, &layer.list_required_blocks());
         }
         let holdout_end = self.holdouts.iter().map(|(end, _)| *end).find(|end| *end > now).unwrap_or(Duration::MAX);
-        proposal_at.min(holdout_end).min(self.orphans.next_request_at()).min(self.next_sweep_at)
+        let batch_at = self.send_branch_batches(now);
+        proposal_at.min(holdout_end).min(batch_at).min(self.orphans.next_request_at()).min(self.next_sweep_at)
     }
 }

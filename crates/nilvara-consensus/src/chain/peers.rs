@@ -7,8 +7,11 @@ use nilvara_types::{Block, BranchRequest, ConsensusMessage, Hash, PeerId};
 use super::Chain;
 use crate::{Effect, TreeBlock};
 
-/// The number of blocks that answer one [`BranchRequest`].
+/// The number of blocks that a peer is sent at once.
 pub(super) const BRANCH_BATCH_SIZE: usize = 64;
+
+/// The number of batches that answer one [`BranchRequest`]. They hold the branch of a paused side of a partition.
+const MAX_BATCH_COUNT: usize = 4;
 
 const MAX_KNOWN_HASH_COUNT: usize = 128;
 
@@ -24,7 +27,10 @@ pub(super) struct PeerState {
     /// otherwise be requested again and again.
     duplicate_block: Option<Hash>,
     /// A [`BranchRequest`] before this time is ignored.
-    next_response_at: Duration,
+    next_request_at: Duration,
+    /// The rest of the current response. A request is also ignored until it is sent.
+    unsent_blocks: Vec<Hash>,
+    next_batch_at: Duration,
 }
 
 impl Chain {
@@ -109,17 +115,33 @@ impl Chain {
             let reason = format!("branch request has {count} known hashes, the limit is {MAX_KNOWN_HASH_COUNT}");
             return self.penalize_source(Some(peer), reason);
         }
-        let next_response_at = now + self.delay_bound() / 8;
+        let next_request_at = now + self.delay_bound() / 8;
         let state = self.peers.entry(peer).or_default();
-        let Some(target) = self.tree.get_block(&request.target).filter(|_| state.next_response_at <= now) else {
-            return;
-        };
-        state.next_response_at = next_response_at;
+        let is_idle = state.next_request_at <= now && state.unsent_blocks.is_empty();
+        let Some(target) = self.tree.get_block(&request.target).filter(|_| is_idle) else { return };
+        state.next_request_at = next_request_at;
         let branch: Vec<&TreeBlock> = self.tree.list_ancestors(target).collect();
         let Some(missing_count) = branch.iter().position(|block| request.known.contains(&block.hash())) else { return };
         let descendants = iter::successors(self.tree.find_best_child(target), |block| self.tree.find_best_child(block));
-        let batch = branch[..missing_count].iter().rev().copied().chain(descendants).take(BRANCH_BATCH_SIZE);
-        let messages = batch.map(|block| ConsensusMessage::Block(block.block().clone()));
-        self.effects.extend(messages.map(|message| Effect::Send { peer, message }));
+        let blocks = branch[..missing_count].iter().rev().copied().chain(descendants);
+        state.unsent_blocks = blocks.map(TreeBlock::hash).take(MAX_BATCH_COUNT * BRANCH_BATCH_SIZE).collect();
+        state.next_batch_at = now;
+        self.send_branch_batches(now);
+    }
+
+    /// Sends the batches that are due, and returns the time of the next one.
+    pub(super) fn send_branch_batches(&mut self, now: Duration) -> Duration {
+        let (next_batch_at, mut deadline) = (now + self.delay_bound() / 4, Duration::MAX);
+        for (&peer, state) in self.peers.iter_mut().filter(|(_, state)| !state.unsent_blocks.is_empty()) {
+            if state.next_batch_at <= now {
+                state.next_batch_at = next_batch_at;
+                let hashes = state.unsent_blocks.drain(..state.unsent_blocks.len().min(BRANCH_BATCH_SIZE));
+                let blocks = hashes.filter_map(|hash| self.tree.get_block(&hash));
+                let messages = blocks.map(|block| ConsensusMessage::Block(block.block().clone()));
+                self.effects.extend(messages.map(|message| Effect::Send { peer, message }));
+            }
+            deadline = deadline.min(state.next_batch_at);
+        }
+        deadline
     }
 }

@@ -5,9 +5,7 @@ use std::time::Duration;
 use nilvara_types::{BlockBody, Certificate, Hash, PayloadCommitment, Vote};
 
 use super::{BlockSource, CertificateLayer, Chain};
-use crate::{
-    Effect, MiningJob, Omission, PayloadContent, PayloadRequest, PayloadVerdict, TreeBlock, tree::LEADING_VOTE_COUNT,
-};
+use crate::{Effect, MiningJob, Omission, PayloadContent, PayloadRequest, PayloadVerdict, TreeBlock};
 
 /// A node waits for a rival's payload this many times as long as it needed to validate the parent.
 const PAYLOAD_TIMEOUT_FACTOR: u32 = 2;
@@ -106,24 +104,23 @@ impl Chain {
             .unwrap_or_default()
     }
 
-    /// Returns when a node without a leading vote on `tip` proposes, because votes from a pause can take all leading
-    /// ranks. The expected number of such proposers doubles with each `leader_timeout`. See `journal/pause-mining.md`.
+    /// Returns when the node proposes in a recovery, whatever its rank, because votes from a pause can take all leading
+    /// ranks. It waits for the rank that its smallest vote would be expected to have among `k` votes, plus one. See
+    /// `journal/hoarded-votes.md`.
     fn compute_fallback_turn_time(&self, now: Duration, tip: &TreeBlock) -> Option<Duration> {
         let start = (self.height_limit.find_resumption_time()?)
             .max(tip.validated_at()?)
             .max(tip.vote_times()[self.quorum_size() - 1]);
-        let own_vote = tip.votes().iter().rev().take(self.quorum_size()).find(|vote| vote.miner() == self.own_key)?;
-        let distance = tip.hash().get_prefix() ^ Hash(self.own_key.0).get_prefix();
-        let rank = LEADING_VOTE_COUNT.saturating_sub(distance.leading_zeros() as usize);
-        let turn_at = start + Duration::from_millis(self.parameters().leader_timeout_ms * rank as u64);
-        Some(turn_at.max(self.compute_rival_deadline(now, tip, own_vote)))
+        let own_vote = self.smallest_own_vote.filter(|vote| vote.parent() == tip.hash())?;
+        let quantile = own_vote.hash().get_prefix() as f64 * tip.vote_work() as f64 / u64::MAX as f64;
+        let timeout = Duration::from_millis(self.parameters().leader_timeout_ms);
+        let turn_at = start + timeout.mul_f64(1.0 + quantile * self.quorum_size() as f64);
+        Some(turn_at.max(self.compute_rival_deadline(now, tip, &own_vote)))
     }
 
-    /// Returns when this node may propose a child of `tip`, which has `k` votes.
+    /// Returns when the node's rank lets it propose a child of `tip`, which has `k` votes.
     fn compute_own_turn_time(&self, now: Duration, tip: &TreeBlock) -> Option<Duration> {
-        let Some(own_entry) = tip.leading_votes().iter().find(|entry| entry.vote.miner() == self.own_key) else {
-            return self.compute_fallback_turn_time(now, tip);
-        };
+        let own_entry = tip.leading_votes().iter().find(|entry| entry.vote.miner() == self.own_key)?;
         let mut turn_at = self.compute_turn_time(tip, &own_entry.vote, usize::MAX)?;
         if own_entry.arrival_index >= self.quorum_size() && self.can_defer_proposal(tip) {
             // The first quorum had another leader, whose block is probably in transit.
@@ -144,7 +141,8 @@ impl Chain {
         {
             return None;
         }
-        let turn_at = self.compute_own_turn_time(now, tip)?;
+        let turn_times = [self.compute_own_turn_time(now, tip), self.compute_fallback_turn_time(now, tip)];
+        let turn_at = turn_times.into_iter().flatten().min()?;
         if turn_at > now {
             return Some(turn_at);
         }

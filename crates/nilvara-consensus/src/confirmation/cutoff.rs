@@ -6,7 +6,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use nilvara_types::Vote;
+use nilvara_types::{Hash, Vote};
 
 use crate::{BlockTree, TreeBlock};
 
@@ -16,7 +16,7 @@ const MAX_OWN_VOTES: usize = 4_096;
 #[derive(Clone, Copy, Debug)]
 pub struct Cutoff {
     /// `None` on a node that has been connected since the genesis block, until a block includes one of its votes.
-    anchor_time: Option<Duration>,
+    pub anchor_time: Option<Duration>,
     /// The part of [`BlockTree::get_received_work`] that is older than the block.
     pub older_work: u128,
 }
@@ -49,13 +49,7 @@ impl Anchors {
         // An own late vote may have received less work than the parent's cutoff already covers.
         let mut cutoff =
             [parent_cutoff, self.find_anchor(block)].into_iter().flatten().max_by_key(|cutoff| cutoff.older_work)?;
-        let body = block.block().body();
-        let mut late_votes = Vec::from_iter(&body.late_votes);
-        late_votes.sort_by_key(|vote| vote.parent().get_prefix());
-        let quorum = Vec::from_iter(&body.votes);
-        for votes in [quorum, late_votes].iter().flat_map(|votes| votes.chunk_by(|a, b| a.parent() == b.parent())) {
-            cutoff.older_work += sum_work_received_after(tree, votes, cutoff.anchor_time);
-        }
+        cutoff.older_work += sum_included_work(tree, block, cutoff.anchor_time, |_| true);
         Some(cutoff)
     }
 
@@ -65,6 +59,21 @@ impl Anchors {
         let (time, older_work) = self.own_votes[index];
         Some(Cutoff { anchor_time: Some(time), older_work })
     }
+}
+
+/// Returns the work of the votes in `block` that the tree received after `time`, on the parents that `is_counted` accepts.
+pub fn sum_included_work(
+    tree: &BlockTree,
+    block: &TreeBlock,
+    time: Option<Duration>,
+    is_counted: impl Fn(&Hash) -> bool,
+) -> u128 {
+    let body = block.block().body();
+    let mut late_votes = Vec::from_iter(&body.late_votes);
+    late_votes.sort_by_key(|vote| vote.parent().get_prefix());
+    let lists = [Vec::from_iter(&body.votes), late_votes];
+    let groups = lists.iter().flat_map(|votes| votes.chunk_by(|a, b| a.parent() == b.parent()));
+    groups.filter(|votes| is_counted(&votes[0].parent())).map(|votes| sum_work_received_after(tree, votes, time)).sum()
 }
 
 /// Returns the work of those of `votes` that the tree received after `time`. They share a parent and ascend by hash.

@@ -13,6 +13,7 @@
 //! nothing on arrival, and it stores one entry per block of the best chain.
 
 mod cutoff;
+mod shared_root;
 mod tracked_block;
 mod vote_rate;
 
@@ -21,6 +22,8 @@ use std::{collections::VecDeque, time::Duration};
 use cutoff::Anchors;
 use nilvara_risk::{MIN_VOTE_RISK, MarginRule};
 use nilvara_types::{Hash, Parameters};
+use shared_root::SharedRoot;
+pub use shared_root::UncontestedRoots;
 use tracked_block::{Adoption, Evaluation, TrackedBlock};
 use vote_rate::RateMeter;
 
@@ -59,6 +62,7 @@ pub struct Confirmation {
     /// The final block and the root at the last evaluation.
     certified_blocks: [Hash; 2],
     has_interim_root: bool,
+    uncontested_roots: Option<UncontestedRoots>,
     evaluated_at: Duration,
     deadline: Duration,
     /// The highest height that has met each of `RISK_LEVELS` while final, and the highest reported.
@@ -79,6 +83,7 @@ impl Confirmation {
             confirmed_tip: Hash::ZERO,
             certified_blocks: [Hash::ZERO; 2],
             has_interim_root: false,
+            uncontested_roots: None,
             evaluated_at: now,
             deadline: now,
             achieved_heights: Default::default(),
@@ -110,6 +115,10 @@ impl Confirmation {
         self.has_interim_root = has_interim_root;
     }
 
+    pub fn set_uncontested_roots(&mut self, roots: Option<UncontestedRoots>) {
+        self.uncontested_roots = roots;
+    }
+
     /// Evaluates the rule if it is due, and returns the time by which it must be called again. The queries reflect the
     /// last call.
     pub fn update_confirmations(&mut self, now: Duration, tree: &BlockTree) -> Duration {
@@ -127,7 +136,7 @@ impl Confirmation {
     }
 
     fn follow_best_chain(&mut self, now: Duration, tree: &BlockTree) {
-        let base = tree.base();
+        let (base, delay_bound) = (tree.base(), Duration::from_millis(self.parameters.delay_bound_ms));
         let pruned_count = self.blocks.iter().take_while(|tracked| tracked.hash != base.hash()).count();
         self.blocks.drain(..pruned_count);
         self.base_height = base.height();
@@ -137,7 +146,9 @@ impl Confirmation {
         while self.blocks.pop_back_if(is_replaced).is_some() {}
         while let Some(block) = tree.get_best_block(self.base_height + self.blocks.len() as u64) {
             let cutoff = self.anchors.compute_cutoff(tree, block, self.blocks.back().and_then(|parent| parent.cutoff));
-            self.blocks.push_back(TrackedBlock::new(block.hash(), cutoff));
+            let shared_root =
+                cutoff.and_then(|cutoff| SharedRoot::find_for_block(tree, block, cutoff, &self.blocks, delay_bound));
+            self.blocks.push_back(TrackedBlock::new(block.hash(), cutoff, shared_root));
         }
         let root_height = if self.has_interim_root { tree.final_block() } else { tree.root() }.height();
         for (height, tracked) in (self.base_height..).zip(&mut self.blocks) {
@@ -162,12 +173,16 @@ impl Confirmation {
         let skippable_blocks = self.blocks.iter().skip(1).take(skippable_count);
         let first_index =
             1 + skippable_blocks.take_while(|tracked| tracked.is_mature_root(self.evaluated_at, maturity)).count();
-        let indexes = first_index..self.blocks.len();
+        // Neither does a block whose parent has no anchor, as in a partition or a pause.
+        let unanchored_count = self.blocks.partition_point(|tracked| tracked.cutoff.is_none());
+        let indexes = first_index.max(unanchored_count + 1)..self.blocks.len();
+        let root_index = (tree.root().height() - self.base_height) as usize;
+        let first_counted_index = if indexes.is_empty() { indexes.end } else { root_index.min(indexes.start - 1) };
         let get_block =
             |index: usize| tree.get_best_block(self.base_height + index as u64).expect("the best chain was followed");
 
         let mut recent_work = 0;
-        for index in (first_index - 1..self.blocks.len()).rev() {
+        for index in (first_counted_index..self.blocks.len()).rev() {
             let block = get_block(index);
             recent_work += evaluation.sum_recent_work(block);
             let side_children = tree.list_children(block).filter(|child| !tree.is_on_best_chain(child));
@@ -177,15 +192,17 @@ impl Confirmation {
             self.blocks[index].recent_work = recent_work;
         }
 
-        let root_recent_work = self.blocks[(tree.root().height() - self.base_height) as usize].recent_work;
+        let root_recent_work = self.blocks[root_index].recent_work;
         let min_interval = MIN_EVALUATION_INTERVAL.max(MIN_INTERVAL_PER_BLOCK * indexes.len() as u32);
         let mut deadline = now + maturity / 16;
         self.confirmed_tip = tree.final_block().hash();
         for index in indexes {
             let (block, parent) = (get_block(index), self.blocks[index - 1]);
+            let newer_work = (parent.shared_root.zip(self.uncontested_roots))
+                .and_then(|(root, roots)| root.compute_newer_work(tree, &self.blocks, roots));
             let tracked = &mut self.blocks[index];
             let lagging_work = root_recent_work.max(parent.recent_work) - tracked.recent_work;
-            let likely_time = tracked.evaluate_margin(&evaluation, block, &parent, lagging_work);
+            let likely_time = tracked.evaluate_margin(&evaluation, block, &parent, lagging_work, newer_work);
             if let Some(time) = likely_time.filter(|_| parent.confirmed_at.or(parent.rooted_at).is_some()) {
                 deadline = deadline.min(time);
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use nilvara_risk::{MarginRule, OpposingVotes, compute_attacker_rate};
 use nilvara_types::{Hash, Parameters};
 
-use super::cutoff::Cutoff;
+use super::{cutoff::Cutoff, shared_root::SharedRoot};
 use crate::{BlockTree, TreeBlock, chain::find_admission_time};
 
 /// The lagging votes of `2Δ` may be those of the target rate divided by this, so that a few slow miners delay nothing.
@@ -13,6 +13,10 @@ const LAG_TOLERANCE_DIVISOR: f64 = 64.0;
 
 /// Lagging votes that the attacker can have mined alone delay a block by at most this multiple of `2Δ`.
 const ADOPTION_TIMEOUT_FACTOR: u32 = 2;
+
+/// The measured vote rate counts up to this multiple of the highest possible honest rate since the anchor. An excess
+/// comes from withheld votes. See `journal/hoarded-votes.md`.
+const MAX_RATE_FACTOR: f64 = 2.0;
 
 /// The inputs that all blocks share in one evaluation.
 pub struct Evaluation<'a> {
@@ -30,7 +34,11 @@ impl Evaluation<'_> {
     /// Returns the work that has arrived within the last `2Δ` directly on `block` or on its absent children.
     pub fn sum_recent_work(&self, block: &TreeBlock) -> u128 {
         let sum_direct_work = |block: &TreeBlock| {
-            let mature_count = block.vote_times().partition_point(|time| *time + self.maturity <= self.now);
+            let is_mature = |time: &Duration| *time + self.maturity <= self.now;
+            if block.vote_times().last().is_none_or(is_mature) {
+                return 0;
+            }
+            let mature_count = block.vote_times().partition_point(is_mature);
             (block.vote_times().len() - mature_count) as u128 * u128::from(block.vote_work())
         };
         self.tree.list_absent_children(block).chain([block]).map(sum_direct_work).sum()
@@ -60,6 +68,7 @@ struct Tally {
 pub struct TrackedBlock {
     pub hash: Hash,
     pub cutoff: Option<Cutoff>,
+    pub shared_root: Option<SharedRoot>,
     /// Since when the block has been the root or its ancestor.
     pub rooted_at: Option<Duration>,
     /// The part of the support that is younger than `2Δ`.
@@ -76,10 +85,11 @@ pub struct TrackedBlock {
 }
 
 impl TrackedBlock {
-    pub fn new(hash: Hash, cutoff: Option<Cutoff>) -> Self {
+    pub fn new(hash: Hash, cutoff: Option<Cutoff>, shared_root: Option<SharedRoot>) -> Self {
         Self {
             hash,
             cutoff,
+            shared_root,
             rooted_at: None,
             recent_work: 0,
             adoption: Adoption::Pending,
@@ -98,21 +108,24 @@ impl TrackedBlock {
 
     /// Applies the rule to `block`, which `self` tracks. If the block can become confirmed, returns the earliest
     /// likely time. `lagging_work` has arrived within `2Δ`, and supports the root or `parent`, but not `block`.
+    /// `newer_work` is the result of [`SharedRoot::compute_newer_work`] for `parent`.
     pub fn evaluate_margin(
         &mut self,
         evaluation: &Evaluation,
         block: &TreeBlock,
         parent: &Self,
         lagging_work: u128,
+        newer_work: Option<u128>,
     ) -> Option<Duration> {
         let Evaluation { parameters, rule, tree, now, maturity, .. } = *evaluation;
         let (previous_tally, confirmed_at) = (self.tally.take(), self.confirmed_at.take());
         (self.is_unanimous, self.required_margin, self.vote_risk) = (false, None, 1.0);
-        let (older_work, validated_at) = (parent.cutoff?.older_work, block.validated_at()?);
+        let (cutoff, validated_at) = (parent.cutoff?, block.validated_at()?);
 
         let vote_work = tree.get_parent(block)?.vote_work() as f64;
         let support_work = tree.get_support(block);
-        let outside_work = tree.get_received_work().saturating_sub(older_work + support_work);
+        let newer_work = tree.get_received_work().saturating_sub(cutoff.older_work).min(newer_work.unwrap_or(u128::MAX));
+        let outside_work = newer_work.saturating_sub(support_work);
         let [support, mature_support, rival_support, outside_votes] =
             [support_work, support_work - self.recent_work, tree.get_rival_support(block), outside_work]
                 .map(|work| work as f64 / vote_work);
@@ -129,7 +142,10 @@ impl TrackedBlock {
         self.is_unanimous = unanimous_tally.is_some();
         let opposing = unanimous_tally.map_or(OpposingVotes { rival_support, outside_votes }, |tally| tally.opposing);
 
-        let measured_vote_rate = evaluation.measured_work_rate / vote_work;
+        // These votes contain all that honest nodes mined from the anchor until `Δ` ago.
+        let period = cutoff.anchor_time.map_or(Duration::ZERO, |time| now.saturating_sub(time + maturity / 2));
+        let max_vote_rate = MAX_RATE_FACTOR * (support + opposing.outside_votes) / period.as_secs_f64();
+        let measured_vote_rate = (evaluation.measured_work_rate / vote_work).min(max_vote_rate);
         let attacker_rate = compute_attacker_rate(parameters, measured_vote_rate);
         let required_support = rule.compute_required_support(opposing, attacker_rate);
         self.required_margin = Some((required_support - rival_support).max(0.0));

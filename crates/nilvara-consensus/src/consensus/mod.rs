@@ -15,7 +15,7 @@ use stall_limit::{Progress, StallLimit};
 
 use crate::{
     BlockTree, Chain, ConsensusStatus, Effect, Engine, EngineSetup, Finalization, Input, Now, Omission, TreeBlock,
-    chain::{BlockSource, CertificateLayer, PreparedHeights, get_pause_distance},
+    chain::{BlockSource, CertificateLayer, get_pause_distance},
     confirmation::Confirmation,
     finality::{ChainView, Finality},
 };
@@ -187,13 +187,14 @@ impl Consensus {
     /// Pauses the chain while it is `2 * stall_heights` above the root and too few signers are reachable to certify any
     /// of it, or while the [`StallLimit`] is reached. That bounds the memory of a stall, and the branches to exchange
     /// after it. To the rest of the protocol, a pause is a disconnection.
+    ///
+    /// Nodes reach the stall limit at different times. So a node first only stops raising the height limit, and pauses
+    /// once the others have stopped too. See `journal/pause-agreement.md`.
     fn update_pause(&mut self, now: Now) {
         let (tree, withheld_reason) = (self.chain.tree(), self.finality.find_withheld_reason(now));
         let is_limit_reached = self.stall_limit.evaluate_progress(now, || Progress {
             final_height: tree.final_block().height(),
             tip_height: tree.tip().height(),
-            height_limit: self.chain.find_height_limit().unwrap_or(0),
-            highest_prepared_height: self.finality.get_highest_prepared_height(),
             vote_work: tree.tip().vote_work(),
             received_work: tree.get_received_work(),
             signed_heights: [Phase::Prepare, Phase::Commit].map(|phase| self.finality.find_signed_heights(phase)),
@@ -203,11 +204,13 @@ impl Consensus {
         });
         let lacks_signers = tree.tip().height() - tree.root().height() >= get_pause_distance(self.chain.parameters())
             && withheld_reason.is_some();
-        let is_paused = (is_limit_reached || lacks_signers) && withheld_reason != Some(PendingReason::Syncing);
-        self.chain.update_recovery(now.monotonic, is_paused, |chain| {
+        let is_stopping = (is_limit_reached || lacks_signers) && withheld_reason != Some(PendingReason::Syncing);
+        self.finality.set_stall_limit_reached(is_limit_reached);
+        self.chain.update_recovery(now.monotonic, is_stopping, |chain| {
             let view = View(chain, &self.confirmation);
             view.select_certificates(&self.finality, &view.get_tip()).first().map(|found| found.statement.height)
         });
+        let is_paused = is_stopping && self.chain.is_height_limit_idle(now.monotonic);
         let is_mining_blocked = self.chain.is_mining_blocked(now.monotonic);
         if (is_paused, is_mining_blocked) != (self.is_paused, self.is_mining_blocked) {
             (self.is_paused, self.is_mining_blocked) = (is_paused, is_mining_blocked);
@@ -292,13 +295,8 @@ impl Engine for Consensus {
     fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
         self.chain.drain_effects(effects);
         self.finality.poll_messages(now, &View(&self.chain, &self.confirmation), effects);
-        let has_timely_quorum = self.finality.find_withheld_reason(now).is_none();
-        self.chain.raise_height_limit(now.monotonic, has_timely_quorum, || {
-            let [third, quorum] = self.finality.find_signed_heights(Phase::Prepare);
-            let certified = self.finality.get_certified_height();
-            let own = self.finality.get_own_prepared_height();
-            PreparedHeights { own, third: third.max(certified), quorum: quorum.max(certified) }
-        });
+        let can_increment = self.finality.find_withheld_reason(now).is_none() && !self.stall_limit.is_reached();
+        self.chain.raise_height_limit(now.monotonic, can_increment, || self.finality.find_prepared_heights());
         while let Some(proof) = self.finality.find_finality_proof(&self.view()) {
             self.finalize_blocks(now, proof, effects);
         }
@@ -306,6 +304,10 @@ impl Engine for Consensus {
         let interim_root = self.finality.find_interim_root(&self.view());
         self.chain.update_fork_choice(now.monotonic, &interim_root.unwrap_or(root));
         self.confirmation.set_interim_root(interim_root.is_some());
+        let tree = self.chain.tree();
+        self.confirmation.set_uncontested_roots(
+            self.finality.find_uncontested_roots(|block| tree.get_best_hash(block.height) == Some(block.hash)),
+        );
         self.update_pause(now);
         let was_quorum_lost = std::mem::replace(&mut self.is_quorum_lost, self.finality.is_quorum_lost());
         if self.is_quorum_lost && !was_quorum_lost {

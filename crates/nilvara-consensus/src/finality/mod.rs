@@ -12,6 +12,7 @@ mod repair;
 mod restart;
 pub mod safety;
 mod signing;
+mod stall;
 #[cfg(test)]
 mod tests;
 mod tie_break;
@@ -37,17 +38,17 @@ use self::{
     pool::AttestationPool,
     repair::RepairState,
     restart::OwnVotes,
-    signing::Stall,
+    stall::{OpenHeights, Stall},
     tie_break::TieBreaks,
     verification::{Inbox, Received, SignedMessage, is_in_epoch},
 };
-use crate::{Effect, EngineSetup, LOCAL_PEER, Now, SigningStatus};
+use crate::{Effect, EngineSetup, LOCAL_PEER, Now, SigningStatus, chain::PreparedHeights, confirmation::UncontestedRoots};
 
 struct Timeouts {
     delay_bound: Duration,
     /// Without a new final block for this long, the node resends signatures and reports why it withholds finality.
     overdue: Duration,
-    /// Without a new final block for this long, the tie-break starts.
+    /// The tie-break starts without a new final block for this long, or once the root is this far behind the tip.
     stall: Duration,
     /// Without a new final block for this long, a restarted key resumes from its stored state.
     restart: Duration,
@@ -76,6 +77,7 @@ pub struct Finality {
     max_tie_break_lag: u64,
 
     checkpoint: Checkpoint,
+    epoch_started_at: Duration,
     previous_checkpoint: Option<Checkpoint>,
     /// The highest certified block of the previous epoch, if it lies above the boundary.
     previous_root: Option<BlockId>,
@@ -85,6 +87,7 @@ pub struct Finality {
     /// The tip's height and the root at the last draw of the tie-break signer.
     last_draw: Option<(u64, BlockId)>,
     stall: Option<Stall>,
+    open_heights: OpenHeights,
 
     history: FinalHistory,
     /// The latest commit certificate that finalized a block.
@@ -99,6 +102,8 @@ pub struct Finality {
     /// The height up to which honest signers may have validated blocks, as far as the node knows.
     reachable_height: u64,
     is_syncing: bool,
+    /// While set, the node prepares only what over a third of the weight has prepared.
+    is_stall_limit_reached: bool,
     is_halted: bool,
 
     rules: SafetyRules,
@@ -135,11 +140,13 @@ impl Finality {
             own_index: checkpoint.table.find_index(&key),
             pool: AttestationPool::new(&checkpoint.table, final_block.height),
             checkpoint,
+            epoch_started_at: now.monotonic,
             previous_checkpoint: None,
             previous_root: None,
             tie_breaks: TieBreaks::default(),
             last_draw: None,
             stall: None,
+            open_heights: OpenHeights::default(),
             history: FinalHistory::new(final_block),
             final_certificate: None,
             advanced_at: now.monotonic,
@@ -148,6 +155,7 @@ impl Finality {
             tip_height: final_block.height,
             reachable_height: final_block.height,
             is_syncing: false,
+            is_stall_limit_reached: false,
             is_halted: false,
             rules: SafetyRules::new(record.as_ref().map(|record| record.state)),
             relied_certificate: record.and_then(|record| record.certificate),
@@ -213,6 +221,10 @@ impl Finality {
     pub fn handle_peer_disconnected(&mut self, peer: PeerId) {
         self.repair.remove_peer(peer);
         self.inbox.remove_peer(peer);
+    }
+
+    pub fn set_stall_limit_reached(&mut self, is_reached: bool) {
+        self.is_stall_limit_reached = is_reached;
     }
 
     pub fn set_syncing(&mut self, is_syncing: bool) {
@@ -300,6 +312,7 @@ impl Finality {
         let checkpoint =
             Checkpoint { epoch: self.checkpoint.epoch + 1, boundary, table: table.clone(), ..self.checkpoint };
         self.previous_checkpoint = Some(std::mem::replace(&mut self.checkpoint, checkpoint));
+        self.epoch_started_at = now.monotonic;
         self.own_index = table.find_index(&self.keyring.public_key());
         self.previous_root = self.pool.list_certified_blocks().next();
         self.pool = AttestationPool::new(table, self.history.get_height());
@@ -313,6 +326,12 @@ impl Finality {
     pub fn find_root(&self, chain: &impl ChainView) -> Hash {
         let root = self.pool.list_certified_blocks().find(|&block| is_validated(chain, block));
         root.map_or(chain.get_final_block().hash(), |block| block.hash)
+    }
+
+    /// Returns the certified blocks that have no certified rival at or above their height, if there are any.
+    pub fn find_uncontested_roots(&self, is_on_best_chain: impl Fn(&BlockId) -> bool) -> Option<UncontestedRoots> {
+        let lowest = self.pool.list_certified_blocks().take_while(is_on_best_chain).take(pool::MAX_CERTIFICATES).last()?;
+        Some(UncontestedRoots { min_height: lowest.height, epoch_started_at: self.epoch_started_at })
     }
 
     /// Returns the block above the boundary whose commit certificate ended the previous epoch, until this epoch has a
@@ -383,19 +402,14 @@ impl Finality {
         })
     }
 
-    /// Returns the height of this key's highest prepare in the current epoch, or 0.
-    pub fn get_own_prepared_height(&self) -> u64 {
-        self.rules.get_state().find_for_epoch(self.checkpoint.epoch).map_or(0, |state| state.prepared.height)
-    }
-
-    /// Returns the height of the current epoch's highest certificate, or 0.
-    pub fn get_certified_height(&self) -> u64 {
-        self.pool.list_certificates().next().map_or(0, |certificate| certificate.statement.height)
-    }
-
-    /// Returns the highest uncertified height that any signer has prepared, or 0.
-    pub fn get_highest_prepared_height(&self) -> u64 {
-        self.pool.list_prepared_blocks().next().map_or(0, |block| block.height)
+    pub(crate) fn find_prepared_heights(&self) -> PreparedHeights {
+        let own = self.rules.get_state().find_for_epoch(self.checkpoint.epoch).unwrap_or_default().prepared;
+        let certified_height = self.pool.list_certificates().next().map_or(0, |found| found.statement.height);
+        PreparedHeights {
+            own: own.height,
+            third: self.find_signed_heights(Phase::Prepare)[0].max(certified_height),
+            is_own_published: self.pool.list_prepared_blocks().any(|block| block == own),
+        }
     }
 
     pub fn list_signing_weights(&self, now: Now) -> Vec<u64> {

@@ -12,7 +12,7 @@ use super::BlockId;
 /// The limit on one signer's stored attestations of one phase. The lowest is evicted.
 pub(super) const MAX_SIGNER_ATTESTATIONS: usize = 16;
 /// The limit on the stored certificates of one phase. The lowest is evicted.
-const MAX_CERTIFICATES: usize = 64;
+pub(super) const MAX_CERTIFICATES: usize = 64;
 /// How far below the final block certificates are kept, so that their signatures in a block need no verification.
 const RETAINED_FINAL_HEIGHTS: u64 = 2;
 

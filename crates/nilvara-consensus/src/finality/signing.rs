@@ -1,6 +1,6 @@
 //! When to sign. This policy decides liveness, latency and the vote bound; [`SafetyRules`] alone decides safety.
 
-use std::{cmp::Reverse, sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc};
 
 use nilvara_types::{
     Attestation, Block, ConsensusMessage, Heartbeat, Phase, Signature, Statement, TieBreak, is_quorum,
@@ -17,9 +17,6 @@ use crate::{Effect, LOCAL_PEER, Now};
 
 /// When many blocks qualify at once, only this many of the highest are signed per rule.
 const MAX_SIGNED_AT_ONCE: usize = 4;
-
-/// This many overdue blocks directly below the tip start a stall.
-const CENSORED_BLOCK_COUNT: usize = 2;
 
 /// After this many stall timeouts a tie-break may select an overdue block, in case all blocks are.
 const OVERDUE_TIMEOUT_COUNT: u32 = 5;
@@ -59,15 +56,6 @@ impl<C: ChainView> SafetyView for EpochView<'_, C> {
     }
 }
 
-/// A period in which every height has a tie-break.
-#[derive(Clone, Copy)]
-pub(super) struct Stall {
-    /// The tip's height at the start, or at the last time that the stall timeout was exceeded.
-    end_height: u64,
-    /// The last block that this signer prepared, and when its certificate is overdue.
-    last_prepare: Option<(BlockId, Duration)>,
-}
-
 impl Finality {
     /// Returns the rules to sign under, or `None` if the key has no weight or the node's own state forbids signing.
     ///
@@ -84,31 +72,10 @@ impl Finality {
         (rules.is_resumed() && self.own_index.is_some() && !self.is_syncing && !self.is_halted).then_some(rules)
     }
 
-    /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once `Stall::end_height` is final.
-    /// Returns whether the node is stalled. See `journal/tie-break.md` and `journal/partition-recovery.md`.
-    fn update_stall(&mut self, now: Now, chain: &impl ChainView, tip: BlockId) -> bool {
-        // A censor with a lead of two blocks outlasts every hold-out. See `journal/censorship.md`.
-        let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
-        let is_censored = ancestors.filter(|block| chain.is_overdue(&block.hash())).count() == CENSORED_BLOCK_COUNT;
-        let final_height = self.history.get_height();
-        let has_timed_out = now.monotonic >= self.advanced_at + self.timeouts.stall;
-        if is_censored || has_timed_out {
-            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, last_prepare: None });
-            // After a partition, blocks from before the fork become final first. They must not end the stall.
-            if has_timed_out {
-                stall.end_height = tip.height;
-            }
-        } else if !final_height.is_multiple_of(self.checkpoint.epoch_length) {
-            // A boundary ends no stall, because the new epoch discards the root.
-            self.stall.take_if(|stall| final_height >= stall.end_height);
-        }
-        self.stall.is_some()
-    }
-
     pub(super) fn sign_blocks(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         let [root, confirmed, tip] =
             [self.find_root(chain), chain.get_confirmed_tip(), chain.get_tip()].map(|hash| resolve_block(chain, hash));
-        let is_stalled = self.update_stall(now, chain, tip);
+        let is_stalled = self.update_stall(now, chain, root, tip);
         let is_timely = self.monitor.find_suspension_reason().is_none();
         let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else {
             self.suspended_at = now.monotonic;
@@ -159,7 +126,7 @@ impl Finality {
         };
         let selected_blocks = [Some(prepare_tip), tie_break_block, previous_root].into_iter().flatten();
         let prepares = (supported_blocks.filter(|&block| is_validated(chain, block)).take(MAX_SIGNED_AT_ONCE))
-            .chain(selected_blocks.filter(|_| !awaits_root).flat_map(list_unprepared_ancestors))
+            .chain(selected_blocks.filter(|_| !awaits_root && !self.is_stall_limit_reached).flat_map(list_unprepared_ancestors))
             .map(|block| self.build_statement(block, Phase::Prepare));
         // A boundary discards the root, and with it the confirmation on which a commit above the boundary relied.
         let commits = (self.pool.list_certified_blocks().take_while(|block| block.height > state.commit_height))

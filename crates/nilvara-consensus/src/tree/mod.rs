@@ -15,7 +15,6 @@ use std::{cmp::Reverse, collections::VecDeque, iter, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use nilvara_types::{Block, BlockHeader, Hash, Vote};
-pub(crate) use tree_block::LEADING_VOTE_COUNT;
 use tree_block::PayloadState;
 pub use tree_block::{LeadingVote, TreeBlock};
 
@@ -129,6 +128,10 @@ impl BlockTree {
 
     fn get_best_entry(&self, height: u64) -> Option<&BestChainEntry> {
         self.best_chain.get(height.checked_sub(self.base_height)? as usize)
+    }
+
+    pub fn get_best_hash(&self, height: u64) -> Option<Hash> {
+        self.get_best_entry(height).map(|entry| entry.hash)
     }
 
     pub fn get_best_block(&self, height: u64) -> Option<&TreeBlock> {

@@ -8,7 +8,7 @@ use nilvara_types::{Block, Hash, Vote, Work};
 use crate::Omission;
 
 /// Only the miners of this many smallest votes on a block propose a child, except during the recovery from a pause.
-pub(crate) const LEADING_VOTE_COUNT: usize = 16;
+const LEADING_VOTE_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PayloadState {

@@ -1,5 +1,6 @@
 //! The confirmation rule on scripted block trees.
 
+mod hoarded_votes;
 mod observer;
 
 use std::time::Duration;

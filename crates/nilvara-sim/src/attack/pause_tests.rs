@@ -52,3 +52,10 @@ fn finality_resumes_although_a_branch_from_a_pause_stays_ahead_of_the_tip() {
     let report = assert_recovery(options, create_block_plan(BlockRelease::Lead(6), 4), 75);
     assert!(report.attacker_counters["released_blocks"] > 6, "{report:?}");
 }
+
+#[test]
+fn finality_resumes_although_votes_from_a_pause_keep_arriving() {
+    let plan = HoardPlan { max_block_count: 0, votes_per_second: 3_500, ..create_block_plan(BlockRelease::Lead(0), 1) };
+    let report = assert_recovery(create_options(3_620, DelayMode::Ordinary), plan, 40);
+    assert!(report.attacker_counters["hoarded_votes"] > 300_000, "{report:?}");
+}

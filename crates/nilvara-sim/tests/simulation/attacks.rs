@@ -84,7 +84,8 @@ fn withheld_votes_are_released_at_a_load_spike_a_partition_and_its_healing() {
 #[test]
 fn burst_of_withheld_votes_only_delays_finality() {
     let report = assert_attack_fails(&create_options(Withhold, 0.25, DelayMode::Ordinary, 100), &["vote_bursts"]);
-    assert!(report.longest_stall_seconds > 12.0, "the longest stall is {} s", report.longest_stall_seconds);
+    let latency_seconds = report.latencies.compute_quantile(0.99);
+    assert!(latency_seconds > 15.0, "the p99 latency is {latency_seconds} s");
 }
 
 #[test]

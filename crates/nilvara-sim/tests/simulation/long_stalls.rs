@@ -77,3 +77,17 @@ fn mining_through_a_pause_earns_blocks_but_no_signer_weight() {
     assert!(report.final_transfer_count > 2_000_000, "{report:?}");
     assert!(report.conflict_count == 0 && report.longest_recovery_seconds < 60.0, "{report:?}");
 }
+
+#[test]
+fn a_restarted_signer_that_the_quorum_needs_stays_near_the_height_of_the_paused_ones() {
+    let faults = ["20s drop-commits", "290s crash 3", "617s restart 0", "2220s heal"];
+    let options = SimulationOptions {
+        max_duration: Duration::from_secs(2_300),
+        tick: Duration::from_millis(50),
+        faults: faults.map(|fault| fault.parse().unwrap()).into(),
+        ..SimulationOptions::new(Profile::Fast, 4, u64::MAX, 238)
+    };
+    let report = run_simulation(&options).unwrap();
+    assert!(report.longest_stall_seconds > 2_190.0 && report.longest_recovery_seconds < 60.0, "{report:?}");
+    assert!(report.conflict_count == 0 && report.reverted_confirmation_count == 0, "{report:?}");
+}

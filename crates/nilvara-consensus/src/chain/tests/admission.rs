@@ -177,6 +177,7 @@ fn a_new_peer_obtains_a_long_rival_branch_and_its_votes() {
     for _ in 0..6 {
         deliver_messages(&mut source, &mut fixture);
         fixture.now += Duration::from_secs(1);
+        source.now += Duration::from_secs(1);
         deliver_messages(&mut fixture, &mut source);
     }
     fixture.advance_clock(2_000);
@@ -197,15 +198,21 @@ fn branch_requests_are_limited_in_rate_and_size() {
 }
 
 #[test]
-fn a_branch_response_continues_above_its_target_for_one_batch() {
+fn a_branch_response_continues_above_its_target_for_four_timed_batches() {
     let mut fixture = Fixture::without_height_limit();
-    let blocks = fixture.extend_tip(BRANCH_BATCH_SIZE + 2);
+    let blocks = fixture.extend_tip(4 * BRANCH_BATCH_SIZE + 2);
     let request = BranchRequest { target: blocks[2].hash(), known: vec![blocks[0].hash()] };
     fixture.chain.handle_branch_request(fixture.now, PEER, &request);
     let mut requester = Fixture::without_height_limit();
     requester.receive_block(&blocks[0]);
-    deliver_messages(&mut fixture, &mut requester);
-    assert_eq!(requester.get_tip().hash(), blocks[BRANCH_BATCH_SIZE].hash());
+    for (step_ms, batch_count) in [(0, 1), (499, 1), (1, 2), (500, 3), (500, 4), (500, 4)] {
+        fixture.now += Duration::from_millis(step_ms);
+        if batch_count < 4 {
+            fixture.chain.handle_branch_request(fixture.now, PEER, &request);
+        }
+        deliver_messages(&mut fixture, &mut requester);
+        assert_eq!(requester.get_tip().hash(), blocks[batch_count * BRANCH_BATCH_SIZE].hash());
+    }
 }
 
 #[test]

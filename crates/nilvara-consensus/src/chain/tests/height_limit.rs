@@ -22,24 +22,36 @@ impl Fixture {
 }
 
 #[test]
-fn increments_of_the_height_limit_slow_down_until_a_quorum_reaches_it() {
+fn increments_of_the_height_limit_slow_down_while_the_own_prepare_is_above_the_others() {
     let mut fixture = Fixture::from_pause();
-    let mut measure_increment = |quorum| {
+    let mut measure_increment = |(third, is_own_published)| {
         let block = fixture.extend_tip(1).remove(0);
         (0..100).find(|_| {
-            fixture.run_recovery(1, PreparedHeights { own: 0, third: quorum, quorum }, None);
+            fixture.run_recovery(1, PreparedHeights { own: 6, third, is_own_published }, None);
             fixture.get_tip() == block
         })
     };
-    let poll_counts = [0, 0, 0, 0, 0, 11].map(|quorum| measure_increment(quorum).unwrap() + 1);
-    assert_eq!(poll_counts, [5, 4, 4, 8, 16, 4]);
+    let cases = [(0, true), (0, true), (0, true), (6, true), (6, true), (0, false), (0, false)];
+    assert_eq!(cases.map(|case| measure_increment(case).unwrap() + 1), [5, 16, 64, 4, 4, 4, 4]);
+}
+
+#[test]
+fn height_limit_is_idle_only_after_the_other_signers_have_stopped() {
+    let mut fixture = Fixture::from_pause();
+    let is_idle = [7, 8, 9, 9, 9].map(|third| {
+        fixture.chain.raise_height_limit(fixture.now, false, || PreparedHeights { third, ..Default::default() });
+        fixture.chain.update_recovery(fixture.now, true, |_| None);
+        fixture.advance_clock(30_000);
+        fixture.chain.is_height_limit_idle(fixture.now)
+    });
+    assert_eq!(is_idle, [false, false, false, false, true]);
 }
 
 #[test]
 fn includable_certificate_stops_the_height_limit_and_exempts_its_block() {
     let mut fixture = Fixture::from_pause();
     fixture.extend_tip(2);
-    fixture.run_recovery(60, PreparedHeights { own: 6, third: 6, quorum: 6 }, Some(6));
+    fixture.run_recovery(60, PreparedHeights { own: 6, third: 6, is_own_published: false }, Some(6));
     assert!(fixture.get_tip().height() == 6 && !fixture.chain.is_mining_blocked(fixture.now));
     let block = fixture.extend_with_certificate(Phase::Prepare);
     assert!(fixture.chain.tree.get_validated(&block.hash()).is_some());
@@ -50,7 +62,7 @@ fn height_limit_follows_the_own_prepare_and_a_third_of_the_weight() {
     for (own, third) in [(8, 0), (0, 8)] {
         let mut fixture = Fixture::from_pause();
         fixture.extend_tip(3);
-        fixture.run_recovery(1, PreparedHeights { own, third, quorum: 0 }, None);
+        fixture.run_recovery(1, PreparedHeights { own, third, is_own_published: true }, None);
         assert_eq!(fixture.get_tip().height(), 8);
     }
 }
@@ -72,7 +84,8 @@ fn miner_without_a_leading_vote_proposes_only_after_a_pause() {
         let mut votes = fixture.mine_votes(&tip, OTHER, 3 * QUORUM_SIZE);
         votes.sort_by_key(Vote::hash);
         let hashes = votes[QUORUM_SIZE].hash()..votes[2 * QUORUM_SIZE].hash();
-        votes.push(fixture.find_vote(tip.hash(), OWN, |vote| hashes.contains(&vote.hash())));
+        let own_vote = fixture.find_vote(tip.hash(), OWN, |vote| hashes.contains(&vote.hash()));
+        fixture.chain.handle_own_vote(fixture.now, own_vote);
         fixture.receive_votes(&votes);
         let effects = fixture.run_recovery(33, PreparedHeights::default(), Some(tip.height()));
         assert_eq!(effects.iter().any(|effect| matches!(effect, Effect::BuildPayload(_))), expects_proposal);
@@ -100,4 +113,14 @@ fn node_that_has_not_paused_applies_the_recovery_limit_far_above_its_final_block
     fixture.chain.update_recovery(fixture.now, false, |_| None);
     fixture.extend_tip(6);
     assert_eq!(fixture.get_tip().height(), height + 3);
+}
+
+#[test]
+fn certificate_above_the_pause_lifts_the_limit_only_near_the_final_block() {
+    for (is_above_pause, expected_height) in [(false, 10), (true, 2 * STALL_HEIGHTS as u64 - 1)] {
+        let mut fixture = Fixture::from_pause();
+        (0..=usize::from(is_above_pause)).for_each(|_| drop(fixture.extend_with_certificate(Phase::Prepare)));
+        fixture.extend_tip((expected_height + 2 - fixture.get_tip().height()) as usize);
+        assert_eq!(fixture.get_tip().height(), expected_height);
+    }
 }

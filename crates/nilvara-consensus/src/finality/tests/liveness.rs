@@ -361,3 +361,18 @@ fn commit_certificate_above_a_boundary_is_the_interim_root_until_the_next_epoch_
     });
     assert_eq!(interim_roots, [Some(statement.block), None]);
 }
+
+#[test]
+fn tie_break_starts_if_the_root_falls_behind_although_older_blocks_become_final() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_for(10_000);
+    // Two blocks become final in each step, so the gap between final blocks stays below the stall timeout.
+    for step in 1..=5 {
+        cluster.conditions.iter_mut().for_each(|conditions| conditions.confirmation_ms = Some(7_000 + 3_000 * step));
+        let final_count = cluster.latencies_ms.len();
+        cluster.run_for(5_000);
+        assert!(step > 2 || cluster.latencies_ms.len() > final_count);
+    }
+    let prepared_height = cluster.signed.iter().map(|(_, statement)| statement.height).max().unwrap();
+    assert!(prepared_height + 1 >= cluster.branch_tips[0].height(), "prepared_height is {prepared_height}");
+}

@@ -1,0 +1,59 @@
+//! When a stall, in which every height has a tie-break, starts and ends. See `journal/tie-break.md` and
+//! `journal/partition-recovery.md`.
+
+use std::{collections::VecDeque, time::Duration};
+
+use super::{BlockId, ChainView, Finality, chain_view::list_ancestors};
+use crate::Now;
+
+/// This many overdue blocks directly below the tip start a stall.
+const CENSORED_BLOCK_COUNT: usize = 2;
+
+#[derive(Clone, Copy)]
+pub(super) struct Stall {
+    /// The tip's height at the start, or at the last time that the stall timeout was exceeded.
+    end_height: u64,
+    /// The last block that this signer prepared, and when its certificate is overdue.
+    pub last_prepare: Option<(BlockId, Duration)>,
+}
+
+/// Each new maximum of the tip's height above the root, with its time.
+#[derive(Default)]
+pub(super) struct OpenHeights(VecDeque<(u64, Duration)>);
+
+impl OpenHeights {
+    /// Returns when the tip first exceeded `root_height`, if it has.
+    fn record_heights(&mut self, now: Duration, root_height: u64, tip_height: u64) -> Option<Duration> {
+        while self.0.pop_front_if(|(height, _)| *height <= root_height).is_some() {}
+        if tip_height > self.0.back().map_or(root_height, |(height, _)| *height) {
+            self.0.push_back((tip_height, now));
+        }
+        self.0.front().map(|(_, time)| *time)
+    }
+}
+
+impl Finality {
+    /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once `Stall::end_height` is final.
+    /// Returns whether the node is stalled.
+    pub(super) fn update_stall(&mut self, now: Now, chain: &impl ChainView, root: BlockId, tip: BlockId) -> bool {
+        // A censor with a lead of two blocks outlasts every hold-out. See `journal/censorship.md`.
+        let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
+        let is_censored = ancestors.filter(|block| chain.is_overdue(&block.hash())).count() == CENSORED_BLOCK_COUNT;
+        let final_height = self.history.get_height();
+        // Blocks below a fork can become final one at a time. They must not restart the timeout of the fork's height.
+        let reached_at = self.open_heights.record_heights(now.monotonic, root.height, tip.height);
+        let waiting_since = reached_at.map_or(self.advanced_at, |time| time.min(self.advanced_at));
+        let has_timed_out = now.monotonic >= waiting_since + self.timeouts.stall;
+        if is_censored || has_timed_out {
+            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, last_prepare: None });
+            // After a partition, blocks from before the fork become final first. They must not end the stall.
+            if has_timed_out {
+                stall.end_height = tip.height;
+            }
+        } else if !final_height.is_multiple_of(self.checkpoint.epoch_length) {
+            // A boundary ends no stall, because the new epoch discards the root.
+            self.stall.take_if(|stall| final_height >= stall.end_height);
+        }
+        self.stall.is_some()
+    }
+}
