@@ -43,7 +43,7 @@ impl Risk {
                 attacker_share: parameters.attacker_share,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,
                 vote_risk: "attacker_share and delay_bound_seconds hold now".into(),
-                signer_risk: "attacker_share held over the signer window; no honest key is stolen; any delay".into(),
+                signer_risk: "attacker_share held over the signer window; no honest key is stolen; no lasting loss of honest votes".into(),
             },
         }
     }

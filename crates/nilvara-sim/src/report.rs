@@ -21,7 +21,7 @@ impl Share {
         self.add_share(Self { part: u64::from(is_part) * weight, total: weight });
     }
 
-    fn add_share(&mut self, other: Self) {
+    pub(crate) fn add_share(&mut self, other: Self) {
         self.part += other.part;
         self.total += other.total;
     }
@@ -84,6 +84,7 @@ pub struct Report {
     pub longest_censorship_seconds: f64,
     pub attacker_block_share: Share,
     pub attacker_weight_share: Share,
+    pub weightless_work_share: Share,
     pub largest_attacker_table_share: f64,
     #[serde(flatten)]
     pub latencies: Latencies,
@@ -144,6 +145,7 @@ impl Report {
         self.largest_tree_block_count = self.largest_tree_block_count.max(other.largest_tree_block_count);
         self.attacker_block_share.add_share(other.attacker_block_share);
         self.attacker_weight_share.add_share(other.attacker_weight_share);
+        self.weightless_work_share.add_share(other.weightless_work_share);
         add_counts(&mut self.latencies.0, other.latencies.0);
         add_counts(&mut self.withheld_reasons, other.withheld_reasons);
         add_counts(&mut self.attacker_counters, other.attacker_counters);

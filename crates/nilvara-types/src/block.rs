@@ -6,7 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Certificate, Domain, PayloadCommitment, PublicKey, Signature, SignatureClaim, Vote, Work, hash::Hash};
 
-pub const BLOCK_VERSION: u8 = 1;
+/// The version of new blocks. Version 2 has the layout of version 1, and another rule for signer weight.
+pub const BLOCK_VERSION: u8 = 2;
+
+/// The version of every genesis block.
+pub const FIRST_BLOCK_VERSION: u8 = 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockHeader {

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amount, AssetId, BLOCK_VERSION, Block, BlockBody, BlockHeader, Currency, Domain, NetworkId, Parameters, ParseError,
-    PublicKey, Signature, Signer, SignerTable, hash::Hash,
+    Amount, AssetId, Block, BlockBody, BlockHeader, Currency, Domain, FIRST_BLOCK_VERSION, NetworkId, Parameters,
+    ParseError, PublicKey, Signature, Signer, SignerTable, hash::Hash,
 };
 
 pub const GENESIS_VERSION: u32 = 1;
@@ -111,7 +111,7 @@ impl Genesis {
     pub fn build_block(&self) -> Block {
         let body = BlockBody::default();
         let header = BlockHeader {
-            version: BLOCK_VERSION,
+            version: FIRST_BLOCK_VERSION,
             parent: self.compute_network_id(),
             timestamp_ms: self.timestamp_ms,
             vote_work: self.parameters.initial_vote_work,

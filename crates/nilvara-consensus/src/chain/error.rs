@@ -1,11 +1,11 @@
 //! The rules that a block can break.
 
-use nilvara_types::{BLOCK_VERSION, CertificateError, Hash, Work};
+use nilvara_types::{BLOCK_VERSION, CertificateError, FIRST_BLOCK_VERSION, Hash, Work};
 
 /// Each rule depends only on the block and its ancestors, so every node reaches the same result.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BlockError {
-    #[error("block version is {0}, expected {BLOCK_VERSION}")]
+    #[error("block version is {0}, expected {FIRST_BLOCK_VERSION} to {BLOCK_VERSION}")]
     Version(u8),
     #[error("the block has {count} quorum votes, expected {expected}")]
     QuorumSize { count: usize, expected: usize },
@@ -30,6 +30,8 @@ pub enum BlockError {
 
     #[error("parent {0} is unknown")]
     UnknownParent(Hash),
+    #[error("block version is {actual}, expected at least {minimum}")]
+    ObsoleteVersion { actual: u8, minimum: u8 },
     #[error("height is {actual}, expected {expected}")]
     Height { actual: u64, expected: u64 },
     #[error("vote_work is {actual}, expected {expected}")]

@@ -5,25 +5,28 @@ use std::{array, collections::VecDeque, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use nilvara_types::{
-    BlockBody, BlockHeader, Checkpoint, Domain, Genesis, Hash, Parameters, Phase, SignerTable, Statement, Vote, Work,
-    encode,
+    BLOCK_VERSION, BlockBody, BlockHeader, Checkpoint, Domain, FIRST_BLOCK_VERSION, Genesis, Hash, Parameters, Phase,
+    SignerTable, Statement, Vote, Work, encode,
 };
 
 use super::{
     error::{BlockError, ensure},
     retarget::{Retarget, WINDOW_BLOCK_COUNT, WorkSample, compute_timestamp_quantiles},
-    weights::{MinedWork, WeightWindow},
+    weights::{ParentVotes, PendingWork, WeightWindow},
 };
 use crate::{ChainSnapshot, SetupError};
 
-const CHAIN_STATE_VERSION: u8 = 2;
+/// Returns the version of the encoded state after a block of `block_version`.
+fn get_state_version(block_version: u8) -> u8 {
+    if block_version == FIRST_BLOCK_VERSION { 2 } else { 3 }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Ancestor {
     hash: Hash,
     vote_work: Work,
     sample: WorkSample,
-    /// Like `sample.cumulative_work`, without stalled blocks.
+    /// Like `sample.cumulative_work`, of the version 1 blocks that are not stalled.
     weighted_work: u128,
 }
 
@@ -69,6 +72,9 @@ pub(super) struct ChainState {
     epochs: Arc<Vec<Epoch>>,
     retarget: Retarget,
     weights: WeightWindow,
+    /// `None` after a version 1 block, whose encoded state ends before this field.
+    #[borsh(skip)]
+    pending_work: Option<PendingWork>,
 }
 
 impl ChainState {
@@ -84,6 +90,7 @@ impl ChainState {
             epochs: Arc::new(vec![Epoch { number: 0, boundary: hash, table: Arc::new(genesis.build_signer_table()) }]),
             retarget: Retarget::new(vote_work),
             weights: WeightWindow::default(),
+            pending_work: None,
         }
     }
 
@@ -91,8 +98,16 @@ impl ChainState {
         let hash = Hash::compute_raw(Domain::ChainState, &snapshot.chain_state);
         let height = snapshot.block.height();
         ensure!(snapshot.block.header().chain_state_hash == Some(hash), SetupError::SnapshotHash(height));
-        let Ok((CHAIN_STATE_VERSION, mut state)) = borsh::from_slice::<(u8, Self)>(&snapshot.chain_state) else {
-            return Err(SetupError::SnapshotFormat { height, expected_version: CHAIN_STATE_VERSION });
+        let block_version = snapshot.block.header().version;
+        let decoded = if block_version == FIRST_BLOCK_VERSION {
+            borsh::from_slice::<(u8, Self)>(&snapshot.chain_state)
+        } else {
+            borsh::from_slice::<(u8, Self, PendingWork)>(&snapshot.chain_state)
+                .map(|(version, state, pending_work)| (version, Self { pending_work: Some(pending_work), ..state }))
+        };
+        let expected_version = get_state_version(block_version);
+        let Some((_, mut state)) = decoded.ok().filter(|(version, _)| *version == expected_version) else {
+            return Err(SetupError::SnapshotFormat { height, expected_version });
         };
         state.set_block_hash(parameters, snapshot.block.hash());
         Ok(state)
@@ -102,7 +117,13 @@ impl ChainState {
     pub fn encode_snapshot(&self, parameters: &Parameters) -> Vec<u8> {
         let mut state = self.clone();
         state.set_block_hash(parameters, Hash::ZERO);
-        encode(&(CHAIN_STATE_VERSION, state))
+        let mut bytes = encode(&(get_state_version(self.get_block_version()), state));
+        bytes.extend(self.pending_work.as_ref().map(encode).unwrap_or_default());
+        bytes
+    }
+
+    pub fn get_block_version(&self) -> u8 {
+        if self.pending_work.is_some() { BLOCK_VERSION } else { FIRST_BLOCK_VERSION }
     }
 
     pub fn compute_snapshot_hash(&self, parameters: &Parameters) -> Option<Hash> {
@@ -236,19 +257,20 @@ impl ChainState {
         Ok(parents)
     }
 
-    /// Returns the body's votes by parent, and their work by the age in epochs of their parent's children.
-    fn check_votes(
+    /// Returns the body's votes by parent: their fingerprints, and the votes themselves.
+    fn check_votes<'a>(
         &self,
         parameters: &Parameters,
-        body: &BlockBody,
-    ) -> Result<(Vec<VoteGroup>, Vec<MinedWork>), BlockError> {
-        let mut mined = vec![MinedWork::default()];
-        let add_vote = |mined: &mut MinedWork, vote: &Vote, work| {
+        body: &'a BlockBody,
+    ) -> Result<(Vec<VoteGroup>, Vec<ParentVotes<'a>>), BlockError> {
+        let check_work = |vote: &Vote, work| {
             ensure!(vote.meets_work(work), BlockError::InsufficientWork { vote: vote.hash(), work });
-            mined.add_vote(vote.miner(), work);
             Ok(())
         };
-        body.votes.iter().try_for_each(|vote| add_vote(&mut mined[0], vote, self.block().vote_work))?;
+        let vote_work = self.block().vote_work;
+        body.votes.iter().try_for_each(|vote| check_work(vote, vote_work))?;
+        let mut mined =
+            vec![ParentVotes { parent_height: self.height(), vote_work, votes: body.votes.iter().collect() }];
         let mut quorum: Vec<u64> = body.votes.iter().map(Vote::get_fingerprint).collect();
         quorum.sort_unstable();
 
@@ -256,19 +278,18 @@ impl ChainState {
         let mut groups = Vec::new();
         for (parent, votes) in group_by_parent(&body.late_votes) {
             let &(height, work) = parents.get(&parent).ok_or(BlockError::LateVoteParent(votes[0].hash()))?;
-            let epoch_age = (self.child_epoch().number - height / parameters.epoch_length) as usize;
-            mined.resize_with(mined.len().max(epoch_age + 1), MinedWork::default);
             let mut included = self.find_included_votes(&parent);
             if parent == self.block().hash {
                 included.0.push(&quorum);
             }
             for vote in &votes {
                 ensure!(!included.contains_vote(vote), BlockError::DuplicateVote(vote.hash()));
-                add_vote(&mut mined[epoch_age], vote, work)?;
+                check_work(vote, work)?;
             }
             let mut fingerprints: Vec<u64> = votes.iter().map(|vote| vote.get_fingerprint()).collect();
             fingerprints.sort_unstable();
             groups.push(VoteGroup { parent, fingerprints });
+            mined.push(ParentVotes { parent_height: height, vote_work: work, votes });
         }
         groups.push(VoteGroup { parent: self.block().hash, fingerprints: quorum });
         Ok((groups, mined))
@@ -276,6 +297,11 @@ impl ChainState {
 
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].
     pub fn apply_body(&self, genesis: &Genesis, body: &BlockBody) -> Result<Self, BlockError> {
+        self.apply_versioned_body(genesis, BLOCK_VERSION, body)
+    }
+
+    /// Like [`Self::apply_body`], for a child whose `version` is at least [`Self::get_block_version`].
+    pub fn apply_versioned_body(&self, genesis: &Genesis, version: u8, body: &BlockBody) -> Result<Self, BlockError> {
         let parameters = &genesis.parameters;
         let (groups, mined) = self.check_votes(parameters, body)?;
         let mut state = self.clone();
@@ -284,7 +310,8 @@ impl ChainState {
             state.record_certificate(parameters, &certificate.statement);
         }
 
-        let (height, work) = (self.height() + 1, mined.iter().map(MinedWork::compute_total).sum::<u128>());
+        let height = self.height() + 1;
+        let work: u128 = mined.iter().map(|group| u128::from(group.vote_work) * group.votes.len() as u128).sum();
         let mut child = Ancestor {
             hash: Hash::ZERO,
             vote_work: self.get_child_vote_work(),
@@ -295,9 +322,13 @@ impl ChainState {
             },
             weighted_work: self.block().weighted_work,
         };
-        if !self.is_child_stalled(parameters) {
+        let (certified_height, is_stalled) = (state.get_certified_height(), self.is_child_stalled(parameters));
+        if version > FIRST_BLOCK_VERSION {
+            let pending_work = state.pending_work.get_or_insert_default();
+            pending_work.add_block(parameters, &mut state.weights, height, certified_height, is_stalled, &mined);
+        } else if !is_stalled {
             child.weighted_work += work;
-            mined.iter().enumerate().for_each(|(epoch_age, mined)| state.weights.add_work(epoch_age, mined));
+            state.weights.add_votes(parameters, self.child_epoch().number, &mined);
         }
         let ancestor_limit = parameters.stall_heights.max(parameters.late_vote_heights);
         push_bounded(&mut state.ancestors, child, ancestor_limit.saturating_add(WINDOW_BLOCK_COUNT as u64));
@@ -324,7 +355,7 @@ impl ChainState {
         }
     }
 
-    /// Returns the weighted work between the last certified block and `block`, if they are so far apart that a rival
+    /// Returns the version 1 work between the last certified block and `block`, if they are so far apart that a rival
     /// branch can have grown beyond the range of late votes.
     fn compute_contested_work(&self, parameters: &Parameters, block: &Ancestor) -> u128 {
         let is_contested = block.sample.height - self.prepared.sample.height > parameters.late_vote_heights;
@@ -333,7 +364,11 @@ impl ChainState {
 
     fn start_epoch(&mut self, genesis: &Genesis) {
         self.weights.close_epoch(genesis.parameters.window_epochs);
-        let table = self.weights.build_table(genesis, self.compute_contested_work(&genesis.parameters, self.block()));
+        let window = match &self.pending_work {
+            Some(pending_work) => &pending_work.build_table_window(&genesis.parameters, &self.weights, self.height()),
+            None => &self.weights,
+        };
+        let table = window.build_table(genesis, self.compute_contested_work(&genesis.parameters, self.block()));
         let previous = self.child_epoch();
         let table = table.map_or_else(|| previous.table.clone(), Arc::new);
         let epoch = Epoch { number: previous.number + 1, boundary: Hash::ZERO, table };

@@ -1,7 +1,8 @@
 //! Block validation in stages, cheapest first. The driver checks the payload afterwards.
 
 use nilvara_types::{
-    BLOCK_VERSION, Block, BlockBody, Certificate, CertificateError, Genesis, Hash, Parameters, SignerTable, Vote,
+    BLOCK_VERSION, Block, BlockBody, Certificate, CertificateError, FIRST_BLOCK_VERSION, Genesis, Hash, Parameters,
+    SignerTable, Vote,
 };
 
 use super::{
@@ -40,7 +41,7 @@ pub(super) fn compute_median_timestamp(votes: &[Vote]) -> u64 {
 /// Checks the rules that need no other block.
 pub(super) fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Block) -> Result<(), BlockError> {
     let (header, body) = (block.header(), block.body());
-    ensure!(header.version == BLOCK_VERSION, BlockError::Version(header.version));
+    ensure!((FIRST_BLOCK_VERSION..=BLOCK_VERSION).contains(&header.version), BlockError::Version(header.version));
     let (count, expected) = (body.votes.len(), parameters.votes_per_block as usize);
     ensure!(count == expected, BlockError::QuorumSize { count, expected });
     let (count, limit) = (body.late_votes.len(), get_late_vote_limit(parameters));
@@ -66,8 +67,8 @@ pub(super) fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block
 }
 
 /// Checks a well-formed block against the state after its parent, except for its certificates' signatures. Returns the
-/// state after the block. A stored or final boundary may precede the rule of vacant weight, so with `is_stored` it may
-/// keep the previous table.
+/// state after the block. Only with `is_stored`, which a final block has too, may a boundary have version 1. It may then
+/// precede the rule of vacant weight, and keep the previous table.
 pub(super) fn check_transition(
     genesis: &Genesis,
     parent: &ChainState,
@@ -75,6 +76,8 @@ pub(super) fn check_transition(
     is_stored: bool,
 ) -> Result<ChainState, BlockError> {
     let (parameters, header) = (&genesis.parameters, block.header());
+    let (actual, minimum) = (header.version, parent.get_block_version());
+    ensure!(actual >= minimum, BlockError::ObsoleteVersion { actual, minimum });
     let (actual, expected) = (header.height, parent.height() + 1);
     ensure!(actual == expected, BlockError::Height { actual, expected });
     let (actual, expected) = (header.vote_work, parent.get_child_vote_work());
@@ -82,12 +85,16 @@ pub(super) fn check_transition(
     let count = header.payload.transaction_count;
     ensure!(count == 0 || !parent.is_child_stalled(parameters), BlockError::StalledPayload(count));
 
-    let mut state = parent.apply_body(genesis, block.body())?;
-    if is_stored && header.next_table_hash != state.compute_next_table_hash(parameters) {
+    let mut state = parent.apply_versioned_body(genesis, header.version, block.body())?;
+    let is_first_version = header.version == FIRST_BLOCK_VERSION;
+    if is_stored && is_first_version && header.next_table_hash != state.compute_next_table_hash(parameters) {
         state.keep_table(parent);
     }
     ensure!(header.next_table_hash == state.compute_next_table_hash(parameters), BlockError::NextTableHash);
     ensure!(header.chain_state_hash == state.compute_snapshot_hash(parameters), BlockError::ChainStateHash);
+    // Otherwise an attacker that leads every block could keep the weight rule of version 1 in force.
+    let is_obsolete = is_first_version && !is_stored && parameters.is_epoch_boundary(header.height);
+    ensure!(!is_obsolete, BlockError::ObsoleteVersion { actual: header.version, minimum: BLOCK_VERSION });
     state.set_block_hash(parameters, block.hash());
     Ok(state)
 }

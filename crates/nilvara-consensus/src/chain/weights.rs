@@ -1,5 +1,7 @@
 //! The sliding window of mined work, and the signer table that it yields.
 
+mod segments;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
@@ -10,7 +12,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use nilvara_risk::{MIN_VOTE_RISK, SignerSample, compute_signer_risk};
-use nilvara_types::{Genesis, MAX_SIGNERS, PublicKey, Signer, SignerTable, Work};
+use nilvara_types::{Genesis, MAX_SIGNERS, Parameters, PublicKey, Signer, SignerTable, Work};
+pub(super) use segments::{ParentVotes, PendingWork};
 
 /// One epoch tracks the keys with the most work, up to this many. The work of the others earns no weight.
 const MAX_TRACKED_KEYS: usize = 2 * MAX_SIGNERS;
@@ -31,19 +34,15 @@ const MAX_VACANT_SHARE_DIVISOR: u128 = 8;
 
 /// The votes of one block, summed by miner.
 #[derive(Debug, Default)]
-pub(super) struct MinedWork {
+struct MinedWork {
     by_miner: HashMap<PublicKey, u128>,
     largest_vote_work: Work,
 }
 
 impl MinedWork {
-    pub fn add_vote(&mut self, miner: PublicKey, work: Work) {
+    fn add_vote(&mut self, miner: PublicKey, work: Work) {
         *self.by_miner.entry(miner).or_default() += u128::from(work);
         self.largest_vote_work = self.largest_vote_work.max(work);
-    }
-
-    pub fn compute_total(&self) -> u128 {
-        self.by_miner.values().sum()
     }
 }
 
@@ -51,9 +50,34 @@ impl MinedWork {
 struct EpochWork {
     by_miner: Arc<BTreeMap<PublicKey, u128>>,
     total_work: u128,
-    /// Work of blocks that may have had a rival branch whose honest votes no block could include.
+    /// The attacker's expected work during the mining of the honest work that the window may lack.
     contested_work: u128,
     largest_vote_work: Work,
+}
+
+impl EpochWork {
+    fn add_mined_work(&mut self, mined: &MinedWork) {
+        self.add_work(mined.by_miner.iter(), mined.by_miner.values().sum(), mined.largest_vote_work);
+    }
+
+    fn add_work<'a>(
+        &mut self,
+        work_by_miner: impl Iterator<Item = (&'a PublicKey, &'a u128)>,
+        total_work: u128,
+        largest_vote_work: Work,
+    ) {
+        self.total_work += total_work;
+        self.largest_vote_work = self.largest_vote_work.max(largest_vote_work);
+        let by_miner = Arc::make_mut(&mut self.by_miner);
+        for (miner, work) in work_by_miner {
+            *by_miner.entry(*miner).or_default() += work;
+        }
+        if by_miner.len() > MAX_TRACKED_KEYS {
+            let mut ranking: Vec<_> = by_miner.iter().map(|(miner, work)| (Reverse(*work), *miner)).collect();
+            let first_dropped = *ranking.select_nth_unstable(MAX_TRACKED_KEYS).1;
+            by_miner.retain(|miner, work| (Reverse(*work), *miner) < first_dropped);
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -64,25 +88,35 @@ pub(super) struct WeightWindow {
 }
 
 impl WeightWindow {
-    /// Adds votes to the epoch of their parent's children, `epoch_age` epochs before the current one. Withheld votes
-    /// therefore cannot move into a later window.
-    pub fn add_work(&mut self, epoch_age: usize, mined: &MinedWork) {
-        let epoch = match epoch_age {
+    /// Returns the epoch that is `epoch_age` epochs before the current one. Votes belong to the epoch of their parent's
+    /// children, so withheld votes cannot move into a later window.
+    fn find_epoch(&mut self, epoch_age: usize) -> Option<&mut EpochWork> {
+        match epoch_age {
             0 => Some(&mut self.current),
             _ => Arc::make_mut(&mut self.complete).iter_mut().nth_back(epoch_age - 1),
-        };
-        let Some(epoch) = epoch else { return };
-        epoch.total_work += mined.compute_total();
-        epoch.largest_vote_work = epoch.largest_vote_work.max(mined.largest_vote_work);
-        let by_miner = Arc::make_mut(&mut epoch.by_miner);
-        for (miner, work) in &mined.by_miner {
-            *by_miner.entry(*miner).or_default() += work;
         }
-        if by_miner.len() > MAX_TRACKED_KEYS {
-            let mut ranking: Vec<_> = by_miner.iter().map(|(miner, work)| (Reverse(*work), *miner)).collect();
-            let first_dropped = *ranking.select_nth_unstable(MAX_TRACKED_KEYS).1;
-            by_miner.retain(|miner, work| (Reverse(*work), *miner) < first_dropped);
+    }
+
+    /// Adds the votes of a version 1 block of `current_epoch`, which have no pending period.
+    pub fn add_votes(&mut self, parameters: &Parameters, current_epoch: u64, groups: &[ParentVotes]) {
+        let mut work_by_age = BTreeMap::<u64, MinedWork>::new();
+        for group in groups {
+            let mined = work_by_age.entry(current_epoch - group.parent_height / parameters.epoch_length).or_default();
+            group.votes.iter().for_each(|vote| mined.add_vote(vote.miner(), group.vote_work));
         }
+        work_by_age.iter().for_each(|(epoch_age, mined)| self.add_work(*epoch_age as usize, mined));
+    }
+
+    fn add_work(&mut self, epoch_age: usize, mined: &MinedWork) {
+        if let Some(epoch) = self.find_epoch(epoch_age) {
+            epoch.add_mined_work(mined);
+        }
+    }
+
+    /// Adds work that earns no weight, also no vacant weight, and that `signer_risk` assumes to be honest.
+    fn add_lost_work(&mut self, parameters: &Parameters, work: u128) {
+        let attacker_ratio = parameters.attacker_share / (1.0 - parameters.attacker_share);
+        self.add_contested_work((work as f64 * attacker_ratio).ceil() as u128);
     }
 
     pub fn add_contested_work(&mut self, work: u128) {
@@ -160,7 +194,7 @@ fn find_smallest_work(max_work: u128, is_sufficient: impl Fn(u128) -> bool) -> u
 
 #[cfg(test)]
 mod tests {
-    use nilvara_types::{Hash, Parameters, Profile, Signature, SignatureClaim, is_quorum, verify_batch};
+    use nilvara_types::{Hash, Profile, Signature, SignatureClaim, is_quorum, verify_batch};
 
     use super::*;
 

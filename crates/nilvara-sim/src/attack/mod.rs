@@ -16,6 +16,8 @@ mod private_fork;
 #[cfg(test)]
 mod tests;
 mod triggers;
+#[cfg(test)]
+mod weight_tests;
 mod withhold;
 
 use std::{collections::BTreeMap, fmt, str::FromStr, sync::Arc, time::Duration};

@@ -3,12 +3,14 @@
 mod confirmations;
 #[cfg(test)]
 mod tests;
+mod weight;
 
 use std::{sync::Arc, time::Duration};
 
 use confirmations::{ConfirmationChecker, Coverage, Loss};
-use foldhash::{HashMap, HashSet};
-use nilvara_types::{Block, Genesis, Hash, PendingReason, Phase, PublicKey, SignerTable, Work};
+use foldhash::HashSet;
+use nilvara_types::{Block, Genesis, Hash, PendingReason, PublicKey, SignerTable};
+use weight::WeightChecker;
 
 use crate::{
     Conditions, Report, Share,
@@ -40,10 +42,7 @@ pub(crate) struct Checker {
     /// The first block that any node reported final, by height.
     final_chain: Vec<Hash>,
     conflicting_blocks: HashSet<Hash>,
-    vote_works: HashMap<Hash, Work>,
-    stall_heights: u64,
-    /// The highest commit certificate in `final_chain`.
-    committed_height: u64,
+    weights: WeightChecker,
     /// The batches in `final_chain`, and those that their entry node has reported final.
     included_counts: BatchCounts,
     reported_counts: BatchCounts,
@@ -82,9 +81,7 @@ impl Checker {
             honest_keys,
             final_chain: vec![hash],
             conflicting_blocks: HashSet::default(),
-            vote_works: HashMap::from_iter([(hash, genesis.parameters.initial_vote_work)]),
-            stall_heights: genesis.parameters.stall_heights,
-            committed_height: 0,
+            weights: WeightChecker::new(genesis),
             included_counts: BatchCounts::default(),
             reported_counts: BatchCounts::default(),
             healed_at: Some(Duration::ZERO),
@@ -96,7 +93,6 @@ impl Checker {
     /// Records a block that an honest node has accepted.
     pub fn record_block(&mut self, now: Duration, block: &Block) {
         self.confirmations.record_block(now, block.hash(), block.parent());
-        self.vote_works.insert(block.hash(), block.header().vote_work);
     }
 
     /// Returns whether the fork choice of node `index` counts. That of a restarted node counts once it has caught up.
@@ -211,17 +207,7 @@ impl Checker {
         self.final_chain.push(block.hash());
         self.confirmations.record_final_block(&block.hash());
         self.report.attacker_block_share.add_sample(!self.honest_keys.contains(&block.header().leader), 1);
-        let body = block.body();
-        self.vote_works.extend(body.uncle_headers.iter().map(|header| (header.compute_hash(), header.vote_work)));
-        if block.height() - self.committed_height <= self.stall_heights {
-            for vote in body.votes.iter().chain(&body.late_votes) {
-                let work = self.vote_works[&vote.parent()];
-                self.report.attacker_weight_share.add_sample(!self.honest_keys.contains(&vote.miner()), work);
-            }
-        }
-        let statements = body.certificates.iter().map(|certificate| certificate.statement);
-        let heights = statements.filter(|statement| statement.phase == Phase::Commit).map(|statement| statement.height);
-        self.committed_height = heights.fold(self.committed_height, u64::max);
+        self.weights.record_final_block(block, &self.honest_keys);
 
         // The oldest batch of each lane that the ancestors lack has waited at least until this block.
         let payload = workload.get_payload(&block.hash());
@@ -308,6 +294,8 @@ impl Checker {
             overruled_confirmation_count: self.confirmations.count_losses(Loss::Overruled),
             uncovered_confirmation_count: self.confirmations.count_losses(Loss::Uncovered),
             published_block_count: self.confirmations.count_blocks(),
+            attacker_weight_share: self.weights.compute_attacker_share(),
+            weightless_work_share: self.weights.compute_weightless_share(),
             simulated_seconds: now.as_secs() as f64,
             ..self.report.clone()
         };

@@ -1,7 +1,7 @@
 //! Each class of lost confirmations, on three nodes and two rival blocks.
 
 use nilvara_consensus::InsecureKeyring;
-use nilvara_types::{Profile, Signer};
+use nilvara_types::{Phase, Profile, Signer};
 
 use super::*;
 

@@ -11,7 +11,7 @@ class Risk(NamedTuple):
     """Bounds on the probability that one final block is reversed. `risk` is the larger of the two.
 
     `vote_risk` assumes `attacker_share` and `delay_bound_seconds`, and falls as votes arrive. `signer_risk` assumes
-    `attacker_share` over the signer window and that no honest key is stolen, and holds under any delay.
+    `attacker_share` over the signer window, no stolen honest key and no lasting loss of honest votes.
     """
 
     risk: float

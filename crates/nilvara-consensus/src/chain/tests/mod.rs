@@ -3,6 +3,7 @@ mod height_limit;
 mod partition;
 mod proposing;
 mod validation;
+mod weights;
 
 use std::{iter, mem, sync::Arc, time::Duration};
 

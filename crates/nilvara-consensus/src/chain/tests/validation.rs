@@ -1,6 +1,6 @@
 //! Each validation rule, stalled blocks, retargeting and snapshots.
 
-use super::*;
+use super::{weights::convert_to_first_version, *};
 use crate::chain::validation::{check_certificate_signatures, check_format, check_transition};
 use crate::{Consensus, Engine, Input, Now};
 
@@ -26,7 +26,8 @@ fn format_rules_are_enforced() {
     let block = fixture.extend_tip(1).remove(0);
     let foreign_vote = fixture.find_vote(Hash::ZERO, OTHER, |vote| vote.hash() > block.body().votes[30].hash());
     let certificate = fixture.create_certificate(&block, Phase::Commit);
-    assert_error!(fixture, block, BlockError::Version(2), |header, _| header.version = 2);
+    assert_error!(fixture, block, BlockError::Version(3), |header, _| header.version = 3);
+    assert_error!(fixture, block, BlockError::Version(0), |header, _| header.version = 0);
     assert_error!(fixture, block, BlockError::QuorumSize { count: 0, .. }, |_, body| body.votes.clear());
     assert_error!(fixture, block, BlockError::LateVoteCount { .. }, |_, body| body.late_votes = body.votes.repeat(9));
     assert_error!(fixture, block, BlockError::UncleCount { .. }, |_, body| body
@@ -178,13 +179,16 @@ fn only_a_stored_boundary_may_keep_the_table_in_place_of_one_with_vacant_weight(
     let parameters = &mut Arc::make_mut(&mut setup.genesis).parameters;
     (parameters.epoch_length, parameters.window_epochs) = (101, 1);
     fixture.chain = Chain::new(&setup, Duration::ZERO).unwrap();
-    let mut blocks = fixture.extend_tip(1);
+    let first = fixture.build_block(&fixture.get_tip(), &[], Vec::new());
+    let mut blocks = vec![convert_to_first_version(&fixture, &first)];
+    fixture.receive_block(&blocks[0]);
     for height in 2..=101 {
         // A quarter of the votes have single-use keys.
         let parent = fixture.get_tip();
         let mut late_votes = fixture.mine_votes(&parent, OTHER, 5 * QUORUM_SIZE);
         late_votes.extend((0..2 * QUORUM_SIZE).flat_map(|index| fixture.mine_votes(&parent, 100 * height + index, 1)));
         let block = fixture.build_block(&parent, &late_votes, vec![fixture.create_certificate(&parent, Phase::Commit)]);
+        let block = convert_to_first_version(&fixture, &block);
         fixture.receive_block(&block);
         fixture.advance_clock(2_000);
         blocks.push(block);
