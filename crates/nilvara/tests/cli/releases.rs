@@ -15,22 +15,25 @@ use crate::{process::build_command, run_command};
 const TEST_TIMEOUT: Duration = Duration::from_secs(240);
 const KEY_OPTION: &str = "--key devnet/account-keys/0.key";
 
-/// Starts the archive's node on free ports. Returns the process and the URL of its API.
-async fn start_node(directory: &Path) -> (Child, String) {
+/// Starts the archive's node on free ports, with `change` applied. Returns the process, the URL of its API and its peer
+/// address.
+async fn start_node(directory: &Path, change: impl FnOnce(&mut NodeConfig)) -> (Child, String, String) {
     let mut config = NodeConfig::read(&directory.join("devnet/nodes/0/node.toml")).unwrap();
     config.api.listen_address.set_port(0);
     config.network.listen_address.set_port(0);
     config.network.advertised_address = None;
     config.consensus.restart_timeout = Some(Duration::from_secs(2));
+    change(&mut config);
     config.write(&directory.join("node.toml")).unwrap();
     let mut command = build_command(directory, "node --config node.toml");
     let mut process = command.env("NILVARA_LOG_LEVEL", "info").stderr(Stdio::piped()).spawn().unwrap();
     let (mut reader, mut log) = (BufReader::new(process.stderr.take().unwrap()), String::new());
     loop {
         assert!(reader.read_line(&mut log).await.unwrap() > 0, "the node has exited: {log}");
-        if let Some(address) = log.split_whitespace().find_map(|field| field.strip_prefix("api=")) {
+        let find_field = |prefix| log.split_whitespace().find_map(|field| field.strip_prefix(prefix));
+        if let Some((address, peer_address)) = find_field("api=").zip(find_field("peers=")) {
             tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
-            return (process, format!("http://{address}"));
+            return (process, format!("http://{address}"), peer_address.to_owned());
         }
     }
 }
@@ -54,7 +57,7 @@ async fn check_archive(directory: &Path, archive_name: &str) {
     let receipt = verify_receipt("receipt.json", "--genesis devnet/genesis.json").await;
     assert_eq!(verify_receipt("receipt.json", "--checkpoint checkpoint.json").await, receipt);
 
-    let (_process, url) = start_node(directory).await;
+    let (_process, url, peer_address) = start_node(directory, |_| ()).await;
     let node = NodeClient::new(&url).unwrap();
     while node.get_status().await.unwrap().withheld_reason.is_some() {
         tokio::time::sleep(Duration::from_millis(100)).await;
@@ -89,10 +92,33 @@ async fn check_archive(directory: &Path, archive_name: &str) {
     let last_height = &expected_rows.last().unwrap()[0];
     run_on_node(&format!("statement {KEY_OPTION} --to-height {last_height} --output new-statement.csv")).await;
     assert_eq!(read_statement(&directory.join("new-statement.csv")), expected_rows);
+
+    // Empty nodes cross the upgrade, by a replay from the genesis block and from a snapshot.
+    let final_height = node.get_status().await.unwrap().final_height;
+    for replay_history in [true, false] {
+        let (_follower, url, _) = start_node(directory, |config| {
+            config.data_directory = directory.join(format!("replay-{replay_history}"));
+            config.key_file = directory.join(format!("devnet/account-keys/{}.key", 2 + u8::from(replay_history)));
+            config.network.bootstrap_addresses = vec![peer_address.clone()];
+            (config.hash_rate, config.storage.replay_history) = (0.0, replay_history);
+        })
+        .await;
+        let follower = NodeClient::new(&url).unwrap();
+        while follower.get_status().await.unwrap().final_height < final_height {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(follower.get_status().await.unwrap().first_stored_height <= 1, replay_history);
+    }
 }
 
 #[tokio::test]
 async fn chain_and_broker_files_of_release_36ba8d4_stay_usable() {
     let directory = tempfile::tempdir().unwrap();
     tokio::time::timeout(TEST_TIMEOUT, check_archive(directory.path(), "36ba8d4.tar.gz")).await.unwrap();
+}
+
+#[tokio::test]
+async fn chain_with_a_stall_and_broker_files_of_release_904a5de_stay_usable() {
+    let directory = tempfile::tempdir().unwrap();
+    tokio::time::timeout(TEST_TIMEOUT, check_archive(directory.path(), "904a5de.tar.gz")).await.unwrap();
 }
