@@ -73,7 +73,7 @@ fn run_without_certificates(rule: ConfirmationRule, attack: AttackKind, share: f
         rule,
         ..SimulationOptions::new(Profile::Fast, 5, 1, 1)
     };
-    let report = run_seeds(&options, 2, 1).unwrap();
+    let report = run_seeds(&options, 8, 1).unwrap();
     assert_eq!(report.final_block_count, 0);
     report
 }
@@ -83,7 +83,10 @@ fn the_same_attacker_reverts_decisions_of_ak_but_no_confirmation() {
     let [ak, margin] = [ConfirmationRule::Ak, ConfirmationRule::Margin]
         .map(|rule| run_without_certificates(rule, AttackKind::PrivateFork, 0.25));
     assert!(ak.reverted_confirmation_count > 0, "{ak:?}");
-    assert!(margin.reverted_confirmation_count == 0 && margin.confirmed_block_count > 20, "{margin:?}");
+    assert!(
+        margin.reverted_confirmation_count == 0 && margin.confirmed_block_count > 10 * margin.run_count,
+        "{margin:?}"
+    );
 }
 
 #[test]
