@@ -41,15 +41,18 @@ SCENARIOS = {
     "partition-chosen": f"--delays chosen {PARTITIONS}",
 }
 PAUSE_FAULTS = {
-    "half": "partition 0-{half}",
-    "quarter": "partition 0-{quarter}",
-    "delay": "delay 5s",
-    "commits": "drop-commits",
+    "half": ("partition 0-{half}", "heal"),
+    "quarter": ("partition 0-{quarter}", "heal"),
+    "delay": ("delay 5s", "heal"),
+    "commits": ("drop-commits", "heal"),
+    "outage": ("crash 0-{last}", "restart 0-{last}"),
 }
-# Only these make honest nodes pause, and `hoard` differs from the other attacks only in a pause.
+# The simulated mempool has no limit, so an hour's backlog at the full rate would count as censorship.
+PAUSE_OPTIONS = "--rate 100 --tick 50ms"
+# `hoard` differs from the other attacks only while no honest node mines.
 PAUSE_SCENARIOS = {
-    f"hour-{name}-{delays}": f"--delays {delays} --fault '60s {fault}' --fault '3660s heal' --tick 50ms"
-    for name, fault in PAUSE_FAULTS.items()
+    f"hour-{name}-{delays}": f"--delays {delays} --fault '60s {fault}' --fault '3660s {repair}' {PAUSE_OPTIONS}"
+    for name, (fault, repair) in PAUSE_FAULTS.items()
     for delays in ("ordinary", "chosen")
 }
 ALL_SCENARIOS = SCENARIOS | PAUSE_SCENARIOS
@@ -84,7 +87,7 @@ def run_campaign(arguments: argparse.Namespace) -> None:
     def run_simulation(case: tuple[int, str, str]) -> Run:
         seed, attack, scenario = case
         half, quarter = (max(0, (arguments.nodes - 1) // parts - 1) for parts in (2, 4))
-        options = ALL_SCENARIOS[scenario].format(half=half, quarter=quarter)
+        options = ALL_SCENARIOS[scenario].format(half=half, quarter=quarter, last=arguments.nodes - 2)
         options += f" --seed {seed} --attack {attack}"
         options += f" --nodes {arguments.nodes} --blocks {arguments.blocks}"
         options += f" --attacker-keys {KEY_COUNTS[seed % len(KEY_COUNTS)]}"

@@ -57,6 +57,8 @@ pub struct EngineSetup {
     pub snapshot: Option<ChainSnapshot>,
     /// The bytes of the last [`Effect::Persist`]. Empty for a key that has never signed; `None` on an empty disk.
     pub signing_state: Option<Vec<u8>>,
+    /// Whether an earlier engine of this process produced `signing_state`, so that the restart rule need not wait.
+    pub is_signing_state_current: bool,
     pub options: EngineOptions,
 }
 

@@ -167,6 +167,7 @@ impl ConsensusWorker {
             Effect::Persist { .. } | Effect::Finalize(_) if context.is_halted.load(Relaxed) => {}
             Effect::Persist { signing_state, blocks, messages } => {
                 self.setup.signing_state = Some(signing_state.clone());
+                self.setup.is_signing_state_current = true;
                 context.send_to_ledger(LedgerTask::Persist { signing_state, blocks, messages });
             }
             Effect::Finalize(finalization) => {

@@ -155,6 +155,7 @@ pub fn run_node(
         keyring: Arc::new(key),
         snapshot: state.chain_snapshot,
         signing_state: recovered.signing_state,
+        is_signing_state_current: false,
         options,
     };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), create_engine, setup)?;

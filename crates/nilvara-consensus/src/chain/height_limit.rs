@@ -17,8 +17,16 @@ const RECOVERY_EXEMPT_HEIGHTS: u64 = 4;
 /// Mining stops once the limit has blocked the tip for this many delay bounds, which bounds the votes on the tip.
 const MINING_TIMEOUT_FACTOR: u32 = 8;
 
-/// A node pauses only after this many rounds of `T + 2Δ` in which the limit has not risen.
+/// A node pauses only after this many rounds in which the limit has not risen.
 const IDLE_ROUND_COUNT: u32 = 4;
+
+/// A final block that is older than this many rounds indicates an outage.
+const OUTAGE_ROUND_COUNT: u32 = 16;
+
+/// Returns `T + 2Δ`, the time per height at the full delay.
+pub(crate) fn get_round_duration(parameters: &Parameters) -> Duration {
+    Duration::from_millis(parameters.block_interval_ms + 2 * parameters.delay_bound_ms)
+}
 
 /// Returns the number of heights without a certificate at which the chain stops growing freely.
 pub(crate) fn get_pause_distance(parameters: &Parameters) -> u64 {
@@ -57,6 +65,11 @@ impl HeightLimit {
         self.max_height = self.max_height.max(height);
     }
 
+    fn record_pause(&mut self, tip_height: u64) {
+        self.pause_height = self.pause_height.max(Some(tip_height));
+        self.raise_to(tip_height);
+    }
+
     /// Returns since when the node may propose, if it is recovering from a pause.
     pub fn find_resumption_time(&self) -> Option<Duration> {
         self.pause_height.map(|_| self.resumed_at)
@@ -82,7 +95,9 @@ impl Chain {
 
     pub(super) fn exceeds_height_limit(&self, height: u64, certified_height: u64) -> bool {
         let exempt_heights = match self.height_limit.pause_height {
-            Some(pause_height) if certified_height <= pause_height || self.is_far_above_final(height) => RECOVERY_EXEMPT_HEIGHTS,
+            Some(pause_height) if certified_height <= pause_height || self.is_far_above_final(height) => {
+                RECOVERY_EXEMPT_HEIGHTS
+            }
             _ => get_pause_distance(self.parameters()),
         };
         height > self.height_limit.max_height.max(certified_height + exempt_heights)
@@ -116,8 +131,7 @@ impl Chain {
 
     /// Returns whether the other nodes have stopped raising the limit, so that a pause leaves none of them mining alone.
     pub(crate) fn is_height_limit_idle(&self, now: Duration) -> bool {
-        let round = Duration::from_millis(self.parameters().block_interval_ms) + 2 * self.delay_bound();
-        self.height_limit.last_raise.1 + IDLE_ROUND_COUNT * round <= now
+        self.height_limit.last_raise.1 + IDLE_ROUND_COUNT * get_round_duration(self.parameters()) <= now
     }
 
     /// Raises the limit if an evaluation is due, and validates the deferred blocks that no longer exceed it. Unless
@@ -148,6 +162,19 @@ impl Chain {
         }
     }
 
+    /// Starts a recovery if the final block is old. A node that connects or syncs may have missed a pause or an outage.
+    pub(crate) fn start_recovery_after_outage(&mut self, wall_ms: u64) {
+        let blocks = self.tree.list_ancestors(self.tree.final_block()).filter(|block| block.height() > 0);
+        // A leader can forge the timestamp of its own block only.
+        let is_old = blocks.zip(OUTAGE_ROUND_COUNT..).any(|(block, round_count)| {
+            let age = Duration::from_millis(wall_ms.saturating_sub(block.block().header().timestamp_ms));
+            age > round_count * get_round_duration(self.parameters())
+        });
+        if is_old {
+            self.height_limit.record_pause(self.tree.tip().height());
+        }
+    }
+
     /// Starts and ends the recovery from a pause, and records whether the limit blocks the tip. `find_includable_height`
     /// returns the height of the certificate that an own child of the tip would include. `is_stopping` holds during a
     /// pause, and while the node waits for the limit to become idle before one.
@@ -163,8 +190,7 @@ impl Chain {
         let is_far_above_final = self.height_limit.pause_height.is_none() && self.is_far_above_final(tip_height);
         let is_idle = is_stopping || self.is_mining_blocked(now);
         if is_idle || is_far_above_final || tip_height >= certified_height + pause_distance {
-            self.height_limit.pause_height = self.height_limit.pause_height.max(Some(tip_height));
-            self.height_limit.raise_to(tip_height);
+            self.height_limit.record_pause(tip_height);
         }
         let final_certified_height = self.get_certified_height(self.tree.final_block());
         self.height_limit.pause_height.take_if(|height| final_certified_height > *height);

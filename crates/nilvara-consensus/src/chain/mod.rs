@@ -28,7 +28,7 @@ pub(crate) use admission::{BlockSource, find_admission_time};
 pub use error::BlockError;
 use foldhash::HashMap;
 use height_limit::HeightLimit;
-pub(crate) use height_limit::{PreparedHeights, get_pause_distance};
+pub(crate) use height_limit::{PreparedHeights, get_pause_distance, get_round_duration};
 use nilvara_types::{Checkpoint, Genesis, Hash, Parameters, PeerId, PublicKey, SignerTable, Statement, Vote};
 use orphans::OrphanPool;
 use peers::PeerState;

@@ -14,6 +14,10 @@ const LAG_TOLERANCE_DIVISOR: f64 = 64.0;
 /// Lagging votes that the attacker can have mined alone delay a block by at most this multiple of `2Δ`.
 const ADOPTION_TIMEOUT_FACTOR: u32 = 2;
 
+/// Lagging votes that have exceeded the attacker's rate cap must fall to this multiple of it. Otherwise a random dip
+/// would end the wait. See `journal/delay-monitor.md`.
+const LATE_RATE_FACTOR: f64 = 1.0 / 1.1;
+
 /// The measured vote rate counts up to this multiple of the highest possible honest rate since the anchor. An excess
 /// comes from withheld votes. See `journal/hoarded-votes.md`.
 const MAX_RATE_FACTOR: f64 = 2.0;
@@ -124,7 +128,8 @@ impl TrackedBlock {
 
         let vote_work = tree.get_parent(block)?.vote_work() as f64;
         let support_work = tree.get_support(block);
-        let newer_work = tree.get_received_work().saturating_sub(cutoff.older_work).min(newer_work.unwrap_or(u128::MAX));
+        let newer_work =
+            tree.get_received_work().saturating_sub(cutoff.older_work).min(newer_work.unwrap_or(u128::MAX));
         let outside_work = newer_work.saturating_sub(support_work);
         let [support, mature_support, rival_support, outside_votes] =
             [support_work, support_work - self.recent_work, tree.get_rival_support(block), outside_work]
@@ -157,8 +162,11 @@ impl TrackedBlock {
         }
         if self.adoption != Adoption::Complete {
             let has_timed_out = now >= eligible_at + ADOPTION_TIMEOUT_FACTOR * maturity;
-            let max_rate =
-                if has_timed_out { attacker_rate } else { parameters.get_vote_rate() / LAG_TOLERANCE_DIVISOR };
+            let max_rate = match self.adoption {
+                Adoption::Late => attacker_rate * LATE_RATE_FACTOR,
+                _ if has_timed_out => attacker_rate,
+                _ => parameters.get_vote_rate() / LAG_TOLERANCE_DIVISOR,
+            };
             if lagging_work as f64 / vote_work > max_rate * maturity.as_secs_f64() {
                 self.adoption = if has_timed_out { Adoption::Late } else { Adoption::Pending };
                 return None;

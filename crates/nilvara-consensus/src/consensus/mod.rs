@@ -182,6 +182,7 @@ impl Consensus {
             let certificate = certificate.filter(|_| epochs.peek().is_none());
             self.finality.handle_final_blocks(now, blocks, certificate, self.chain.get_next_table());
         }
+        self.chain.start_recovery_after_outage(now.wall_ms);
     }
 
     /// Pauses the chain while it is `2 * stall_heights` above the root and too few signers are reachable to certify any
@@ -270,6 +271,7 @@ impl Engine for Consensus {
                 // A node that starts above the genesis block has missed the votes from before its first connection.
                 if self.peers.is_empty() && (self.is_isolated || self.tree().tip().height() > 0) {
                     self.confirmation.record_reconnection(time);
+                    self.chain.start_recovery_after_outage(now.wall_ms);
                 }
                 self.peers.insert(peer);
                 self.chain.handle_peer_connected(peer);

@@ -7,7 +7,10 @@ use std::time::Duration;
 
 use nilvara_types::{Parameters, Work};
 
-use crate::{Now, chain::get_pause_distance};
+use crate::{
+    Now,
+    chain::{get_pause_distance, get_round_duration},
+};
 
 /// A run lasts this many rounds of `T + 2Δ`: over twice the slowest simulated recovery from a partition.
 const RUN_ROUND_COUNT: u32 = 32;
@@ -66,7 +69,7 @@ pub(super) struct StallLimit {
 
 impl StallLimit {
     pub fn new(parameters: &Parameters) -> Self {
-        let round = Duration::from_millis(parameters.block_interval_ms + 2 * parameters.delay_bound_ms);
+        let round = get_round_duration(parameters);
         let stall_vote_count = u128::from(parameters.stall_heights) * u128::from(parameters.votes_per_block);
         let pause_distance = get_pause_distance(parameters);
         Self {

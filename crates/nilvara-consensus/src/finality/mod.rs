@@ -42,7 +42,9 @@ use self::{
     tie_break::TieBreaks,
     verification::{Inbox, Received, SignedMessage, is_in_epoch},
 };
-use crate::{Effect, EngineSetup, LOCAL_PEER, Now, SigningStatus, chain::PreparedHeights, confirmation::UncontestedRoots};
+use crate::{
+    Effect, EngineSetup, LOCAL_PEER, Now, SigningStatus, chain::PreparedHeights, confirmation::UncontestedRoots,
+};
 
 struct Timeouts {
     delay_bound: Duration,
@@ -170,6 +172,9 @@ impl Finality {
             repair: RepairState::default(),
             queued_effects: Vec::new(),
         };
+        if setup.is_signing_state_current {
+            finality.rules.resume_from_stored_state();
+        }
         finality.restore_relied_certificate();
         finality
     }
@@ -330,7 +335,8 @@ impl Finality {
 
     /// Returns the certified blocks that have no certified rival at or above their height, if there are any.
     pub fn find_uncontested_roots(&self, is_on_best_chain: impl Fn(&BlockId) -> bool) -> Option<UncontestedRoots> {
-        let lowest = self.pool.list_certified_blocks().take_while(is_on_best_chain).take(pool::MAX_CERTIFICATES).last()?;
+        let lowest =
+            self.pool.list_certified_blocks().take_while(is_on_best_chain).take(pool::MAX_CERTIFICATES).last()?;
         Some(UncontestedRoots { min_height: lowest.height, epoch_started_at: self.epoch_started_at })
     }
 

@@ -126,7 +126,11 @@ impl Finality {
         };
         let selected_blocks = [Some(prepare_tip), tie_break_block, previous_root].into_iter().flatten();
         let prepares = (supported_blocks.filter(|&block| is_validated(chain, block)).take(MAX_SIGNED_AT_ONCE))
-            .chain(selected_blocks.filter(|_| !awaits_root && !self.is_stall_limit_reached).flat_map(list_unprepared_ancestors))
+            .chain(
+                selected_blocks
+                    .filter(|_| !awaits_root && !self.is_stall_limit_reached)
+                    .flat_map(list_unprepared_ancestors),
+            )
             .map(|block| self.build_statement(block, Phase::Prepare));
         // A boundary discards the root, and with it the confirmation on which a commit above the boundary relied.
         let commits = (self.pool.list_certified_blocks().take_while(|block| block.height > state.commit_height))

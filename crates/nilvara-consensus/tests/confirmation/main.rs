@@ -133,7 +133,7 @@ fn measure_confirmation_with_lag(percentage: u64, lag_seconds: u64) -> f64 {
 #[test]
 fn lagging_votes_delay_confirmation_without_limit_only_above_the_attacker_rate() {
     for (percentage, lag_seconds, expected_seconds) in
-        [(1, 60, 7.3..7.5), (10, 3, 7.3..7.7), (10, 8, 11.0..12.0), (33, 60, 14.0..14.3), (70, 60, 60.0..61.0)]
+        [(1, 60, 7.3..7.5), (10, 3, 7.3..7.7), (10, 8, 11.0..12.0), (33, 60, 14.0..14.3), (70, 60, 60.5..61.5)]
     {
         let seconds = measure_confirmation_with_lag(percentage, lag_seconds);
         assert!(expected_seconds.contains(&seconds), "{percentage}% for {lag_seconds} s: {seconds} s");

@@ -97,6 +97,10 @@ impl Hoard {
         if !private_tip.is_some_and(TreeBlock::extends_final_block) {
             (self.draft, self.private_tip, self.hidden_blocks, self.released_blocks) = Default::default();
         }
+        // Nodes that are all down have stored only the blocks that they signed.
+        if participant.peer_tips.is_empty() {
+            self.private_tip.get_or_insert(participant.tree().root().hash());
+        }
         let parent = *self
             .private_tip
             .get_or_insert_with(|| participant.find_branch_tip(find_highest_peer_tip(participant)).hash());

@@ -59,3 +59,13 @@ fn finality_resumes_although_votes_from_a_pause_keep_arriving() {
     let report = assert_recovery(create_options(3_620, DelayMode::Ordinary), plan, 40);
     assert!(report.attacker_counters["hoarded_votes"] > 300_000, "{report:?}");
 }
+
+#[test]
+fn finality_resumes_although_the_attacker_has_mined_while_all_nodes_were_down() {
+    let faults = ["20s crash 0-3", "3620s restart 0-3"].map(|fault| fault.parse().unwrap()).into();
+    let options = SimulationOptions { faults, ..create_options(3_620, DelayMode::Ordinary) };
+    let plan =
+        HoardPlan { max_block_count: 4, votes_per_second: 100_000, ..create_block_plan(BlockRelease::Batch(4), 1) };
+    let report = assert_recovery(options, plan, 60);
+    assert!(report.attacker_counters["hoarded_votes"] > 400_000, "{report:?}");
+}

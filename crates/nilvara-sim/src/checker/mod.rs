@@ -43,6 +43,8 @@ pub(crate) struct Checker {
     final_chain: Vec<Hash>,
     conflicting_blocks: HashSet<Hash>,
     weights: WeightChecker,
+    /// When a node last started while all were down.
+    outage_ended_at: Duration,
     /// The batches in `final_chain`, and those that their entry node has reported final.
     included_counts: BatchCounts,
     reported_counts: BatchCounts,
@@ -82,6 +84,7 @@ impl Checker {
             final_chain: vec![hash],
             conflicting_blocks: HashSet::default(),
             weights: WeightChecker::new(genesis),
+            outage_ended_at: Duration::ZERO,
             included_counts: BatchCounts::default(),
             reported_counts: BatchCounts::default(),
             healed_at: Some(Duration::ZERO),
@@ -213,7 +216,7 @@ impl Checker {
         let payload = workload.get_payload(&block.hash());
         for (lane, included_count) in workload.lanes.iter().zip(self.included_counts) {
             if let Some((batch, healed_at)) = lane.batches.get(included_count).zip(self.healed_at) {
-                let wait = payload.built_at.saturating_sub(batch.submitted_at.max(healed_at));
+                let wait = payload.built_at.saturating_sub(batch.submitted_at.max(healed_at).max(self.outage_ended_at));
                 raise_maximum(&mut self.report.longest_censorship_seconds, wait);
             }
         }
@@ -265,6 +268,9 @@ impl Checker {
     }
 
     pub fn record_start(&mut self, now: Duration, index: usize, final_height: u64) {
+        if self.nodes.iter().all(|node| node.is_down) {
+            self.outage_ended_at = now;
+        }
         self.nodes[index] = NodeRecord {
             is_lagging: true,
             reconnected_at: now,

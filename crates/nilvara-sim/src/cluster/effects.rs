@@ -120,6 +120,7 @@ impl Cluster {
                 self.handle_input(index, Input::PayloadChecked { block, verdict: PayloadVerdict::Valid { omission } });
             }
             LocalEvent::SigningStateWritten { signing_state, blocks, messages } => {
+                self.nodes[index].has_signed = true;
                 let disk = &mut self.nodes[index].disk;
                 disk.signing_state = Some(signing_state);
                 disk.tentative_blocks.extend(blocks.into_iter().map(|block| ((block.height(), block.hash()), block)));

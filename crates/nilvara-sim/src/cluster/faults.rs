@@ -82,6 +82,7 @@ impl Cluster {
     fn crash_node(&mut self, index: usize) {
         self.checker.record_crash(self.now, index);
         self.queue.discard_deliveries(index);
+        self.nodes[index].has_signed = false;
         if self.nodes[index].process.take().is_some() {
             for peer in self.list_peers(index) {
                 self.handle_input(peer, Input::PeerDisconnected(PeerId(index as u64)));
@@ -98,6 +99,7 @@ impl Cluster {
             keyring: Arc::new(InsecureKeyring(node.key)),
             snapshot: disk.snapshot.clone(),
             signing_state: disk.signing_state.clone(),
+            is_signing_state_current: node.has_signed,
             options: EngineOptions {
                 sign_without_margin: self.options.sign_without_margin,
                 propose_eagerly: self.options.propose_eagerly,

@@ -116,6 +116,7 @@ impl Cluster {
             payload_delay: Duration::ZERO,
             disk: Disk::new(),
             backup: Disk::new(),
+            has_signed: false,
             process: None,
         }));
         let founders = options.non_founder_count..nodes.len();

@@ -72,6 +72,8 @@ pub(super) struct Node {
     pub payload_delay: Duration,
     pub disk: Disk,
     pub backup: Disk,
+    /// Whether the node has written a signing state since its last crash.
+    pub has_signed: bool,
     /// `None` while the node is down.
     pub process: Option<Process>,
 }

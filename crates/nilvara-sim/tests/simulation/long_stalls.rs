@@ -1,9 +1,8 @@
 //! Stalls in which heartbeats arrive, but no block becomes final.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
-use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, Input, Now};
-use nilvara_sim::{Attacker, AttackerFactory, AttackerOptions, DelayMode, SimulationOptions, run_simulation};
+use nilvara_sim::{Cluster, SimulationOptions, run_simulation};
 use nilvara_types::Profile;
 
 /// Without a pause, the tree gains over 2,500 blocks in an hour.
@@ -35,49 +34,6 @@ fn a_pause_ends_although_a_restart_has_lost_half_of_the_commits() {
     assert_bounded_hour(&["20s drop-commits", "3000s restart 0-1"], 1_250);
 }
 
-/// Mines, proposes and serves its branch throughout a pause, and signs nothing. Its engine never pauses, because a wall
-/// clock of 0 lies in every run.
-struct UnpausedMiner(Consensus);
-
-impl Engine for UnpausedMiner {
-    fn handle_input(&mut self, now: Now, input: Input) {
-        self.0.handle_input(Now { wall_ms: 0, ..now }, input);
-    }
-
-    fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
-        let deadline = self.0.poll_effects(Now { wall_ms: 0, ..now }, effects);
-        effects.retain(|effect| !matches!(effect, Effect::Persist { .. }));
-        deadline
-    }
-
-    fn get_status(&self, now: Now) -> ConsensusStatus {
-        self.0.get_status(now)
-    }
-}
-
-impl Attacker for UnpausedMiner {}
-
-fn create_unpaused_miner_options(heal_second: u64) -> SimulationOptions {
-    let factory: AttackerFactory =
-        Arc::new(|setup, now, _| Box::new(UnpausedMiner(Consensus::new(setup, now).unwrap())));
-    SimulationOptions {
-        attacker: Some(AttackerOptions { share: 0.25, factory }),
-        delay_mode: DelayMode::Ordinary,
-        max_duration: Duration::from_secs(heal_second + 120),
-        faults: ["20s drop-attestations", &format!("{heal_second}s heal")].map(|fault| fault.parse().unwrap()).into(),
-        ..SimulationOptions::new(Profile::Fast, 5, u64::MAX, 1)
-    }
-}
-
-#[test]
-fn mining_through_a_pause_earns_blocks_but_no_signer_weight() {
-    let report = run_simulation(&create_unpaused_miner_options(1_200)).unwrap();
-    assert!(report.attacker_block_share.to_ratio() > 0.3, "{report:?}");
-    assert!(report.attacker_weight_share.to_ratio() < 0.27, "{report:?}");
-    assert!(report.final_transfer_count > 2_000_000, "{report:?}");
-    assert!(report.conflict_count == 0 && report.longest_recovery_seconds < 60.0, "{report:?}");
-}
-
 #[test]
 fn a_restarted_signer_that_the_quorum_needs_stays_near_the_height_of_the_paused_ones() {
     let faults = ["20s drop-commits", "290s crash 3", "617s restart 0", "2220s heal"];
@@ -90,4 +46,16 @@ fn a_restarted_signer_that_the_quorum_needs_stays_near_the_height_of_the_paused_
     let report = run_simulation(&options).unwrap();
     assert!(report.longest_stall_seconds > 2_190.0 && report.longest_recovery_seconds < 60.0, "{report:?}");
     assert!(report.conflict_count == 0 && report.reverted_confirmation_count == 0, "{report:?}");
+}
+
+#[test]
+fn a_signer_that_installs_a_snapshot_waits_for_the_restart_rule_only_if_it_has_restarted() {
+    for (fault, expects_signing) in [("100s backup 0", true), ("100s restart 0", false)] {
+        let faults = ["20s partition 0", fault, "300s crash 3", "310s heal"].map(|fault| fault.parse().unwrap()).into();
+        let mut cluster =
+            Cluster::new(SimulationOptions { faults, ..SimulationOptions::new(Profile::Fast, 4, 1, 1) }).unwrap();
+        cluster.run_for(Duration::from_secs(320));
+        assert!(cluster.get_status(0).final_height > 150);
+        assert_eq!(cluster.get_status(0).signing.is_signing, expects_signing, "{fault}");
+    }
 }

@@ -87,7 +87,8 @@ fn miner_without_a_leading_vote_proposes_only_after_a_pause() {
         let own_vote = fixture.find_vote(tip.hash(), OWN, |vote| hashes.contains(&vote.hash()));
         fixture.chain.handle_own_vote(fixture.now, own_vote);
         fixture.receive_votes(&votes);
-        let effects = fixture.run_recovery(33, PreparedHeights::default(), Some(tip.height()));
+        let effects =
+            fixture.run_recovery(2 * (1 + QUORUM_SIZE as u64), PreparedHeights::default(), Some(tip.height()));
         assert_eq!(effects.iter().any(|effect| matches!(effect, Effect::BuildPayload(_))), expects_proposal);
     }
 }

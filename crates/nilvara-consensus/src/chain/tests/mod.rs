@@ -62,7 +62,14 @@ fn create_setup(snapshot: Option<ChainSnapshot>) -> EngineSetup {
     };
     let keyring = Arc::new(InsecureKeyring::from_index(OWN));
     let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], vec![Signer { key: keyring.0, weight: 1 }], &[]));
-    EngineSetup { genesis, keyring, snapshot, signing_state: None, options: Default::default() }
+    EngineSetup {
+        genesis,
+        keyring,
+        snapshot,
+        signing_state: None,
+        is_signing_state_current: false,
+        options: Default::default(),
+    }
 }
 
 /// Returns a correctly signed copy of `block` with `change` applied.

@@ -163,6 +163,7 @@ impl TestNode {
             keyring: keyring.clone(),
             snapshot: None,
             signing_state: signing_state.clone(),
+            is_signing_state_current: false,
             options: options.clone(),
         };
         let block = Arc::new(genesis.build_block());
