@@ -20,9 +20,6 @@ const MINING_TIMEOUT_FACTOR: u32 = 8;
 /// A node pauses only after this many rounds in which the limit has not risen.
 const IDLE_ROUND_COUNT: u32 = 4;
 
-/// A final block that is older than this many rounds indicates an outage.
-const OUTAGE_ROUND_COUNT: u32 = 16;
-
 /// Returns `T + 2Δ`, the time per height at the full delay.
 pub(crate) fn get_round_duration(parameters: &Parameters) -> Duration {
     Duration::from_millis(parameters.block_interval_ms + 2 * parameters.delay_bound_ms)
@@ -159,19 +156,6 @@ impl Chain {
         }
         for (_, hash) in std::mem::take(&mut limit.deferred_blocks) {
             self.validate_subtree(now, hash);
-        }
-    }
-
-    /// Starts a recovery if the final block is old. A node that connects or syncs may have missed a pause or an outage.
-    pub(crate) fn start_recovery_after_outage(&mut self, wall_ms: u64) {
-        let blocks = self.tree.list_ancestors(self.tree.final_block()).filter(|block| block.height() > 0);
-        // A leader can forge the timestamp of its own block only.
-        let is_old = blocks.zip(OUTAGE_ROUND_COUNT..).any(|(block, round_count)| {
-            let age = Duration::from_millis(wall_ms.saturating_sub(block.block().header().timestamp_ms));
-            age > round_count * get_round_duration(self.parameters())
-        });
-        if is_old {
-            self.height_limit.record_pause(self.tree.tip().height());
         }
     }
 

@@ -11,6 +11,8 @@ use crate::{Effect, MiningJob, Omission, PayloadContent, PayloadRequest, Payload
 const PAYLOAD_TIMEOUT_FACTOR: u32 = 2;
 /// An overloaded node defers to rivals for at most this many delay bounds.
 const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
+/// This multiple of `k` votes on the tip counts as a recovery, as after an outage of all honest nodes.
+const EXCESS_QUORUM_COUNT: usize = 16;
 
 #[derive(Debug)]
 pub(super) struct Proposal {
@@ -108,7 +110,8 @@ impl Chain {
     /// ranks. It waits for the rank that its smallest vote would be expected to have among `k` votes, plus one. See
     /// `journal/hoarded-votes.md`.
     fn compute_fallback_turn_time(&self, now: Duration, tip: &TreeBlock) -> Option<Duration> {
-        let start = (self.height_limit.find_resumption_time()?)
+        let excess_at = tip.vote_times().get(EXCESS_QUORUM_COUNT * self.quorum_size() - 1).copied();
+        let start = (self.height_limit.find_resumption_time().or(excess_at)?)
             .max(tip.validated_at()?)
             .max(tip.vote_times()[self.quorum_size() - 1]);
         let own_vote = self.smallest_own_vote.filter(|vote| vote.parent() == tip.hash())?;

@@ -18,8 +18,8 @@ const ADOPTION_TIMEOUT_FACTOR: u32 = 2;
 /// would end the wait. See `journal/delay-monitor.md`.
 const LATE_RATE_FACTOR: f64 = 1.0 / 1.1;
 
-/// The measured vote rate counts up to this multiple of the highest possible honest rate since the anchor. An excess
-/// comes from withheld votes. See `journal/hoarded-votes.md`.
+/// The measured vote rate counts up to this multiple of the highest possible honest rate since the parent's
+/// arrival. An excess comes from withheld votes. See `journal/hoarded-votes.md`.
 const MAX_RATE_FACTOR: f64 = 2.0;
 
 /// The inputs that all blocks share in one evaluation.
@@ -147,8 +147,8 @@ impl TrackedBlock {
         self.is_unanimous = unanimous_tally.is_some();
         let opposing = unanimous_tally.map_or(OpposingVotes { rival_support, outside_votes }, |tally| tally.opposing);
 
-        // These votes contain all that honest nodes mined from the anchor until `Δ` ago.
-        let period = cutoff.anchor_time.map_or(Duration::ZERO, |time| now.saturating_sub(time + maturity / 2));
+        // These votes contain all that honest nodes mined from the parent's arrival until `Δ` ago.
+        let period = now.saturating_sub(tree.get_parent(block)?.received_at() + maturity / 2);
         let max_vote_rate = MAX_RATE_FACTOR * (support + opposing.outside_votes) / period.as_secs_f64();
         let measured_vote_rate = (evaluation.measured_work_rate / vote_work).min(max_vote_rate);
         let attacker_rate = compute_attacker_rate(parameters, measured_vote_rate);

@@ -182,7 +182,6 @@ impl Consensus {
             let certificate = certificate.filter(|_| epochs.peek().is_none());
             self.finality.handle_final_blocks(now, blocks, certificate, self.chain.get_next_table());
         }
-        self.chain.start_recovery_after_outage(now.wall_ms);
     }
 
     /// Pauses the chain while it is `2 * stall_heights` above the root and too few signers are reachable to certify any
@@ -196,6 +195,8 @@ impl Consensus {
         let is_limit_reached = self.stall_limit.evaluate_progress(now, || Progress {
             final_height: tree.final_block().height(),
             tip_height: tree.tip().height(),
+            height_limit: self.chain.find_height_limit().unwrap_or(0),
+            highest_prepared_height: self.finality.get_highest_prepared_height(),
             vote_work: tree.tip().vote_work(),
             received_work: tree.get_received_work(),
             signed_heights: [Phase::Prepare, Phase::Commit].map(|phase| self.finality.find_signed_heights(phase)),
@@ -271,7 +272,6 @@ impl Engine for Consensus {
                 // A node that starts above the genesis block has missed the votes from before its first connection.
                 if self.peers.is_empty() && (self.is_isolated || self.tree().tip().height() > 0) {
                     self.confirmation.record_reconnection(time);
-                    self.chain.start_recovery_after_outage(now.wall_ms);
                 }
                 self.peers.insert(peer);
                 self.chain.handle_peer_connected(peer);

@@ -32,6 +32,10 @@ const RETURNED_WEIGHT_DIVISOR: u128 = 16;
 pub(super) struct Progress {
     pub final_height: u64,
     pub tip_height: u64,
+    /// The height up to which any block is validated, and so may have been prepared.
+    pub height_limit: u64,
+    /// The highest uncertified height that any signer has prepared.
+    pub highest_prepared_height: u64,
     pub vote_work: Work,
     pub received_work: u128,
     /// By phase: the highest heights at or above which a third and a quorum have signed. The third matters when a
@@ -63,6 +67,8 @@ pub(super) struct StallLimit {
     seen_weights: Vec<u64>,
     /// The growth of their sum since it last started a run.
     returned_weight: u128,
+    /// The height up to which the signers that returned last may have validated blocks.
+    returned_height_limit: u64,
     next_evaluation_at: Duration,
     is_reached: bool,
 }
@@ -115,6 +121,12 @@ impl StallLimit {
             (self.added_duration, self.returned_weight) = (Duration::ZERO, 0);
             self.seen_weights.clone_from(&progress.signing_weights);
         } else if self.detect_returned_signers(&progress) {
+            self.run_end = now.monotonic + self.run_duration;
+            self.returned_height_limit = progress.tip_height + self.pause_distance;
+        }
+        // The quorum may need a signer that has prepared above the tip. See `journal/pause-mining.md`.
+        let end_height = progress.highest_prepared_height.min(self.returned_height_limit).max(progress.height_limit);
+        if (self.previous.tip_height + 1..end_height).contains(&progress.tip_height) {
             self.run_end = now.monotonic + self.run_duration;
         }
         if self.detect_recovery(now.monotonic, progress) {
@@ -225,9 +237,15 @@ mod tests {
     }
 
     #[test]
-    fn a_rising_tip_prevents_no_pause() {
-        let count = list_growth_seconds(0, |second, progress| progress.tip_height = second).len();
-        assert!(count <= 384 + 9 * RUN_SECONDS, "{count} s");
+    fn a_rising_tip_prevents_every_pause_only_below_the_height_limit() {
+        let [above_count, below_count] = [0, u64::MAX].map(|height_limit| {
+            let change = |second, progress: &mut Progress| {
+                (progress.tip_height, progress.height_limit) = (second, height_limit);
+            };
+            list_growth_seconds(0, change).len()
+        });
+        assert!(above_count <= 384 + 9 * RUN_SECONDS, "{above_count} s");
+        assert_eq!(below_count as u64, DAY_SECONDS);
     }
 
     #[test]
@@ -236,6 +254,19 @@ mod tests {
             let seconds = list_growth_seconds(0, |second, progress| progress.tip_height = second / height_seconds);
             assert!((0..expected_second).all(|second| seconds.contains(&second)) && !seconds.contains(&1_000));
         }
+    }
+
+    #[test]
+    fn a_prepare_above_the_tip_extends_the_run_of_returning_signers_by_at_most_the_pause_distance() {
+        let count_seconds = |prepared_height| {
+            let seconds = list_growth_seconds(0, |second, progress| {
+                progress.tip_height += second.saturating_sub(50_000) / 4;
+                progress.highest_prepared_height = prepared_height;
+                (progress.signing_weights, progress.total_weight) = (vec![9 * u64::from(second >= 50_000)], 100);
+            });
+            (50_000..).take_while(|second| seconds.contains(second)).count()
+        };
+        assert_eq!([0, 242, u64::MAX].map(count_seconds), [1, 49, 191].map(|count| RUN_SECONDS + 4 * count));
     }
 
     #[test]

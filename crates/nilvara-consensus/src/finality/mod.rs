@@ -418,6 +418,11 @@ impl Finality {
         }
     }
 
+    /// Returns the highest uncertified height that any signer has prepared, or 0.
+    pub fn get_highest_prepared_height(&self) -> u64 {
+        self.pool.list_prepared_blocks().next().map_or(0, |block| block.height)
+    }
+
     pub fn list_signing_weights(&self, now: Now) -> Vec<u64> {
         self.monitor.list_signing_weights(now, &self.checkpoint.table)
     }

@@ -7,7 +7,7 @@ use nilvara_types::{Block, Hash, Vote, Work};
 
 use crate::Omission;
 
-/// Only the miners of this many smallest votes on a block propose a child, except during the recovery from a pause.
+/// Only the miners of this many smallest votes on a block propose a child, unless hoarded votes may have displaced them.
 const LEADING_VOTE_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

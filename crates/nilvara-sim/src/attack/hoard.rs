@@ -26,7 +26,7 @@ pub enum BlockRelease {
 
 #[derive(Clone, Copy, Debug)]
 pub struct HoardPlan {
-    /// Runs whenever honest nodes mine, and chooses all delays.
+    /// Runs whenever honest nodes mine, and chooses all delays. With `Silent`, the hoarding continues instead.
     pub base_attack: AttackKind,
     /// The length of the private branch. All further work becomes votes on its end.
     pub max_block_count: usize,
@@ -171,7 +171,11 @@ impl Strategy for Hoard {
             }
             self.release_votes(participant, elapsed);
         }
-        self.base_strategy.run_step(participant);
+        if self.plan.base_attack == AttackKind::Silent && self.private_tip.is_some() {
+            self.mine_privately(participant);
+        } else {
+            self.base_strategy.run_step(participant);
+        }
     }
 
     fn is_delayed(&self, delivery: Delivery) -> bool {

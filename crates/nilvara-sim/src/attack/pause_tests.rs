@@ -61,11 +61,19 @@ fn finality_resumes_although_votes_from_a_pause_keep_arriving() {
 }
 
 #[test]
+fn backlog_becomes_final_although_the_attacker_has_mined_while_attestations_were_lost() {
+    let faults = ["20s drop-attestations", "1200s heal"].map(|fault| fault.parse().unwrap()).into();
+    let options = SimulationOptions { faults, ..create_options(1_190, DelayMode::Ordinary) };
+    let report = assert_recovery(options, create_block_plan(BlockRelease::Batch(1_000), 1), 60);
+    assert!(report.attacker_counters["released_blocks"] > 64 && report.final_transfer_count > 2_000_000, "{report:?}");
+}
+
+#[test]
 fn finality_resumes_although_the_attacker_has_mined_while_all_nodes_were_down() {
     let faults = ["20s crash 0-3", "3620s restart 0-3"].map(|fault| fault.parse().unwrap()).into();
     let options = SimulationOptions { faults, ..create_options(3_620, DelayMode::Ordinary) };
     let plan =
         HoardPlan { max_block_count: 4, votes_per_second: 100_000, ..create_block_plan(BlockRelease::Batch(4), 1) };
-    let report = assert_recovery(options, plan, 60);
+    let report = assert_recovery(SimulationOptions { attacker_key_count: 100, ..options }, plan, 60);
     assert!(report.attacker_counters["hoarded_votes"] > 400_000, "{report:?}");
 }

@@ -137,7 +137,7 @@ fn assert_fair_weight([fault, repair]: [&str; 2], fork_point: ForkPoint, block_c
     let report = run_simulation(&options).unwrap();
     assert!(report.conflict_count == 0 && report.final_block_count > 2_000, "{report:?}");
     assert!((0.23..0.27).contains(&report.attacker_weight_share.to_ratio()), "{report:?}");
-    assert!(report.largest_attacker_table_share < 0.27, "{report:?}");
+    assert!(report.largest_attacker_table_share < 0.27 && report.longest_recovery_seconds < 60.0, "{report:?}");
 }
 
 #[test]
@@ -158,4 +158,9 @@ fn votes_hoarded_in_a_stall_with_prepare_certificates_earn_no_weight() {
 #[test]
 fn votes_hoarded_while_all_honest_nodes_are_down_earn_no_weight() {
     assert_fair_weight(["crash 0-3", "restart 0-3"], ForkPoint::LastRoot, 0);
+}
+
+#[test]
+fn votes_hoarded_in_a_stall_without_certificates_earn_no_weight() {
+    assert_fair_weight(["drop-attestations", "heal"], ForkPoint::LastTip, 4);
 }

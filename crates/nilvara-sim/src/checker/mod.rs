@@ -5,7 +5,7 @@ mod confirmations;
 mod tests;
 mod weight;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use confirmations::{ConfirmationChecker, Coverage, Loss};
 use foldhash::HashSet;
@@ -43,8 +43,8 @@ pub(crate) struct Checker {
     final_chain: Vec<Hash>,
     conflicting_blocks: HashSet<Hash>,
     weights: WeightChecker,
-    /// When a node last started while all were down.
-    outage_ended_at: Duration,
+    /// The last period in which all nodes were down.
+    outage: Range<Duration>,
     /// The batches in `final_chain`, and those that their entry node has reported final.
     included_counts: BatchCounts,
     reported_counts: BatchCounts,
@@ -84,7 +84,7 @@ impl Checker {
             final_chain: vec![hash],
             conflicting_blocks: HashSet::default(),
             weights: WeightChecker::new(genesis),
-            outage_ended_at: Duration::ZERO,
+            outage: Range::default(),
             included_counts: BatchCounts::default(),
             reported_counts: BatchCounts::default(),
             healed_at: Some(Duration::ZERO),
@@ -216,7 +216,9 @@ impl Checker {
         let payload = workload.get_payload(&block.hash());
         for (lane, included_count) in workload.lanes.iter().zip(self.included_counts) {
             if let Some((batch, healed_at)) = lane.batches.get(included_count).zip(self.healed_at) {
-                let wait = payload.built_at.saturating_sub(batch.submitted_at.max(healed_at).max(self.outage_ended_at));
+                let start = batch.submitted_at.max(healed_at);
+                let downtime = self.outage.end.min(payload.built_at).saturating_sub(self.outage.start.max(start));
+                let wait = payload.built_at.saturating_sub(start + downtime);
                 raise_maximum(&mut self.report.longest_censorship_seconds, wait);
             }
         }
@@ -260,16 +262,19 @@ impl Checker {
         let node = &mut self.nodes[index];
         node.report_stall(now, self.healed_at, &mut self.report);
         node.end_recovery(now, &mut self.report);
-        node.is_down = true;
-        // Votes are not stored, so they are lost once no node runs.
-        if !self.exceeds_delay_bound && self.nodes.iter().all(|node| node.is_down) {
-            self.confirmations.set_coverage(Coverage::NewForks);
+        let was_down = std::mem::replace(&mut node.is_down, true);
+        if self.nodes.iter().all(|node| node.is_down) {
+            self.outage.start = if was_down { self.outage.start } else { now };
+            // Votes are not stored, so they are lost once no node runs.
+            if !self.exceeds_delay_bound {
+                self.confirmations.set_coverage(Coverage::NewForks);
+            }
         }
     }
 
     pub fn record_start(&mut self, now: Duration, index: usize, final_height: u64) {
         if self.nodes.iter().all(|node| node.is_down) {
-            self.outage_ended_at = now;
+            self.outage.end = now;
         }
         self.nodes[index] = NodeRecord {
             is_lagging: true,

@@ -78,10 +78,12 @@ fn block_far_above_the_height_limit_is_dropped_unless_it_is_final() {
 }
 
 #[test]
-fn miner_without_a_leading_vote_proposes_only_after_a_pause() {
-    for (mut fixture, expects_proposal) in [(Fixture::new(), false), (Fixture::from_pause(), true)] {
+fn miner_without_a_leading_vote_proposes_only_after_a_pause_or_a_release_of_hoarded_votes() {
+    for (mut fixture, quorum_count, expects_proposal) in
+        [(Fixture::new(), 15, false), (Fixture::new(), 16, true), (Fixture::from_pause(), 3, true)]
+    {
         let tip = fixture.get_tip();
-        let mut votes = fixture.mine_votes(&tip, OTHER, 3 * QUORUM_SIZE);
+        let mut votes = fixture.mine_votes(&tip, OTHER, quorum_count * QUORUM_SIZE);
         votes.sort_by_key(Vote::hash);
         let hashes = votes[QUORUM_SIZE].hash()..votes[2 * QUORUM_SIZE].hash();
         let own_vote = fixture.find_vote(tip.hash(), OWN, |vote| hashes.contains(&vote.hash()));
