@@ -47,6 +47,14 @@ Ten attacks ran without faults for 600 blocks on seven nodes, with ordinary and 
 time gap, with 4,093 votes in a slot where 4,096 are required. Honest miners find about 6,100, and why the two segments
 lacked the rest is not known. An attacker that could repeat this every `10S` heights would keep the old table in force.
 
+That gap did not recur in 57 runs of seed 3 with other transfer rates, ticks and epoch lengths. The smallest slot count was
+6,003. Two other low counts, 6,650 and 7,287, were traced. Each slot directly preceded the later median, and no vote was lost:
+an attacker's block of the next segment included the rest, which the rule does not count. Withholding removes only the
+attacker's quarter, so 4,093 also needs about 2,000 honest votes that were late or lost. Their cause is still unknown.
+
+The threshold was first computed from `S·k/2`, rounded down. With `S = k = 1`, which a genesis may set, it was 0. No slot was
+then a gap, and one false timestamp made validation visit every slot up to it. It is now `S·k/4`, rounded up.
+
 ## Released chains
 
 The version is in the header, whose layout is unchanged and whose version no receipt verifier reads. Refusing every version 1

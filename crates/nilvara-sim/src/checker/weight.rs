@@ -96,8 +96,8 @@ impl WeightChecker {
                 [previous, current].map(|segment| &segment.internal_slots).map(|slots| slots[(slots.len() - 1) / 2]);
             let count_votes =
                 |slot| previous.slots.iter().chain(&current.slots).filter(|other| **other == slot).count();
-            let target_count = length * u64::from(self.parameters.votes_per_block) / 2;
-            if (start + 1..end).any(|slot| 2 * (count_votes(slot) as u64) < target_count) {
+            let segment_vote_count = length * u64::from(self.parameters.votes_per_block);
+            if (start + 1..end).any(|slot| 4 * (count_votes(slot) as u64) < segment_vote_count) {
                 self.record_interruption(height + 2 * length);
             }
         }

@@ -167,9 +167,29 @@ fn find_median_slot(counts: &BTreeMap<u64, SlotCount>) -> u64 {
 /// Returns whether a slot between the medians of two consecutive segments has less than half of its target vote count.
 /// False timestamps only add votes to a slot.
 fn has_time_gap(parameters: &Parameters, segments: [&Segment; 2]) -> bool {
-    let target_count = get_segment_length(parameters) * u64::from(parameters.votes_per_block) / 2;
+    // `min_count` is at least 1, so the first empty slot ends the search, whatever the timestamps are.
+    let min_count = (get_segment_length(parameters) * u64::from(parameters.votes_per_block)).div_ceil(4);
     let counts = segments.map(Segment::sum_slot_counts);
     (find_median_slot(&counts[0]) + 1..find_median_slot(&counts[1])).any(|slot| {
-        2 * counts.iter().filter_map(|counts| counts.get(&slot)).map(|count| count.total).sum::<u64>() < target_count
+        counts.iter().filter_map(|counts| counts.get(&slot)).map(|count| count.total).sum::<u64>() < min_count
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::Profile;
+
+    use super::*;
+
+    #[test]
+    fn an_empty_slot_is_a_time_gap_if_the_target_is_below_one_vote() {
+        let (votes_per_block, late_vote_heights, delay_bound_ms) = (1, 1, 100);
+        let parameters =
+            Parameters { votes_per_block, late_vote_heights, delay_bound_ms, ..Profile::K51.to_parameters() };
+        let segments = [0, 2].map(|slot| {
+            let counts = BTreeMap::from([(slot, SlotCount { total: 1, internal: 1 })]);
+            Segment { slot_counts: vec![Arc::new(counts)], ..Segment::default() }
+        });
+        assert!(has_time_gap(&parameters, segments.each_ref()));
+    }
 }
