@@ -414,7 +414,8 @@ impl Finality {
         PreparedHeights {
             own: own.height,
             third: self.find_signed_heights(Phase::Prepare)[0].max(certified_height),
-            is_own_published: self.pool.list_prepared_blocks().any(|block| block == own),
+            is_own_published: (self.pool.list_latest_attestations())
+                .any(|found| Some(found.signer_index) == self.own_index && found.statement.phase == Phase::Prepare),
         }
     }
 
