@@ -38,7 +38,7 @@ and the node was changed instead of the checker.
 
 In both slow recoveries the attacker gave each of the eight nodes its own block, and they stayed on separate tips for
 30 and 44 s. A node that mines alone needs about 8 s per height, and each height has one tie-break, so a few failed ones
-exceed the target. Why each of them failed was not traced.
+exceed the target. That was a wrong guess: `partition-recovery.md` has the cause, as change 18.
 
 The last campaign (c3a9b35, seeds 6000 to 6039, 1,002,632 blocks) met every target, with a longest recovery of 52.5 s.
 That is a matter of seeds: 5022 and 5024 are as slow at that commit as before.

@@ -92,3 +92,7 @@ With the condition off, two tests in that file fail: a block is confirmed less t
 validated it, and four slow nodes in ten do not withhold finality as `delay_exceeded`. When every payload check takes 30 to
 60 s, nodes build rivals and mostly report `rival_votes` or `awaiting_certificate`. Votes then outweighed 3 confirmations
 in 1,500 final blocks, without a conflict. Slow payloads were not injected into real processes.
+
+With 40% of the miners slow, the lagging votes are only 2.4 standard deviations above the attacker's rate cap, and one dip
+ended the wait. The limit now falls by a factor of 1.1 once it has been exceeded. In eight seeds of a 40 s payload delay at four
+of ten nodes, the outweighed confirmations fell from 35 in six runs to 8 in four. None was final. The rest was not traced.

@@ -186,3 +186,26 @@ earlier confirmations were outside the theorem's assumptions. Two rules against 
 
 An attacker knows the draw for the whole epoch, and can wait for several consecutive turns. At 24 s per height, only more
 than one round per height would bound that, which changes rule P1 and was not tried.
+
+## Old blocks restarted the stall timeout
+
+In `equivocate` seed 5024 (66 s), no tie-break had failed: none was named for 30 s. The attacker had given each node its own
+block. The three blocks below that fork became final about 10 s apart, and each restarted the timeout of 12 s.
+
+18. **A node is also stalled 12 s after its tip first passed the root's height.**
+
+Simulated with chosen delays: `equivocate`, `bounce`, `mixed` and `combined`, seeds 0 to 20, with 672 heals per row.
+
+| Rule | Mean | p99 | Longest | Overruled |
+|---|---|---|---|---|
+| 18 | 27.7 s | 44.4 s | 58 s | 7 |
+| The same with the final height instead of the root's | 27.3 s | 40.2 s | 55 s | 2 |
+| 18, and follow a tie-break on a root of the last 2.5 s | 27.8 s | 41.5 s | 47 s | 14 |
+| 18, and follow any tie-break above the root's height | 27.9 s | 41.5 s | 47 s | 12 |
+| Rows 2 and 3 together | 28.1 s | 42.2 s | 64 s | 0 |
+
+The differences are within chance, so the smallest change stayed. The last row's slowest heal shows the limit of all of them:
+the attacker had 8 of the 14 turns that followed it. Each such turn costs a height, so recovery has a geometric tail.
+
+Change 18 also helps without a partition. Under `withhold` with ordinary delays (7 nodes, 300 s, four seeds), p99 fell from
+23.5-24.0 s to 18.1-18.5 s. On ten attacks and three seeds, with only this rule switched, the worst p99 fell from 23.5 s to 20.5 s.

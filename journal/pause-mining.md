@@ -76,7 +76,9 @@ up to 60 s, have the same transcript hash with and without the limit.
 | No pause while the root rises | A stall without commits would have no memory bound |
 | A paused node's heartbeat says that it does not sign | Paused nodes would keep each other paused |
 
-## Not solved
+## Not solved here
+
+`hoarded-votes.md` and `pause-agreement.md` continue with the first three points, and `pause-weight.md` with signer weight.
 
 - With chosen delays, fetching the other side's 192 blocks takes three round trips, about 30 s. An attacker that released
   nothing caused 77 s in one run.
