@@ -108,7 +108,7 @@ file existed. Each row is one run, from before the second fix and those of `paus
 
 ### An attacker that mines through the pauses
 
-`UnpausedMiner` in the simulator's `long_stalls.rs` has 25% and serves its branch. With four honest nodes and six seeds,
+`UnpausedMiner`, a test attacker that `hoard` has since replaced, had 25% and served its branch. With four honest nodes and six seeds,
 for ordinary and for 2 s delays:
 
 | `drop-attestations` until | Largest tree | Recovery (s) | Its share of final blocks | Its share of weight |

@@ -57,3 +57,18 @@ fn old_votes_are_ignored_only_outside_a_root_that_all_miners_had_before_the_anch
         assert_eq!(is_confirmed_during_release(case), case == SharedRoot, "{case:?}");
     }
 }
+
+#[test]
+fn an_old_anchor_does_not_lower_the_measured_vote_rate() {
+    let [recent_margin, old_margin] = [true, false].map(|is_mining| {
+        let (mut observer, _) = create_observer();
+        observer.parameters.block_interval_ms /= 3;
+        observer.round_trip /= 3;
+        observer.mine_blocks(50);
+        observer.is_mining = is_mining;
+        let block = observer.mine_blocks(48);
+        observer.mine_blocks(8);
+        observer.get_margin(block).required_margin.unwrap()
+    });
+    assert!(recent_margin > 2_000.0 && old_margin > 0.99 * recent_margin, "{recent_margin} and {old_margin} votes");
+}
