@@ -16,7 +16,15 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 STALL_FAULTS = ["drop-commits", "drop-commits", "drop-attestations", "partition 0-1", "delay 5s"]
-LATER_FAULTS = ["partition 0 1", "partition 0-1", "restart 0", "restart 1", "restart 0-1", "restart 0-2", "drop-commits"]
+LATER_FAULTS = [
+    "partition 0 1",
+    "partition 0-1",
+    "restart 0",
+    "restart 1",
+    "restart 0-1",
+    "restart 0-2",
+    "drop-commits",
+]
 MAX_RECOVERY_SECONDS = 60
 OBSERVED_SECONDS = 300
 
