@@ -20,6 +20,7 @@ from nilvara import (
     TransactionStatus,
     Transfer,
     TrustAnchor,
+    UnresolvedError,
     Wallet,
 )
 from nilvara.transaction import sign_transaction
@@ -34,11 +35,16 @@ Result = TypeVar("Result")
 
 
 def retry_request(request: Callable[[], Result]) -> Result:
-    """Repeats `request` after a `RequestError`, which means that nothing was signed."""
+    """Repeats `request` after an error that means that nothing was signed."""
     deadline = time.monotonic() + OPERATION_TIMEOUT
     while time.monotonic() < deadline:
-        with suppress(RequestError):
+        try:
             return request()
+        except RequestError:
+            pass
+        except UnresolvedError as error:
+            if error.transactions:
+                raise
         time.sleep(1)
     return request()
 
