@@ -209,3 +209,19 @@ the attacker had 8 of the 14 turns that followed it. Each such turn costs a heig
 
 Change 18 also helps without a partition. Under `withhold` with ordinary delays (7 nodes, 300 s, four seeds), p99 fell from
 23.5-24.0 s to 18.1-18.5 s. On ten attacks and three seeds, with only this rule switched, the worst p99 fell from 23.5 s to 20.5 s.
+
+## Not solved: two uses of hidden certificates
+
+The next campaign (seeds 7000 to 7039) showed that calling the whole tail chance was wrong. Two of its three slow recoveries were
+chance: the attacker had 5 of 7 turns (`equivocate` 7008) and 8 of 9 (`silent` 7030). Two other traces can be repeated at will.
+
+- `mixed` 7028, scenario `chosen`, a stall of 90 s. The drawn signer prepares its own name at once. The attacker then releases a
+  certificate on a sibling of its parent, so the others never follow. That signer has used up the height, the next certificate
+  needs the attacker, and it hides that one too. Row 3 above addresses exactly this, and had lowered the longest stall from 58 s
+  to 45 s. It also doubled the overruled confirmations, and the signer's second name then conflicts with its first.
+- `mixed` 7016, a recovery of 77 s. All signers had prepared height 141, on two branches. A certificate for height 131 from the
+  partition's start then moved the root, and P1 blocked every prepare for 53 s. Change 8 needs an unprepared height, so it does not
+  apply. An untried remedy is to ignore a root in the fork choice once over a third has prepared several heights above it on other
+  branches. That changes the definition of the root in the vote bound.
+
+Each needs an attacker of its own before a rule can be measured.
