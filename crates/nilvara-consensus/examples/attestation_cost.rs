@@ -45,14 +45,7 @@ fn main() {
     let genesis = Arc::new(Genesis::new("benchmark", 0, Profile::Fast.to_parameters(), &[], founders, &[]));
     let (checkpoint, chain) = (Checkpoint::from_genesis(&genesis), GenesisChain(Arc::new(genesis.build_block())));
     let keyring = Arc::new(SecretKey::generate());
-    let setup = EngineSetup {
-        genesis,
-        keyring,
-        snapshot: None,
-        signing_state: None,
-        is_signing_state_current: false,
-        options: Default::default(),
-    };
+    let setup = EngineSetup::new(genesis, keyring, None);
     let statement =
         Statement { epoch: 0, boundary: checkpoint.boundary, height: 1, block: Hash::ZERO, phase: Phase::Prepare };
     let message = statement.compute_signing_hash();

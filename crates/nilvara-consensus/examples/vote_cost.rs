@@ -25,14 +25,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let genesis = Arc::new(Genesis::new("benchmark", 0, parameters, &[], founders.collect(), &[]));
     let miners: Vec<_> = genesis.founders.iter().map(|founder| founder.key).collect();
     let keyring = Arc::new(InsecureKeyring::from_index(0));
-    let setup = EngineSetup {
-        genesis,
-        keyring,
-        snapshot: None,
-        signing_state: Some(Vec::new()),
-        is_signing_state_current: false,
-        options: Default::default(),
-    };
+    let setup = EngineSetup::new(genesis, keyring, Some(Vec::new()));
 
     let (mut now, mut effects, mut rounds) = (Now::default(), Vec::new(), Vec::new());
     let mut engine = Consensus::new(setup, now)?;

@@ -62,6 +62,14 @@ pub struct EngineSetup {
     pub options: EngineOptions,
 }
 
+impl EngineSetup {
+    /// Starts at the genesis block, with the default options.
+    pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>, signing_state: Option<Vec<u8>>) -> Self {
+        let options = EngineOptions::default();
+        Self { genesis, keyring, snapshot: None, signing_state, is_signing_state_current: false, options }
+    }
+}
+
 /// Local policy, which nodes of one network may set differently.
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {

@@ -15,14 +15,7 @@ fn collect_vote_risks(sign_without_margin: bool) -> Vec<f64> {
     let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], vec![Signer { key, weight: 1 }], &[]));
     let mut parent = genesis.build_block().hash();
     let options = EngineOptions { sign_without_margin, ..Default::default() };
-    let setup = EngineSetup {
-        genesis,
-        keyring,
-        snapshot: None,
-        signing_state: Some(Vec::new()),
-        is_signing_state_current: false,
-        options,
-    };
+    let setup = EngineSetup { options, ..EngineSetup::new(genesis, keyring, Some(Vec::new())) };
     let read_clocks = |wall_ms| Now { monotonic: Duration::from_millis(wall_ms), wall_ms };
     let mut engine = Consensus::new(setup, read_clocks(0)).unwrap();
     let (mut effects, mut vote_risks) = (Vec::new(), Vec::new());

@@ -151,12 +151,9 @@ pub fn run_node(
         propose_eagerly: config.consensus.propose_eagerly,
     };
     let setup = EngineSetup {
-        genesis,
-        keyring: Arc::new(key),
         snapshot: state.chain_snapshot,
-        signing_state: recovered.signing_state,
-        is_signing_state_current: false,
         options,
+        ..EngineSetup::new(genesis, Arc::new(key), recovered.signing_state)
     };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), create_engine, setup)?;
     let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);

@@ -135,11 +135,11 @@ impl BlockTree {
     }
 
     pub fn get_best_block(&self, height: u64) -> Option<&TreeBlock> {
-        self.get_block(&self.get_best_entry(height)?.hash)
+        self.get_block(&self.get_best_hash(height)?)
     }
 
     pub fn is_on_best_chain(&self, block: &TreeBlock) -> bool {
-        self.get_best_entry(block.height()).is_some_and(|entry| entry.hash == block.hash())
+        self.get_best_hash(block.height()) == Some(block.hash())
     }
 
     /// Returns the block at `height` on the chain that ends at `block`.
@@ -240,7 +240,7 @@ impl BlockTree {
 
     fn add_support(&mut self, mut hash: Hash, block_height: u64, work: u128) {
         let mut height = block_height;
-        while self.get_best_entry(height).is_none_or(|entry| entry.hash != hash) {
+        while self.get_best_hash(height) != Some(hash) {
             let block = self.get_block_mut(&hash);
             block.side_support += work;
             (hash, height) = (block.parent(), height - 1);
@@ -291,7 +291,7 @@ impl BlockTree {
 
     /// Moves the root to the validated block `root`, which equals or extends the final block, and updates the tip.
     pub fn update_fork_choice(&mut self, root: &Hash) {
-        if self.get_best_entry(self.root_height).is_none_or(|entry| entry.hash != *root) {
+        if self.get_best_hash(self.root_height) != Some(*root) {
             self.move_root(root);
         }
         let Some(stale_height) = self.stale_height.take() else { return };

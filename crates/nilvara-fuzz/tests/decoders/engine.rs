@@ -145,14 +145,7 @@ fn simulate_mutations(seed: u64, snapshot: SnapshotSample) -> Report {
 /// Returns whether the engine accepts its setup. It then also handles one vote.
 pub fn start_engine(genesis: Genesis, snapshot: Option<ChainSnapshot>) -> bool {
     let (keyring, now, options) = (Arc::new(InsecureKeyring::from_index(0)), Now::default(), EngineOptions::default());
-    let setup = EngineSetup {
-        genesis: genesis.into(),
-        keyring,
-        snapshot,
-        signing_state: Some(Vec::new()),
-        is_signing_state_current: false,
-        options,
-    };
+    let setup = EngineSetup { snapshot, options, ..EngineSetup::new(genesis.into(), keyring, Some(Vec::new())) };
     let Ok(mut engine) = Consensus::new(setup, now) else { return false };
     engine.handle_input(now, Input::VoteMined(Vote::new(engine.tree().tip().hash(), PublicKey::default(), 0, 0)));
     engine.poll_effects(now, &mut Vec::new());

@@ -62,14 +62,7 @@ fn create_setup(snapshot: Option<ChainSnapshot>) -> EngineSetup {
     };
     let keyring = Arc::new(InsecureKeyring::from_index(OWN));
     let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], vec![Signer { key: keyring.0, weight: 1 }], &[]));
-    EngineSetup {
-        genesis,
-        keyring,
-        snapshot,
-        signing_state: None,
-        is_signing_state_current: false,
-        options: Default::default(),
-    }
+    EngineSetup { snapshot, ..EngineSetup::new(genesis, keyring, None) }
 }
 
 /// Returns a correctly signed copy of `block` with `change` applied.

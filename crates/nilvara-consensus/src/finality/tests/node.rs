@@ -159,12 +159,8 @@ impl TestNode {
     ) -> Self {
         let keyring = Arc::new(TestKeyring { key: derive_key(index), verified_count: AtomicUsize::new(0) });
         let setup = EngineSetup {
-            genesis: genesis.clone(),
-            keyring: keyring.clone(),
-            snapshot: None,
-            signing_state: signing_state.clone(),
-            is_signing_state_current: false,
             options: options.clone(),
+            ..EngineSetup::new(genesis.clone(), keyring.clone(), signing_state.clone())
         };
         let block = Arc::new(genesis.build_block());
         let hash = block.hash();
