@@ -66,6 +66,7 @@ fn backlog_becomes_final_although_the_attacker_has_mined_while_attestations_were
     let options = SimulationOptions { faults, ..create_options(1_190, DelayMode::Ordinary) };
     let report = assert_recovery(options, create_block_plan(BlockRelease::Batch(1_000), 1), 60);
     assert!(report.attacker_counters["released_blocks"] > 64 && report.final_transfer_count > 2_000_000, "{report:?}");
+    assert!(report.attacker_weight_share.to_ratio() < 0.27, "{report:?}");
 }
 
 #[test]
