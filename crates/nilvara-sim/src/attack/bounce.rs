@@ -3,28 +3,22 @@
 //! A signer that has prepared a higher rival may not commit the root. With a silent 25% attacker, 9% of the weight in
 //! that state prevents the commit certificate, and the attacker's signature can later lift the rival over a third.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::time::Duration;
 
-use nilvara_types::{Certificate, ConsensusMessage, Hash, PeerId, Phase, Signature, SignerIndex, Statement, is_quorum};
+use nilvara_types::{ConsensusMessage, Hash, PeerId, Statement};
 
 use super::{
     Delivery, Strategy,
     balance::Balancer,
     participant::{Audience, Participant},
+    prepare_tallies::PrepareTallies,
 };
-
-/// The honest prepares of one block.
-#[derive(Default)]
-struct Tally {
-    weight: u128,
-    signatures: BTreeMap<SignerIndex, Signature>,
-}
 
 #[derive(Default)]
 pub struct Bounce {
     balancer: Balancer,
     /// The prepared blocks above the root that the attacker has not signed.
-    tallies: BTreeMap<Statement, Tally>,
+    tallies: PrepareTallies,
     /// The highest released statement. No lower one can move the root.
     released: Option<Statement>,
     /// The block that the last honest tie-break has named.
@@ -40,7 +34,7 @@ impl Bounce {
         let peers: Vec<PeerId> = participant.peer_tips.keys().copied().collect();
         let (minority, majority) = peers.split_at(peers.len() / 3);
         let open_heights = participant.tree().root().height() + 1..height;
-        let prepared_block = self.tallies.iter().max_by_key(|(_, tally)| tally.weight);
+        let prepared_block = self.tallies.0.iter().max_by_key(|(_, tally)| tally.weight);
         let pending_block = (self.named_block.into_iter())
             .chain(prepared_block.map(|(statement, _)| (statement.height, statement.block)))
             .find(|(height, _)| open_heights.contains(height));
@@ -62,19 +56,18 @@ impl Bounce {
         if self.root.0 != root.hash() {
             self.root = (root.hash(), participant.now.monotonic);
         }
-        self.tallies.retain(|statement, _| {
+        self.tallies.0.retain(|statement, _| {
             statement.epoch == epoch && statement.height >= root.height() && Some(*statement) > self.released
         });
     }
 
     pub fn release_signatures(&mut self, participant: &mut Participant) -> Option<()> {
         let (tree, table) = (participant.tree(), &participant.consensus.checkpoint().table);
-        let own_signers = table.signers.iter().filter(|signer| participant.owns_key(&signer.key));
-        let own_weight: u128 = own_signers.map(|signer| u128::from(signer.weight)).sum();
+        let own_weight = participant.compute_own_weight();
         let total_weight = table.compute_total_weight();
         // Honest nodes follow such a rival once the attacker signs it, and not before.
         let find_rival = |height: u64, block: &Hash| {
-            let mut higher = self.tallies.iter().rev().take_while(|(rival, _)| rival.height > height);
+            let mut higher = self.tallies.0.iter().rev().take_while(|(rival, _)| rival.height > height);
             let rival = higher.find(|(rival, tally)| {
                 (tally.weight * 3..(tally.weight + own_weight) * 3).contains(&total_weight)
                     && !tree.is_ancestor(block, &rival.block)
@@ -82,16 +75,11 @@ impl Bounce {
             rival.map(|(rival, _)| *rival)
         };
 
-        let hidden = self.tallies.iter().rev().find(|(statement, tally)| {
-            is_quorum(tally.weight + own_weight, total_weight)
-                && find_rival(statement.height, &statement.block).is_some()
+        let hidden = self.tallies.0.iter().rev().find(|(statement, tally)| {
+            tally.is_completable(participant) && find_rival(statement.height, &statement.block).is_some()
         });
-        if let Some((&statement, tally)) = hidden {
-            let (own, mut signatures) = (participant.sign_statement(statement), tally.signatures.clone());
-            signatures.extend(own.iter().map(|attestation| (attestation.signer_index, attestation.signature)));
-            let certificate = Certificate { statement, signatures: Arc::new(signatures.into_iter().collect()) };
-            participant.publish_message(ConsensusMessage::Certificate(certificate), Audience::All);
-            participant.add_count("released_certificates", 1);
+        if let Some((&statement, _)) = hidden {
+            self.tallies.release_certificate(participant, statement, Audience::All);
             self.released = Some(statement);
             return Some(());
         }
@@ -117,16 +105,7 @@ impl Strategy for Bounce {
         {
             self.named_block = Some((tie_break.height, tie_break.block));
         }
-        let checkpoint = participant.consensus.checkpoint();
-        if let ConsensusMessage::Attestation(attestation) = message
-            && (attestation.statement.phase, attestation.statement.boundary) == (Phase::Prepare, checkpoint.boundary)
-            && let Some(signer) = checkpoint.table.signers.get(usize::from(attestation.signer_index))
-        {
-            let tally = self.tallies.entry(attestation.statement).or_default();
-            if tally.signatures.insert(attestation.signer_index, attestation.signature).is_none() {
-                tally.weight += u128::from(signer.weight);
-            }
-        }
+        self.tallies.observe_message(participant, message);
     }
 
     fn run_step(&mut self, participant: &mut Participant) {

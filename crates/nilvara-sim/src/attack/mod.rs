@@ -12,6 +12,7 @@ mod participant;
 #[cfg(test)]
 mod pause_tests;
 mod payloads;
+mod prepare_tallies;
 mod private_fork;
 #[cfg(test)]
 mod tests;

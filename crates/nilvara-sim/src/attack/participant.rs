@@ -145,6 +145,11 @@ impl Participant {
         self.keyrings.contains_key(key)
     }
 
+    pub fn compute_own_weight(&self) -> u128 {
+        let signers = self.consensus.checkpoint().table.signers.iter();
+        signers.filter(|signer| self.owns_key(&signer.key)).map(|signer| u128::from(signer.weight)).sum()
+    }
+
     pub fn add_count(&mut self, name: &'static str, count: usize) {
         *self.counters.entry(name).or_default() += count as u64;
     }
