@@ -12,6 +12,7 @@ mod participant;
 #[cfg(test)]
 mod pause_tests;
 mod payloads;
+mod preempt;
 mod prepare_tallies;
 mod private_fork;
 #[cfg(test)]
@@ -64,10 +65,11 @@ pub enum AttackKind {
     Combined,
     Mixed,
     Hoard,
+    Preempt,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 12] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -79,6 +81,7 @@ impl AttackKind {
         Self::Combined,
         Self::Mixed,
         Self::Hoard,
+        Self::Preempt,
     ];
 }
 
@@ -96,6 +99,7 @@ impl fmt::Display for AttackKind {
             Self::Combined => "combined",
             Self::Mixed => "mixed",
             Self::Hoard => "hoard",
+            Self::Preempt => "preempt",
         })
     }
 }
@@ -157,6 +161,7 @@ fn create_strategy(
         AttackKind::Balance => Box::<balance::Balance>::default(),
         AttackKind::Equivocate => Box::new(equivocate::Equivocate::new(payloads)),
         AttackKind::Bounce => Box::<bounce::Bounce>::default(),
+        AttackKind::Preempt => Box::<preempt::Preempt>::default(),
         AttackKind::Censor => Box::<censor::Censor>::default(),
         AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
         AttackKind::Combined => Box::new(CombinedStrategy::new(Schedule::Adaptive, participant, account)),
