@@ -29,6 +29,10 @@ impl ChainView for GenesisChain {
         true
     }
 
+    fn get_max_validated_height(&self) -> u64 {
+        0
+    }
+
     fn get_tip(&self) -> Hash {
         self.0.hash()
     }

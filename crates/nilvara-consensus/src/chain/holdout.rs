@@ -108,8 +108,14 @@ impl Chain {
         })
     }
 
-    pub(super) fn record_root_height(&mut self, now: Duration) {
-        let (height, max_age) = (self.tree.root().height(), 4 * self.delay_bound());
+    /// Returns the height of the certified root, which differs from the tree's root while that is provisional.
+    pub(crate) fn get_root_height(&self) -> u64 {
+        self.root_height.max(self.tree.final_block().height())
+    }
+
+    pub(super) fn record_root_height(&mut self, now: Duration, root: &Hash) {
+        self.root_height = self.tree.get_block(root).expect("the tree holds the root").height();
+        let (height, max_age) = (self.root_height, 4 * self.delay_bound());
         let recorded_height = self.recent_root_heights.back().map_or(0, |(_, height)| *height);
         if height > recorded_height.max(self.tree.final_block().height()) {
             push_recent_entry(&mut self.recent_root_heights, (now, height), max_age);
@@ -125,7 +131,7 @@ impl Chain {
             self.recent_root_heights.iter().any(|(time, height)| *time <= arrived_by && *height > max_height)
         });
         // An honest leader cannot include the certificate of a root that is far below its tip.
-        let is_includable = self.tree.tip().height() - self.tree.root().height() <= stall_heights;
+        let is_includable = self.tree.tip().height() <= self.get_root_height() + stall_heights;
         if is_includable { omission } else { omission.min(Omission::Suspected) }
     }
 

@@ -64,6 +64,7 @@ pub struct Chain {
     recent_commits: VecDeque<(Duration, Statement)>,
     /// The same for each new maximum of the root's height.
     recent_root_heights: VecDeque<(Duration, u64)>,
+    root_height: u64,
     height_limit: HeightLimit,
     peers: BTreeMap<PeerId, PeerState>,
     /// The block whose payload the driver is building.
@@ -100,6 +101,7 @@ impl Chain {
             holdouts: BTreeSet::new(),
             recent_commits: VecDeque::new(),
             recent_root_heights: VecDeque::new(),
+            root_height: 0,
             height_limit: HeightLimit::default(),
             peers: BTreeMap::new(),
             proposal: None,
@@ -185,11 +187,12 @@ impl Chain {
         effects.append(&mut self.effects);
     }
 
-    /// Ends expired hold-outs, moves the root to the validated block `root`, and updates the tip.
-    pub(crate) fn update_fork_choice(&mut self, now: Duration, root: &Hash) {
+    /// Ends expired hold-outs, and updates the tip. The fork choice starts at the validated block `provisional_root`, or
+    /// else at `root`.
+    pub(crate) fn update_fork_choice(&mut self, now: Duration, root: &Hash, provisional_root: Option<Hash>) {
         self.end_holdouts(now);
-        self.tree.update_fork_choice(root);
-        self.record_root_height(now);
+        self.tree.update_fork_choice(&provisional_root.unwrap_or(*root));
+        self.record_root_height(now, root);
     }
 
     /// Mines and proposes on the tip, and acts on expired timers. Returns the time of the next timer.

@@ -199,7 +199,7 @@ impl Confirmation {
         for index in indexes {
             let (block, parent) = (get_block(index), self.blocks[index - 1]);
             let newer_work = (parent.shared_root.zip(self.uncontested_roots))
-                .and_then(|(root, roots)| root.compute_newer_work(tree, &self.blocks, roots));
+                .and_then(|(root, roots)| root.compute_newer_work(tree, &self.blocks, roots, maturity / 2));
             let tracked = &mut self.blocks[index];
             let lagging_work = root_recent_work.max(parent.recent_work) - tracked.recent_work;
             let likely_time = tracked.evaluate_margin(&evaluation, block, &parent, lagging_work, newer_work);

@@ -83,6 +83,10 @@ impl ChainView for View<'_> {
         self.0.find_height_limit()
     }
 
+    fn get_max_validated_height(&self) -> u64 {
+        self.0.tree().get_max_validated_height()
+    }
+
     fn get_tip(&self) -> Hash {
         self.0.tree().tip().hash()
     }
@@ -304,8 +308,9 @@ impl Engine for Consensus {
         }
         let root = self.finality.find_root(&self.view());
         let interim_root = self.finality.find_interim_root(&self.view());
-        self.chain.update_fork_choice(now.monotonic, &interim_root.unwrap_or(root));
-        self.confirmation.set_interim_root(interim_root.is_some());
+        let provisional_root = self.finality.find_provisional_root(&self.view()).map(|block| block.hash);
+        self.chain.update_fork_choice(now.monotonic, &interim_root.unwrap_or(root), provisional_root);
+        self.confirmation.set_interim_root(interim_root.or(provisional_root).is_some());
         let tree = self.chain.tree();
         self.confirmation.set_uncontested_roots(
             self.finality.find_uncontested_roots(|block| tree.get_best_hash(block.height) == Some(block.hash)),

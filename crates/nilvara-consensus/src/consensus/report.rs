@@ -17,7 +17,7 @@ impl Consensus {
         ConsensusStatus {
             final_height: tree.final_block().height(),
             final_hash: tree.final_block().hash(),
-            root_height: tree.root().height(),
+            root_height: self.chain.get_root_height(),
             tip_height: tree.tip().height(),
             tip_hash: tree.tip().hash(),
             withheld_reason: self.finality.find_withheld_reason(now).or_else(|| self.find_chain_reason(now.monotonic)),

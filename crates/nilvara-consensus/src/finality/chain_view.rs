@@ -39,6 +39,8 @@ pub trait ChainView {
     fn find_height_limit(&self) -> Option<u64> {
         None
     }
+    /// Returns the highest height that a validated block has had, on any branch.
+    fn get_max_validated_height(&self) -> u64;
     fn get_tip(&self) -> Hash;
     /// Returns the highest block that is confirmed now, or the final block if no higher block is.
     fn get_confirmed_tip(&self) -> Hash;

@@ -8,6 +8,7 @@ mod chain_view;
 mod conflict;
 mod delay_monitor;
 mod pool;
+mod provisional_root;
 mod repair;
 mod restart;
 pub mod safety;
@@ -16,6 +17,7 @@ mod stall;
 #[cfg(test)]
 mod tests;
 mod tie_break;
+mod turns;
 mod verification;
 
 use std::{sync::Arc, time::Duration};
@@ -27,6 +29,7 @@ use nilvara_types::{
 
 pub use self::{
     chain_view::{BlockId, ChainView},
+    provisional_root::MIN_PROVISIONAL_LEAD_HEIGHTS,
     restart::{SIGNING_RECORD_VERSION, SigningRecord},
     safety::{Refusal, SafetyRules, SafetyView, SigningState},
     tie_break::draw_tie_break_signer,
@@ -36,10 +39,12 @@ use self::{
     conflict::FinalHistory,
     delay_monitor::DelayMonitor,
     pool::AttestationPool,
+    provisional_root::ProvisionalRoot,
     repair::RepairState,
     restart::OwnVotes,
     stall::{OpenHeights, Stall},
     tie_break::TieBreaks,
+    turns::Turns,
     verification::{Inbox, Received, SignedMessage, is_in_epoch},
 };
 use crate::{
@@ -86,8 +91,8 @@ pub struct Finality {
     own_index: Option<SignerIndex>,
     pool: AttestationPool,
     tie_breaks: TieBreaks,
-    /// The tip's height and the root at the last draw of the tie-break signer.
-    last_draw: Option<(u64, BlockId)>,
+    turns: Turns,
+    provisional_root: ProvisionalRoot,
     stall: Option<Stall>,
     open_heights: OpenHeights,
 
@@ -146,7 +151,8 @@ impl Finality {
             previous_checkpoint: None,
             previous_root: None,
             tie_breaks: TieBreaks::default(),
-            last_draw: None,
+            turns: Turns::default(),
+            provisional_root: ProvisionalRoot::default(),
             stall: None,
             open_heights: OpenHeights::default(),
             history: FinalHistory::new(final_block),
@@ -255,8 +261,10 @@ impl Finality {
         self.tip_height = resolve_block(chain, chain.get_tip()).height;
         // The height limit of another node rises at most once per 2Δ.
         let increment_count = (now.monotonic - self.advanced_at).div_duration_f64(2 * self.timeouts.delay_bound) as u64;
+        // An old certificate can lower the tip far below the honest prepares.
+        let max_height = chain.get_max_validated_height();
         self.reachable_height =
-            (chain.find_height_limit()).map_or(self.tip_height, |limit| limit.max(self.tip_height) + increment_count);
+            chain.find_height_limit().map_or(max_height, |limit| limit.max(max_height) + increment_count);
         self.tie_breaks.prune_below(self.history.get_height(), self.tip_height);
         self.process_inbox(effects);
         self.send_contested_certificates(effects);
@@ -322,7 +330,7 @@ impl Finality {
         self.previous_root = self.pool.list_certified_blocks().next();
         self.pool = AttestationPool::new(table, self.history.get_height());
         self.tie_breaks = TieBreaks::default();
-        self.last_draw = None;
+        self.turns = Turns::default();
         self.restore_relied_certificate();
         self.inbox.release_deferred();
     }
@@ -356,10 +364,12 @@ impl Finality {
         }
         self.send_heartbeat(now, effects);
         let next_evaluation_at = self.monitor.evaluate_samples(now, &self.checkpoint.table, self.history.get_height());
+        let provisional_root = self.get_provisional_root();
         self.sign_blocks(now, chain, effects);
         self.resend_signatures(now, chain, effects);
         // An epoch change has released deferred messages if the inbox is not empty here.
-        if self.inbox.is_empty() { next_evaluation_at.min(self.next_heartbeat_at) } else { now.monotonic }
+        let is_idle = self.inbox.is_empty() && provisional_root == self.get_provisional_root();
+        if is_idle { next_evaluation_at.min(self.next_heartbeat_at) } else { now.monotonic }
     }
 
     /// Returns the highest known certificate of `phase` on `parent` or one of its ancestors. A commit certificate may
@@ -378,12 +388,16 @@ impl Finality {
         })
     }
 
+    /// Returns what this key has signed in the current epoch.
+    fn get_own_state(&self) -> SigningState {
+        self.rules.get_state().find_for_epoch(self.checkpoint.epoch).unwrap_or_default()
+    }
+
     /// Returns the blocks that signatures name and that the node may need to sign or finalize.
     pub fn list_pinned_blocks(&self) -> Vec<Hash> {
-        let own_prepare = self.rules.get_state().find_for_epoch(self.checkpoint.epoch).map(|state| state.prepared);
         (self.pool.list_certified_blocks().chain(self.pool.list_supported_blocks()))
             .chain(self.tie_breaks.list_blocks())
-            .chain(own_prepare)
+            .chain([self.get_own_state().prepared])
             .filter(|block| block.height > self.history.get_height())
             .map(|block| block.hash)
             .collect()
@@ -409,10 +423,9 @@ impl Finality {
     }
 
     pub(crate) fn find_prepared_heights(&self) -> PreparedHeights {
-        let own = self.rules.get_state().find_for_epoch(self.checkpoint.epoch).unwrap_or_default().prepared;
         let certified_height = self.pool.list_certificates().next().map_or(0, |found| found.statement.height);
         PreparedHeights {
-            own: own.height,
+            own: self.get_own_state().prepared.height,
             third: self.find_signed_heights(Phase::Prepare)[0].max(certified_height),
             is_own_published: (self.pool.list_latest_attestations())
                 .any(|found| Some(found.signer_index) == self.own_index && found.statement.phase == Phase::Prepare),

@@ -3,14 +3,14 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use nilvara_types::{
-    Attestation, Block, ConsensusMessage, Heartbeat, Phase, Signature, Statement, TieBreak, is_quorum,
+    Attestation, Block, ConsensusMessage, Heartbeat, Phase, Signature, Statement, is_quorum,
 };
 
 use super::{
     BlockId, ChainView, Finality, SafetyRules, SafetyView, SigningRecord, SigningState,
     chain_view::{is_compatible, is_descendant, is_validated, list_ancestors, resolve_block},
-    draw_tie_break_signer,
     pool::AttestationPool,
+    stall::ForkChoice,
     verification::{Received, SignedMessage},
 };
 use crate::{Effect, LOCAL_PEER, Now};
@@ -18,19 +18,7 @@ use crate::{Effect, LOCAL_PEER, Now};
 /// When many blocks qualify at once, only this many of the highest are signed per rule.
 const MAX_SIGNED_AT_ONCE: usize = 4;
 
-/// After this many stall timeouts a tie-break may select an overdue block, in case all blocks are.
-const OVERDUE_TIMEOUT_COUNT: u32 = 5;
-
-/// A tie-break may also select an overdue block for this many delay bounds after signing resumes, because each side of
-/// a partition finds the other's blocks overdue. See `journal/partition-recovery.md`.
-const RESUMPTION_FACTOR: u32 = 4;
-
-/// A tie-break, or any signer's prepare, this many heights above the tip is followed even if it does not extend the
-/// root. A signer that has prepared it could otherwise prepare nothing until the tip has passed it. See
-/// `journal/partition-recovery.md`.
-const MIN_RIVAL_LEAD_HEIGHTS: u64 = 3;
-
-const UNSIGNED: Signature = Signature([0; 64]);
+pub(super) const UNSIGNED: Signature = Signature([0; 64]);
 
 struct EpochView<'a, C> {
     epoch: u64,
@@ -75,29 +63,21 @@ impl Finality {
     pub(super) fn sign_blocks(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         let [root, confirmed, tip] =
             [self.find_root(chain), chain.get_confirmed_tip(), chain.get_tip()].map(|hash| resolve_block(chain, hash));
-        let is_stalled = self.update_stall(now, chain, root, tip);
+        let fork_choice = ForkChoice { root, confirmed, tip };
+        let is_stalled = self.update_stall(now, chain, fork_choice);
+        self.update_turns(now, chain, root);
+        self.update_provisional_root(now, chain, fork_choice);
         let is_timely = self.monitor.find_suspension_reason().is_none();
         let Some(rules) = self.find_resumed_rules(now).filter(|_| is_timely) else {
             self.suspended_at = now.monotonic;
             return;
         };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
-        let accepts_overdue_at = self.advanced_at.max(self.suspended_at) + OVERDUE_TIMEOUT_COUNT * self.timeouts.stall;
-        let has_just_resumed = now.monotonic < self.suspended_at + RESUMPTION_FACTOR * self.timeouts.delay_bound;
-        let accepts_overdue = has_just_resumed || now.monotonic >= accepts_overdue_at;
-        let is_eligible = |block: BlockId| accepts_overdue || !chain.is_overdue(&block.hash);
-        // Naming a rival of an own prepare whose certificate is still forming would split the signers.
-        let contradicts_tip = |(block, overdue_at)| {
-            now.monotonic <= overdue_at && is_descendant(chain, block, root) && !is_descendant(chain, tip, block)
-        };
         // A prepare on the known branch would use up the heights of a certified branch that is still being fetched.
         let awaits_root = is_stalled && self.pool.list_certified_blocks().any(|block| block.height > root.height);
-        if tip.height > root.height
-            && !awaits_root
-            && is_eligible(tip)
-            && self.stall.is_some_and(|stall| !stall.last_prepare.is_some_and(contradicts_tip))
-        {
-            self.name_tie_break(now, chain, root, tip, effects);
+        let takes_turns = is_stalled && !awaits_root;
+        if takes_turns {
+            self.name_tie_break(now, chain, fork_choice, effects);
         }
 
         // During a stall, preparing the own tip would use up the height that the tie-break needs.
@@ -105,19 +85,7 @@ impl Finality {
         let commit_tip = if self.sign_without_margin { root } else { confirmed };
         let is_unprepared = |block: &BlockId| block.height > state.prepared.height.max(self.history.get_height());
         let supported_blocks = self.pool.list_supported_blocks().take_while(is_unprepared);
-        let is_far_ahead = |block: &BlockId| block.height >= tip.height + MIN_RIVAL_LEAD_HEIGHTS;
-        let can_follow = |&block: &BlockId| {
-            is_stalled
-                && !awaits_root
-                && is_unprepared(&block)
-                && block.height + self.max_tie_break_lag >= tip.height
-                && is_validated(chain, block)
-                && (is_descendant(chain, block, root) || is_far_ahead(&block))
-                && is_eligible(block)
-                && is_compatible(chain, block, confirmed)
-        };
-        let far_prepares = self.pool.list_prepared_blocks().take_while(is_far_ahead);
-        let tie_break_block = self.tie_breaks.list_blocks().chain(far_prepares).filter(can_follow).max();
+        let tie_break_block = takes_turns.then(|| self.select_named_block(now, chain, fork_choice)).flatten();
         let previous_root = (self.previous_root.filter(is_unprepared))
             .filter(|&block| is_descendant(chain, block, root) && is_compatible(chain, block, confirmed));
         // A skipped height gets no certificate, so its block would wait for the confirmation of a higher one.
@@ -150,8 +118,8 @@ impl Finality {
             .filter(is_prepare)
             .filter(|statement| { rules }.authorize_statement(statement, &view).is_ok());
         if let Some(highest) = allowed.map(BlockId::from).min_by_key(|block| Reverse(block.height)) {
-            if let Some(stall) = &mut self.stall {
-                stall.last_prepare = Some((highest, now.monotonic + 2 * self.timeouts.delay_bound));
+            if is_stalled {
+                self.record_stalled_prepare(now, highest, Some(highest) == tie_break_block);
             }
             statements.retain(|statement| !is_prepare(&statement) || is_descendant(chain, highest, statement.into()));
         }
@@ -201,28 +169,6 @@ impl Finality {
         effects.push(Effect::Persist { signing_state: record.encode(), blocks, messages });
     }
 
-    /// Names `tip` in this signer's turn, unless the block that it has named at that height still extends `root`.
-    fn name_tie_break(
-        &mut self,
-        now: Now,
-        chain: &impl ChainView,
-        root: BlockId,
-        tip: BlockId,
-        effects: &mut Vec<Effect>,
-    ) {
-        let is_current = |named: BlockId| named.height == tip.height && is_descendant(chain, named, root);
-        if self.last_draw.replace((tip.height, root)) != Some((tip.height, root))
-            && !self.tie_breaks.list_blocks().any(is_current)
-            && self.tie_breaks.is_useful(tip, tip.height)
-            && draw_tie_break_signer(&self.checkpoint, tip.height) == Some(self.keyring.public_key())
-        {
-            let boundary = self.checkpoint.boundary;
-            let mut tie_break = TieBreak { boundary, height: tip.height, block: tip.hash, signature: UNSIGNED };
-            tie_break.signature = self.keyring.sign(&tie_break.compute_signing_hash());
-            self.publish_message(now, SignedMessage::TieBreak(tie_break), effects);
-        }
-    }
-
     pub(super) fn send_heartbeat(&mut self, now: Now, effects: &mut Vec<Effect>) {
         if now.monotonic < self.next_heartbeat_at {
             return;
@@ -243,7 +189,7 @@ impl Finality {
     }
 
     /// Sends a message that no safety rule depends on, so it needs no fsync.
-    fn publish_message(&mut self, now: Now, message: SignedMessage, effects: &mut Vec<Effect>) {
+    pub(super) fn publish_message(&mut self, now: Now, message: SignedMessage, effects: &mut Vec<Effect>) {
         let message = self.accept_message(&Received { at: now, source: LOCAL_PEER, message });
         effects.push(Effect::Broadcast { message, source: None });
     }

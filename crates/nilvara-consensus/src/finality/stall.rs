@@ -9,12 +9,24 @@ use crate::Now;
 /// This many overdue blocks directly below the tip start a stall.
 const CENSORED_BLOCK_COUNT: usize = 2;
 
+/// After this many stall timeouts a tie-break may select an overdue block, in case all blocks are.
+const OVERDUE_TIMEOUT_COUNT: u32 = 5;
+
+/// A tie-break may also select an overdue block for this many delay bounds after signing resumes, because each side of
+/// a partition finds the other's blocks overdue. See `journal/partition-recovery.md`.
+const RESUMPTION_FACTOR: u32 = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct ForkChoice {
+    pub root: BlockId,
+    pub confirmed: BlockId,
+    pub tip: BlockId,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Stall {
     /// The tip's height at the start, or at the last time that the stall timeout was exceeded.
     end_height: u64,
-    /// The last block that this signer prepared, and when its certificate is overdue.
-    pub last_prepare: Option<(BlockId, Duration)>,
 }
 
 /// Each new maximum of the tip's height above the root, with its time.
@@ -30,12 +42,24 @@ impl OpenHeights {
         }
         self.0.front().map(|(_, time)| *time)
     }
+
+    /// Returns when the tip first reached `height`, which is above the root, if it has.
+    pub fn find_time(&self, height: u64) -> Option<Duration> {
+        self.0.get(self.0.partition_point(|(reached, _)| *reached < height)).map(|(_, time)| *time)
+    }
 }
 
 impl Finality {
+    /// Returns whether the omissions of `block`, if any, allow a tie-break to select it.
+    pub(super) fn is_eligible(&self, now: Now, chain: &impl ChainView, block: BlockId) -> bool {
+        let accepts_overdue_at = self.advanced_at.max(self.suspended_at) + OVERDUE_TIMEOUT_COUNT * self.timeouts.stall;
+        let has_just_resumed = now.monotonic < self.suspended_at + RESUMPTION_FACTOR * self.timeouts.delay_bound;
+        has_just_resumed || now.monotonic >= accepts_overdue_at || !chain.is_overdue(&block.hash)
+    }
+
     /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once `Stall::end_height` is final.
     /// Returns whether the node is stalled.
-    pub(super) fn update_stall(&mut self, now: Now, chain: &impl ChainView, root: BlockId, tip: BlockId) -> bool {
+    pub(super) fn update_stall(&mut self, now: Now, chain: &impl ChainView, ForkChoice { root, tip, .. }: ForkChoice) -> bool {
         // A censor with a lead of two blocks outlasts every hold-out. See `journal/censorship.md`.
         let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
         let is_censored = ancestors.filter(|block| chain.is_overdue(&block.hash())).count() == CENSORED_BLOCK_COUNT;
@@ -45,7 +69,7 @@ impl Finality {
         let waiting_since = reached_at.map_or(self.advanced_at, |time| time.min(self.advanced_at));
         let has_timed_out = now.monotonic >= waiting_since + self.timeouts.stall;
         if is_censored || has_timed_out {
-            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, last_prepare: None });
+            let stall = self.stall.get_or_insert(Stall { end_height: tip.height });
             // After a partition, blocks from before the fork become final first. They must not end the stall.
             if has_timed_out {
                 stall.end_height = tip.height;

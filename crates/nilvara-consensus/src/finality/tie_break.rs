@@ -37,7 +37,11 @@ impl TieBreaks {
     pub fn is_useful(&self, block: BlockId, tip_height: u64) -> bool {
         (tip_height.saturating_sub(MAX_HEIGHTS_BELOW_TIP)..=tip_height + MAX_HEIGHTS_ABOVE_TIP).contains(&block.height)
             && !self.0.contains(&block)
-            && self.0.iter().filter(|named| named.height == block.height).count() < MAX_TIE_BREAKS_PER_HEIGHT
+            && self.count_names(block.height) < MAX_TIE_BREAKS_PER_HEIGHT
+    }
+
+    pub fn count_names(&self, height: u64) -> usize {
+        self.0.iter().filter(|named| named.height == height).count()
     }
 
     pub fn insert_tie_break(&mut self, tie_break: &TieBreak) {

@@ -37,6 +37,7 @@ pub struct BlockTree {
     base_height: u64,
     final_height: u64,
     root_height: u64,
+    max_validated_height: u64,
     total_support: u128,
     received_work: u128,
     /// The lowest height at which the best chain's block may have a better child.
@@ -56,6 +57,7 @@ impl BlockTree {
             base_height: height,
             final_height: height,
             root_height: height,
+            max_validated_height: height,
             total_support: 0,
             received_work: 0,
             stale_height: None,
@@ -187,6 +189,11 @@ impl BlockTree {
         self.received_work
     }
 
+    /// Returns the highest height that a validated block has had, on any branch.
+    pub fn get_max_validated_height(&self) -> u64 {
+        self.max_validated_height
+    }
+
     fn get_block_mut(&mut self, hash: &Hash) -> &mut TreeBlock {
         self.blocks.get_mut(hash).expect("the tree holds the block")
     }
@@ -278,6 +285,7 @@ impl BlockTree {
         (block.payload, block.validated_at, block.is_held_out) =
             (PayloadState::Valid(omission), Some(now), is_held_out);
         let parent_height = block.height() - 1;
+        self.max_validated_height = self.max_validated_height.max(parent_height + 1);
         self.mark_stale(parent_height);
     }
 

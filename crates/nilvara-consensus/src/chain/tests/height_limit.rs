@@ -14,7 +14,7 @@ impl Fixture {
     fn run_recovery(&mut self, second_count: u64, heights: PreparedHeights, includable: Option<u64>) -> Vec<Effect> {
         Vec::from_iter((0..second_count).flat_map(|_| {
             self.chain.raise_height_limit(self.now, true, || heights);
-            self.chain.update_fork_choice(self.now, &self.chain.tree.final_block().hash());
+            self.chain.update_fork_choice(self.now, &self.chain.tree.final_block().hash(), None);
             self.chain.update_recovery(self.now, false, |_| includable);
             self.advance_clock(1_000)
         }))

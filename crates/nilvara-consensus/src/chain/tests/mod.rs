@@ -151,7 +151,7 @@ impl Fixture {
     }
 
     fn poll_effects(&mut self) -> Vec<Effect> {
-        self.chain.update_fork_choice(self.now, &self.chain.tree.final_block().hash());
+        self.chain.update_fork_choice(self.now, &self.chain.tree.final_block().hash(), None);
         self.chain.poll_timers(self.now, &self.layer);
         mem::take(&mut self.chain.effects)
     }

@@ -299,7 +299,7 @@ fn a_chain_without_a_certificate_near_the_root_causes_the_long_holdout_once_that
         let mut fixture = Fixture::without_height_limit();
         let blocks = fixture.extend_tip(tip_height);
         let root = &blocks[root_height - 1];
-        fixture.chain.update_fork_choice(fixture.now, &root.hash());
+        fixture.chain.update_fork_choice(fixture.now, &root.hash(), None);
         fixture.now += Duration::from_millis(age_ms);
         let certificates = Vec::from_iter(is_carried.then(|| fixture.create_certificate(root, Phase::Prepare)));
         let block = fixture.build_block(&blocks[tip_height - 1], &[], certificates);

@@ -91,7 +91,7 @@ fn tie_break_resolves_level_branches_without_margin() {
 }
 
 /// Returns the tie-break of the signer that is drawn for `height`.
-fn build_tie_break(checkpoint: &Checkpoint, BlockId { height, hash }: BlockId) -> ConsensusMessage {
+pub(super) fn build_tie_break(checkpoint: &Checkpoint, BlockId { height, hash }: BlockId) -> ConsensusMessage {
     let mut tie_break = TieBreak { boundary: checkpoint.boundary, height, block: hash, signature: Signature([0; 64]) };
     tie_break.signature =
         sign_as(draw_tie_break_signer(checkpoint, height).unwrap(), &tie_break.compute_signing_hash());
@@ -178,7 +178,7 @@ fn signer_follows_a_third_of_the_weight_off_its_root() {
 
 /// Returns the node with the turn at `turn_height`, and a block at height 1 that it lacks. Its tip is at height 11, and
 /// it stalls at 12 s.
-fn build_stalled_node(turn_height: u64) -> (TestNode, Arc<Block>) {
+pub(super) fn build_stalled_node(turn_height: u64) -> (TestNode, Arc<Block>) {
     let genesis = build_genesis(4, 10_000);
     let checkpoint = Checkpoint::from_genesis(&genesis);
     let index = checkpoint.table.find_index(&draw_tie_break_signer(&checkpoint, turn_height).unwrap()).unwrap();
@@ -188,13 +188,13 @@ fn build_stalled_node(turn_height: u64) -> (TestNode, Arc<Block>) {
     (cluster.nodes.remove(index.into()), build_block(&genesis.build_block(), 7, Vec::new()))
 }
 
-fn certify_block(node: &mut TestNode, now: Now, block: &Arc<Block>) {
+pub(super) fn certify_block(node: &mut TestNode, now: Now, block: &Arc<Block>) {
     let other_indexes = (0..4).filter(|index| node.finality.own_index != Some(*index)).map(usize::from);
     let certificate = build_certificate(node.finality.build_statement(block.into(), Phase::Prepare), other_indexes);
     node.handle_message(now, PeerId(1), ConsensusMessage::Certificate(certificate));
 }
 
-fn poll_named_blocks(node: &mut TestNode, now: Now) -> Vec<Hash> {
+pub(super) fn poll_named_blocks(node: &mut TestNode, now: Now) -> Vec<Hash> {
     let get_block = |effect| match effect {
         Effect::Broadcast { message: ConsensusMessage::TieBreak(tie_break), .. } => Some(tie_break.block),
         _ => None,
@@ -221,39 +221,6 @@ fn heights_below_an_abandoned_tip_have_tie_breaks_again() {
     [&rival, &child].into_iter().for_each(|block| node.chain.insert_block(block));
     certify_block(&mut node, now, &rival);
     assert_eq!(poll_named_blocks(&mut node, now), [child.hash()]);
-}
-
-/// Returns whether a stalled node prepares the block at height 11 that `build_message` names, after its root has moved to
-/// a rival branch that ends at `tip_height`.
-fn follows_rival(tip_height: u64, build_message: impl Fn(&TestNode, BlockId) -> ConsensusMessage) -> bool {
-    let ((mut node, mut block), now) = (build_stalled_node(11), build_now(12_000));
-    let message = build_message(&node, BlockId { height: 11, hash: node.chain.tip });
-    certify_block(&mut node, now, &block);
-    for _ in 0..tip_height {
-        node.chain.insert_block(&block);
-        block = build_block(&block, 0, Vec::new());
-    }
-    node.handle_message(now, PeerId(1), message);
-    node.poll_effects(now);
-    node.finality.last_signed_height == Some(11)
-}
-
-#[test]
-fn tie_break_off_the_root_is_followed_only_three_heights_above_the_tip() {
-    let build_message = |node: &TestNode, block| build_tie_break(node.finality.get_checkpoint(), block);
-    assert_eq!([8, 9].map(|tip_height| follows_rival(tip_height, build_message)), [true, false]);
-}
-
-#[test]
-fn single_prepare_is_followed_only_three_heights_above_the_tip() {
-    let build_message = |node: &TestNode, block| {
-        let other_index = usize::from(node.finality.own_index == Some(0));
-        ConsensusMessage::Attestation(build_attestation(
-            node.finality.build_statement(block, Phase::Prepare),
-            other_index,
-        ))
-    };
-    assert_eq!([8, 9].map(|tip_height| follows_rival(tip_height, build_message)), [true, false]);
 }
 
 #[test]

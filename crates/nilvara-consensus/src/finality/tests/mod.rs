@@ -5,4 +5,5 @@ mod liveness;
 mod messages;
 mod node;
 mod restarts;
+mod turns;
 mod withholding;

@@ -131,6 +131,10 @@ impl ChainView for TestChain {
         self.is_every_block_overdue
     }
 
+    fn get_max_validated_height(&self) -> u64 {
+        self.blocks.values().map(|block| block.height()).max().unwrap()
+    }
+
     fn get_tip(&self) -> Hash {
         self.tip
     }
