@@ -19,7 +19,7 @@ struct Sample {
     is_signing: bool,
 }
 
-/// Sums of signer weight. `timely` is part of `present`, and the last two are parts of `timely`.
+/// Sums of signer weight. `timely` is part of `present`, and the last three are parts of `timely`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Weights {
     pub total: u128,
@@ -30,6 +30,8 @@ pub(super) struct Weights {
     pub signing: u128,
     /// Reports no final block above this node's.
     pub not_ahead: u128,
+    /// Has this node's final block, and does not sign.
+    pub waiting: u128,
 }
 
 pub(super) struct DelayMonitor {
@@ -132,6 +134,7 @@ impl DelayMonitor {
                 weights.timely += weight;
                 weights.signing += weight * u128::from(sample.is_signing);
                 weights.not_ahead += weight * u128::from(sample.final_height <= final_height);
+                weights.waiting += weight * u128::from(!sample.is_signing && sample.final_height == final_height);
             }
         }
         // A lost quorum leaves no anchors, so the next confirmation is at least 2Δ away even without a suspension.

@@ -59,6 +59,8 @@ struct Timeouts {
     stall: Duration,
     /// Without a new final block for this long, a restarted key resumes from its stored state.
     restart: Duration,
+    /// The same, once a quorum has been waiting to resume. No anchor can then become final. See `journal/restart-rule.md`.
+    quorum_restart: Duration,
 }
 
 impl Timeouts {
@@ -67,11 +69,14 @@ impl Timeouts {
         let [delay_bound, block_interval, stall_timeout] =
             [parameters.delay_bound_ms, parameters.block_interval_ms, parameters.stall_timeout_ms]
                 .map(Duration::from_millis);
+        let stall = 2 * block_interval + stall_timeout;
+        let restart = setup.options.restart_timeout.unwrap_or(block_interval + 2 * (stall_timeout + delay_bound));
         Self {
             delay_bound,
             overdue: block_interval + delay_bound,
-            stall: 2 * block_interval + stall_timeout,
-            restart: setup.options.restart_timeout.unwrap_or(block_interval + 2 * (stall_timeout + delay_bound)),
+            stall,
+            restart,
+            quorum_restart: setup.options.restart_timeout.unwrap_or(stall.min(restart)),
         }
     }
 }
@@ -103,6 +108,8 @@ pub struct Finality {
     advanced_at: Duration,
     /// When the node was last syncing.
     synced_at: Duration,
+    /// Whether a quorum has been waiting to resume signing, at some time since the final block last changed.
+    has_quorum_waited: bool,
     /// When the node last could not sign.
     suspended_at: Duration,
     tip_height: u64,
@@ -159,6 +166,7 @@ impl Finality {
             final_certificate: None,
             advanced_at: now.monotonic,
             synced_at: now.monotonic,
+            has_quorum_waited: false,
             suspended_at: now.monotonic,
             tip_height: final_block.height,
             reachable_height: final_block.height,
@@ -301,7 +309,7 @@ impl Finality {
     ) {
         let Some(last_block) = blocks.last().filter(|block| block.height() > self.history.get_height()) else { return };
         blocks.iter().for_each(|block| self.history.append_block(block.into()));
-        self.advanced_at = now.monotonic;
+        (self.advanced_at, self.has_quorum_waited) = (now.monotonic, false);
         if !self.rules.is_resumed()
             && let Some(anchor_height) = self.own_votes.find_anchor_height(blocks)
         {
@@ -364,6 +372,8 @@ impl Finality {
         }
         self.send_heartbeat(now, effects);
         let next_evaluation_at = self.monitor.evaluate_samples(now, &self.checkpoint.table, self.history.get_height());
+        let weights = self.monitor.get_weights();
+        self.has_quorum_waited |= is_quorum(weights.waiting, weights.total);
         let provisional_root = self.get_provisional_root();
         self.sign_blocks(now, chain, effects);
         self.resend_signatures(now, chain, effects);

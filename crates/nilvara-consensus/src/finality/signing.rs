@@ -53,7 +53,8 @@ impl Finality {
         let mut rules = self.rules;
         let weights = self.monitor.get_weights();
         let is_founding = self.history.get_height() == 0 && rules.get_state() == SigningState::default();
-        let has_timed_out = now.monotonic >= self.advanced_at.max(self.synced_at).saturating_add(self.timeouts.restart);
+        let timeout = if self.has_quorum_waited { self.timeouts.quorum_restart } else { self.timeouts.restart };
+        let has_timed_out = now.monotonic >= self.advanced_at.max(self.synced_at).saturating_add(timeout);
         if (is_founding || has_timed_out) && is_quorum(weights.not_ahead, weights.total) {
             rules.resume_from_stored_state();
         }

@@ -26,12 +26,13 @@ fn restarted_signer_signs_only_above_a_final_block_with_its_new_vote() {
 }
 
 #[test]
-fn finality_resumes_after_every_node_restarts_at_any_stage_of_a_round() {
-    for offset_ms in [500, 550, 600, 650, 700] {
+fn finality_resumes_after_half_or_all_nodes_restart_at_any_stage_of_a_round() {
+    let cases = [500, 550, 600, 650, 700].map(|offset_ms| (offset_ms, 4, 12_000));
+    for (offset_ms, restart_count, timeout_ms) in cases.into_iter().chain([(0, 2, 25_000)]) {
         let mut cluster = start_cluster();
         cluster.run_for(offset_ms);
-        (0..4).for_each(|index| cluster.restart_node(index, cluster.nodes[index].signing_state.clone()));
-        assert!(cluster.run_until_finality_advances(30_000) >= 25_000);
+        (0..restart_count).for_each(|index| cluster.restart_node(index, cluster.nodes[index].signing_state.clone()));
+        assert!(cluster.run_until_finality_advances(timeout_ms + 5_000) >= timeout_ms);
         let mut prepares: Vec<_> = (cluster.signed.iter().filter(|signed| signed.1.phase == Phase::Prepare))
             .map(|(index, statement)| (index, statement.height))
             .collect();

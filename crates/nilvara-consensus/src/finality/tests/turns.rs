@@ -6,7 +6,7 @@ use super::{
     liveness::{build_stalled_node, build_tie_break, certify_block, poll_named_blocks},
     node::*,
 };
-use crate::finality::{BlockId, chain_view::list_ancestors, draw_tie_break_signer};
+use crate::finality::{BlockId, ChainView, chain_view::list_ancestors, draw_tie_break_signer};
 
 /// A signer that stalls at time 0, with its tip at height 11, and has no turn from there to height 13.
 struct Fixture {
