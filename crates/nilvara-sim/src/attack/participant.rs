@@ -12,7 +12,7 @@ use nilvara_consensus::{
 };
 use nilvara_types::{
     Attestation, Block, BlockBody, BlockHeader, ConsensusMessage, Hash, Heartbeat, NetworkId, Parameters,
-    PayloadCommitment, PeerId, Phase, PublicKey, Signature, Statement, TieBreak, Vote, Work,
+    PayloadCommitment, PeerId, Phase, PublicKey, Signature, SignerIndex, Statement, TieBreak, Vote, Work,
 };
 use rand::{RngExt, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -89,8 +89,12 @@ pub struct Participant {
     pub triggers: TriggerMonitor,
     /// Every own block omits votes and certificates, whatever its plan says.
     pub censors_all_blocks: bool,
+    /// Keeps `consensus` from combining the attestations of separate sides into certificates that no honest node has.
+    pub ignores_attestations: bool,
     /// Whether a simulated fault prevents finality. A real process is not told.
     pub is_fault_active: bool,
+    /// The side of each honest node in a simulated partition, or empty. A real process is not told.
+    pub partition_sides: Vec<usize>,
     pub chunk_delays: ChunkDelays,
     pub keyrings: BTreeMap<PublicKey, Arc<dyn Keyring>>,
     network_id: NetworkId,
@@ -117,7 +121,9 @@ impl Participant {
             keyrings: BTreeMap::from([(keyring.public_key(), keyring)]),
             network_id,
             censors_all_blocks: false,
+            ignores_attestations: false,
             is_fault_active: false,
+            partition_sides: Vec::new(),
             hidden_votes: BTreeMap::new(),
             drafts: BTreeMap::new(),
             next_draft_id: 0,
@@ -145,6 +151,11 @@ impl Participant {
         self.keyrings.contains_key(key)
     }
 
+    pub fn owns_signer(&self, index: SignerIndex) -> bool {
+        let signer = self.consensus.checkpoint().table.signers.get(usize::from(index));
+        signer.is_some_and(|signer| self.owns_key(&signer.key))
+    }
+
     pub fn compute_own_weight(&self) -> u128 {
         let signers = self.consensus.checkpoint().table.signers.iter();
         signers.filter(|signer| self.owns_key(&signer.key)).map(|signer| u128::from(signer.weight)).sum()
@@ -159,6 +170,7 @@ impl Participant {
             Input::VoteMined(vote) => return self.hide_vote(*vote),
             Input::PayloadBuilt { request_id, commitment } => return self.complete_draft(*request_id, *commitment),
             Input::Syncing(_) => return,
+            Input::Message { message: ConsensusMessage::Attestation(_), .. } if self.ignores_attestations => return,
             Input::Message { source, message: ConsensusMessage::Vote(vote) } if !self.owns_key(&vote.miner()) => {
                 self.peer_tips.entry(*source).and_modify(|tip| *tip = vote.parent());
                 self.triggers.record_vote(vote);
@@ -199,7 +211,7 @@ impl Participant {
         deadline
     }
 
-    fn broadcast_heartbeats(&mut self, heartbeat: Heartbeat) {
+    pub fn broadcast_heartbeats(&mut self, heartbeat: Heartbeat) {
         for (&key, keyring) in &self.keyrings {
             let signature = keyring.sign(&heartbeat.compute_signing_hash(&self.network_id));
             let message = ConsensusMessage::Heartbeat(Heartbeat { key, signature, ..heartbeat });
@@ -271,6 +283,15 @@ impl Participant {
         released.iter().for_each(|vote| self.publish_message(ConsensusMessage::Vote(*vote), audience));
         self.add_count("released_votes", released.len());
         released.len()
+    }
+
+    /// Publishes the `max_count` smallest hidden votes directly on `parent`.
+    pub fn release_smallest_votes(&mut self, parent: &Block, max_count: usize, audience: Audience) {
+        let Some(votes) = self.hidden_votes.get_mut(&(parent.height(), parent.hash())) else { return };
+        votes.sort_unstable_by_key(Vote::hash);
+        let released = Vec::from_iter(votes.drain(..votes.len().min(max_count)));
+        released.iter().for_each(|vote| self.publish_message(ConsensusMessage::Vote(*vote), audience));
+        self.add_count("released_votes", released.len());
     }
 
     pub fn release_all_votes(&mut self) -> usize {
@@ -444,6 +465,13 @@ impl Participant {
 
     fn find_tie_break_keyring(&self, height: u64) -> Option<&Arc<dyn Keyring>> {
         self.keyrings.get(&draw_tie_break_signer(self.consensus.checkpoint(), height)?)
+    }
+
+    /// Names `block`, and fills the limit of `peers` for its height with a name of no block, so they drop relayed names.
+    pub fn publish_exclusive_tie_break(&mut self, block: &Block, peers: &[PeerId]) {
+        for hash in [block.hash(), Hash::default()] {
+            self.publish_tie_break(block.height(), hash, Audience::Peers(peers));
+        }
     }
 
     pub fn publish_tie_break(&mut self, height: u64, block: Hash, audience: Audience) {
