@@ -3,6 +3,7 @@
 //! The attacker's heartbeats let the sides sign only in its own tie-break turns. In each turn, three quarters of the
 //! signers prepare its childless block and the others an honest sibling, so the heal completes no certificate. Each
 //! release moves the root to such a block, and P1 forbids all prepares until the chain has regrown to the last turn.
+//! If all honest nodes have evicted the block, they wait for it instead, and no further certificate is released.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +22,8 @@ use super::{
 #[derive(Default)]
 pub struct OldCertificate {
     tallies: PrepareTallies,
+    /// The height of the last released certificate.
+    released_height: u64,
     is_partitioned: bool,
     peer_weights: BTreeMap<PeerId, u128>,
     unrelayed_heartbeats: Vec<(PeerId, Heartbeat)>,
@@ -108,15 +111,16 @@ impl OldCertificate {
         let tree = participant.tree();
         let prepared_height = self.tallies.0.keys().next_back()?.height;
         let tip_height = find_highest_tip(participant).height();
-        if tip_height < prepared_height {
+        if tip_height < prepared_height || tree.root().height() < self.released_height {
             return None;
         }
         let (&statement, _) = self.tallies.0.iter().find(|(statement, tally)| {
             let is_short = |block| participant.find_branch_tip(block).height() < tip_height;
-            tally.is_completable(participant) && tree.get_block(&statement.block).is_some_and(is_short)
+            tally.is_completable(participant) && tree.get_block(&statement.block).is_none_or(is_short)
         })?;
         self.tallies.release_certificate(participant, statement, Audience::All);
-        self.tallies.0.remove(&statement).map(drop)
+        self.released_height = statement.height;
+        Some(())
     }
 }
 
