@@ -20,7 +20,10 @@ from typing import Any
 
 Run = dict[str, Any]
 
-ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block combined mixed hoard preempt"
+ATTACKS = (
+    "silent private-fork withhold balance equivocate bounce censor cold-block combined mixed "
+    "preempt old-certificate outrun hoard"
+)
 # The attacker's key count, by seed modulo 4.
 KEY_COUNTS = [1, 10, 1, 100]
 # The short epochs change the signer table, and the vote work enables retargeting.

@@ -8,6 +8,8 @@ mod cold_block;
 mod combined;
 mod equivocate;
 mod hoard;
+mod old_certificate;
+mod outrun;
 mod participant;
 #[cfg(test)]
 mod pause_tests;
@@ -66,10 +68,12 @@ pub enum AttackKind {
     Mixed,
     Hoard,
     Preempt,
+    OldCertificate,
+    Outrun,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 12] = [
+    pub const ALL: [Self; 14] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -82,6 +86,8 @@ impl AttackKind {
         Self::Mixed,
         Self::Hoard,
         Self::Preempt,
+        Self::OldCertificate,
+        Self::Outrun,
     ];
 }
 
@@ -100,6 +106,8 @@ impl fmt::Display for AttackKind {
             Self::Mixed => "mixed",
             Self::Hoard => "hoard",
             Self::Preempt => "preempt",
+            Self::OldCertificate => "old-certificate",
+            Self::Outrun => "outrun",
         })
     }
 }
@@ -161,6 +169,8 @@ fn create_strategy(
         AttackKind::Balance => Box::<balance::Balance>::default(),
         AttackKind::Equivocate => Box::new(equivocate::Equivocate::new(payloads)),
         AttackKind::Bounce => Box::<bounce::Bounce>::default(),
+        AttackKind::OldCertificate => Box::<old_certificate::OldCertificate>::default(),
+        AttackKind::Outrun => Box::<outrun::Outrun>::default(),
         AttackKind::Preempt => Box::<preempt::Preempt>::default(),
         AttackKind::Censor => Box::<censor::Censor>::default(),
         AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
@@ -223,6 +233,7 @@ impl Attacker for AttackEngine {
 
     fn observe_conditions(&mut self, _now: Now, conditions: &Conditions) {
         self.participant.is_fault_active = conditions.is_faulty();
+        self.participant.partition_sides.clone_from(&conditions.sides);
     }
 
     fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {

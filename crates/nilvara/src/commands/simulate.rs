@@ -50,7 +50,8 @@ pub struct Arguments {
     /// The share of the puzzle rate and founding weight of the last node, which runs --attack.
     #[arg(long, requires = "attack")]
     attacker_share: Option<f64>,
-    /// silent, private-fork, withhold, balance, equivocate, bounce, censor, cold-block, combined, mixed or hoard.
+    /// silent, private-fork, withhold, balance, equivocate, bounce, censor, cold-block, combined, mixed, hoard, preempt,
+    /// old-certificate or outrun.
     #[arg(long, requires = "attacker_share")]
     attack: Option<AttackKind>,
     /// Divides the attacker's share equally among this many keys.
