@@ -74,8 +74,7 @@ impl Finality {
             return;
         };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
-        // A prepare on the known branch would use up the heights of a certified branch that is still being fetched.
-        let awaits_root = is_stalled && self.pool.list_certified_blocks().any(|block| block.height > root.height);
+        let awaits_root = self.await_certified_block(now, root);
         let takes_turns = is_stalled && !awaits_root;
         if takes_turns {
             self.name_tie_break(now, chain, fork_choice, effects);

@@ -27,6 +27,8 @@ pub(super) struct ForkChoice {
 pub(super) struct Stall {
     /// The tip's height at the start, or at the last time that the stall timeout was exceeded.
     end_height: u64,
+    /// Since when the node has lacked a certified block above its root and its own prepare.
+    missing_root_at: Option<Duration>,
 }
 
 /// Each new maximum of the tip's height above the root, with its time.
@@ -57,6 +59,16 @@ impl Finality {
         has_just_resumed || now.monotonic >= accepts_overdue_at || !chain.is_overdue(&block.hash)
     }
 
+    /// Returns whether a stalled signer waits for a certified branch, whose heights its prepares would use up. The wait
+    /// has a timeout, because every honest node may have evicted the block of a hidden certificate.
+    pub(super) fn await_certified_block(&mut self, now: Now, root: BlockId) -> bool {
+        let used_height = root.height.max(self.get_own_state().prepared.height);
+        let is_missing = self.pool.list_certified_blocks().any(|block| block.height > used_height);
+        let Some(Stall { missing_root_at, .. }) = &mut self.stall else { return false };
+        *missing_root_at = is_missing.then(|| missing_root_at.unwrap_or(now.monotonic));
+        missing_root_at.is_some_and(|time| now.monotonic < time + self.timeouts.stall)
+    }
+
     /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once `Stall::end_height` is final.
     /// Returns whether the node is stalled.
     pub(super) fn update_stall(&mut self, now: Now, chain: &impl ChainView, ForkChoice { root, tip, .. }: ForkChoice) -> bool {
@@ -69,7 +81,7 @@ impl Finality {
         let waiting_since = reached_at.map_or(self.advanced_at, |time| time.min(self.advanced_at));
         let has_timed_out = now.monotonic >= waiting_since + self.timeouts.stall;
         if is_censored || has_timed_out {
-            let stall = self.stall.get_or_insert(Stall { end_height: tip.height });
+            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, missing_root_at: None });
             // After a partition, blocks from before the fork become final first. They must not end the stall.
             if has_timed_out {
                 stall.end_height = tip.height;
