@@ -374,11 +374,11 @@ impl Finality {
         let next_evaluation_at = self.monitor.evaluate_samples(now, &self.checkpoint.table, self.history.get_height());
         let weights = self.monitor.get_weights();
         self.has_quorum_waited |= is_quorum(weights.waiting, weights.total);
-        let provisional_root = self.get_provisional_root();
+        let provisional_root = self.find_provisional_root(chain);
         self.sign_blocks(now, chain, effects);
         self.resend_signatures(now, chain, effects);
         // An epoch change has released deferred messages if the inbox is not empty here.
-        let is_idle = self.inbox.is_empty() && provisional_root == self.get_provisional_root();
+        let is_idle = self.inbox.is_empty() && provisional_root == self.find_provisional_root(chain);
         if is_idle { next_evaluation_at.min(self.next_heartbeat_at) } else { now.monotonic }
     }
 

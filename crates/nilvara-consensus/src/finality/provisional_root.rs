@@ -4,11 +4,13 @@
 //! yields an unused height at once, where the shorter branch would first have to catch up. See
 //! `journal/provisional-root.md`.
 
-use std::time::Duration;
+use std::{cell::LazyCell, time::Duration};
+
+use nilvara_types::Phase;
 
 use super::{
     BlockId, ChainView, Finality,
-    chain_view::{is_compatible, is_descendant},
+    chain_view::{is_compatible, is_validated},
     stall::ForkChoice,
 };
 use crate::Now;
@@ -20,56 +22,69 @@ pub const MIN_PROVISIONAL_LEAD_HEIGHTS: u64 = 3;
 /// attacker that delays all honest messages can gain the lead in less time.
 const COMMIT_TIMEOUT_COUNT: u32 = 2;
 
+/// After this many stall timeouts under one root, a provisional root must extend it. A signer that has committed the root
+/// can prepare nothing else, and the quorum may need that signer too.
+const RIVAL_TIMEOUT_COUNT: u32 = 5;
+
 #[derive(Default)]
 pub(super) struct ProvisionalRoot {
     block: Option<BlockId>,
-    /// The root at the last update.
+    /// The root at the last evaluation, and since when it has had a provisional root while the node could sign.
     root: BlockId,
+    selected_at: Option<Duration>,
     suppressed_until: Duration,
+    next_evaluation_at: Duration,
 }
 
 impl Finality {
-    pub fn get_provisional_root(&self) -> Option<BlockId> {
-        self.provisional_root.block
-    }
-
-    /// Ends the provisional root if the root has changed, and otherwise returns it.
+    /// Returns the validated block at which the fork choice starts instead of the root. Each change of root ends it.
     pub fn find_provisional_root(&self, chain: &impl ChainView) -> Option<BlockId> {
-        self.provisional_root.block.filter(|&block| {
-            self.find_root(chain) == self.provisional_root.root.hash && super::chain_view::is_validated(chain, block)
-        })
+        let ProvisionalRoot { block, root, .. } = self.provisional_root;
+        block.filter(|&block| self.find_root(chain) == root.hash && is_validated(chain, block))
     }
 
     pub(super) fn record_successful_turn(&mut self, now: Now) {
         self.provisional_root.suppressed_until = now.monotonic + COMMIT_TIMEOUT_COUNT * self.timeouts.stall;
     }
 
-    pub(super) fn update_provisional_root(
-        &mut self,
+    /// Selects the provisional root if an evaluation is due.
+    pub(super) fn update_provisional_root(&mut self, now: Now, chain: &impl ChainView, fork_choice: ForkChoice) {
+        let is_allowed = self.stall.is_some() && self.monitor.find_suspension_reason().is_none();
+        let state = &mut self.provisional_root;
+        if !is_allowed || state.root != fork_choice.root {
+            *state = ProvisionalRoot { root: fork_choice.root, suppressed_until: state.suppressed_until, ..Default::default() };
+        }
+        if is_allowed && now.monotonic >= state.next_evaluation_at {
+            let block = self.select_provisional_root(now, chain, fork_choice);
+            let state = &mut self.provisional_root;
+            (state.block, state.next_evaluation_at) = (block, now.monotonic + self.timeouts.delay_bound / 8);
+            state.selected_at = state.selected_at.or(block.and(Some(now.monotonic)));
+        }
+    }
+
+    fn select_provisional_root(
+        &self,
         now: Now,
         chain: &impl ChainView,
         ForkChoice { root, confirmed, tip }: ForkChoice,
-    ) {
-        let is_allowed = self.stall.is_some() && self.monitor.find_suspension_reason().is_none();
-        let commit_height = self.get_own_state().commit_height;
-        // Rule P2 must allow a prepare on the block's descendants.
-        let is_usable = |&block: &BlockId| {
-            let roots = self.pool.list_certified_blocks().chain([chain.get_final_block().into()]);
-            roots.take_while(|root| root.height >= commit_height).any(|root| is_descendant(chain, block, root))
+    ) -> Option<BlockId> {
+        let (state, own_state) = (&self.provisional_root, self.get_own_state());
+        let rival_timeout = RIVAL_TIMEOUT_COUNT * self.timeouts.stall;
+        let lock_height = LazyCell::new(|| match state.selected_at {
+            Some(time) if time + rival_timeout <= now.monotonic => root.height,
+            _ => own_state.commit_height.max(self.find_signed_heights(Phase::Commit)[0]),
+        });
+        // An honest signer has prepared at or above this height.
+        let proven_height = LazyCell::new(|| own_state.prepared.height.max(self.find_signed_heights(Phase::Prepare)[0]));
+        let is_far = |block: &BlockId| block.height >= tip.height + MIN_PROVISIONAL_LEAD_HEIGHTS;
+        let is_credible = |&block: &BlockId| {
+            (now.monotonic >= state.suppressed_until && self.is_eligible(now, chain, block)) || block.height <= *proven_height
         };
-        let mut block = self.find_provisional_root(chain).filter(|block| is_allowed && is_usable(block));
-        if is_allowed {
-            let own_prepare = self.get_own_state().prepared;
-            let is_far = |block: &BlockId| block.height >= tip.height + MIN_PROVISIONAL_LEAD_HEIGHTS;
-            let is_credible = |&block: &BlockId| {
-                (now.monotonic >= self.provisional_root.suppressed_until && self.is_eligible(now, chain, block))
-                    || block.height <= own_prepare.height
-                    || block.height <= self.find_prepared_heights().third
-            };
-            let far_blocks = self.pool.list_prepared_blocks().take_while(is_far).chain(Some(own_prepare).filter(is_far));
-            let usable_blocks = far_blocks.filter(|&block| is_usable(&block) && is_compatible(chain, block, confirmed));
-            block = usable_blocks.filter(is_credible).max().or(block);
-        }
-        (self.provisional_root.block, self.provisional_root.root) = (block, root);
+        // A restart removes the own prepare from the pool.
+        (self.pool.list_prepared_blocks().take_while(is_far).chain(Some(own_state.prepared).filter(is_far)))
+            .filter(|&block| is_compatible(chain, block, confirmed))
+            .filter(is_credible)
+            .chain(state.block)
+            .find(|&block| self.extends_certified_block(chain, block, *lock_height))
     }
 }

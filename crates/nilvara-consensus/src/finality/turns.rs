@@ -105,9 +105,14 @@ impl Finality {
 
     /// Returns whether `block` extends the highest binding root, or a higher certified block.
     fn extends_binding_root(&self, chain: &impl ChainView, block: BlockId) -> bool {
-        let binding_height = self.turns.binding_times.keys().next().filter(|_| self.get_provisional_root().is_none());
+        let binding_height = self.turns.binding_times.keys().next().filter(|_| self.find_provisional_root(chain).is_none());
+        self.extends_certified_block(chain, block, binding_height.copied().unwrap_or(0))
+    }
+
+    /// Returns whether `block` extends a certified or final block at or above `min_height`.
+    pub(super) fn extends_certified_block(&self, chain: &impl ChainView, block: BlockId, min_height: u64) -> bool {
         let roots = self.pool.list_certified_blocks().chain([chain.get_final_block().into()]);
-        roots.take_while(|root| Some(&root.height) >= binding_height).any(|root| is_descendant(chain, block, root))
+        roots.take_while(|root| root.height >= min_height).any(|root| is_descendant(chain, block, root))
     }
 
     /// Returns the named block to prepare now: the lowest one, or its highest named descendant.

@@ -203,13 +203,21 @@ pub(super) fn poll_named_blocks(node: &mut TestNode, now: Now) -> Vec<Hash> {
 }
 
 #[test]
-fn stalled_signer_names_nothing_while_it_lacks_a_certified_block() {
-    for (is_certified, expected_count) in [(false, 1), (true, 0)] {
+fn stalled_signer_names_nothing_for_one_stall_timeout_while_it_lacks_a_certified_block() {
+    for (is_certified, expected_ms) in [(false, 12_000), (true, 24_000)] {
         let ((mut node, rival), now) = (build_stalled_node(11), build_now(12_000));
         if is_certified {
             certify_block(&mut node, now, &rival);
         }
-        assert_eq!(poll_named_blocks(&mut node, now).len(), expected_count);
+        let named_at_ms = (12_000..30_000).step_by(1_000).find(|&time_ms| {
+            let now = build_now(time_ms);
+            for index in 0..4 {
+                let heartbeat = Heartbeat { key: derive_key(index), timestamp_ms: now.wall_ms, final_height: 0, is_signing: true, signature: Signature([0; 64]) };
+                node.finality.monitor.record_heartbeat(now, index as u16, &heartbeat);
+            }
+            !poll_named_blocks(&mut node, now).is_empty()
+        });
+        assert_eq!(named_at_ms, Some(expected_ms));
     }
 }
 
