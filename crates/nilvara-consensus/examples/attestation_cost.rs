@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Instant};
 
 use nilvara_consensus::{
     EngineSetup, Now,
-    finality::{ChainView, Finality},
+    finality::{BlockId, ChainView, Finality},
 };
 use nilvara_types::*;
 
@@ -23,6 +23,10 @@ impl ChainView for GenesisChain {
 
     fn find_validated_block(&self, hash: &Hash) -> Option<&Arc<Block>> {
         (*hash == self.0.hash()).then_some(&self.0)
+    }
+
+    fn list_validated_descendants(&self, _hash: Hash) -> impl Iterator<Item = BlockId> {
+        std::iter::empty()
     }
 
     fn contains_block(&self, _: &Hash) -> bool {

@@ -109,7 +109,7 @@ impl Confirmation {
         self.deadline = now;
     }
 
-    /// Sets whether the tree's root is from the previous epoch. Other nodes may never get its certificate, so condition 1
+    /// Sets whether the tree's root is provisional or from the previous epoch. Other nodes may never have it, so condition 1
     /// then accepts only the final block.
     pub fn set_interim_root(&mut self, has_interim_root: bool) {
         self.has_interim_root = has_interim_root;
@@ -199,7 +199,7 @@ impl Confirmation {
         for index in indexes {
             let (block, parent) = (get_block(index), self.blocks[index - 1]);
             let newer_work = (parent.shared_root.zip(self.uncontested_roots))
-                .and_then(|(root, roots)| root.compute_newer_work(tree, &self.blocks, roots, maturity / 2));
+                .and_then(|(root, roots)| root.compute_newer_work(tree, &self.blocks, roots));
             let tracked = &mut self.blocks[index];
             let lagging_work = root_recent_work.max(parent.recent_work) - tracked.recent_work;
             let likely_time = tracked.evaluate_margin(&evaluation, block, &parent, lagging_work, newer_work);

@@ -10,7 +10,7 @@ use super::{
     cutoff::{Cutoff, sum_included_work},
     tracked_block::TrackedBlock,
 };
-use crate::{BlockTree, TreeBlock, finality::MIN_PROVISIONAL_LEAD_HEIGHTS};
+use crate::{BlockTree, TreeBlock};
 
 /// The roots that no honest miner can have left, as far as the certificates show.
 #[derive(Clone, Copy, Debug)]
@@ -59,20 +59,9 @@ impl SharedRoot {
         tree: &BlockTree,
         blocks: &VecDeque<TrackedBlock>,
         roots: UncontestedRoots,
-        delay_bound: Duration,
     ) -> Option<u128> {
         let root = tree.get_best_block(self.height).filter(|_| self.height >= roots.min_height)?;
-        let find_rooted_time = |height: u64| blocks.get((height - tree.base().height()) as usize)?.rooted_at;
-        // A miner validates a block at most Δ before this node does, and has each root at most Δ after it.
-        let can_be_provisional_root = |block: &TreeBlock| {
-            let Some(validated_at) = block.validated_at() else { return false };
-            let time = validated_at.saturating_sub(2 * delay_bound).max(self.required_at);
-            block.height() >= self.height + MIN_PROVISIONAL_LEAD_HEIGHTS
-                && find_rooted_time(block.height() + 1 - MIN_PROVISIONAL_LEAD_HEIGHTS).is_none_or(|rooted_at| rooted_at > time)
-        };
-        let forks = tree.list_ancestors(root).flat_map(|block| tree.list_siblings(block));
-        let is_shared = find_rooted_time(self.height)?.max(roots.epoch_started_at) <= self.required_at
-            && !forks.flat_map(|sibling| tree.list_subtree(sibling)).any(can_be_provisional_root);
-        is_shared.then(|| tree.get_support(root) - self.included_work)
+        let rooted_at = blocks[(self.height - tree.base().height()) as usize].rooted_at?;
+        (rooted_at.max(roots.epoch_started_at) <= self.required_at).then(|| tree.get_support(root) - self.included_work)
     }
 }

@@ -17,7 +17,7 @@ use crate::{
     BlockTree, Chain, ConsensusStatus, Effect, Engine, EngineSetup, Finalization, Input, Now, Omission, TreeBlock,
     chain::{BlockSource, CertificateLayer, get_pause_distance},
     confirmation::Confirmation,
-    finality::{ChainView, Finality},
+    finality::{BlockId, ChainView, Finality},
 };
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -69,6 +69,12 @@ impl ChainView for View<'_> {
 
     fn find_validated_block(&self, hash: &Hash) -> Option<&Arc<Block>> {
         self.0.tree().get_validated(hash).filter(|block| block.extends_final_block()).map(TreeBlock::block)
+    }
+
+    fn list_validated_descendants(&self, hash: Hash) -> impl Iterator<Item = BlockId> {
+        let tree = self.0.tree();
+        let blocks = tree.get_block(&hash).into_iter().flat_map(|block| tree.list_subtree(block));
+        blocks.filter(|block| block.validated_at().is_some()).map(|block| block.block().into())
     }
 
     fn contains_block(&self, hash: &Hash) -> bool {

@@ -29,6 +29,8 @@ pub trait ChainView {
     fn get_final_block(&self) -> &Arc<Block>;
     /// Finds the final block, or a descendant whose payload and ancestors are valid. Held-out blocks count.
     fn find_validated_block(&self, hash: &Hash) -> Option<&Arc<Block>>;
+    /// Returns the validated block `hash` and its validated descendants.
+    fn list_validated_descendants(&self, hash: Hash) -> impl Iterator<Item = BlockId>;
     /// Returns whether the node has received the block, validated or not.
     fn contains_block(&self, hash: &Hash) -> bool;
     /// Returns whether the block omits an overdue vote, transaction or certificate.

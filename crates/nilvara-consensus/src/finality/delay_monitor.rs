@@ -19,7 +19,7 @@ struct Sample {
     is_signing: bool,
 }
 
-/// Sums of signer weight. `timely` is part of `present`, and the last three are parts of `timely`.
+/// Sums of signer weight. `timely` is part of `present`, and the next three are parts of `timely`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Weights {
     pub total: u128,
@@ -32,6 +32,8 @@ pub(super) struct Weights {
     pub not_ahead: u128,
     /// Has this node's final block, and does not sign.
     pub waiting: u128,
+    /// The final height of this node at the evaluation.
+    pub final_height: u64,
 }
 
 pub(super) struct DelayMonitor {
@@ -127,7 +129,7 @@ impl DelayMonitor {
         if now.monotonic < self.next_evaluation_at {
             return self.next_evaluation_at;
         }
-        let mut weights = Weights { total: table.compute_total_weight(), ..Weights::default() };
+        let mut weights = Weights { total: table.compute_total_weight(), final_height, ..Weights::default() };
         for (sample, weight) in self.list_present_samples(now, table) {
             weights.present += weight;
             if sample.delay <= self.delay_bound {

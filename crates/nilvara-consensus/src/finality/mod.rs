@@ -53,6 +53,8 @@ use crate::{
 
 struct Timeouts {
     delay_bound: Duration,
+    /// Two message delays, with an allowance for fsync and polling.
+    round_trip: Duration,
     /// Without a new final block for this long, the node resends signatures and reports why it withholds finality.
     overdue: Duration,
     /// The tie-break starts without a new final block for this long, or once the root is this far behind the tip.
@@ -73,6 +75,7 @@ impl Timeouts {
         let restart = setup.options.restart_timeout.unwrap_or(block_interval + 2 * (stall_timeout + delay_bound));
         Self {
             delay_bound,
+            round_trip: delay_bound * 9 / 4,
             overdue: block_interval + delay_bound,
             stall,
             restart,
@@ -373,7 +376,7 @@ impl Finality {
         self.send_heartbeat(now, effects);
         let next_evaluation_at = self.monitor.evaluate_samples(now, &self.checkpoint.table, self.history.get_height());
         let weights = self.monitor.get_weights();
-        self.has_quorum_waited |= is_quorum(weights.waiting, weights.total);
+        self.has_quorum_waited |= weights.final_height == self.history.get_height() && is_quorum(weights.waiting, weights.total);
         let provisional_root = self.find_provisional_root(chain);
         self.sign_blocks(now, chain, effects);
         self.resend_signatures(now, chain, effects);

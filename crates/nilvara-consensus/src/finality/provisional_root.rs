@@ -26,6 +26,9 @@ const COMMIT_TIMEOUT_COUNT: u32 = 2;
 /// can prepare nothing else, and the quorum may need that signer too.
 const RIVAL_TIMEOUT_COUNT: u32 = 5;
 
+/// Bounds the CPU time of an evaluation, which walks the ancestors of each candidate.
+const MAX_CANDIDATE_COUNT: usize = 16;
+
 #[derive(Default)]
 pub(super) struct ProvisionalRoot {
     block: Option<BlockId>,
@@ -80,11 +83,10 @@ impl Finality {
         let is_credible = |&block: &BlockId| {
             (now.monotonic >= state.suppressed_until && self.is_eligible(now, chain, block)) || block.height <= *proven_height
         };
+        let far_blocks = self.pool.list_prepared_blocks().take_while(is_far);
+        let candidates = far_blocks.filter(|&block| is_validated(chain, block)).filter(is_credible);
         // A restart removes the own prepare from the pool.
-        (self.pool.list_prepared_blocks().take_while(is_far).chain(Some(own_state.prepared).filter(is_far)))
-            .filter(|&block| is_compatible(chain, block, confirmed))
-            .filter(is_credible)
-            .chain(state.block)
-            .find(|&block| self.extends_certified_block(chain, block, *lock_height))
+        (candidates.take(MAX_CANDIDATE_COUNT).chain(Some(own_state.prepared).filter(is_far)).chain(state.block))
+            .find(|&block| is_compatible(chain, block, confirmed) && self.extends_certified_block(chain, block, *lock_height))
     }
 }

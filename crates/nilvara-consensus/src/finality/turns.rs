@@ -5,11 +5,11 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use nilvara_types::TieBreak;
+use nilvara_types::{Phase, TieBreak};
 
 use super::{
     BlockId, ChainView, Finality,
-    chain_view::{is_compatible, is_descendant},
+    chain_view::{is_compatible, is_descendant, is_validated, list_ancestors},
     draw_tie_break_signer,
     signing::UNSIGNED,
     stall::ForkChoice,
@@ -36,18 +36,21 @@ pub(super) struct Turns {
     last_prepare: Option<PendingPrepare>,
     /// The last prepare of a named block.
     followed_name: Option<PendingPrepare>,
-    followed_at: Duration,
-    /// The tip's height and the root at the last draw of the tie-break signer.
-    last_draw: Option<(u64, BlockId)>,
+    /// When the signer last prepared at a height that has a name.
+    last_turn_at: Duration,
+    /// The tip and the root at the last search for a block to name, and when the next one is due without a change.
+    last_search: ([BlockId; 2], Duration),
 }
 
 impl Finality {
     pub(super) fn record_stalled_prepare(&mut self, now: Now, block: BlockId, is_named: bool) {
-        // The name and the prepares take Δ each. The rest allows for fsync.
-        let prepare = Some(PendingPrepare { block, overdue_at: now.monotonic + self.timeouts.delay_bound * 9 / 4 });
+        let prepare = Some(PendingPrepare { block, overdue_at: now.monotonic + self.timeouts.round_trip });
         self.turns.last_prepare = prepare;
         if is_named {
-            (self.turns.followed_name, self.turns.followed_at) = (prepare, now.monotonic);
+            self.turns.followed_name = prepare;
+        }
+        if self.tie_breaks.count_names(block.height) > 0 {
+            self.turns.last_turn_at = now.monotonic;
         }
     }
 
@@ -58,7 +61,6 @@ impl Finality {
             prepare.take_if(|PendingPrepare { block, overdue_at }| {
                 now.monotonic > *overdue_at
                     || (block.height <= root.height && *block != root)
-                    || self.tie_breaks.count_names(block.height) > 1
             });
         }
         if turns.binding_times.is_empty() {
@@ -79,7 +81,8 @@ impl Finality {
         }
     }
 
-    /// Names the tip in this signer's turn.
+    /// Names the tip in this signer's turn, or else a block of the longest branch. Otherwise an attacker could keep each
+    /// drawn signer's tip at another height.
     pub(super) fn name_tie_break(
         &mut self,
         now: Now,
@@ -87,17 +90,28 @@ impl Finality {
         ForkChoice { root, tip, .. }: ForkChoice,
         effects: &mut Vec<Effect>,
     ) {
-        let is_current = |named: BlockId| named.height == tip.height && self.extends_binding_root(chain, named);
-        if tip.height > root.height.max(self.get_own_state().prepared.height)
-            && self.is_eligible(now, chain, tip)
-            && self.turns.last_prepare.is_none_or(|prepare| is_descendant(chain, tip, prepare.block))
-            && !self.tie_breaks.list_blocks().any(is_current)
-            && self.turns.last_draw.replace((tip.height, root)) != Some((tip.height, root))
-            && self.tie_breaks.is_useful(tip, tip.height)
-            && draw_tie_break_signer(&self.checkpoint, tip.height) == Some(self.keyring.public_key())
-        {
+        let (searched_blocks, next_search_at) = self.turns.last_search;
+        if searched_blocks == [tip, root] && now.monotonic < next_search_at {
+            return;
+        }
+        self.turns.last_search = ([tip, root], now.monotonic + self.timeouts.delay_bound / 8);
+        let base = self.turns.last_prepare.map(|prepare| prepare.block).or(self.find_provisional_root(chain)).unwrap_or(root);
+        let descendants = chain.list_validated_descendants(base.hash);
+        let highest = descendants.filter(|&block| self.is_eligible(now, chain, block)).max().unwrap_or(base);
+        let ancestors = list_ancestors(chain, highest.hash).take(self.max_tie_break_lag as usize + 1);
+        let min_height = root.height.max(self.get_own_state().prepared.height) + 1;
+        let block = [tip].into_iter().chain(ancestors.map(BlockId::from)).find(|&block| {
+            let is_current = |named: BlockId| named.height == block.height && self.extends_binding_root(chain, named);
+            block.height >= min_height
+                && draw_tie_break_signer(&self.checkpoint, block.height) == Some(self.keyring.public_key())
+                && is_descendant(chain, block, base)
+                && self.is_eligible(now, chain, block)
+                && !self.tie_breaks.list_blocks().any(is_current)
+                && self.tie_breaks.is_useful(block, tip.height)
+        });
+        if let Some(BlockId { height, hash }) = block {
             let boundary = self.checkpoint.boundary;
-            let mut tie_break = TieBreak { boundary, height: tip.height, block: tip.hash, signature: UNSIGNED };
+            let mut tie_break = TieBreak { boundary, height, block: hash, signature: UNSIGNED };
             tie_break.signature = self.keyring.sign(&tie_break.compute_signing_hash());
             self.publish_message(now, SignedMessage::TieBreak(tie_break), effects);
         }
@@ -111,8 +125,10 @@ impl Finality {
 
     /// Returns whether `block` extends a certified or final block at or above `min_height`.
     pub(super) fn extends_certified_block(&self, chain: &impl ChainView, block: BlockId, min_height: u64) -> bool {
-        let roots = self.pool.list_certified_blocks().chain([chain.get_final_block().into()]);
-        roots.take_while(|root| root.height >= min_height).any(|root| is_descendant(chain, block, root))
+        let mut ancestors = list_ancestors(chain, block.hash).take_while(|ancestor| ancestor.height() >= min_height);
+        is_validated(chain, block)
+            && (min_height <= self.history.get_height()
+                || ancestors.any(|ancestor| self.pool.is_certified(&self.build_statement(ancestor.into(), Phase::Prepare))))
     }
 
     /// Returns the named block to prepare now: the lowest one, or its highest named descendant.
@@ -126,10 +142,10 @@ impl Finality {
         let min_height = (used_height + 1).max(tip.height.saturating_sub(self.max_tie_break_lag));
         let (mut selected, mut required_ancestor) = (None, self.turns.followed_name.map(|name| name.block));
         // Most stalls need only one turn, so the first does not wait for the lower ones.
-        let is_first_turn = self.turns.followed_at <= self.advanced_at.max(self.suspended_at);
+        let is_first_turn = self.turns.last_turn_at <= self.advanced_at.max(self.suspended_at);
         for height in min_height..=tip.height + MAX_NAME_LEAD_HEIGHTS {
             // The drawn signer has the block within Δ, and its name takes another Δ.
-            let is_closed = |reached_at| reached_at + 2 * self.timeouts.delay_bound <= now.monotonic;
+            let is_closed = |reached_at| reached_at + self.timeouts.round_trip <= now.monotonic;
             let is_open = self.tie_breaks.count_names(height) == 0 && !self.open_heights.find_time(height).is_some_and(is_closed);
             if is_open && !is_first_turn {
                 break;

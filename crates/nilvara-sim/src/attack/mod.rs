@@ -17,6 +17,7 @@ mod payloads;
 mod preempt;
 mod prepare_tallies;
 mod private_fork;
+mod skip_turns;
 #[cfg(test)]
 mod tests;
 mod triggers;
@@ -70,10 +71,11 @@ pub enum AttackKind {
     Preempt,
     OldCertificate,
     Outrun,
+    SkipTurns,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -88,6 +90,7 @@ impl AttackKind {
         Self::Preempt,
         Self::OldCertificate,
         Self::Outrun,
+        Self::SkipTurns,
     ];
 }
 
@@ -108,6 +111,7 @@ impl fmt::Display for AttackKind {
             Self::Preempt => "preempt",
             Self::OldCertificate => "old-certificate",
             Self::Outrun => "outrun",
+            Self::SkipTurns => "skip-turns",
         })
     }
 }
@@ -171,6 +175,7 @@ fn create_strategy(
         AttackKind::Bounce => Box::<bounce::Bounce>::default(),
         AttackKind::OldCertificate => Box::<old_certificate::OldCertificate>::default(),
         AttackKind::Outrun => Box::<outrun::Outrun>::default(),
+        AttackKind::SkipTurns => Box::<skip_turns::SkipTurns>::default(),
         AttackKind::Preempt => Box::<preempt::Preempt>::default(),
         AttackKind::Censor => Box::<censor::Censor>::default(),
         AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),

@@ -13,7 +13,7 @@ use nilvara_types::*;
 
 use crate::{
     Effect, EngineOptions, EngineSetup, Keyring, Now,
-    finality::{ChainView, Finality, chain_view::list_ancestors},
+    finality::{BlockId, ChainView, Finality, chain_view::list_ancestors},
 };
 
 pub struct TestKeyring {
@@ -121,6 +121,11 @@ impl ChainView for TestChain {
 
     fn find_validated_block(&self, hash: &Hash) -> Option<&Arc<Block>> {
         self.blocks.get(hash)
+    }
+
+    fn list_validated_descendants(&self, hash: Hash) -> impl Iterator<Item = BlockId> {
+        let blocks = self.blocks.values().map(BlockId::from);
+        blocks.filter(move |block| list_ancestors(self, block.hash).any(|ancestor| ancestor.hash() == hash))
     }
 
     fn contains_block(&self, hash: &Hash) -> bool {

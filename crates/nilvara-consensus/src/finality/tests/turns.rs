@@ -77,7 +77,7 @@ impl Fixture {
     }
 
     fn poll_provisional_root(&mut self) -> Option<BlockId> {
-        self.poll_prepare(0);
+        self.poll_prepare(250);
         self.node.finality.find_provisional_root(&self.node.chain)
     }
 }
