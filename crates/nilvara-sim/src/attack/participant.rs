@@ -212,10 +212,13 @@ impl Participant {
     }
 
     pub fn broadcast_heartbeats(&mut self, heartbeat: Heartbeat) {
-        for (&key, keyring) in &self.keyrings {
+        self.send_heartbeats(heartbeat, Audience::All);
+    }
+
+    pub fn send_heartbeats(&mut self, heartbeat: Heartbeat, audience: Audience) {
+        for (key, keyring) in self.keyrings.clone() {
             let signature = keyring.sign(&heartbeat.compute_signing_hash(&self.network_id));
-            let message = ConsensusMessage::Heartbeat(Heartbeat { key, signature, ..heartbeat });
-            self.effects.push(Effect::Broadcast { message, source: None });
+            self.send_message(ConsensusMessage::Heartbeat(Heartbeat { key, signature, ..heartbeat }), audience);
         }
     }
 
@@ -300,6 +303,10 @@ impl Participant {
 
     pub fn publish_message(&mut self, message: ConsensusMessage, audience: Audience) {
         self.consensus.handle_input(self.now, Input::Message { source: LOCAL_PEER, message: message.clone() });
+        self.send_message(message, audience);
+    }
+
+    fn send_message(&mut self, message: ConsensusMessage, audience: Audience) {
         let send = |peer: &PeerId| Effect::Send { peer: *peer, message: message.clone() };
         match audience {
             Audience::All => self.effects.push(Effect::Broadcast { message, source: None }),
