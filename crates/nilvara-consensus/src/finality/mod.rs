@@ -271,7 +271,8 @@ impl Finality {
     pub fn poll_messages(&mut self, now: Now, chain: &impl ChainView, effects: &mut Vec<Effect>) {
         self.tip_height = resolve_block(chain, chain.get_tip()).height;
         // The height limit of another node rises at most once per 2Δ.
-        let increment_count = (now.monotonic - self.advanced_at).div_duration_f64(2 * self.timeouts.delay_bound) as u64;
+        let stalled_since = self.stall.map_or(self.advanced_at, |stall| stall.started_at);
+        let increment_count = (now.monotonic - stalled_since).div_duration_f64(2 * self.timeouts.delay_bound) as u64;
         // An old certificate can lower the tip far below the honest prepares.
         let max_height = chain.get_max_validated_height();
         self.reachable_height =
@@ -376,7 +377,8 @@ impl Finality {
         self.send_heartbeat(now, effects);
         let next_evaluation_at = self.monitor.evaluate_samples(now, &self.checkpoint.table, self.history.get_height());
         let weights = self.monitor.get_weights();
-        self.has_quorum_waited |= weights.final_height == self.history.get_height() && is_quorum(weights.waiting, weights.total);
+        self.has_quorum_waited |=
+            weights.final_height == self.history.get_height() && is_quorum(weights.waiting, weights.total);
         let provisional_root = self.find_provisional_root(chain);
         self.sign_blocks(now, chain, effects);
         self.resend_signatures(now, chain, effects);

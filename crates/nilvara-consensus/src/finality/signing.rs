@@ -2,9 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use nilvara_types::{
-    Attestation, Block, ConsensusMessage, Heartbeat, Phase, Signature, Statement, is_quorum,
-};
+use nilvara_types::{Attestation, Block, ConsensusMessage, Heartbeat, Phase, Signature, Statement, is_quorum};
 
 use super::{
     BlockId, ChainView, Finality, SafetyRules, SafetyView, SigningRecord, SigningState,

@@ -27,6 +27,8 @@ pub(super) struct ForkChoice {
 pub(super) struct Stall {
     /// The tip's height at the start, or at the last time that the stall timeout was exceeded.
     end_height: u64,
+    /// When the stall timeout began. Old blocks that become final after a partition do not change it.
+    pub started_at: Duration,
     /// Since when the node has lacked a certified block above its root and its own prepare.
     missing_root_at: Option<Duration>,
 }
@@ -71,7 +73,12 @@ impl Finality {
 
     /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once `Stall::end_height` is final.
     /// Returns whether the node is stalled.
-    pub(super) fn update_stall(&mut self, now: Now, chain: &impl ChainView, ForkChoice { root, tip, .. }: ForkChoice) -> bool {
+    pub(super) fn update_stall(
+        &mut self,
+        now: Now,
+        chain: &impl ChainView,
+        ForkChoice { root, tip, .. }: ForkChoice,
+    ) -> bool {
         // A censor with a lead of two blocks outlasts every hold-out. See `journal/censorship.md`.
         let ancestors = list_ancestors(chain, tip.hash).skip(1).take(CENSORED_BLOCK_COUNT);
         let is_censored = ancestors.filter(|block| chain.is_overdue(&block.hash())).count() == CENSORED_BLOCK_COUNT;
@@ -81,7 +88,11 @@ impl Finality {
         let waiting_since = reached_at.map_or(self.advanced_at, |time| time.min(self.advanced_at));
         let has_timed_out = now.monotonic >= waiting_since + self.timeouts.stall;
         if is_censored || has_timed_out {
-            let stall = self.stall.get_or_insert(Stall { end_height: tip.height, missing_root_at: None });
+            let stall = self.stall.get_or_insert(Stall {
+                end_height: tip.height,
+                started_at: waiting_since,
+                missing_root_at: None,
+            });
             // After a partition, blocks from before the fork become final first. They must not end the stall.
             if has_timed_out {
                 stall.end_height = tip.height;

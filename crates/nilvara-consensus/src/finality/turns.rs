@@ -40,6 +40,8 @@ pub(super) struct Turns {
     last_turn_at: Duration,
     /// The tip and the root at the last search for a block to name, and when the next one is due without a change.
     last_search: ([BlockId; 2], Duration),
+    /// The height of the longest branch at that search.
+    searched_height: u64,
 }
 
 impl Finality {
@@ -59,25 +61,21 @@ impl Finality {
         let turns = &mut self.turns;
         for prepare in [&mut turns.last_prepare, &mut turns.followed_name] {
             prepare.take_if(|PendingPrepare { block, overdue_at }| {
-                now.monotonic > *overdue_at
-                    || (block.height <= root.height && *block != root)
+                now.monotonic > *overdue_at || (block.height <= root.height && *block != root)
             });
         }
         if turns.binding_times.is_empty() {
             turns.binding_times.insert(self.history.get_height(), now.monotonic);
         }
-        let binding_at = turns.binding_times.entry(root.height).or_insert(now.monotonic + 2 * self.timeouts.delay_bound);
-        let has_turn_succeeded = now.monotonic < *binding_at
-            && turns.followed_name.is_some_and(|name| is_descendant(chain, name.block, root))
-            && self.tie_breaks.list_blocks().any(|named| named == root);
-        if has_turn_succeeded {
+        let binding_at =
+            turns.binding_times.entry(root.height).or_insert(now.monotonic + 2 * self.timeouts.delay_bound);
+        if turns.followed_name.is_some_and(|name| is_descendant(chain, name.block, root))
+            && self.tie_breaks.list_blocks().any(|named| named == root)
+        {
             *binding_at = now.monotonic;
         }
         if let Some((&binding_height, _)) = turns.binding_times.iter().rfind(|(_, time)| **time <= now.monotonic) {
             turns.binding_times.retain(|height, _| *height >= binding_height);
-        }
-        if has_turn_succeeded {
-            self.record_successful_turn(now);
         }
     }
 
@@ -95,10 +93,15 @@ impl Finality {
             return;
         }
         self.turns.last_search = ([tip, root], now.monotonic + self.timeouts.delay_bound / 8);
-        let base = self.turns.last_prepare.map(|prepare| prepare.block).or(self.find_provisional_root(chain)).unwrap_or(root);
+        let base =
+            self.turns.last_prepare.map(|prepare| prepare.block).or(self.find_provisional_root(chain)).unwrap_or(root);
         let descendants = chain.list_validated_descendants(base.hash);
         let highest = descendants.filter(|&block| self.is_eligible(now, chain, block)).max().unwrap_or(base);
-        let ancestors = list_ancestors(chain, highest.hash).take(self.max_tie_break_lag as usize + 1);
+        // Blocks that arrive together must not skip a turn. Turns from before the stall or a suspension stay unused.
+        let searched_height = std::mem::replace(&mut self.turns.searched_height, highest.height);
+        let is_continuous = now.monotonic < next_search_at + self.timeouts.delay_bound;
+        let new_count = if is_continuous { highest.height.saturating_sub(searched_height) } else { 1 };
+        let ancestors = list_ancestors(chain, highest.hash).take(new_count.min(self.max_tie_break_lag).max(1) as usize);
         let min_height = root.height.max(self.get_own_state().prepared.height) + 1;
         let block = [tip].into_iter().chain(ancestors.map(BlockId::from)).find(|&block| {
             let is_current = |named: BlockId| named.height == block.height && self.extends_binding_root(chain, named);
@@ -119,7 +122,8 @@ impl Finality {
 
     /// Returns whether `block` extends the highest binding root, or a higher certified block.
     fn extends_binding_root(&self, chain: &impl ChainView, block: BlockId) -> bool {
-        let binding_height = self.turns.binding_times.keys().next().filter(|_| self.find_provisional_root(chain).is_none());
+        let binding_height =
+            self.turns.binding_times.keys().next().filter(|_| self.find_provisional_root(chain).is_none());
         self.extends_certified_block(chain, block, binding_height.copied().unwrap_or(0))
     }
 
@@ -128,7 +132,8 @@ impl Finality {
         let mut ancestors = list_ancestors(chain, block.hash).take_while(|ancestor| ancestor.height() >= min_height);
         is_validated(chain, block)
             && (min_height <= self.history.get_height()
-                || ancestors.any(|ancestor| self.pool.is_certified(&self.build_statement(ancestor.into(), Phase::Prepare))))
+                || ancestors
+                    .any(|ancestor| self.pool.is_certified(&self.build_statement(ancestor.into(), Phase::Prepare))))
     }
 
     /// Returns the named block to prepare now: the lowest one, or its highest named descendant.
@@ -146,7 +151,8 @@ impl Finality {
         for height in min_height..=tip.height + MAX_NAME_LEAD_HEIGHTS {
             // The drawn signer has the block within Δ, and its name takes another Δ.
             let is_closed = |reached_at| reached_at + self.timeouts.round_trip <= now.monotonic;
-            let is_open = self.tie_breaks.count_names(height) == 0 && !self.open_heights.find_time(height).is_some_and(is_closed);
+            let is_open =
+                self.tie_breaks.count_names(height) == 0 && !self.open_heights.find_time(height).is_some_and(is_closed);
             if is_open && !is_first_turn {
                 break;
             }

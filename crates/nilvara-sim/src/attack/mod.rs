@@ -70,12 +70,13 @@ pub enum AttackKind {
     Hoard,
     Preempt,
     OldCertificate,
+    SplitLock,
     Outrun,
     SkipTurns,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -89,6 +90,7 @@ impl AttackKind {
         Self::Hoard,
         Self::Preempt,
         Self::OldCertificate,
+        Self::SplitLock,
         Self::Outrun,
         Self::SkipTurns,
     ];
@@ -110,6 +112,7 @@ impl fmt::Display for AttackKind {
             Self::Hoard => "hoard",
             Self::Preempt => "preempt",
             Self::OldCertificate => "old-certificate",
+            Self::SplitLock => "split-lock",
             Self::Outrun => "outrun",
             Self::SkipTurns => "skip-turns",
         })
@@ -174,6 +177,7 @@ fn create_strategy(
         AttackKind::Equivocate => Box::new(equivocate::Equivocate::new(payloads)),
         AttackKind::Bounce => Box::<bounce::Bounce>::default(),
         AttackKind::OldCertificate => Box::<old_certificate::OldCertificate>::default(),
+        AttackKind::SplitLock => Box::<old_certificate::SplitLock>::default(),
         AttackKind::Outrun => Box::<outrun::Outrun>::default(),
         AttackKind::SkipTurns => Box::<skip_turns::SkipTurns>::default(),
         AttackKind::Preempt => Box::<preempt::Preempt>::default(),

@@ -1,7 +1,7 @@
 //! Keeps two branches level at different heights, and keeps each drawn signer off the branch that has its height.
 //!
-//! A signer names only its own tip, so the long branch gets no name, and its miners drop those of the short branch. Every
-//! honest message is delayed by `Δ`. The attacker forwards one branch earlier to each peer, which selects that peer's
+//! If signers named only their tips, the long branch would get no name, and its miners drop those of the short branch.
+//! Every honest message is delayed by `Δ`. The attacker forwards one branch earlier to each peer, which selects that peer's
 //! tip. It signs no name and no attestation.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};

@@ -112,7 +112,7 @@ fn rival_of_a_followed_name_is_prepared_only_if_the_certificate_is_overdue() {
 }
 
 #[test]
-fn name_waits_two_delay_bounds_for_a_lower_turn_and_yields_to_its_rival() {
+fn name_waits_one_round_trip_for_a_lower_turn_and_yields_to_its_rival() {
     for has_lower_name in [false, true] {
         let mut fixture = Fixture::new();
         fixture.follow_name(fixture.blocks[11]);
@@ -120,7 +120,7 @@ fn name_waits_two_delay_bounds_for_a_lower_turn_and_yields_to_its_rival() {
         let tip = fixture.add_child(parent, 0);
         fixture.node.chain.tip = tip.hash;
         fixture.send_name(tip);
-        assert_eq!([0, 3_950].map(|elapsed_ms| fixture.poll_prepare(elapsed_ms).height), [11, 11]);
+        assert_eq!([0, 4_450].map(|elapsed_ms| fixture.poll_prepare(elapsed_ms).height), [11, 11]);
         if has_lower_name {
             fixture.send_name(rival);
         }
