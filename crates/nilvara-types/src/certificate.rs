@@ -124,7 +124,7 @@ impl Certificate {
     }
 }
 
-/// The tip that the signer drawn for `height` names during a stall.
+/// The block that the signer drawn for `height` names during a stall.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct TieBreak {
     pub boundary: Hash,

@@ -290,14 +290,13 @@ fn tie_break_selects_overdue_blocks_only_for_four_delay_bounds_after_signing_res
 #[test]
 fn signer_names_no_rival_of_a_block_that_it_prepared_with_a_third_of_the_weight() {
     for (signer_count, expected_count) in [(1, 1), (2, 0)] {
-        let ((mut node, rival), now) = (build_stalled_node(12), build_now(12_000));
-        let next_block = build_block(node.chain.find_validated_block(&node.chain.tip).unwrap(), 0, Vec::new());
+        // In its turn at height 11, the node would prepare its tip instead of `rival`.
+        let draw_signer = |height| draw_tie_break_signer(&Checkpoint::from_genesis(&build_genesis(4, 10_000)), height);
+        let turn_height = (12..).find(|&height| draw_signer(height) != draw_signer(11)).unwrap();
+        let ((mut node, rival), now) = (build_stalled_node(turn_height), build_now(12_000));
+        let mut tip = node.chain.find_validated_block(&node.chain.tip).unwrap().clone();
         node.chain.insert_block(&rival);
-        // At a height of its own tie-break, the node would prepare its tip instead of `rival`.
-        let (checkpoint, own_key) = (&node.finality.checkpoint, node.finality.keyring.public_key());
-        let tip = crate::finality::chain_view::list_ancestors(&node.chain, next_block.parent())
-            .find(|block| draw_tie_break_signer(checkpoint, block.height()) != Some(own_key));
-        node.chain.tip = tip.unwrap().hash();
+        node.chain.tip = tip.hash();
         let (statement, own_index) =
             (node.finality.build_statement((&rival).into(), Phase::Prepare), node.finality.own_index);
         for index in (0..4).filter(|index| own_index != Some(*index)).take(signer_count) {
@@ -310,7 +309,10 @@ fn signer_names_no_rival_of_a_block_that_it_prepared_with_a_third_of_the_weight(
         // The own prepare is not delivered, so no certificate forms.
         node.finality.poll_messages(now, &node.chain, &mut Vec::new());
         node.finality.poll_signing(now, &node.chain, &mut Vec::new());
-        node.chain.insert_block(&next_block);
+        while tip.height() < turn_height {
+            tip = build_block(&tip, 0, Vec::new());
+            node.chain.insert_block(&tip);
+        }
         assert_eq!(poll_named_blocks(&mut node, now).len(), expected_count);
     }
 }
