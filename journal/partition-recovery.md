@@ -210,7 +210,7 @@ the attacker had 8 of the 14 turns that followed it. Each such turn costs a heig
 Change 18 also helps without a partition. Under `withhold` with ordinary delays (7 nodes, 300 s, four seeds), p99 fell from
 23.5-24.0 s to 18.1-18.5 s. On ten attacks and three seeds, with only this rule switched, the worst p99 fell from 23.5 s to 20.5 s.
 
-## Not solved: two uses of hidden certificates
+## Two uses of hidden certificates
 
 The next campaign (seeds 7000 to 7039) showed that calling the whole tail chance was wrong. Two of its three slow recoveries were
 chance: the attacker had 5 of 7 turns (`equivocate` 7008) and 8 of 9 (`silent` 7030). Two other traces can be repeated at will.
@@ -224,4 +224,4 @@ chance: the attacker had 5 of 7 turns (`equivocate` 7008) and 8 of 9 (`silent` 7
   apply. An untried remedy is to ignore a root in the fork choice once over a third has prepared several heights above it on other
   branches. That changes the definition of the root in the vote bound.
 
-Each needs an attacker of its own before a rule can be measured.
+`turn-order.md` and `provisional-root.md` have the attackers for both, and the rules that replace changes 3, 4 and 8.

@@ -43,3 +43,12 @@ Random partitions, delays and restarts (4 nodes, epochs of 10 heights, one node 
 deadlocked in 13 of 300 runs on `fast` and 4 of 300 on `k51`. In each, a signer was a few final blocks behind, and that
 driver synced only at a lag of 12 blocks and only when a block became final. With sync at any lag, as the node does it,
 all 600 runs recovered: on `fast` within 43 s, on `k51` within 131 s. So the timeout depends on sync working during a stall.
+
+## A shorter timeout when a quorum restarts
+
+The timeout gives an anchor the time to become final. If over two thirds report the same final block and do not sign, over a third is honest
+and waiting too, so no anchor can. The default is then one stall timeout, before which no tie-break starts anyway. The condition is kept until
+finality advances, because the first nodes to resume would otherwise cancel it for the others.
+
+An old disk resumes in the same situations as before, but peers have 12 s instead of 25 s to return its signatures. They send them on
+connection. A configured `restart_timeout` applies unchanged. Simulated, the longest of ten restarts of 16 nodes fell from 29.5 s to 16.5 s.

@@ -1,0 +1,57 @@
+# The order of tie-break turns
+
+Figures are simulated seconds on `fast`, with eight honest nodes and a 25% attacker that chooses delays.
+
+## Problem
+
+`partition-recovery.md` ended with a stall of 90 s that had occurred by chance. The attacker `preempt` aims at it, and stalled
+all of 30 runs of 600 s for over 450 s. The longest stall in an hour was 2,142 s, of which the chain's own pause was probably most.
+The eleven earlier attackers had measured the rules' typical case, and said little about the worst.
+
+A turn succeeds if all honest signers prepare its block, and none prepares a higher rival before the certificate arrives. An
+attacker that fails only its own turns causes a geometric tail. One that can fail *honest* turns stalls finality without bound.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Turns in wall-clock slots of `3Δ` | Rejected on paper. It has the cleanest argument, but adds 3 s to each ordinary stall and 6 s per failed turn, and a slot still needs an unused height |
+| Round numbers in the statements | Not built; see `provisional-root.md` |
+| Follow names on any root of the last `2Δ`, and nothing else | Rejected on paper. An attacker accelerates the chain, and has a turn among the next four heights 68% of the time |
+| That, a wait after each followed name, and turns in order of height | Chosen |
+
+| Version against `preempt`, 20 runs of 900 s | Median of the longest stalls | Longest | Overruled confirmations |
+|---|---|---|---|
+| All three rules | 38 | 55 | 156 |
+| A root binds at once | 32 | 72 | 204 |
+| No wait after a followed name | 29 | 36 | 51 |
+| No order | 34 | 73 | 142 |
+
+All rows also lack the drawn signer's second name at one height, on which this attacker's cycle depends. So the table does not show
+that each rule is needed, and the wait even costs time here. They stay for schedules found on paper. For the wait, that is the third
+option above. For the order, the attacker gives the signer of one height a sibling while the others build the next height within `Δ`.
+
+Ordering the first turn too delayed it by up to 4 s after a heal. In one test a short side branch won during that time, and 180 blocks
+were discarded. The first turn is therefore exempt, which gives an attacker one extra failed turn.
+
+## A second attack: skipped turns
+
+Another model then attacked the new rules. Its `skip-turns` signs nothing. It keeps two level branches at different heights, and each
+drawn signer on the one that lacks its height. That stalled 6 of 20 runs for over 120 s, and 9 of 10 with 16 honest nodes (476 s).
+
+| The drawn signer also names | Longest stall, 12 runs of 600 s: `skip-turns`, `preempt` |
+|---|---|
+| The end of the longest branch | 34, 44 |
+| **That, and its ancestors that arrived with it** | 29, 38 |
+| Any of its last five blocks | 29, 46 |
+
+The first row lets an attacker skip turns by releasing two blocks at once. The last starts each stall with five names, of which the
+oldest wins.
+
+That review also removed an exception: two names of one turn had cancelled the wait, so a name of no block cost the next honest turn.
+
+## Limits
+
+There is no proof of liveness. On paper, an attacker that names a rival just before an honest name still fails that one turn too.
+Finality then needs two consecutive honest turns, and `n` turns lack those with a probability of about `0.58^n`. The draw is known for
+a whole epoch, so an attacker can pick its worst run.
