@@ -133,6 +133,73 @@ fn hidden_certificates_and_own_tie_break_turns_stall_finality_only_briefly() {
 }
 
 #[test]
+fn certificates_that_preempt_honest_turns_stall_finality_only_briefly() {
+    let options = SimulationOptions { seed: 3, ..create_options(Preempt, 0.25, DelayMode::Chosen, 180) };
+    assert_attack_fails(&options, &["balanced_forks", "released_certificates", "tie_breaks"]);
+}
+
+#[test]
+fn drawn_signers_with_tips_at_other_heights_stall_finality_only_briefly() {
+    let options =
+        SimulationOptions { node_count: 9, seed: 2, ..create_options(SkipTurns, 0.25, DelayMode::Chosen, 140) };
+    let counters = assert_attack_fails(&options, &["balanced_forks"]).attacker_counters;
+    // `levelling_votes` counts only until the strategy takes over the balancer's fork.
+    assert!(counters["released_votes"] > 10 * counters["levelling_votes"], "{counters:?}");
+}
+
+#[test]
+fn named_ends_of_private_branches_stall_finality_only_briefly() {
+    assert_attack_fails(&create_options(Outrun, 0.25, DelayMode::Chosen, 240), &["released_blocks", "named_blocks"]);
+}
+
+/// Separates nodes 0 and 1 from six other honest nodes between 20 s and 80 s.
+fn create_partition_options(attack: AttackKind, seed: u64, seconds: u64) -> SimulationOptions {
+    let options = SimulationOptions { node_count: 9, seed, ..create_options(attack, 0.25, DelayMode::Chosen, seconds) };
+    add_faults(options, &["20s partition 0-1", "80s heal"])
+}
+
+#[test]
+fn old_certificates_from_a_partition_delay_recovery_only_briefly() {
+    assert_attack_fails(&create_partition_options(OldCertificate, 1, 160), &["split_turns", "released_certificates"]);
+}
+
+/// Recovery misses the target of 60 s. See `journal/provisional-root.md`.
+#[test]
+fn split_lock_ends_without_a_conflict_or_a_confirmation_that_relies_on_a_provisional_root() {
+    let mut cluster = Cluster::new(create_partition_options(SplitLock, 5, 300)).unwrap();
+    cluster.run_for(Duration::from_secs(80));
+    let (node, rival) = (cluster.get_consensus(0), cluster.get_status(7));
+    let (root, prepared_height) = (node.tree().root().hash(), rival.signing.last_signed_height.unwrap());
+    assert_eq!(cluster.get_status(0).root_height, node.tree().root().height());
+    assert!(!cluster.get_consensus(7).tree().is_ancestor(&root, &rival.tip_hash));
+    assert!(prepared_height > node.tree().tip().height() + 10, "prepared_height is {prepared_height}");
+
+    let mut provisional_root_count = 0;
+    for _ in 80..300 {
+        cluster.run_for(Duration::from_secs(1));
+        for (tree, status) in (0..8).map(|index| (cluster.get_consensus(index).tree(), cluster.get_status(index))) {
+            if tree.root().height() > status.root_height {
+                provisional_root_count += 1;
+                let confirmed_blocks = status.blocks.iter().filter(|block| block.confirmed_after.is_some());
+                let min_height = confirmed_blocks.map(|block| block.height).min();
+                assert!(
+                    min_height.is_none_or(|height| height == status.final_height + 1),
+                    "min_height is {min_height:?}"
+                );
+            }
+        }
+    }
+    assert!(provisional_root_count > 0);
+    let report = cluster.build_report();
+    assert_eq!(report.attacker_counters["released_certificates"], 1);
+    assert_eq!((report.conflict_count, report.halt_count, report.honest_penalty_count), (0, 0, 0));
+    assert_eq!(report.reverted_confirmation_count, 0);
+    // The lower bound shows that the lock has formed. Seeds without a lock recover within 40 s.
+    assert!((60.0..200.0).contains(&report.longest_recovery_seconds), "{report:?}");
+    assert!((0..8).all(|index| cluster.get_status(index).final_height > prepared_height));
+}
+
+#[test]
 fn censor_that_sets_delays_leads_many_blocks_but_excludes_nothing() {
     let report = assert_attack_fails(&create_options(Censor, 0.25, DelayMode::Chosen, 400), &["tie_breaks"]);
     assert!(report.attacker_block_share.to_ratio() > 0.4);
