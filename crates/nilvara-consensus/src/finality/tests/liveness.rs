@@ -211,16 +211,7 @@ fn stalled_signer_names_nothing_for_one_stall_timeout_while_it_lacks_a_certified
         }
         let named_at_ms = (12_000..30_000).step_by(1_000).find(|&time_ms| {
             let now = build_now(time_ms);
-            for index in 0..4 {
-                let heartbeat = Heartbeat {
-                    key: derive_key(index),
-                    timestamp_ms: now.wall_ms,
-                    final_height: 0,
-                    is_signing: true,
-                    signature: Signature([0; 64]),
-                };
-                node.finality.monitor.record_heartbeat(now, index as u16, &heartbeat);
-            }
+            node.record_heartbeats(now, 0, 0, true);
             !poll_named_blocks(&mut node, now).is_empty()
         });
         assert_eq!(named_at_ms, Some(expected_ms));

@@ -4,6 +4,7 @@ mod cluster;
 mod liveness;
 mod messages;
 mod node;
+mod provisional_root;
 mod restarts;
 mod turns;
 mod withholding;

@@ -207,6 +207,15 @@ impl TestNode {
         }
     }
 
+    /// Records a heartbeat of every signer that is `delay_ms` old.
+    pub fn record_heartbeats(&mut self, now: Now, delay_ms: u64, final_height: u64, is_signing: bool) {
+        let (timestamp_ms, signature) = (now.wall_ms - delay_ms, Signature([0; 64]));
+        for (signer, index) in self.finality.checkpoint.table.signers.iter().zip(0..) {
+            let heartbeat = Heartbeat { key: signer.key, timestamp_ms, final_height, is_signing, signature };
+            self.finality.monitor.record_heartbeat(now, index, &heartbeat);
+        }
+    }
+
     pub fn finalize_block(&mut self, now: Now, hash: Hash, certificate: Option<&Certificate>) {
         let mut blocks: Vec<_> = list_ancestors(&self.chain, hash).cloned().collect();
         blocks.pop();

@@ -1,9 +1,14 @@
 //! The restart rule.
 
+use std::time::Duration;
+
 use nilvara_types::*;
 
 use super::{cluster::Cluster, node::*};
-use crate::finality::{BlockId, SigningRecord, SigningState};
+use crate::{
+    EngineOptions,
+    finality::{BlockId, SigningRecord, SigningState},
+};
 
 fn start_cluster() -> Cluster {
     let mut cluster = Cluster::new(4);
@@ -38,6 +43,32 @@ fn finality_resumes_after_half_or_all_nodes_restart_at_any_stage_of_a_round() {
             .collect();
         prepares.sort_unstable();
         assert!(prepares.is_sorted_by(|left, right| left < right), "a signer prepared one height twice");
+    }
+}
+
+#[test]
+fn default_restart_timeout_is_shorter_only_once_a_quorum_has_waited_at_the_current_final_height() {
+    for (name, restart_timeout, peer_final_height, peers_sign_at_ms, finalization_times_ms, expected_ms) in [
+        ("waiting quorum", None, 1, u64::MAX, &[0][..], 12_000),
+        ("quorum that resumes first", None, 1, 5_000, &[0], 12_000),
+        ("signing quorum", None, 1, 0, &[0], 25_000),
+        ("lower final height", None, 0, u64::MAX, &[0], 25_000),
+        ("new final block between evaluations", None, 1, u64::MAX, &[0, 1_050], 26_050),
+        ("configured timeout", Some(Duration::from_secs(20)), 1, u64::MAX, &[0], 20_000),
+    ] {
+        let options = EngineOptions { restart_timeout, ..Default::default() };
+        let mut node = TestNode::new(&build_genesis(4, 10_000), 0, Some(Vec::new()), &options, build_now(0));
+        let resumed_at_ms = (0..30_000).step_by(50).find(|&time_ms| {
+            let now = build_now(time_ms);
+            if finalization_times_ms.contains(&time_ms) {
+                node.chain.insert_block(&build_block(&node.chain.final_block, 0, Vec::new()));
+                node.finalize_block(now, node.chain.tip, None);
+            }
+            node.record_heartbeats(now, 0, peer_final_height, time_ms >= peers_sign_at_ms);
+            node.poll_effects(now);
+            node.finality.get_status(now).is_signing
+        });
+        assert_eq!(resumed_at_ms, Some(expected_ms), "{name}");
     }
 }
 

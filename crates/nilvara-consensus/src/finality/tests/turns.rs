@@ -1,4 +1,4 @@
-//! Which named block one stalled signer prepares, and its provisional root.
+//! Which block one stalled signer names, and which named block it prepares.
 
 use nilvara_types::*;
 
@@ -8,16 +8,17 @@ use super::{
 };
 use crate::finality::{BlockId, ChainView, chain_view::list_ancestors, draw_tie_break_signer};
 
-/// A signer that stalls at time 0, with its tip at height 11, and has no turn from there to height 13.
-struct Fixture {
-    node: TestNode,
+/// A signer that stalls at its first poll, with its tip at height 11, and has no turn from there to height 13.
+pub struct Fixture {
+    pub node: TestNode,
     /// The initial chain, by height.
-    blocks: Vec<BlockId>,
-    time_ms: u64,
+    pub blocks: Vec<BlockId>,
+    pub time_ms: u64,
+    pub heartbeat_delay_ms: u64,
 }
 
 impl Fixture {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let checkpoint = Checkpoint::from_genesis(&build_genesis(4, 10_000));
         let signers = [11, 12, 13].map(|height| draw_tie_break_signer(&checkpoint, height));
         let turn_height = (14..).find(|height| !signers.contains(&draw_tie_break_signer(&checkpoint, *height)));
@@ -28,11 +29,11 @@ impl Fixture {
         let (node, _) = build_stalled_node(turn_height);
         let mut blocks = Vec::from_iter(list_ancestors(&node.chain, node.chain.tip).map(BlockId::from));
         blocks.reverse();
-        Self { node, blocks, time_ms: 12_000 }
+        Self { node, blocks, time_ms: 12_000, heartbeat_delay_ms: 0 }
     }
 
     /// Adds a child of `parent`, and keeps the tip. The initial chain has `variant` 0.
-    fn add_child(&mut self, parent: BlockId, variant: u64) -> BlockId {
+    pub fn add_child(&mut self, parent: BlockId, variant: u64) -> BlockId {
         let chain = &mut self.node.chain;
         let (block, tip) = (build_block(chain.find_validated_block(&parent.hash).unwrap(), variant, vec![]), chain.tip);
         chain.insert_block(&block);
@@ -44,39 +45,44 @@ impl Fixture {
         self.node.handle_message(build_now(self.time_ms), PeerId(1), message);
     }
 
-    fn send_name(&mut self, block: BlockId) {
+    pub fn send_name(&mut self, block: BlockId) {
         self.send_message(build_tie_break(self.node.finality.get_checkpoint(), block));
     }
 
-    fn send_prepares(&mut self, blocks: &[BlockId]) {
+    pub fn send_attestations(&mut self, phase: Phase, blocks: &[BlockId]) {
         let own_index = self.node.finality.own_index.map(usize::from);
         for (&block, index) in blocks.iter().zip((0..4).filter(|index| Some(*index) != own_index)) {
-            let statement = self.node.finality.build_statement(block, Phase::Prepare);
+            let statement = self.node.finality.build_statement(block, phase);
             self.send_message(ConsensusMessage::Attestation(build_attestation(statement, index)));
         }
     }
 
     /// Makes `block` the root and the tip.
-    fn move_root(&mut self, block: BlockId) {
+    pub fn move_root(&mut self, block: BlockId) {
         let block = self.node.chain.find_validated_block(&block.hash).unwrap().clone();
         certify_block(&mut self.node, build_now(self.time_ms), &block);
         self.node.chain.tip = block.hash();
         self.poll_prepare(0);
     }
 
-    /// Returns the signer's highest prepare after `elapsed_ms`.
-    fn poll_prepare(&mut self, elapsed_ms: u64) -> BlockId {
+    fn poll_names(&mut self, elapsed_ms: u64) -> Vec<Hash> {
         self.time_ms += elapsed_ms;
-        self.node.poll_effects(build_now(self.time_ms));
+        self.node.record_heartbeats(build_now(self.time_ms), self.heartbeat_delay_ms, 0, true);
+        poll_named_blocks(&mut self.node, build_now(self.time_ms))
+    }
+
+    /// Returns the signer's highest prepare after `elapsed_ms`.
+    pub fn poll_prepare(&mut self, elapsed_ms: u64) -> BlockId {
+        self.poll_names(elapsed_ms);
         self.node.finality.get_own_state().prepared
     }
 
-    fn follow_name(&mut self, block: BlockId) {
+    pub fn follow_name(&mut self, block: BlockId) {
         self.send_name(block);
         assert_eq!(self.poll_prepare(0), block);
     }
 
-    fn poll_provisional_root(&mut self) -> Option<BlockId> {
+    pub fn poll_provisional_root(&mut self) -> Option<BlockId> {
         self.poll_prepare(250);
         self.node.finality.find_provisional_root(&self.node.chain)
     }
@@ -149,43 +155,53 @@ fn signer_names_no_second_block_at_a_height_that_it_has_prepared() {
 }
 
 #[test]
-fn single_prepare_off_the_root_moves_the_fork_choice_and_the_names_only_three_heights_above_the_tip() {
-    for (tip_height, is_expected) in [(8, true), (9, false)] {
-        let mut fixture = Fixture::new();
-        let (root, block) = (fixture.add_child(fixture.blocks[tip_height - 1], 1), fixture.blocks[11]);
-        fixture.move_root(root);
-        fixture.poll_prepare(4_000);
-        fixture.send_prepares(&[block]);
-        assert_eq!(fixture.poll_provisional_root(), is_expected.then_some(block));
-        fixture.node.chain.tip = block.hash;
-        fixture.send_name(block);
-        assert_eq!(fixture.poll_prepare(0) == block, is_expected);
-        fixture.move_root(block);
-        assert_eq!(fixture.poll_provisional_root(), None);
+fn signer_names_the_end_of_the_longest_branch_or_one_of_four_blocks_that_arrive_together() {
+    let draw_signer = |height| draw_tie_break_signer(&Checkpoint::from_genesis(&build_genesis(4, 10_000)), height);
+    // The signer has no other turn among the descendants, which would take precedence.
+    let turn_height =
+        (12..).find(|&height| (1..=4).all(|lead| draw_signer(height + lead) != draw_signer(height))).unwrap();
+    for (descendant_count, elapsed_ms, is_expected) in
+        [(0, 250, true), (3, 250, true), (4, 250, false), (0, 2_250, true), (1, 2_250, false)]
+    {
+        let mut fixture = Fixture::with_turn(turn_height);
+        fixture.poll_names(0);
+        let block = (11..turn_height).fold(fixture.blocks[11], |parent, _| fixture.add_child(parent, 1));
+        (0..descendant_count).fold(block, |parent, _| fixture.add_child(parent, 1));
+        assert_eq!(fixture.poll_names(elapsed_ms).contains(&block.hash), is_expected, "{descendant_count} descendants");
     }
 }
 
 #[test]
-fn after_a_successful_turn_a_provisional_root_needs_a_third_of_the_weight() {
-    for signer_count in [1, 2] {
+fn overdue_block_is_named_or_followed_only_five_stall_timeouts_after_signing_starts() {
+    // Signing starts at 4 s.
+    for (mut fixture, has_turn) in [(Fixture::with_turn(11), true), (Fixture::new(), false)] {
+        fixture.node.chain.is_every_block_overdue = true;
+        assert_eq!(fixture.poll_names(0), []);
+        if !has_turn {
+            fixture.send_name(fixture.blocks[11]);
+        }
+        assert_eq!([0, 51_750, 250].map(|elapsed_ms| fixture.poll_prepare(elapsed_ms).height), [0, 0, 11]);
+    }
+}
+
+#[test]
+fn first_name_after_signing_resumes_waits_for_no_lower_turn() {
+    for (heartbeat_delay_ms, expected_height) in [(0, 11), (2_001, 13)] {
         let mut fixture = Fixture::new();
         fixture.follow_name(fixture.blocks[11]);
-        fixture.move_root(fixture.blocks[11]);
-        let parent = (0..2).fold(fixture.blocks[11], |parent, _| fixture.add_child(parent, 0));
-        let siblings = [0, 1].map(|variant| fixture.add_child(parent, variant));
-        fixture.send_prepares(&siblings[..signer_count]);
-        assert_eq!(fixture.poll_provisional_root(), siblings.into_iter().max().filter(|_| signer_count == 2));
+        for delay_ms in [heartbeat_delay_ms, 0] {
+            fixture.heartbeat_delay_ms = delay_ms;
+            fixture.poll_prepare(4_000);
+        }
+        let tip = (0..2).fold(fixture.blocks[11], |parent, _| fixture.add_child(parent, 0));
+        fixture.node.chain.tip = tip.hash;
+        fixture.send_name(tip);
+        assert_eq!(fixture.poll_prepare(0).height, expected_height);
     }
 }
 
 #[test]
-fn signer_that_has_committed_the_root_selects_no_provisional_root_off_it() {
-    let mut fixture = Fixture::new();
-    let root = fixture.add_child(fixture.blocks[4], 1);
-    fixture.node.chain.confirmed_tip = root.hash;
-    fixture.move_root(root);
-    assert_eq!(fixture.node.finality.get_own_state().commit_height, 5);
-    fixture.node.chain.confirmed_tip = fixture.blocks[0].hash;
-    fixture.send_prepares(&[fixture.blocks[11]]);
-    assert_eq!(fixture.poll_provisional_root(), None);
+fn turn_from_before_the_stall_stays_unused() {
+    let mut fixture = Fixture::with_turn(10);
+    assert!(![0, 250].map(|elapsed_ms| fixture.poll_names(elapsed_ms)).concat().contains(&fixture.blocks[10].hash));
 }
