@@ -50,7 +50,12 @@ lacked the rest is not known. An attacker that could repeat this every `10S` hei
 That gap did not recur in 57 runs of seed 3 with other transfer rates, ticks and epoch lengths. The smallest slot count was
 6,003. Two other low counts, 6,650 and 7,287, were traced. Each slot directly preceded the later median, and no vote was lost:
 an attacker's block of the next segment included the rest, which the rule does not count. Withholding removes only the
-attacker's quarter, so 4,093 also needs about 2,000 honest votes that were late or lost. Their cause is still unknown.
+attacker's quarter, so 4,093 also needs about 2,000 honest votes that were late or lost.
+
+Two later runs of 265 had slots of 3,013 and 3,456 votes, and showed a cause. A losing branch had taken a retargeting step at a lower
+height than the winning one. Its `vote_work` then matched neither its parent's nor the ancestor's, so its 6,848 and 4,350 votes could
+never be included. Accepting any uncle within one step would fix that, but rewards and slots count votes, so forged uncles would earn
+an eighth more. A fix must count those by work, which needs a new block version, and was not built.
 
 The threshold was first computed from `S·k/2`, rounded down. With `S = k = 1`, which a genesis may set, it was 0. No slot was
 then a gap, and one false timestamp made validation visit every slot up to it. It is now `S·k/4`, rounded up.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Simulates long stalls of four nodes, with random crashes, restarts and partitions, and lists the slow recoveries.
 
-Exits with an error after a conflict or a recovery over 60 s.
+Exits with an error after a conflict, an outweighed confirmation or a recovery over 60 s.
 """
 
 import argparse
@@ -61,13 +61,12 @@ def main() -> None:
     with ThreadPoolExecutor(arguments.jobs) as executor:
         reports = list(executor.map(run_simulation, commands))
     times = [report["longest_recovery_seconds"] for report in reports]
-    outweighed_count = sum(report["reverted_confirmation_count"] > 0 for report in reports)
-    print(f"Recovery: median {statistics.median(times):.1f} s, longest {max(times):.1f} s.")
-    print(f"{outweighed_count} of {len(reports)} runs have an outweighed confirmation.", flush=True)
+    print(f"Recovery: median {statistics.median(times):.1f} s, longest {max(times):.1f} s.", flush=True)
     failures = [
-        f"{seconds} s, {report['conflict_count']} conflicts: {shlex.join(command)}"
+        f"{seconds} s, {report['conflict_count']} conflicts, {report['reverted_confirmation_count']} outweighed: "
+        f"{shlex.join(command)}"
         for command, report, seconds in zip(commands, reports, times, strict=True)
-        if report["conflict_count"] > 0 or seconds > MAX_RECOVERY_SECONDS
+        if report["conflict_count"] > 0 or report["reverted_confirmation_count"] > 0 or seconds > MAX_RECOVERY_SECONDS
     ]
     sys.exit("\n".join(failures) or None)
 

@@ -97,7 +97,7 @@ impl Finality {
             self.turns.last_prepare.map(|prepare| prepare.block).or(self.find_provisional_root(chain)).unwrap_or(root);
         let descendants = chain.list_validated_descendants(base.hash);
         let highest = descendants.filter(|&block| self.is_eligible(now, chain, block)).max().unwrap_or(base);
-        // Blocks that arrive together must not skip a turn. Turns from before the stall or a suspension stay unused.
+        // Each signer takes one turn among blocks that arrive together, but none from before the stall or a suspension.
         let searched_height = std::mem::replace(&mut self.turns.searched_height, highest.height);
         let is_continuous = now.monotonic < next_search_at + self.timeouts.delay_bound;
         let new_count = if is_continuous { highest.height.saturating_sub(searched_height) } else { 1 };

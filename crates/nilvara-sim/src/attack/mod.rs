@@ -191,7 +191,7 @@ fn create_strategy(
     }
 }
 
-/// Runs one strategy. It relays no consensus message, so it never joins the sides of a partition.
+/// Runs one strategy. It relays only the consensus messages that the strategy selects.
 pub struct AttackEngine {
     participant: Participant,
     strategy: Box<dyn Strategy>,

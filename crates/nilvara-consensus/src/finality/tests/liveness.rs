@@ -350,3 +350,20 @@ fn tie_break_starts_if_the_root_falls_behind_although_older_blocks_become_final(
     let prepared_height = cluster.signed.iter().map(|(_, statement)| statement.height).max().unwrap();
     assert!(prepared_height + 1 >= cluster.branch_tips[0].height(), "prepared_height is {prepared_height}");
 }
+
+#[test]
+fn old_final_block_keeps_the_window_for_prepares_above_the_height_limit() {
+    // A stall of 100 s allows 25 increments of another node's limit.
+    for (height, is_expected) in [(11 + 25 + 32, true), (11 + 25 + 33, false)] {
+        let ((mut node, block), now) = (build_stalled_node(12), build_now(100_000));
+        node.chain.height_limit = Some(11);
+        node.poll_effects(now);
+        node.chain.insert_block(&block);
+        node.finalize_block(now, block.hash(), None);
+        let statement = node.finality.build_statement(BlockId { height, hash: Hash::ZERO }, Phase::Prepare);
+        let other_index = usize::from(node.finality.own_index == Some(0));
+        node.handle_message(now, PeerId(1), ConsensusMessage::Attestation(build_attestation(statement, other_index)));
+        node.poll_effects(now);
+        assert_eq!(node.finality.get_highest_prepared_height() == height, is_expected);
+    }
+}

@@ -91,6 +91,7 @@ pub struct TestChain {
     pub final_block: Arc<Block>,
     pub tip: Hash,
     pub confirmed_tip: Hash,
+    pub height_limit: Option<u64>,
     pub is_every_block_overdue: bool,
 }
 
@@ -140,6 +141,10 @@ impl ChainView for TestChain {
         self.blocks.values().map(|block| block.height()).max().unwrap()
     }
 
+    fn find_height_limit(&self) -> Option<u64> {
+        self.height_limit
+    }
+
     fn get_tip(&self) -> Hash {
         self.tip
     }
@@ -181,6 +186,7 @@ impl TestNode {
                 tip: hash,
                 is_every_block_overdue: false,
                 confirmed_tip: hash,
+                height_limit: None,
             },
             next_table: genesis.build_signer_table(),
             signing_state,
