@@ -54,12 +54,20 @@ pub struct BlockPlan {
     /// Includes only as many honest votes as the quorum needs.
     pub omits_votes: bool,
     pub omits_certificates: bool,
+    /// Has the same leader as the first own sibling.
+    pub reuses_leader: bool,
     pub withholding: Withholding,
 }
 
 impl BlockPlan {
     pub fn new(content: PayloadContent) -> Self {
-        Self { content, omits_votes: false, omits_certificates: false, withholding: Withholding::Nothing }
+        Self {
+            content,
+            omits_votes: false,
+            omits_certificates: false,
+            reuses_leader: false,
+            withholding: Withholding::Nothing,
+        }
     }
 
     pub fn without_transactions() -> Self {
@@ -345,7 +353,8 @@ impl Participant {
         // Siblings get distinct leaders where possible, which evades the limit of two children per leader.
         let leaders = self.rank_own_leaders(&parent, &votes);
         let sibling_count = self.drafts.values().filter(|draft| draft.parent == parent).count();
-        let mut candidates = leaders.get(sibling_count).into_iter().chain(leaders.first());
+        let mut candidates =
+            leaders.get(sibling_count).filter(|_| !plan.reuses_leader).into_iter().chain(leaders.first());
         let mut body = candidates.find_map(|leader| chain.assemble_body_for_leader(*leader, &parent, votes.clone()))?;
         if !(plan.omits_certificates || self.censors_all_blocks) {
             body.certificates = self.consensus.select_certificates(&parent);
