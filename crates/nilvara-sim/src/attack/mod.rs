@@ -17,6 +17,7 @@ mod payloads;
 mod preempt;
 mod prepare_tallies;
 mod private_fork;
+mod refused_name;
 mod skip_turns;
 #[cfg(test)]
 mod tests;
@@ -73,10 +74,11 @@ pub enum AttackKind {
     SplitLock,
     Outrun,
     SkipTurns,
+    RefusedName,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -93,6 +95,7 @@ impl AttackKind {
         Self::SplitLock,
         Self::Outrun,
         Self::SkipTurns,
+        Self::RefusedName,
     ];
 }
 
@@ -115,6 +118,7 @@ impl fmt::Display for AttackKind {
             Self::SplitLock => "split-lock",
             Self::Outrun => "outrun",
             Self::SkipTurns => "skip-turns",
+            Self::RefusedName => "refused-name",
         })
     }
 }
@@ -180,6 +184,7 @@ fn create_strategy(
         AttackKind::SplitLock => Box::<old_certificate::SplitLock>::default(),
         AttackKind::Outrun => Box::<outrun::Outrun>::default(),
         AttackKind::SkipTurns => Box::<skip_turns::SkipTurns>::default(),
+        AttackKind::RefusedName => Box::<refused_name::RefusedName>::default(),
         AttackKind::Preempt => Box::<preempt::Preempt>::default(),
         AttackKind::Censor => Box::<censor::Censor>::default(),
         AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),
