@@ -50,6 +50,25 @@ oldest wins.
 
 That review also removed an exception: two names of one turn had cancelled the wait, so a name of no block cost the next honest turn.
 
+## A third attack: refused blocks
+
+All waits assumed that a named block is validated everywhere within `Δ`. A node admits only two children per leader, and needs `3Δ` for a
+third: the name, the request and the response. A third model's `refused-name` makes an eighth of the signers refuse every named block.
+
+| Version, 13 runs of 600 s | Median of the longest stalls | Longest |
+|---|---|---|
+| Before | 570 | 571 |
+| **The three changes below** | 38 | 62 |
+| Without doubling the wait after a prepare, from the second turn on | 89 | 102 |
+| Without keeping a turn open while its block is missing | 38 | 55 |
+| Without waiting for a missing block that over a third has prepared | 41 | 60 |
+
+The last two gain nothing here, because this attacker's heights take 4.8 s. On paper they are needed if the next name comes sooner.
+
+A cache of refused blocks also worked (at most 40 s in 16 runs). It was rejected because an attacker can flush it through honest relays, and
+a real node would still have to fetch the payload. The longer wait raised the median for `balance` from 28 s to 37 s, so it now ends once a
+third has prepared a rival at that height.
+
 ## Limits
 
 There is no proof of liveness. On paper, an attacker that names a rival just before an honest name still fails that one turn too.

@@ -72,8 +72,8 @@ impl Finality {
             return;
         };
         let Some(state) = rules.get_state().find_for_epoch(self.checkpoint.epoch) else { return };
-        let awaits_root = self.await_certified_block(now, root);
-        let takes_turns = is_stalled && !awaits_root;
+        let awaits_block = self.await_missing_block(now, chain, root);
+        let takes_turns = is_stalled && !awaits_block;
         if takes_turns {
             self.name_tie_break(now, chain, fork_choice, effects);
         }
@@ -94,7 +94,7 @@ impl Finality {
         let prepares = (supported_blocks.filter(|&block| is_validated(chain, block)).take(MAX_SIGNED_AT_ONCE))
             .chain(
                 selected_blocks
-                    .filter(|_| !awaits_root && !self.is_stall_limit_reached)
+                    .filter(|_| !awaits_block && !self.is_stall_limit_reached)
                     .flat_map(list_unprepared_ancestors),
             )
             .map(|block| self.build_statement(block, Phase::Prepare));

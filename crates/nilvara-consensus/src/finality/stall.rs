@@ -3,7 +3,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::{BlockId, ChainView, Finality, chain_view::list_ancestors};
+use super::{BlockId, ChainView, Finality, chain_view::{is_validated, list_ancestors}};
 use crate::Now;
 
 /// This many overdue blocks directly below the tip start a stall.
@@ -29,8 +29,8 @@ pub(super) struct Stall {
     end_height: u64,
     /// When the stall timeout began. Old blocks that become final after a partition do not change it.
     pub started_at: Duration,
-    /// Since when the node has lacked a certified block above its root and its own prepare.
-    missing_root_at: Option<Duration>,
+    /// Since when the node has lacked a block that over a third has prepared, above its root and its own prepare.
+    missing_block_at: Option<Duration>,
 }
 
 /// Each new maximum of the tip's height above the root, with its time.
@@ -61,14 +61,15 @@ impl Finality {
         has_just_resumed || now.monotonic >= accepts_overdue_at || !chain.is_overdue(&block.hash)
     }
 
-    /// Returns whether a stalled signer waits for a certified branch, whose heights its prepares would use up. The wait
-    /// has a timeout, because every honest node may have evicted the block of a hidden certificate.
-    pub(super) fn await_certified_block(&mut self, now: Now, root: BlockId) -> bool {
+    /// Returns whether a stalled signer waits for a block that over a third has prepared, whose height its own prepares
+    /// would use up. The wait has a timeout, because every honest node may have evicted the block of a hidden certificate.
+    pub(super) fn await_missing_block(&mut self, now: Now, chain: &impl ChainView, root: BlockId) -> bool {
         let used_height = root.height.max(self.get_own_state().prepared.height);
-        let is_missing = self.pool.list_certified_blocks().any(|block| block.height > used_height);
-        let Some(Stall { missing_root_at, .. }) = &mut self.stall else { return false };
-        *missing_root_at = is_missing.then(|| missing_root_at.unwrap_or(now.monotonic));
-        missing_root_at.is_some_and(|time| now.monotonic < time + self.timeouts.stall)
+        let is_missing = (self.pool.list_certified_blocks().chain(self.pool.list_supported_blocks()))
+            .any(|block| block.height > used_height && !is_validated(chain, block));
+        let Some(Stall { missing_block_at, .. }) = &mut self.stall else { return false };
+        *missing_block_at = is_missing.then(|| missing_block_at.unwrap_or(now.monotonic));
+        missing_block_at.is_some_and(|time| now.monotonic < time + self.timeouts.stall)
     }
 
     /// Starts a stall at its timeout, on which nodes agree within Δ, and ends it once `Stall::end_height` is final.
@@ -91,7 +92,7 @@ impl Finality {
             let stall = self.stall.get_or_insert(Stall {
                 end_height: tip.height,
                 started_at: waiting_since,
-                missing_root_at: None,
+                missing_block_at: None,
             });
             // After a partition, blocks from before the fork become final first. They must not end the stall.
             if has_timed_out {

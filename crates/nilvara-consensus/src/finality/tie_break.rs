@@ -1,6 +1,6 @@
 //! The tie-break: during a stall, one signer per height names the block to prepare.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeMap, time::Duration};
 
 use nilvara_types::{Checkpoint, Domain, Hash, PublicKey, TieBreak};
 
@@ -23,9 +23,9 @@ pub fn draw_tie_break_signer(checkpoint: &Checkpoint, height: u64) -> Option<Pub
     })
 }
 
-/// The blocks that verified tie-breaks near the tip name.
+/// The blocks that verified tie-breaks near the tip name, with their arrival times.
 #[derive(Default)]
-pub(super) struct TieBreaks(BTreeSet<BlockId>);
+pub(super) struct TieBreaks(BTreeMap<BlockId, Duration>);
 
 impl From<&TieBreak> for BlockId {
     fn from(tie_break: &TieBreak) -> Self {
@@ -36,24 +36,24 @@ impl From<&TieBreak> for BlockId {
 impl TieBreaks {
     pub fn is_useful(&self, block: BlockId, tip_height: u64) -> bool {
         (tip_height.saturating_sub(MAX_HEIGHTS_BELOW_TIP)..=tip_height + MAX_HEIGHTS_ABOVE_TIP).contains(&block.height)
-            && !self.0.contains(&block)
-            && self.count_names(block.height) < MAX_TIE_BREAKS_PER_HEIGHT
+            && !self.0.contains_key(&block)
+            && self.list_names(block.height).count() < MAX_TIE_BREAKS_PER_HEIGHT
     }
 
-    pub fn count_names(&self, height: u64) -> usize {
-        self.0.iter().filter(|named| named.height == height).count()
+    pub fn list_names(&self, height: u64) -> impl Iterator<Item = (&BlockId, &Duration)> {
+        self.0.iter().filter(move |(named, _)| named.height == height)
     }
 
-    pub fn insert_tie_break(&mut self, tie_break: &TieBreak) {
-        self.0.insert(tie_break.into());
+    pub fn insert_tie_break(&mut self, now: Duration, tie_break: &TieBreak) {
+        self.0.insert(tie_break.into(), now);
     }
 
     pub fn prune_below(&mut self, final_height: u64, tip_height: u64) {
-        self.0.retain(|block| block.height > final_height && block.height + MAX_HEIGHTS_BELOW_TIP >= tip_height);
+        self.0.retain(|block, _| block.height > final_height && block.height + MAX_HEIGHTS_BELOW_TIP >= tip_height);
     }
 
     /// Returns the named blocks by descending height.
     pub fn list_blocks(&self) -> impl Iterator<Item = BlockId> {
-        self.0.iter().rev().copied()
+        self.0.keys().rev().copied()
     }
 }

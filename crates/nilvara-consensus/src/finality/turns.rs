@@ -45,13 +45,30 @@ pub(super) struct Turns {
 }
 
 impl Finality {
+    /// Most stalls need only one turn, so the first has shorter waits.
+    fn is_first_turn(&self) -> bool {
+        self.turns.last_turn_at <= self.advanced_at.max(self.suspended_at)
+    }
+
+    /// Returns whether an honest name for `height`, or the prepares of a missing named block, can still be in transit.
+    fn is_turn_open(&self, now: Now, chain: &impl ChainView, height: u64) -> bool {
+        let is_recent = |time: Duration| now.monotonic < time + self.timeouts.round_trip;
+        let mut names = self.tie_breaks.list_names(height).peekable();
+        match names.peek() {
+            Some(_) => names.all(|(&block, &time)| is_recent(time) && !is_validated(chain, block)),
+            None => self.open_heights.find_time(height).is_none_or(is_recent),
+        }
+    }
+
     pub(super) fn record_stalled_prepare(&mut self, now: Now, block: BlockId, is_named: bool) {
-        let prepare = Some(PendingPrepare { block, overdue_at: now.monotonic + self.timeouts.round_trip });
+        // A signer that has refused the block needs another round trip to fetch it.
+        let round_trip_count = if self.is_first_turn() { 1 } else { 2 };
+        let prepare = Some(PendingPrepare { block, overdue_at: now.monotonic + round_trip_count * self.timeouts.round_trip });
         self.turns.last_prepare = prepare;
         if is_named {
             self.turns.followed_name = prepare;
         }
-        if self.tie_breaks.count_names(block.height) > 0 {
+        if self.tie_breaks.list_names(block.height).next().is_some() {
             self.turns.last_turn_at = now.monotonic;
         }
     }
@@ -61,7 +78,9 @@ impl Finality {
         let turns = &mut self.turns;
         for prepare in [&mut turns.last_prepare, &mut turns.followed_name] {
             prepare.take_if(|PendingPrepare { block, overdue_at }| {
-                now.monotonic > *overdue_at || (block.height <= root.height && *block != root)
+                // An honest signer has then prepared the rival, so the turn has failed.
+                let is_split = self.pool.list_supported_blocks().any(|rival| rival.height == block.height && rival != *block);
+                now.monotonic > *overdue_at || is_split || (block.height <= root.height && *block != root)
             });
         }
         if turns.binding_times.is_empty() {
@@ -146,14 +165,8 @@ impl Finality {
         let used_height = root.height.max(self.get_own_state().prepared.height);
         let min_height = (used_height + 1).max(tip.height.saturating_sub(self.max_tie_break_lag));
         let (mut selected, mut required_ancestor) = (None, self.turns.followed_name.map(|name| name.block));
-        // Most stalls need only one turn, so the first does not wait for the lower ones.
-        let is_first_turn = self.turns.last_turn_at <= self.advanced_at.max(self.suspended_at);
         for height in min_height..=tip.height + MAX_NAME_LEAD_HEIGHTS {
-            // The drawn signer has the block within Δ, and its name takes another Δ.
-            let is_closed = |reached_at| reached_at + self.timeouts.round_trip <= now.monotonic;
-            let is_open =
-                self.tie_breaks.count_names(height) == 0 && !self.open_heights.find_time(height).is_some_and(is_closed);
-            if is_open && !is_first_turn {
+            if !self.is_first_turn() && self.is_turn_open(now, chain, height) {
                 break;
             }
             let named_block = self.tie_breaks.list_blocks().find(|&block| {

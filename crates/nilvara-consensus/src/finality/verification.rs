@@ -214,7 +214,7 @@ impl Finality {
                 ConsensusMessage::Attestation(attestation)
             }
             SignedMessage::TieBreak(tie_break) => {
-                self.tie_breaks.insert_tie_break(&tie_break);
+                self.tie_breaks.insert_tie_break(received.at.monotonic, &tie_break);
                 ConsensusMessage::TieBreak(tie_break)
             }
             SignedMessage::Heartbeat(heartbeat) => {
