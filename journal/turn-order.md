@@ -69,6 +69,10 @@ A cache of refused blocks also worked (at most 40 s in 16 runs). It was rejected
 a real node would still have to fetch the payload. The longer wait raised the median for `balance` from 28 s to 37 s, so it now ends once a
 third has prepared a rival at that height.
 
+The wait first counted from the own prepare. Signers then left it at different times, followed names that had already failed, and waited again.
+Counting from the name's arrival lowered the longest stalls from 69 and 73 s (`refused-name` and `skip-turns`, 13 runs of 900 s) to 52 and 30 s
+(24 runs). Adding a minimum of `9Δ/4` after the own prepare brought back 72 s.
+
 ## Limits
 
 There is no proof of liveness. On paper, an attacker that names a rival just before an honest name still fails that one turn too.

@@ -3,7 +3,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use super::{BlockId, ChainView, Finality, chain_view::{is_validated, list_ancestors}};
+use super::{
+    BlockId, ChainView, Finality,
+    chain_view::{is_validated, list_ancestors},
+};
 use crate::Now;
 
 /// This many overdue blocks directly below the tip start a stall.

@@ -63,12 +63,15 @@ impl Finality {
     pub(super) fn record_stalled_prepare(&mut self, now: Now, block: BlockId, is_named: bool) {
         // A signer that has refused the block needs another round trip to fetch it.
         let round_trip_count = if self.is_first_turn() { 1 } else { 2 };
-        let prepare = Some(PendingPrepare { block, overdue_at: now.monotonic + round_trip_count * self.timeouts.round_trip });
+        // Signers get the name within Δ of each other, but can prepare it at very different times.
+        let named_at = self.tie_breaks.list_names(block.height).map(|(_, time)| *time).min();
+        let overdue_at = named_at.unwrap_or(now.monotonic) + round_trip_count * self.timeouts.round_trip;
+        let prepare = Some(PendingPrepare { block, overdue_at });
         self.turns.last_prepare = prepare;
         if is_named {
             self.turns.followed_name = prepare;
         }
-        if self.tie_breaks.list_names(block.height).next().is_some() {
+        if named_at.is_some() {
             self.turns.last_turn_at = now.monotonic;
         }
     }
@@ -79,7 +82,8 @@ impl Finality {
         for prepare in [&mut turns.last_prepare, &mut turns.followed_name] {
             prepare.take_if(|PendingPrepare { block, overdue_at }| {
                 // An honest signer has then prepared the rival, so the turn has failed.
-                let is_split = self.pool.list_supported_blocks().any(|rival| rival.height == block.height && rival != *block);
+                let is_split =
+                    self.pool.list_supported_blocks().any(|rival| rival.height == block.height && rival != *block);
                 now.monotonic > *overdue_at || is_split || (block.height <= root.height && *block != root)
             });
         }

@@ -152,6 +152,12 @@ fn named_ends_of_private_branches_stall_finality_only_briefly() {
     assert_attack_fails(&create_options(Outrun, 0.25, DelayMode::Chosen, 240), &["released_blocks", "named_blocks"]);
 }
 
+#[test]
+fn refused_named_blocks_stall_finality_only_briefly() {
+    let options = SimulationOptions { node_count: 9, ..create_options(RefusedName, 0.25, DelayMode::Chosen, 180) };
+    assert_attack_fails(&options, &["released_blocks", "tie_breaks"]);
+}
+
 /// Separates nodes 0 and 1 from six other honest nodes between 20 s and 80 s.
 fn create_partition_options(attack: AttackKind, seed: u64, seconds: u64) -> SimulationOptions {
     let options = SimulationOptions { node_count: 9, seed, ..create_options(attack, 0.25, DelayMode::Chosen, seconds) };

@@ -118,6 +118,36 @@ fn rival_of_a_followed_name_is_prepared_only_if_the_certificate_is_overdue() {
 }
 
 #[test]
+fn second_turn_excludes_rivals_for_two_round_trips_after_its_name_unless_it_is_split() {
+    for (is_split, elapsed_ms, is_expected) in [(false, 8_000, false), (false, 8_050, true), (true, 0, true)] {
+        let mut fixture = Fixture::new();
+        fixture.follow_name(fixture.blocks[11]);
+        let [block, sibling] = [0, 1].map(|variant| fixture.add_child(fixture.blocks[11], variant));
+        fixture.send_name(block);
+        assert_eq!(fixture.poll_prepare(1_000), block);
+        fixture.node.chain.tip = block.hash;
+        let rival = fixture.add_child(sibling, 0);
+        fixture.send_name(rival);
+        fixture.send_attestations(Phase::Prepare, &[sibling; 2][..1 + usize::from(is_split)]);
+        assert_eq!(fixture.poll_prepare(elapsed_ms) == rival, is_expected);
+    }
+}
+
+#[test]
+fn name_waits_for_a_missing_lower_block_and_longer_if_a_third_has_prepared_that() {
+    for (signer_count, timeout_ms) in [(1, 4_500), (2, 12_000)] {
+        let mut fixture = Fixture::new();
+        fixture.follow_name(fixture.blocks[11]);
+        let (missing, parent) = (BlockId { height: 12, hash: Hash::ZERO }, fixture.add_child(fixture.blocks[11], 0));
+        let tip = fixture.add_child(parent, 0);
+        fixture.node.chain.tip = tip.hash;
+        [missing, tip].into_iter().for_each(|block| fixture.send_name(block));
+        fixture.send_attestations(Phase::Prepare, &[missing; 2][..signer_count]);
+        assert_eq!([0, timeout_ms - 50, 50].map(|elapsed_ms| fixture.poll_prepare(elapsed_ms).height), [11, 11, 13]);
+    }
+}
+
+#[test]
 fn name_waits_one_round_trip_for_a_lower_turn_and_yields_to_its_rival() {
     for has_lower_name in [false, true] {
         let mut fixture = Fixture::new();
