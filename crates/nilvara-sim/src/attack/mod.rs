@@ -75,10 +75,11 @@ pub enum AttackKind {
     Outrun,
     SkipTurns,
     RefusedName,
+    DistantBlock,
 }
 
 impl AttackKind {
-    pub const ALL: [Self; 17] = [
+    pub const ALL: [Self; 18] = [
         Self::Silent,
         Self::PrivateFork,
         Self::Withhold,
@@ -96,6 +97,7 @@ impl AttackKind {
         Self::Outrun,
         Self::SkipTurns,
         Self::RefusedName,
+        Self::DistantBlock,
     ];
 }
 
@@ -119,6 +121,7 @@ impl fmt::Display for AttackKind {
             Self::Outrun => "outrun",
             Self::SkipTurns => "skip-turns",
             Self::RefusedName => "refused-name",
+            Self::DistantBlock => "distant-block",
         })
     }
 }
@@ -185,6 +188,7 @@ fn create_strategy(
         AttackKind::Outrun => Box::<outrun::Outrun>::default(),
         AttackKind::SkipTurns => Box::<skip_turns::SkipTurns>::default(),
         AttackKind::RefusedName => Box::<refused_name::RefusedName>::default(),
+        AttackKind::DistantBlock => Box::new(refused_name::RefusedName::with_few_holders()),
         AttackKind::Preempt => Box::<preempt::Preempt>::default(),
         AttackKind::Censor => Box::<censor::Censor>::default(),
         AttackKind::ColdBlock => Box::new(cold_block::ColdBlock::new(payloads)),

@@ -51,7 +51,7 @@ pub struct Arguments {
     #[arg(long, requires = "attack")]
     attacker_share: Option<f64>,
     /// silent, private-fork, withhold, balance, equivocate, bounce, censor, cold-block, combined, mixed, hoard, preempt,
-    /// old-certificate, split-lock, outrun, skip-turns or refused-name.
+    /// old-certificate, split-lock, outrun, skip-turns, refused-name or distant-block.
     #[arg(long, requires = "attacker_share")]
     attack: Option<AttackKind>,
     /// Divides the attacker's share equally among this many keys.
