@@ -22,7 +22,8 @@ Run = dict[str, Any]
 
 ATTACKS = (
     "silent private-fork withhold balance equivocate bounce censor cold-block combined mixed "
-    "preempt old-certificate split-lock outrun skip-turns refused-name hoard"
+    "preempt old-certificate split-lock outrun skip-turns refused-name "
+    "distant-block hoard"
 )
 # The attacker's key count, by seed modulo 4.
 KEY_COUNTS = [1, 10, 1, 100]

@@ -10,7 +10,7 @@ use super::{
     state::{ChainState, group_by_parent},
     validation::{check_certificate_signatures, check_format, check_transition},
 };
-use crate::{BlockTree, Effect, LOCAL_PEER, TreeBlock};
+use crate::{BlockTree, Effect, LOCAL_PEER, Omission, TreeBlock};
 
 /// A recent block admits this many children, and the children of this many leader ranks, without votes on them.
 const FREE_CHILD_COUNT: usize = 8;
@@ -43,16 +43,25 @@ fn count_sufficient_votes(parameters: &Parameters) -> usize {
     parameters.votes_per_block.div_ceil(4) as usize
 }
 
-/// Returns a time within `Δ` of which every honest node has validated `block`. A node that refuses a block has relayed
-/// the siblings that make it do so. It needs the votes first, and another `Δ` to fetch the block.
+/// Returns whether an honest node may have refused `block`. Such a node has relayed the siblings that make it do so.
+pub(crate) fn is_refusable(tree: &BlockTree, block: &TreeBlock) -> bool {
+    tree.get_parent(block).is_some_and(|parent| {
+        let (sibling_count, variant_count) = count_siblings(tree, parent, block.block().header());
+        variant_count >= FREE_VARIANT_COUNT || sibling_count >= FREE_CHILD_COUNT
+    })
+}
+
+/// Returns a time within `Δ` of which `block` has passed the timed hold-out of every honest node.
 pub(crate) fn find_admission_time(parameters: &Parameters, tree: &BlockTree, block: &TreeBlock) -> Option<Duration> {
-    let (parent, validated_at) = (tree.get_parent(block)?, block.validated_at()?);
-    let (sibling_count, variant_count) = count_siblings(tree, parent, block.block().header());
-    if variant_count < FREE_VARIANT_COUNT && sibling_count < FREE_CHILD_COUNT {
-        return Some(validated_at);
+    let validated_at = block.validated_at()?;
+    if !is_refusable(tree, block) {
+        return Some(validated_at + block.omission().get_longest_holdout(parameters));
     }
-    let voted_at = *block.vote_times().get(count_sufficient_votes(parameters) - 1)?;
-    Some(validated_at.max(voted_at) + Duration::from_millis(parameters.delay_bound_ms))
+    // A node that has refused it needs the votes, a request and a response. By then it can find any block overdue, but
+    // its hold-out has started at the first vote.
+    let times = block.vote_times().get(..count_sufficient_votes(parameters))?;
+    let fetched_at = validated_at.max(*times.last()?) + 2 * Duration::from_millis(parameters.delay_bound_ms);
+    Some(fetched_at.max(validated_at.max(times[0]) + Omission::Overdue.get_longest_holdout(parameters)))
 }
 
 /// Returns the number of admitted children of `parent`, and how many of them have the leader of `header`.

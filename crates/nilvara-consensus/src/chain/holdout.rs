@@ -57,12 +57,14 @@ impl Chain {
         }));
         let omission = omission.max(self.classify_root_omission(now, block));
 
+        // Only a block that was absent has a vote from before its arrival. Its siblings have had that time already.
+        let start = block.vote_times().first().copied().filter(|time| *time < block.received_at()).unwrap_or(now);
         let end = if omission == Omission::Overdue {
-            now + omission.get_longest_holdout(self.parameters())
+            start + omission.get_longest_holdout(self.parameters())
         } else {
             // The hold-out of a leader of a later rank ends early if the timeouts of all earlier ranks expire.
             let turn_at = self.compute_leader_turn_time(parent, block);
-            turn_at.unwrap_or(now).min(now + Duration::from_millis(self.parameters().holdout_ms))
+            turn_at.unwrap_or(now).min(start + Duration::from_millis(self.parameters().holdout_ms))
         };
         if vote_omission != Omission::None {
             // The omitted votes may have been lost in a partition. Each miner resends its own.

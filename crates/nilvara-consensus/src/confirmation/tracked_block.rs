@@ -6,7 +6,10 @@ use nilvara_risk::{MarginRule, OpposingVotes, compute_attacker_rate};
 use nilvara_types::{Hash, Parameters};
 
 use super::{cutoff::Cutoff, shared_root::SharedRoot};
-use crate::{BlockTree, TreeBlock, chain::find_admission_time};
+use crate::{
+    BlockTree, TreeBlock,
+    chain::{find_admission_time, is_refusable},
+};
 
 /// The lagging votes of `2Δ` may be those of the target rate divided by this, so that a few slow miners delay nothing.
 const LAG_TOLERANCE_DIVISOR: f64 = 64.0;
@@ -131,8 +134,12 @@ impl TrackedBlock {
         let newer_work =
             tree.get_received_work().saturating_sub(cutoff.older_work).min(newer_work.unwrap_or(u128::MAX));
         let outside_work = newer_work.saturating_sub(support_work);
+        let rival_work = match is_refusable(tree, block) {
+            true => tree.sum_sibling_support(block),
+            false => tree.get_rival_support(block),
+        };
         let [support, mature_support, rival_support, outside_votes] =
-            [support_work, support_work - self.recent_work, tree.get_rival_support(block), outside_work]
+            [support_work, support_work - self.recent_work, rival_work, outside_work]
                 .map(|work| work as f64 / vote_work);
         // A block from sync brings no votes into the tree, not even its quorum.
         let outside_votes = outside_votes.max(f64::from(parameters.votes_per_block) + rival_support);
@@ -155,8 +162,7 @@ impl TrackedBlock {
         let required_support = rule.compute_required_support(opposing, attacker_rate);
         self.required_margin = Some((required_support - rival_support).max(0.0));
 
-        let eligible_at =
-            find_admission_time(parameters, tree, block)? + block.omission().get_longest_holdout(parameters) + maturity;
+        let eligible_at = find_admission_time(parameters, tree, block)? + maturity;
         if now < eligible_at {
             return Some(eligible_at);
         }

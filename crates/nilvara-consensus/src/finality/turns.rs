@@ -55,7 +55,10 @@ impl Finality {
         let is_recent = |time: Duration| now.monotonic < time + self.timeouts.round_trip;
         let mut names = self.tie_breaks.list_names(height).peekable();
         match names.peek() {
-            Some(_) => names.all(|(&block, &time)| is_recent(time) && !is_validated(chain, block)),
+            // The signers that fetch the block first take another round trip.
+            Some(_) => {
+                names.all(|(&block, &time)| is_recent(time + self.timeouts.round_trip) && !is_validated(chain, block))
+            }
             None => self.open_heights.find_time(height).is_none_or(is_recent),
         }
     }
@@ -159,7 +162,8 @@ impl Finality {
                     .any(|ancestor| self.pool.is_certified(&self.build_statement(ancestor.into(), Phase::Prepare))))
     }
 
-    /// Returns the named block to prepare now: the lowest one, or its highest named descendant.
+    /// Returns the named block to prepare now: the lowest one, or its highest named descendant. It may be overdue, because
+    /// a signer that fetches a block late can find it overdue although the drawn signer did not.
     pub(super) fn select_named_block(
         &self,
         now: Now,
@@ -177,7 +181,6 @@ impl Finality {
                 block.height == height
                     && self.extends_binding_root(chain, block)
                     && required_ancestor.is_none_or(|ancestor| is_descendant(chain, block, ancestor))
-                    && self.is_eligible(now, chain, block)
                     && is_compatible(chain, block, confirmed)
             });
             if named_block.is_some() {

@@ -172,11 +172,15 @@ impl BlockTree {
         self.get_parent(block).into_iter().flat_map(list_all_children).filter(|child| child.hash() != block.hash())
     }
 
+    pub fn sum_sibling_support(&self, block: &TreeBlock) -> u128 {
+        self.list_siblings(block).map(|sibling| self.get_support(sibling)).sum()
+    }
+
     /// Returns the support that the block must exceed to win at every honest node: that of its largest sibling, or that
     /// of all its siblings if a node may find it overdue.
     pub fn get_rival_support(&self, block: &TreeBlock) -> u128 {
         if block.omission() != Omission::None {
-            return self.list_siblings(block).map(|sibling| self.get_support(sibling)).sum();
+            return self.sum_sibling_support(block);
         }
         self.get_parent(block).map_or(0, |parent| {
             let siblings = parent.children.iter().filter(|hash| **hash != block.hash());

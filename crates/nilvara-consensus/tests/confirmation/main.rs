@@ -95,8 +95,8 @@ fn a_block_that_other_nodes_may_have_refused_waits_for_their_request() {
         add_sibling(&mut observer, block);
         observer.mine_until_confirmed(block).unwrap()
     });
-    // The first vote takes 0.7 s, `k / 4` votes 0.25 s, the request and the hold-out 2 s each, and maturity 4 s.
-    assert!(plain < 7.5 && (8.9..9.0).contains(&equivocated), "{plain} s and {equivocated} s");
+    // The long hold-out takes 6 s, and maturity 4 s.
+    assert!(plain < 7.5 && (10.0..10.1).contains(&equivocated), "{plain} s and {equivocated} s");
 }
 
 #[test]

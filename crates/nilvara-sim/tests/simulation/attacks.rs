@@ -154,8 +154,10 @@ fn named_ends_of_private_branches_stall_finality_only_briefly() {
 
 #[test]
 fn refused_named_blocks_stall_finality_only_briefly() {
-    let options = SimulationOptions { node_count: 9, ..create_options(RefusedName, 0.25, DelayMode::Chosen, 180) };
-    assert_attack_fails(&options, &["released_blocks", "tie_breaks"]);
+    for attack in [RefusedName, DistantBlock] {
+        let options = SimulationOptions { node_count: 9, ..create_options(attack, 0.25, DelayMode::Chosen, 180) };
+        assert_attack_fails(&options, &["released_blocks", "tie_breaks"]);
+    }
 }
 
 /// Separates nodes 0 and 1 from six other honest nodes between 20 s and 80 s.

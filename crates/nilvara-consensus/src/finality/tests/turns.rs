@@ -135,7 +135,7 @@ fn second_turn_excludes_rivals_for_two_round_trips_after_its_name_unless_it_is_s
 
 #[test]
 fn name_waits_for_a_missing_lower_block_and_longer_if_a_third_has_prepared_that() {
-    for (signer_count, timeout_ms) in [(1, 4_500), (2, 12_000)] {
+    for (signer_count, timeout_ms) in [(1, 9_000), (2, 12_000)] {
         let mut fixture = Fixture::new();
         fixture.follow_name(fixture.blocks[11]);
         let (missing, parent) = (BlockId { height: 12, hash: Hash::ZERO }, fixture.add_child(fixture.blocks[11], 0));
@@ -202,7 +202,7 @@ fn signer_names_the_end_of_the_longest_branch_or_one_of_four_blocks_that_arrive_
 }
 
 #[test]
-fn overdue_block_is_named_or_followed_only_five_stall_timeouts_after_signing_starts() {
+fn overdue_block_is_followed_at_once_but_named_only_five_stall_timeouts_after_signing_starts() {
     // Signing starts at 4 s.
     for (mut fixture, has_turn) in [(Fixture::with_turn(11), true), (Fixture::new(), false)] {
         fixture.node.chain.is_every_block_overdue = true;
@@ -210,7 +210,8 @@ fn overdue_block_is_named_or_followed_only_five_stall_timeouts_after_signing_sta
         if !has_turn {
             fixture.send_name(fixture.blocks[11]);
         }
-        assert_eq!([0, 51_750, 250].map(|elapsed_ms| fixture.poll_prepare(elapsed_ms).height), [0, 0, 11]);
+        let expected = if has_turn { [0, 0, 11] } else { [11; 3] };
+        assert_eq!([0, 51_750, 250].map(|elapsed_ms| fixture.poll_prepare(elapsed_ms).height), expected);
     }
 }
 
