@@ -52,3 +52,4 @@ finality advances, because the first nodes to resume would otherwise cancel it f
 
 An old disk resumes in the same situations as before, but peers have 12 s instead of 25 s to return its signatures. They send them on
 connection. A configured `restart_timeout` applies unchanged. Simulated, the longest of ten restarts of 16 nodes fell from 29.5 s to 16.5 s.
+On eight real processes (`kill-all`, three alternating runs each), recovery fell from 29.3 s to 16.2-16.7 s.

@@ -73,8 +73,28 @@ The wait first counted from the own prepare. Signers then left it at different t
 Counting from the name's arrival lowered the longest stalls from 69 and 73 s (`refused-name` and `skip-turns`, 13 runs of 900 s) to 52 and 30 s
 (24 runs). Adding a minimum of `9Δ/4` after the own prepare brought back 72 s.
 
+## A fourth attack: distant blocks
+
+A fourth model's `distant-block` gives the named block to a ninth of the signers. It stalled 9 nodes for 85 to 111 s, and 100 nodes for up to
+163 s. Signers that fetched the block found it overdue, and those two hops away gave up on it.
+
+A turn with a missing block now stays open for `9Δ/2`, and only the drawn signer checks whether a block is overdue. An attacker's turn can then
+certify a censoring block, but the next honest turn includes what it omitted. Six runs of 600 s on 9 nodes then stalled for at most 50 s. Keeping
+the check for the first turn gave 57 s against 54 s, and 55 s against 40 s for `refused-name`; `censor` delayed a transfer for 30 s against 36 s.
+
+## A defect in the vote bound
+
+A campaign then counted 2 of 8,513 confirmations as outweighed under `refused-name`, without any fault. In the traced one, a node validated a
+refused block 6 s after the others, found it overdue, and still held it out when they confirmed it. An epoch boundary then discarded the root.
+No final block was affected.
+
+Confirmation had allowed `Δ` for the fetch and the short hold-out. It now allows `2Δ` and the long hold-out, and counts all siblings as one rival.
+Starting that hold-out at validation raised the confirmation of an equivocated block from 9 s to 15 s. It starts at the block's first vote
+instead, which gives 10 s.
+
 ## Limits
 
-There is no proof of liveness. On paper, an attacker that names a rival just before an honest name still fails that one turn too.
+There is no proof of liveness. Each of four attempts to attack these rules found a stall over 120 s, and none was made after the last change.
+On paper, an attacker that names a rival just before an honest name still fails that one turn too.
 Finality then needs two consecutive honest turns, and `n` turns lack those with a probability of about `0.58^n`. The draw is known for
 a whole epoch, so an attacker can pick its worst run.

@@ -57,7 +57,7 @@ impl OpenHeights {
 }
 
 impl Finality {
-    /// Returns whether the omissions of `block`, if any, allow a tie-break to select it.
+    /// Returns whether the omissions of `block`, if any, allow this node to name it or to select it as a provisional root.
     pub(super) fn is_eligible(&self, now: Now, chain: &impl ChainView, block: BlockId) -> bool {
         let accepts_overdue_at = self.advanced_at.max(self.suspended_at) + OVERDUE_TIMEOUT_COUNT * self.timeouts.stall;
         let has_just_resumed = now.monotonic < self.suspended_at + RESUMPTION_FACTOR * self.timeouts.delay_bound;

@@ -68,7 +68,7 @@ fn balancing_splits_ak_at_15_seconds_but_not_at_600() {
 fn run_without_certificates(rule: ConfirmationRule, attack: AttackKind, share: f64) -> Report {
     let options = SimulationOptions {
         attacker: Some(AttackerOptions::new(attack, share)),
-        max_duration: Duration::from_secs(90),
+        max_duration: Duration::from_secs(120),
         has_certificates: false,
         rule,
         ..SimulationOptions::new(Profile::Fast, 5, 1, 1)
