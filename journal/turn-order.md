@@ -90,7 +90,10 @@ No final block was affected.
 
 Confirmation had allowed `Δ` for the fetch and the short hold-out. It now allows `2Δ` and the long hold-out, and counts all siblings as one rival.
 Starting that hold-out at validation raised the confirmation of an equivocated block from 9 s to 15 s. It starts at the block's first vote
-instead, which gives 10 s.
+instead, which gives 10 s. Under `private-fork` without certificates, eight runs of 90 s now confirm 74 blocks instead of over 80.
+
+A review found that a first version let a censor start its own hold-out early, with a header and one vote. The hold-out now starts no earlier than
+the arrival of a whole sibling. On paper, a sibling with a withheld payload still shortens it by one leader timeout. No attacker tries that.
 
 ## Limits
 

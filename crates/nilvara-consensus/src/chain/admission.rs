@@ -44,11 +44,16 @@ fn count_sufficient_votes(parameters: &Parameters) -> usize {
 }
 
 /// Returns whether an honest node may have refused `block`. Such a node has relayed the siblings that make it do so.
-pub(crate) fn is_refusable(tree: &BlockTree, block: &TreeBlock) -> bool {
+pub(super) fn is_refusable(tree: &BlockTree, block: &TreeBlock) -> bool {
     tree.get_parent(block).is_some_and(|parent| {
         let (sibling_count, variant_count) = count_siblings(tree, parent, block.block().header());
         variant_count >= FREE_VARIANT_COUNT || sibling_count >= FREE_CHILD_COUNT
     })
+}
+
+/// Like [`BlockTree::get_rival_support`], but allows for a node that has refused `block`, and then finds it overdue.
+pub(crate) fn compute_rival_work(tree: &BlockTree, block: &TreeBlock) -> u128 {
+    if is_refusable(tree, block) { tree.sum_sibling_support(block) } else { tree.get_rival_support(block) }
 }
 
 /// Returns a time within `Δ` of which `block` has passed the timed hold-out of every honest node.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use nilvara_types::{ConsensusMessage, Hash, Statement, Vote};
 
-use super::{Chain, validation::has_late_vote_capacity};
+use super::{Chain, admission::is_refusable, validation::has_late_vote_capacity};
 use crate::{Effect, Omission, PayloadVerdict, TreeBlock};
 
 /// A block may omit `k` divided by this many overdue votes, so that a few lost messages cause no hold-out.
@@ -57,8 +57,11 @@ impl Chain {
         }));
         let omission = omission.max(self.classify_root_omission(now, block));
 
-        // Only a block that was absent has a vote from before its arrival. Its siblings have had that time already.
-        let start = block.vote_times().first().copied().filter(|time| *time < block.received_at()).unwrap_or(now);
+        // A block that may have been refused is validated late. Its hold-out starts at its first vote, but not before a
+        // whole child has shown the quorum to the honest leaders.
+        let first_vote_at = block.vote_times().first().copied().filter(|_| is_refusable(&self.tree, block));
+        let first_child_at = self.tree.list_children(parent).map(TreeBlock::received_at).min();
+        let start = first_vote_at.zip(first_child_at).map_or(now, |(vote_at, child_at)| vote_at.max(child_at));
         let end = if omission == Omission::Overdue {
             start + omission.get_longest_holdout(self.parameters())
         } else {

@@ -24,7 +24,7 @@ use std::{
 };
 
 use absent_blocks::PendingHeaders;
-pub(crate) use admission::{BlockSource, find_admission_time, is_refusable};
+pub(crate) use admission::{BlockSource, compute_rival_work, find_admission_time};
 pub use error::BlockError;
 use foldhash::HashMap;
 use height_limit::HeightLimit;

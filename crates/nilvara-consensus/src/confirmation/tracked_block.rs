@@ -8,7 +8,7 @@ use nilvara_types::{Hash, Parameters};
 use super::{cutoff::Cutoff, shared_root::SharedRoot};
 use crate::{
     BlockTree, TreeBlock,
-    chain::{find_admission_time, is_refusable},
+    chain::{compute_rival_work, find_admission_time},
 };
 
 /// The lagging votes of `2Δ` may be those of the target rate divided by this, so that a few slow miners delay nothing.
@@ -134,12 +134,8 @@ impl TrackedBlock {
         let newer_work =
             tree.get_received_work().saturating_sub(cutoff.older_work).min(newer_work.unwrap_or(u128::MAX));
         let outside_work = newer_work.saturating_sub(support_work);
-        let rival_work = match is_refusable(tree, block) {
-            true => tree.sum_sibling_support(block),
-            false => tree.get_rival_support(block),
-        };
         let [support, mature_support, rival_support, outside_votes] =
-            [support_work, support_work - self.recent_work, rival_work, outside_work]
+            [support_work, support_work - self.recent_work, compute_rival_work(tree, block), outside_work]
                 .map(|work| work as f64 / vote_work);
         // A block from sync brings no votes into the tree, not even its quorum.
         let outside_votes = outside_votes.max(f64::from(parameters.votes_per_block) + rival_support);

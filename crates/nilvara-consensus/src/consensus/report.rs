@@ -5,7 +5,7 @@ use std::time::Duration;
 use nilvara_types::PendingReason;
 
 use super::Consensus;
-use crate::{ConsensusStatus, Now, TentativeBlockStatus, TreeBlock};
+use crate::{ConsensusStatus, Now, TentativeBlockStatus, TreeBlock, chain::compute_rival_work};
 
 /// Rival votes are the reported reason if they reach the block's support divided by this.
 const RIVAL_SUPPORT_DIVISOR: u128 = 4;
@@ -40,7 +40,7 @@ impl Consensus {
             age: now.saturating_sub(validated_at),
             confirmed_after: margin.confirmed_after,
             support: tree.get_support(block) as f64 / block.vote_work() as f64,
-            rival_support: tree.get_rival_support(block) as f64 / block.vote_work() as f64,
+            rival_support: compute_rival_work(tree, block) as f64 / block.vote_work() as f64,
             required_margin: margin.required_margin,
         })
     }
@@ -57,7 +57,7 @@ impl Consensus {
         }
         Some(match tree.get_best_block(tree.root().height() + 1) {
             None => PendingReason::AwaitingBlock,
-            Some(block) if tree.get_rival_support(block) * RIVAL_SUPPORT_DIVISOR > tree.get_support(block) => {
+            Some(block) if compute_rival_work(tree, block) * RIVAL_SUPPORT_DIVISOR > tree.get_support(block) => {
                 PendingReason::RivalVotes
             }
             Some(block) if self.confirmation.get_margin(block).has_lagging_miners => PendingReason::DelayExceeded,

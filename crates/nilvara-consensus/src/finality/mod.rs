@@ -29,7 +29,6 @@ use nilvara_types::{
 
 pub use self::{
     chain_view::{BlockId, ChainView},
-    provisional_root::MIN_PROVISIONAL_LEAD_HEIGHTS,
     restart::{SIGNING_RECORD_VERSION, SigningRecord},
     safety::{Refusal, SafetyRules, SafetyView, SigningState},
     tie_break::draw_tie_break_signer,

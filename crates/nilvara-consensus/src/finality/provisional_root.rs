@@ -16,7 +16,7 @@ use super::{
 use crate::Now;
 
 /// A provisional root lies at least this many heights above the tip at its selection, and so above the root.
-pub const MIN_PROVISIONAL_LEAD_HEIGHTS: u64 = 3;
+const MIN_PROVISIONAL_LEAD_HEIGHTS: u64 = 3;
 
 /// After a new root near the highest tip, a provisional root needs proof of an honest prepare for this many stall
 /// timeouts, which the root's commit may take. An attacker that delays all honest messages can gain the lead in that time.

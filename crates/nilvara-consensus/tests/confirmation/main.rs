@@ -100,6 +100,17 @@ fn a_block_that_other_nodes_may_have_refused_waits_for_their_request() {
 }
 
 #[test]
+fn a_block_that_other_nodes_may_have_refused_waits_four_delay_bounds_after_a_quarter_of_a_quorum() {
+    let (mut observer, block) = create_observer();
+    observer.is_equivocating = true;
+    observer.add_votes(block, 1);
+    add_sibling(&mut observer, block);
+    observer.now += Duration::from_secs(4);
+    let seconds = observer.mine_until_confirmed(block).unwrap();
+    assert!((8.2..8.3).contains(&seconds), "{seconds} s");
+}
+
+#[test]
 fn public_attacker_votes_on_a_sibling_are_not_counted_twice() {
     let (mut observer, block) = create_observer();
     observer.mine_blocks(1);

@@ -65,10 +65,10 @@ fn balancing_splits_ak_at_15_seconds_but_not_at_600() {
     assert_eq!(count_failures(&AkBalancing { block_interval_seconds: 600.0, ..attack }, 1_000), 0);
 }
 
-fn run_without_certificates(rule: ConfirmationRule, attack: AttackKind, share: f64) -> Report {
+fn run_without_certificates(rule: ConfirmationRule, attack: AttackKind, share: f64, seconds: u64) -> Report {
     let options = SimulationOptions {
         attacker: Some(AttackerOptions::new(attack, share)),
-        max_duration: Duration::from_secs(120),
+        max_duration: Duration::from_secs(seconds),
         has_certificates: false,
         rule,
         ..SimulationOptions::new(Profile::Fast, 5, 1, 1)
@@ -80,8 +80,8 @@ fn run_without_certificates(rule: ConfirmationRule, attack: AttackKind, share: f
 
 #[test]
 fn the_same_attacker_reverts_decisions_of_ak_but_no_confirmation() {
-    let [ak, margin] = [ConfirmationRule::Ak, ConfirmationRule::Margin]
-        .map(|rule| run_without_certificates(rule, AttackKind::PrivateFork, 0.25));
+    let [ak, margin] = [(ConfirmationRule::Ak, 90), (ConfirmationRule::Margin, 120)]
+        .map(|(rule, seconds)| run_without_certificates(rule, AttackKind::PrivateFork, 0.25, seconds));
     assert!(ak.reverted_confirmation_count > 0, "{ak:?}");
     assert!(
         margin.reverted_confirmation_count == 0 && margin.confirmed_block_count > 10 * margin.run_count,
@@ -91,6 +91,6 @@ fn the_same_attacker_reverts_decisions_of_ak_but_no_confirmation() {
 
 #[test]
 fn a_majority_attacker_reverts_confirmations() {
-    let report = run_without_certificates(ConfirmationRule::Margin, AttackKind::PrivateFork, 0.55);
+    let report = run_without_certificates(ConfirmationRule::Margin, AttackKind::PrivateFork, 0.55, 90);
     assert!(report.reverted_confirmation_count > 0, "{report:?}");
 }
