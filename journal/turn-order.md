@@ -93,7 +93,8 @@ Starting that hold-out at validation raised the confirmation of an equivocated b
 instead, which gives 10 s. Under `private-fork` without certificates, eight runs of 90 s now confirm 74 blocks instead of over 80.
 
 A review found that a first version let a censor start its own hold-out early, with a header and one vote. The hold-out now starts no earlier than
-the arrival of a whole sibling. On paper, a sibling with a withheld payload still shortens it by one leader timeout. No attacker tries that.
+the arrival of a whole child of its parent. On paper, a withheld payload still shortens it by up to `2Δ`, or entirely under overload. No attacker
+tries that. A second review found that an expired time also skipped the requirement of the siblings' support, which now always applies.
 
 ## Limits
 

@@ -76,10 +76,12 @@ impl Chain {
             let messages = own_votes.into_iter().map(ConsensusMessage::Vote);
             self.effects.extend(messages.map(|message| Effect::Broadcast { message, source: None }));
         }
-        if end > now {
+        // An overdue block also needs the support of its siblings, even if its time has passed.
+        let is_held_out = end > now || omission == Omission::Overdue;
+        if is_held_out {
             self.holdouts.insert((end, hash));
         }
-        self.tree.mark_validated(&hash, now, omission, end > now);
+        self.tree.mark_validated(&hash, now, omission, is_held_out);
     }
 
     /// Ends the expired hold-outs. That of an overdue block lasts until it has the support of its other siblings
