@@ -168,3 +168,8 @@ one such run left 2.5 GB of files. The current generator was not measured.
 db29947 changed the height limit, so both checks ran again on it, once each and unchanged. The promise check passed 18 of
 18. The fault suite passed 15 of 15 with seed 3. `partition-minority` again took 16 s to recover, and
 `partition-flapping` 9 s.
+
+## After the tie-break changes
+
+A model that had written none of the code ran the script once at 472691e, with `--attack equivocate`. All 18 checks passed, on 365,218
+transactions and 1,778 decided double spends. Recovery took 9 to 14 s after each fault. The history had the two known warnings for `partition 6-7`.
