@@ -15,7 +15,7 @@ use std::{
 };
 
 use nilvara_consensus::TreeBlock;
-use nilvara_types::{ConsensusMessage, Hash, Heartbeat, PeerId, Signature, is_quorum};
+use nilvara_types::{ConsensusMessage, Hash, Heartbeat, PeerId, PublicKey, Signature, is_quorum};
 pub use split_lock::SplitLock;
 
 use super::{
@@ -48,6 +48,11 @@ fn find_highest_tip(participant: &Participant) -> &TreeBlock {
     let hashes = participant.peer_tips.values().filter(|hash| tree.is_ancestor(&tree.root().hash(), hash));
     let tips = hashes.filter_map(|hash| tree.get_block(hash));
     tips.max_by_key(|block| (block.height(), block.votes().len())).unwrap_or(tree.tip())
+}
+
+fn build_heartbeat(participant: &Participant, key: PublicKey, timestamp_ms: u64) -> Heartbeat {
+    let final_height = participant.tree().final_block().height();
+    Heartbeat { key, timestamp_ms, final_height, is_signing: true, signature: Signature([0; 64]) }
 }
 
 impl OldCertificate {
@@ -102,8 +107,7 @@ impl OldCertificate {
 
         // The timestamp is timely now, and late by the time that peers accept the next heartbeat.
         let timestamp_ms = participant.now.wall_ms - participant.parameters().delay_bound_ms * 3 / 4;
-        let (key, final_height) = (sibling.header().leader, participant.tree().final_block().height());
-        let heartbeat = Heartbeat { key, timestamp_ms, final_height, is_signing: true, signature: Signature([0; 64]) };
+        let heartbeat = build_heartbeat(participant, sibling.header().leader, timestamp_ms);
         participant.broadcast_heartbeats(heartbeat);
         self.absent_at = participant.now.monotonic + 6 * participant.delay_bound();
         let send_at = participant.now.monotonic + participant.delay_bound() * 9 / 16;

@@ -17,7 +17,7 @@ use super::{
     participant::{Audience, BlockPlan, DraftId, Participant},
 };
 
-/// A prepare this many heights above a signer's tip counts as a name.
+/// A prepare this many heights above a node's tip can become its provisional root.
 const NAMING_LEAD_HEIGHTS: u64 = 3;
 
 #[derive(Default)]

@@ -103,11 +103,10 @@ impl Preempt {
     /// Sends `block` and its ancestors to all peers, because the balancer's delays may still hold them.
     fn forward_branch(&mut self, participant: &mut Participant, block: BlockId) {
         let tree = participant.tree();
-        let ancestors =
-            std::iter::successors(tree.get_block(&block.hash), |child| tree.get_block(&child.block().parent()))
-                .map(|ancestor| ancestor.block().clone())
-                .take_while(|ancestor| ancestor.height() > tree.final_block().height())
-                .take_while(|ancestor| self.forwarded_blocks.insert(ancestor.into()));
+        let ancestors = (tree.get_block(&block.hash).into_iter().flat_map(|end| tree.list_ancestors(end)))
+            .map(|ancestor| ancestor.block().clone())
+            .take_while(|ancestor| ancestor.height() > tree.final_block().height())
+            .take_while(|ancestor| self.forwarded_blocks.insert(ancestor.into()));
         for ancestor in Vec::from_iter(ancestors).into_iter().rev() {
             participant.publish_message(ConsensusMessage::Block(ancestor), Audience::All);
         }

@@ -165,7 +165,7 @@ impl Strategy for RefusedName {
         });
         self.hidden_block.take_if(|_| hidden.is_none());
         let parent = hidden.unwrap_or(tree.tip());
-        // A signer follows no rival name for `9Δ/4` after a prepare.
+        // A signer follows no rival name for `9Δ/4` in its first turn.
         let is_due = (hidden.is_none() || elapsed >= delay_bound * 12 / 5) && participant.can_extend(parent);
         let parent = parent.hash();
         participant.mine_on(parent);

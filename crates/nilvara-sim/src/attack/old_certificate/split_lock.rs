@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use nilvara_consensus::TreeBlock;
-use nilvara_types::{ConsensusMessage, Heartbeat, PeerId, Phase, Signature, Statement};
+use nilvara_types::{ConsensusMessage, PeerId, Phase, Statement};
 
-use super::OldCertificate;
+use super::{OldCertificate, build_heartbeat};
 use crate::attack::{
     Delivery, Strategy,
     participant::{Audience, Participant},
@@ -33,8 +33,7 @@ fn find_side_tip<'a>(participant: &'a Participant, peers: &[PeerId]) -> Option<&
 
 fn send_timely_heartbeats(participant: &mut Participant, peers: &[PeerId]) {
     let key = *participant.keyrings.keys().next().expect("the attacker has a key");
-    let (timestamp_ms, final_height) = (participant.now.wall_ms, participant.tree().final_block().height());
-    let heartbeat = Heartbeat { key, timestamp_ms, final_height, is_signing: true, signature: Signature([0; 64]) };
+    let heartbeat = build_heartbeat(participant, key, participant.now.wall_ms);
     participant.send_heartbeats(heartbeat, Audience::Peers(peers));
 }
 
