@@ -7,7 +7,7 @@ use nilvara_types::{
     PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
 };
 
-use crate::{ConsensusStatus, Omission};
+use crate::ConsensusStatus;
 
 /// A reading of the node's two clocks. Safety depends on `monotonic` alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub struct Now {
 pub trait Keyring: Send + Sync {
     fn public_key(&self) -> PublicKey;
     fn sign(&self, message: &Hash) -> Signature;
+    /// Returns a signature that depends on `entropy`.
+    fn sign_randomized(&self, message: &Hash, entropy: &Hash) -> Signature;
     fn verify_claims(&self, claims: &[SignatureClaim]) -> bool;
 }
 
@@ -34,64 +36,108 @@ impl Keyring for SecretKey {
         SecretKey::sign(self, message)
     }
 
+    fn sign_randomized(&self, message: &Hash, entropy: &Hash) -> Signature {
+        SecretKey::sign_randomized(self, message, entropy)
+    }
+
     fn verify_claims(&self, claims: &[SignatureClaim]) -> bool {
         verify_batch(claims)
     }
 }
 
-/// A final block at a snapshot height, with the encoded consensus state that its `chain_state_hash` commits to.
+/// A committed block with the encoded consensus state after it: at a snapshot height, or the last block before an upgrade.
 #[derive(Clone, Debug)]
 pub struct ChainSnapshot {
     pub block: Arc<Block>,
-    /// `Hash::compute_raw(Domain::ChainState, chain_state)` equals the header's `chain_state_hash`.
+    /// In a block of the current version, `chain_state_hash` commits to these bytes.
     pub chain_state: Vec<u8>,
 }
 
-/// Everything that an engine starts from. The driver then replays the later final blocks as [`Input::FinalBlocks`]
+/// Why an engine cannot start.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SetupError {
+    #[error("the consensus state of the snapshot at height {0} does not match the block's chain_state_hash")]
+    SnapshotHash(u64),
+    #[error("the consensus state of the snapshot at height {height} is not in format {expected_version}")]
+    SnapshotFormat { height: u64, expected_version: u8 },
+    #[error("the signing state is not in format {expected_version}")]
+    SigningStateFormat { expected_version: u8 },
+}
+
+/// Everything that an engine starts from. The driver then replays the later stored blocks as [`Input::CommittedBlocks`]
 /// and the stored tentative blocks as [`Input::StoredBlock`].
 #[derive(Clone)]
 pub struct EngineSetup {
     pub genesis: Arc<Genesis>,
     pub keyring: Arc<dyn Keyring>,
+    /// Secret and new for each engine. Nonces and anchors derive from it.
+    pub seed: [u8; 32],
     /// `None` starts at the genesis block.
     pub snapshot: Option<ChainSnapshot>,
-    /// The bytes of the last [`Effect::Persist`]. Empty for a key that has never signed; `None` on an empty disk.
+    /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
+    pub final_block: Option<(u64, Hash)>,
+    /// The bytes of the last [`Effect::Persist`], if the disk has any.
     pub signing_state: Option<Vec<u8>>,
-    /// Whether an earlier engine of this process produced `signing_state`, so that the restart rule need not wait.
-    pub is_signing_state_current: bool,
+    /// Whether the disk passes the identity check that a copy fails, or the key has never signed under these rules.
+    pub is_disk_trusted: bool,
     pub options: EngineOptions,
 }
 
 impl EngineSetup {
-    /// Starts at the genesis block, with the default options.
-    pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>, signing_state: Option<Vec<u8>>) -> Self {
+    /// Starts a new key at the genesis block, with the default options.
+    pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>, seed: [u8; 32]) -> Self {
         let options = EngineOptions::default();
-        Self { genesis, keyring, snapshot: None, signing_state, is_signing_state_current: false, options }
+        Self {
+            genesis,
+            keyring,
+            seed,
+            snapshot: None,
+            final_block: None,
+            signing_state: None,
+            is_disk_trusted: true,
+            options,
+        }
     }
 }
 
 /// Local policy, which nodes of one network may set differently.
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
-    /// `None` derives the timeout from the genesis parameters.
-    pub restart_timeout: Option<Duration>,
-    /// Signs a block as soon as it is valid, which saves the confirmation time. Off because finality then rests on
-    /// the signers' keys alone and has no vote bound. Turn it on only in a network that accepts that assumption. See
-    /// `journal/sign-without-margin.md`.
-    pub sign_without_margin: bool,
-    /// Proposes without waiting for another leader's header or payload, which replaces a withheld payload sooner. Off
-    /// because slow validation then doubles the blocks that every node must validate. Turn it on while leaders withhold
-    /// payloads and CPU is plentiful. See `journal/proposing-policy.md`.
-    pub propose_eagerly: bool,
+    /// Replaces the chain's reference hash rate, in attempts per second.
+    pub reference_hash_rate: Option<f64>,
+    /// For the simulator. A node has no setting for it.
+    pub variant: Option<Variant>,
+}
+
+/// A changed or removed rule, with which the simulator compares designs and shows that its checkers can fail.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Variant {
+    /// Ranks come from the signer table alone. See `journal/leader-tickets.md`.
+    TableRanks,
+    /// Miners vote on the best validated block before it is prepared. See `journal/early-mining.md`.
+    EarlyMining,
+    /// A commit leaves with the signer's next prepare. See `journal/deferred-commit.md`.
+    DeferredCommit,
+    /// Without rule L5. See `journal/backoff.md`.
+    NoBackoff,
+    /// Without rule F2. Unsafe.
+    NoAgeWait,
+    /// Without rule F3. Unsafe.
+    NoVoteBound,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PayloadVerdict {
-    /// `omission` is [`Omission::classify_block`] over the transactions that the block has space for but omits.
-    Valid {
-        omission: Omission,
-    },
+    Valid,
     Invalid,
+}
+
+/// Proof that over a third of the weight has broken the signing rules.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    pub evidence: Box<[Certificate; 2]>,
+    /// The lowest height at which the two histories may differ. 1 if their common ancestor is unknown.
+    pub height: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -113,11 +159,10 @@ pub enum Input {
         block: Hash,
         verdict: PayloadVerdict,
     },
-    /// Consecutive blocks from disk or sync that the driver has verified as final, executed and stored. The first
-    /// extends the engine's final block or one of its ancestors. They cause no [`Effect::Finalize`], but do cause
-    /// [`Effect::Snapshot`]. `certificate`, if present, is the commit certificate that finalized the last block. Blocks
-    /// that continue a rival of the engine's final block halt finality instead.
-    FinalBlocks {
+    /// Consecutive blocks from disk or sync that the driver has verified as committed, executed and stored. The first
+    /// extends a stored block. They cause [`Effect::Snapshot`], and become final only with a later
+    /// [`Effect::Finalize`]. `certificate`, if present, is the commit certificate that proves the last block.
+    CommittedBlocks {
         blocks: Vec<Arc<Block>>,
         certificate: Option<Certificate>,
     },
@@ -125,10 +170,10 @@ pub enum Input {
     StoredBlock(Arc<Block>),
     PeerConnected(PeerId),
     PeerDisconnected(PeerId),
-    /// Whether the driver has proof that it is behind. An engine starts with `false`.
+    /// Whether the driver has proof that it is behind, or lacks its configured checkpoint. An engine starts with `false`.
     Syncing(bool),
-    /// Whether the driver lacks the CPU time to relay and check payloads promptly. An engine starts with `false`.
-    Overloaded(bool),
+    /// A verified conflict from the disk, from sync or from [`Effect::CheckOldCertificate`]. Causes [`Effect::Halt`].
+    Conflict(Conflict),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -140,9 +185,9 @@ pub struct MiningJob {
 /// Which transactions a proposed block contains.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum PayloadContent {
-    /// The executable transactions of the mempool.
-    Mempool,
-    /// Those of the given transactions that are executable. Empty for a stalled block.
+    /// The executable transactions of the mempool that have waited `extra_age` longer than the node's minimum.
+    Mempool { max_bytes: u64, extra_age: Duration },
+    /// Those of the given transactions that are executable.
     Given(nilvara_types::Payload),
 }
 
@@ -155,10 +200,13 @@ pub struct PayloadRequest {
     pub content: PayloadContent,
 }
 
-/// Blocks that one commit certificate has made final. They never span an epoch boundary.
+/// Blocks that one commit certificate commits. They never span an epoch boundary.
 #[derive(Clone, Debug)]
 pub struct Finalization {
-    /// By ascending height, starting at the child of the previous final block.
+    /// Whether `blocks` and all their ancestors are final. If not, finality has been withheld for so long that they must
+    /// leave memory: the driver stores and applies them like the blocks of sync, and reports nothing.
+    pub is_final: bool,
+    /// By ascending height, starting at the child of the last stored block.
     pub blocks: Vec<(Arc<Block>, BlockRisk)>,
     /// Proves the last of `blocks`.
     pub proof: FinalityProof,
@@ -166,11 +214,11 @@ pub struct Finalization {
     pub next_table: Option<SignerTable>,
 }
 
-/// Work for the driver, to be started in order.
+/// Work for the driver, to be started in order. Writes must also become durable in order.
 #[derive(Clone, Debug)]
 pub enum Effect {
-    /// Replaces the miner's job.
-    Mine(MiningJob),
+    /// Replaces the miner's job, or stops the miner. Its nonces must be unpredictable, because votes are anchors.
+    Mine(Option<MiningJob>),
     /// Gossips a new, verified message. `source` is the peer that delivered it, or `None` for the node's own. A block
     /// is relayed once its header and body are valid, before its payload is checked.
     Broadcast {
@@ -199,7 +247,7 @@ pub enum Effect {
         source: Option<PeerId>,
     },
     /// Writes `blocks` (validated, parents first; the driver skips those already stored) and `signing_state`, calls
-    /// fsync, and only then gossips `messages`. Every own signature leaves the node in `messages`. The engine counts
+    /// fsync, and only then gossips `messages`. Every own prepare and commit leaves the node in `messages`. The engine counts
     /// them when the driver returns them as [`Input::Message`] from [`LOCAL_PEER`], and does not broadcast them again.
     Persist {
         signing_state: Vec<u8>,
@@ -208,7 +256,7 @@ pub enum Effect {
     },
     /// Stores the blocks and the proof, calls fsync, and only then reports them final.
     Finalize(Finalization),
-    /// The consensus state at a snapshot height. Follows the finalization of that height.
+    /// The consensus state at a snapshot height. Follows the storing of that height.
     Snapshot(ChainSnapshot),
     /// Further votes have lowered the vote bound of every final block up to `height` to `vote_risk`.
     RiskLowered {
@@ -222,10 +270,11 @@ pub enum Effect {
         peer: PeerId,
         reason: String,
     },
-    /// Two commit certificates conflict. The driver stores both. The engine finalizes nothing further.
-    Halt {
-        evidence: Box<[Certificate; 2]>,
-    },
+    /// An unverified commit certificate below the heights that the engine retains. If the store has another block at its
+    /// height within its epoch, and its signatures are valid, the driver answers with [`Input::Conflict`].
+    CheckOldCertificate(Certificate),
+    /// The driver stores the conflict, and replays it at each start. The engine signs and finalizes nothing further.
+    Halt(Conflict),
 }
 
 /// The source of the node's own messages once they are durable.

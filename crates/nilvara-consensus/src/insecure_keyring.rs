@@ -4,7 +4,9 @@ use nilvara_types::{Domain, Hash, PublicKey, Signature, SignatureClaim};
 
 use crate::Keyring;
 
-/// A signature is the key followed by the message, so anyone can forge one.
+const ENTROPY_BYTES: usize = 8;
+
+/// A signature is eight bytes of entropy, the rest of the key and the message, so anyone can forge one.
 #[derive(Clone, Copy, Debug)]
 pub struct InsecureKeyring(pub PublicKey);
 
@@ -20,10 +22,18 @@ impl Keyring for InsecureKeyring {
     }
 
     fn sign(&self, message: &Hash) -> Signature {
-        Signature([self.0.0, message.0].as_flattened().try_into().expect("a key and a hash have 64 bytes"))
+        self.sign_randomized(message, &Hash::ZERO)
+    }
+
+    fn sign_randomized(&self, message: &Hash, entropy: &Hash) -> Signature {
+        let mut bytes = [self.0.0, message.0];
+        (0..ENTROPY_BYTES).for_each(|index| bytes[0][index] ^= message.0[index] ^ entropy.0[index]);
+        Signature(bytes.as_flattened().try_into().expect("a key and a hash have 64 bytes"))
     }
 
     fn verify_claims(&self, claims: &[SignatureClaim]) -> bool {
-        claims.iter().all(|claim| Self(claim.key).sign(&claim.message) == claim.signature)
+        claims.iter().all(|SignatureClaim { key, message, signature }| {
+            signature.0[ENTROPY_BYTES..32] == key.0[ENTROPY_BYTES..] && signature.0[32..] == message.0
+        })
     }
 }

@@ -2,41 +2,47 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Hash, PendingReason, Work};
+use nilvara_types::{Hash, PendingReason, PublicKey, Work};
 
 #[derive(Clone, Debug, Default)]
 pub struct ConsensusStatus {
     pub final_height: u64,
     pub final_hash: Hash,
-    pub root_height: u64,
+    pub committed_height: u64,
+    /// The highest prepared block, on which this node mines.
     pub tip_height: u64,
     pub tip_hash: Hash,
     /// `None` while finality advances.
     pub withheld_reason: Option<PendingReason>,
+    /// Once the node has halted, the lowest height that the conflict may touch.
+    pub conflict_height: Option<u64>,
     pub vote_work: Work,
-    /// Votes per second.
+    /// Votes per second, at `vote_work`.
     pub measured_vote_rate: f64,
-    /// The validated blocks above the final block, by ascending height.
+    /// The reference hash rate of the vote bound, in the same unit.
+    pub reference_vote_rate: f64,
+    /// Whether leaders are ranked by rule L5.
+    pub is_in_backoff: bool,
+    /// The validated blocks above the stored ones, by ascending height.
     pub blocks: Vec<TentativeBlockStatus>,
     pub signing: SigningStatus,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct TentativeBlockStatus {
     pub hash: Hash,
     pub parent: Hash,
     pub height: u64,
+    /// Whether the block is the tip, one of its ancestors, or the best block above it.
     pub is_on_best_chain: bool,
-    pub is_held_out: bool,
-    /// The time since this node validated the block.
-    pub age: Duration,
-    /// The block's age when it became confirmed, if it is confirmed now.
-    pub confirmed_after: Option<Duration>,
-    /// In votes of the block's own work, like `rival_support` and `required_margin`.
-    pub support: f64,
-    pub rival_support: f64,
-    /// `None` while the start of a rival is unbounded.
-    pub required_margin: Option<f64>,
+    pub is_committed: bool,
+    /// Whether another block of this height has a prepare certificate or `k` votes.
+    pub is_contested: bool,
+    /// The time since the block was prepared at this node, if it is prepared.
+    pub age: Option<Duration>,
+    pub vote_count: usize,
+    /// `None` until it is established.
+    pub vote_risk: Option<f64>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -46,16 +52,23 @@ pub struct SigningStatus {
     pub signer_risk: f64,
     /// This node's share of the epoch's weight.
     pub own_weight_share: f64,
-    /// Whether the node has weight and the restart rule lets it sign.
+    pub largest_key_share: f64,
+    /// Whether the node has weight and would prepare a valid block now.
     pub is_signing: bool,
+    /// Whether the disk records everything that the key has signed.
+    pub is_disk_trusted: bool,
+    /// While rule R2 keeps the node from resuming: the share of the weight with a trusted report that it has caught up with.
+    pub reported_weight_share: Option<f64>,
+    /// Whether another process has recently sent a heartbeat with this node's key.
+    pub is_key_duplicated: bool,
     /// The height of this node's latest signature since start-up.
     pub last_signed_height: Option<u64>,
-    /// The share of the weight that has signed recently.
+    /// The share of the weight whose heartbeats are timely and say that it signs.
     pub participating_weight_share: f64,
+    /// The other signers with their shares, largest first.
+    pub missing_signers: Vec<(PublicKey, f64)>,
     /// The share of the weight that reaches this node later than the delay bound.
     pub late_weight_share: f64,
     /// The delay within which two thirds of the weight reaches this node.
     pub measured_delay: Option<Duration>,
-    /// Whether conflicting commit certificates have halted finality.
-    pub is_halted: bool,
 }

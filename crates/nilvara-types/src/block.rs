@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Certificate, Domain, PayloadCommitment, PublicKey, Signature, SignatureClaim, Vote, Work, hash::Hash};
 
-/// The version of new blocks. Version 2 has the layout of version 1, and another rule for signer weight.
-pub const BLOCK_VERSION: u8 = 2;
+/// The version of new blocks. All versions have one layout. Only a commit certificate validates an earlier version.
+pub const BLOCK_VERSION: u8 = 3;
 
 /// The version of every genesis block.
 pub const FIRST_BLOCK_VERSION: u8 = 1;
@@ -50,6 +50,8 @@ pub struct BlockBody {
     pub late_votes: Vec<Vote>,
     /// Headers that link the parents of late votes on losing branches to an ancestor.
     pub uncle_headers: Vec<BlockHeader>,
+    /// The parent's prepare certificate, which names the block's epoch. The first block of an epoch has none, and neither
+    /// has the child of a block of an earlier version.
     pub certificates: Vec<Certificate>,
 }
 
@@ -113,6 +115,12 @@ impl Block {
 
     pub fn parent(&self) -> Hash {
         self.header.parent
+    }
+
+    /// Returns the epoch whose signers may prepare this block.
+    pub fn get_epoch(&self, epoch_length: u64) -> u64 {
+        let first_epoch = self.height().saturating_sub(1) / epoch_length;
+        self.body.certificates.first().map_or(first_epoch, |certificate| certificate.statement.epoch)
     }
 
     pub fn to_signature_claim(&self) -> SignatureClaim {

@@ -5,13 +5,21 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Domain, NetworkId, PublicKey, Signature, SignatureClaim, hash::Hash, verify_batch};
+use crate::{Domain, Genesis, PublicKey, Signature, SignatureClaim, hash::Hash, verify_batch};
 
 /// An index into [`SignerTable::signers`].
 pub type SignerIndex = u16;
 
 /// Keys below this fraction of the window's work have no weight, so a table has at most this many signers.
 pub const MAX_SIGNERS: usize = 10_000;
+
+/// Holds the *vacant weight*, which raises the quorum and never signs: no curve point has the coordinate `y = 2`. See
+/// `journal/weight-floor.md`.
+pub const VACANT_KEY: PublicKey = {
+    let mut bytes = [0; 32];
+    bytes[0] = 2;
+    PublicKey(bytes)
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -41,6 +49,23 @@ impl SignerTable {
     pub fn find_index(&self, key: &PublicKey) -> Option<SignerIndex> {
         self.signers.binary_search_by_key(key, |signer| signer.key).ok()?.try_into().ok()
     }
+
+    /// Returns the largest share of the weight that one key holds.
+    pub fn compute_largest_share(&self) -> f64 {
+        compute_largest_share(&self.signers)
+    }
+
+    /// Returns the `signer_risk` that outcomes report: 1 while one key holds a third of the weight, unless `genesis`
+    /// gave a founder that much.
+    pub fn compute_reported_risk(&self, genesis: &Genesis) -> f64 {
+        let has_third = |signers| compute_largest_share(signers) >= 1.0 / 3.0;
+        if has_third(&self.signers) && !has_third(&genesis.founders) { 1.0 } else { self.signer_risk }
+    }
+}
+
+fn compute_largest_share(signers: &[Signer]) -> f64 {
+    let largest = signers.iter().filter(|signer| signer.key != VACANT_KEY).map(|signer| signer.weight).max();
+    largest.unwrap_or(0) as f64 / signers.iter().map(|signer| u128::from(signer.weight)).sum::<u128>().max(1) as f64
 }
 
 /// Returns whether `weight` is over two thirds of `total_weight`.
@@ -67,7 +92,7 @@ pub struct Statement {
 
 impl Statement {
     pub fn compute_signing_hash(&self) -> Hash {
-        Hash::compute(Domain::Statement, self)
+        Hash::compute(if self.phase == Phase::Prepare { Domain::Prepare } else { Domain::Statement }, self)
     }
 }
 
@@ -121,38 +146,5 @@ impl Certificate {
 
     pub fn verify(&self, table: &SignerTable) -> Result<(), CertificateError> {
         verify_batch(&self.list_claims(table)?).then_some(()).ok_or(CertificateError::InvalidSignature)
-    }
-}
-
-/// The block that the signer drawn for `height` names during a stall.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct TieBreak {
-    pub boundary: Hash,
-    pub height: u64,
-    pub block: Hash,
-    pub signature: Signature,
-}
-
-impl TieBreak {
-    pub fn compute_signing_hash(&self) -> Hash {
-        Hash::compute(Domain::TieBreak, &(self.boundary, self.height, self.block))
-    }
-}
-
-/// A signer's periodic signed timestamp, from which other nodes measure its delay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Heartbeat {
-    pub key: PublicKey,
-    /// The signer's wall clock, in milliseconds since the Unix epoch.
-    pub timestamp_ms: u64,
-    pub final_height: u64,
-    /// Whether the signer has caught up and the restart rule lets it sign.
-    pub is_signing: bool,
-    pub signature: Signature,
-}
-
-impl Heartbeat {
-    pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
-        Hash::compute(Domain::Heartbeat, &(network_id, self.timestamp_ms, self.final_height, self.is_signing))
     }
 }

@@ -1,6 +1,6 @@
 //! What a node reports about final and pending blocks.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -8,15 +8,31 @@ use serde::{Deserialize, Serialize};
 use crate::{Block, Payload, Rejections};
 
 /// The two failure bounds of one final block.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BlockRisk {
-    pub vote_risk: f64,
+    /// `None` until this node has established a bound of at most `risk_bound`.
+    pub vote_risk: Option<f64>,
     pub signer_risk: f64,
 }
 
 impl BlockRisk {
+    /// Returns the larger of the established bounds.
     pub fn get_larger_bound(&self) -> f64 {
-        self.vote_risk.max(self.signer_risk)
+        self.vote_risk.unwrap_or(0.0).max(self.signer_risk)
+    }
+}
+
+/// Two numbers, with infinity for a `vote_risk` of `None`.
+impl BorshSerialize for BlockRisk {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(self.vote_risk.unwrap_or(f64::INFINITY), self.signer_risk), writer)
+    }
+}
+
+impl BorshDeserialize for BlockRisk {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (vote_risk, signer_risk) = <(f64, f64)>::deserialize_reader(reader)?;
+        Ok(Self { vote_risk: vote_risk.is_finite().then_some(vote_risk), signer_risk })
     }
 }
 
@@ -25,7 +41,8 @@ impl BlockRisk {
 macro_rules! expand_pending_reasons {
     ($define:ident) => {
         $define! {
-            AwaitingBlock, AwaitingVotes, AwaitingCertificate, RivalVotes, DelayExceeded, InsufficientSigners, Syncing
+            AwaitingBlock, AwaitingVotes, AwaitingCertificate, RivalVotes, DelayExceeded, InsufficientSigners, Syncing,
+            LowHashRate, Halted
         }
     };
 }

@@ -7,6 +7,7 @@ use bech32::{
     primitives::decode::{CheckedHrpstring, CheckedHrpstringError},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes, batch};
 use serde_with::{DeserializeFromStr, SerializeDisplay};
 
@@ -68,6 +69,14 @@ impl SecretKey {
 
     pub fn sign(&self, message: &Hash) -> Signature {
         Signature(self.0.sign(&message.0).to_bytes())
+    }
+
+    /// Returns a valid signature that nobody can predict without `entropy`, not even with this key. Repeated or known
+    /// `entropy` does not leak the key, because the signature's nonce also depends on the key and on `message`.
+    pub fn sign_randomized(&self, message: &Hash, entropy: &Hash) -> Signature {
+        let mut expanded = ExpandedSecretKey::from(&self.to_seed());
+        expanded.hash_prefix = Hash::compute(Domain::Nonce, &(expanded.hash_prefix, entropy)).0;
+        Signature(raw_sign::<sha2::Sha512>(&expanded, &message.0, &(&expanded).into()).to_bytes())
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Attestation, Block, BlockHeader, Certificate, Heartbeat, TieBreak, Vote, hash::Hash};
+use crate::{Attestation, Block, Certificate, Domain, NetworkId, PublicKey, Signature, Vote, hash::Hash};
 
 /// Names one connected peer within one process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -16,18 +16,72 @@ pub enum ConsensusMessage {
     Block(Arc<Block>),
     Attestation(Attestation),
     Certificate(Certificate),
-    TieBreak(TieBreak),
-    Heartbeat(Heartbeat),
+    Heartbeat(Arc<Heartbeat>),
+    ReportRequest(ReportRequest),
     /// Sent to one peer, and never gossiped.
-    BranchRequest(BranchRequest),
-    /// Links the votes on a block that the sender has not admitted to that block's parent.
-    Header(Box<BlockHeader>),
+    Progress(Box<Progress>),
 }
 
-/// Asks for the lowest ancestors of `target` that lie above every block of `known`. They arrive as `Block` messages,
-/// parents first.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct BranchRequest {
-    pub target: Hash,
-    pub known: Vec<Hash>,
+/// The limit on [`Heartbeat::nonces`].
+pub const MAX_HEARTBEAT_NONCES: usize = 2_048;
+
+/// A signer's periodic report. Other nodes measure its delay from it, and a restarted node learns how far the chain is.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Heartbeat {
+    pub key: PublicKey,
+    /// Random for each start of the signer.
+    pub instance: u32,
+    /// Counts the heartbeats of `instance`.
+    pub sequence: u32,
+    /// The signer's wall clock, in milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
+    pub epoch: u64,
+    /// The height of the signer's highest prepare certificate of `epoch`, or else of the epoch's start.
+    pub height: u64,
+    /// Whether the signer's disk records everything that the key has signed.
+    pub is_trusted: bool,
+    /// Whether the signer would prepare a valid block now.
+    pub is_signing: bool,
+    /// Of the [`ReportRequest`]s since the previous heartbeat. Usually empty.
+    pub nonces: Vec<u64>,
+    pub signature: Signature,
+}
+
+impl Heartbeat {
+    pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
+        let Self { instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, nonces, .. } = self;
+        let fields = (network_id, instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, nonces);
+        Hash::compute(Domain::Heartbeat, &fields)
+    }
+}
+
+/// Asks every signer to put `nonce` into its next heartbeat, which proves that heartbeat fresh.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ReportRequest {
+    pub key: PublicKey,
+    /// The requester's wall clock. It only orders the requests of one key, so that a replay uses up no rate limit.
+    pub timestamp_ms: u64,
+    pub nonce: u64,
+    pub signature: Signature,
+}
+
+impl ReportRequest {
+    pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
+        Hash::compute(Domain::ReportRequest, &(network_id, self.timestamp_ms, self.nonce))
+    }
+}
+
+/// What the sender holds. The receiver answers with the certificates, votes, block and prepares that the sender lacks.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    pub epoch: u64,
+    pub committed_height: u64,
+    pub committed_hash: Hash,
+    pub tip_height: u64,
+    pub tip_hash: Hash,
+    pub tip_vote_count: u32,
+    /// The best validated block above the tip.
+    pub candidate: Option<Hash>,
+    /// Bit `i % 8` of byte `i / 8` is set if the sender holds the prepare of signer `i` on `candidate`.
+    pub candidate_signers: Vec<u8>,
 }
