@@ -1,4 +1,4 @@
-//! Floods blocks, certificates and tie-breaks, and fetches and serves blocks by hash.
+//! Floods blocks and certificates, and fetches and serves blocks by hash.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

@@ -338,9 +338,9 @@ impl<T: Item> Gossip<T> {
         let recipients = context.get_slots().difference(entry.holders);
         let push_slots = match self.strategy {
             _ if entry.arrival == Arrival::Repeated => SlotSet::default(),
-            GossipStrategy::Flood => recipients,
+            GossipStrategy::Flood if entry.item.may_flood() => recipients,
             GossipStrategy::Tree => recipients.intersection(self.trees.use_tree(context.now, entry.tree)),
-            GossipStrategy::Pull => SlotSet::default(),
+            GossipStrategy::Flood | GossipStrategy::Pull => SlotSet::default(),
         };
         for slot in push_slots.iter() {
             let batch = self.outbox.reserve_bytes(context, slot, entry.item.estimate_bytes());

@@ -38,6 +38,10 @@ pub trait Item: Clone + PartialEq {
     fn get_probe(&self) -> u64;
     /// Returns the item's size in memory, which is at least its size on the wire.
     fn estimate_bytes(&self) -> usize;
+    /// Returns whether the item is small enough to arrive once per peer.
+    fn may_flood(&self) -> bool {
+        true
+    }
     fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()>;
     fn read_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, Self)>>;
 }

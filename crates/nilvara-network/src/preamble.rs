@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{NetworkId, encode};
 
 const MAGIC: [u8; 4] = *b"NVRA";
-const WIRE_VERSION: u8 = 3;
+const WIRE_VERSION: u8 = 4;
 /// The limit on the length of a `host:port` address.
 pub const MAX_ADDRESS_BYTES: usize = 260;
 /// The magic, the version and the length of the rest.

@@ -26,7 +26,7 @@ const TRANSFER_TIME: Duration = Duration::from_millis(50);
 /// The time between two polls during a transfer, and the time that the node gets to answer a batch of messages.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Blocks this far below the final height are still served, to peers that lag too little to need sync.
-const RETAINED_FINAL_HEIGHTS: u64 = 4;
+const RETAINED_FINAL_HEIGHTS: u64 = 32;
 /// This many new transactions go to the node without waiting for the timer.
 const FULL_DELIVERY_COUNT: usize = 1024;
 const MESSAGE_CACHE_BYTES: usize = 32 << 20;
@@ -304,7 +304,7 @@ impl Protocol {
     fn deliver_messages(&mut self) {
         let deliveries = self.messages.deliveries.drain(..);
         let (ids, mut messages): (Vec<_>, Vec<_>) =
-            deliveries.map(|delivery| (delivery.id, (delivery.source, delivery.item.to_message()))).unzip();
+            deliveries.map(|delivery| (delivery.id, (delivery.source, delivery.item.into_message()))).unzip();
         messages.append(&mut self.blocks.deliveries);
         if !messages.is_empty() {
             self.context.actions.push(Action::Deliver(Event::Messages(messages), Receipt::Messages(ids)));

@@ -1,14 +1,19 @@
-//! Votes, attestations and heartbeats as gossip items, and their list encoding.
+//! Votes, attestations, heartbeats and report requests as gossip items, and their list encoding.
 
-use std::io;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Attestation, ConsensusMessage, Domain, Hash, Heartbeat, PublicKey, Statement, Vote};
+use nilvara_types::{
+    Attestation, ConsensusMessage, Domain, Hash, Heartbeat, PublicKey, ReportRequest, Statement, Vote,
+};
 
 use crate::{
     frame::create_data_error,
     item_cache::{Entry, Item, TreeId, truncate_hash},
 };
+
+/// A heartbeat with more nonces spreads by announce-and-pull.
+const MAX_FLOODED_NONCES: usize = 16;
 
 /// The fields of a vote besides its parent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,11 +33,12 @@ impl Solution {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum SmallMessage {
     Vote { parent: Hash, solution: Solution },
     Attestation(Attestation),
-    Heartbeat(Heartbeat),
+    Heartbeat(Arc<Heartbeat>),
+    ReportRequest(ReportRequest),
 }
 
 impl SmallMessage {
@@ -42,16 +48,18 @@ impl SmallMessage {
                 Some(Self::Vote { parent: vote.parent(), solution: Solution::from_vote(vote) })
             }
             ConsensusMessage::Attestation(attestation) => Some(Self::Attestation(*attestation)),
-            ConsensusMessage::Heartbeat(heartbeat) => Some(Self::Heartbeat(*heartbeat)),
+            ConsensusMessage::Heartbeat(heartbeat) => Some(Self::Heartbeat(heartbeat.clone())),
+            ConsensusMessage::ReportRequest(request) => Some(Self::ReportRequest(*request)),
             _ => None,
         }
     }
 
-    pub fn to_message(self) -> ConsensusMessage {
+    pub fn into_message(self) -> ConsensusMessage {
         match self {
             Self::Vote { parent, solution } => ConsensusMessage::Vote(solution.to_vote(parent)),
             Self::Attestation(attestation) => ConsensusMessage::Attestation(attestation),
             Self::Heartbeat(heartbeat) => ConsensusMessage::Heartbeat(heartbeat),
+            Self::ReportRequest(request) => ConsensusMessage::ReportRequest(request),
         }
     }
 }
@@ -62,6 +70,7 @@ enum Subject {
     Parent(Hash),
     Statement(Statement),
     Heartbeat,
+    ReportRequest,
 }
 
 /// The bit of a message's tag that says that a tree id follows. Without it, the previous tree id applies.
@@ -77,22 +86,32 @@ impl Item for SmallMessage {
             Self::Vote { parent, solution } => solution.to_vote(*parent).hash(),
             Self::Attestation(attestation) => Hash::compute(Domain::Gossip, attestation),
             Self::Heartbeat(heartbeat) => Hash::compute(Domain::Gossip, heartbeat),
+            Self::ReportRequest(request) => Hash::compute(Domain::Gossip, request),
         })
     }
 
     fn get_probe(&self) -> u64 {
-        match self {
+        let signature = match self {
             Self::Vote { solution, .. } => {
-                solution.nonce ^ solution.timestamp_ms << 20 ^ u64::from(solution.miner.0[0]) << 12
+                return solution.nonce ^ solution.timestamp_ms << 20 ^ u64::from(solution.miner.0[0]) << 12;
             }
-            Self::Attestation(Attestation { signature, .. }) | Self::Heartbeat(Heartbeat { signature, .. }) => {
-                u64::from_le_bytes(*signature.0.first_chunk().expect("a signature has 64 bytes"))
-            }
-        }
+            Self::Attestation(attestation) => &attestation.signature,
+            Self::Heartbeat(heartbeat) => &heartbeat.signature,
+            Self::ReportRequest(request) => &request.signature,
+        };
+        u64::from_le_bytes(*signature.0.first_chunk().expect("a signature has 64 bytes"))
     }
 
     fn estimate_bytes(&self) -> usize {
         size_of::<Entry<Self>>()
+            + match self {
+                Self::Heartbeat(heartbeat) => size_of::<Heartbeat>() + size_of_val(&heartbeat.nonces[..]),
+                _ => 0,
+            }
+    }
+
+    fn may_flood(&self) -> bool {
+        !matches!(self, Self::Heartbeat(heartbeat) if heartbeat.nonces.len() > MAX_FLOODED_NONCES)
     }
 
     fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()> {
@@ -103,6 +122,7 @@ impl Item for SmallMessage {
                 Self::Vote { parent, .. } => Subject::Parent(*parent),
                 Self::Attestation(attestation) => Subject::Statement(attestation.statement),
                 Self::Heartbeat(_) => Subject::Heartbeat,
+                Self::ReportRequest(_) => Subject::ReportRequest,
             };
             let subject_index = subjects.iter().take(NEW_SUBJECT.into()).position(|known| *known == subject);
             let tag = subject_index.map_or(NEW_SUBJECT, |index| index as u8);
@@ -118,6 +138,7 @@ impl Item for SmallMessage {
             match message {
                 Self::Vote { solution, .. } => solution.serialize(writer)?,
                 Self::Heartbeat(heartbeat) => heartbeat.serialize(writer)?,
+                Self::ReportRequest(request) => request.serialize(writer)?,
                 Self::Attestation(attestation) => {
                     (attestation.signer_index, &attestation.signature).serialize(writer)?
                 }
@@ -147,7 +168,8 @@ impl Item for SmallMessage {
                     let (signer_index, signature) = BorshDeserialize::deserialize_reader(reader)?;
                     Self::Attestation(Attestation { statement, signer_index, signature })
                 }
-                Some(Subject::Heartbeat) => Self::Heartbeat(Heartbeat::deserialize_reader(reader)?),
+                Some(Subject::Heartbeat) => Self::Heartbeat(Arc::deserialize_reader(reader)?),
+                Some(Subject::ReportRequest) => Self::ReportRequest(ReportRequest::deserialize_reader(reader)?),
                 None => return Err(create_data_error(format!("subject index {subject_index} is undefined"))),
             };
             items.push((tree, message));

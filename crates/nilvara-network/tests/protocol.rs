@@ -448,14 +448,14 @@ fn payloads_spread_although_a_quarter_of_the_nodes_lie_or_withhold() {
 
 #[test]
 fn a_stored_block_is_found_at_any_peer_until_it_is_pruned() {
-    for final_height in [5, 6] {
+    for final_height in [33, 34] {
         let mut simulation = connect_nodes(NetworkConfig::default(), 4);
         let transactions: Vec<_> = (0..9).map(|sequence| create_transaction(0, sequence, 256)).collect();
         let block = publish_payload(&mut simulation, 3, &transactions);
         simulation.nodes[3].protocol.handle_command(Command::Prune { final_height });
         simulation.nodes[0].protocol.handle_command(Command::RequestBlock { hash: block.hash(), peer: None });
         let trace = trace_run(&mut simulation, 4 * SECOND);
-        assert_eq!(trace.has_payload(0, &transactions), final_height == 5);
+        assert_eq!(trace.has_payload(0, &transactions), final_height == 33);
         assert_eq!(
             trace.frames.iter().filter(|frame| matches!(frame, Frame::Block(BlockFrame::GetBlock(_)))).count(),
             3
