@@ -38,12 +38,8 @@ pub struct Conditions {
 }
 
 impl Conditions {
-    pub fn exceeds_delay_bound(&self) -> bool {
-        !self.sides.is_empty() || !self.extra_delay.is_zero()
-    }
-
     pub fn is_faulty(&self) -> bool {
-        self.exceeds_delay_bound() || self.first_dropped_phase.is_some()
+        !self.sides.is_empty() || !self.extra_delay.is_zero() || self.first_dropped_phase.is_some()
     }
 }
 

@@ -7,6 +7,7 @@ use nilvara_types::Phase;
 
 const MAX_EXTRA_DELAY: Duration = Duration::from_secs(60);
 const MAX_TRANSFER_RATE: u32 = 1_000_000;
+const MAX_MINER_FACTOR: u16 = 1_000;
 const MAX_CLOCK_STEP_MS: u64 = 365 * 86_400_000;
 
 /// What a restarted node finds on its disk.
@@ -14,7 +15,7 @@ const MAX_CLOCK_STEP_MS: u64 = 365 * 86_400_000;
 pub enum DiskState {
     /// Everything that it had synchronized.
     Current,
-    /// The contents at its last [`Fault::Backup`], or else at the start of the run.
+    /// The contents at its last [`Fault::Backup`], or else at the start of the run. It fails the identity check.
     Old,
     Empty,
 }
@@ -36,6 +37,8 @@ pub enum Fault {
     Heal,
     /// Sets the transfers per second.
     Load(u32),
+    /// Sets the hash rate that each of the nodes has in addition to its own, as a multiple of the initial total.
+    Miner(Vec<usize>, u16),
     /// Stops the nodes, and loses their unsynchronized writes.
     Crash(Vec<usize>),
     Backup(Vec<usize>),
@@ -58,7 +61,10 @@ impl Fault {
             Self::Load(rate) if *rate > MAX_TRANSFER_RATE => {
                 bail!("the transfer rate is {rate}, the limit is {MAX_TRANSFER_RATE}")
             }
-            Self::NodePayloadDelay(nodes, _) => nodes.clone(),
+            Self::Miner(_, factor) if *factor > MAX_MINER_FACTOR => {
+                bail!("the miner's factor is {factor}, the limit is {MAX_MINER_FACTOR}")
+            }
+            Self::NodePayloadDelay(nodes, _) | Self::Miner(nodes, _) => nodes.clone(),
             Self::Delay(_) | Self::PayloadDelay(_) | Self::DropAttestations(_) | Self::Load(_) | Self::Heal => {
                 Vec::new()
             }
@@ -118,6 +124,10 @@ impl FromStr for ScheduledFault {
             ["drop-commits"] => Fault::DropAttestations(Phase::Commit),
             ["heal"] => Fault::Heal,
             ["load", rate] => Fault::Load(rate.parse().with_context(|| format!("{rate:?} is not a transfer rate"))?),
+            ["miner", nodes, factor] => {
+                let value = factor.trim_end_matches('x').parse();
+                Fault::Miner(parse_nodes(nodes)?, value.with_context(|| format!("{factor:?} is not a factor such as 10x"))?)
+            }
             ["crash", nodes] => Fault::Crash(parse_nodes(nodes)?),
             ["backup", nodes] => Fault::Backup(parse_nodes(nodes)?),
             ["restart", nodes] | ["restart", nodes, "current"] => {
@@ -128,7 +138,7 @@ impl FromStr for ScheduledFault {
             ["clock", nodes, step] => Fault::Clock(parse_nodes(nodes)?, parse_clock_step(step)?),
             _ => bail!(
                 "expected a time and one of: partition NODES..., delay DURATION, payload-delay DURATION [NODES], \
-                 drop-attestations, drop-commits, heal, load RATE, crash NODES, backup NODES, \
+                 drop-attestations, drop-commits, heal, load RATE, miner NODES FACTOR, crash NODES, backup NODES, \
                  restart NODES [current|old|empty], clock NODES [-]DURATION"
             ),
         };

@@ -2,7 +2,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+pub use nilvara_consensus::Variant;
 use nilvara_types::{Parameters, Profile};
 
 use crate::{
@@ -25,13 +26,27 @@ pub enum DelayMode {
     Maximal,
 }
 
-/// Which blocks the checker treats as confirmed. Nodes always sign by the vote margin.
+/// Which blocks the checker treats as confirmed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum ConfirmationRule {
-    /// The node's own rule.
+    /// The node's own rule: a final block whose vote_risk the node has established.
     Margin,
     /// The published A_k rule, as a baseline: a block of the best chain is decided once it has k votes.
     Ak,
+}
+
+const VARIANTS: [(&str, Variant); 6] = [
+    ("table-ranks", Variant::TableRanks),
+    ("early-mining", Variant::EarlyMining),
+    ("deferred-commit", Variant::DeferredCommit),
+    ("no-backoff", Variant::NoBackoff),
+    ("no-age-wait", Variant::NoAgeWait),
+    ("no-vote-bound", Variant::NoVoteBound),
+];
+
+pub fn parse_variant(text: &str) -> Result<Variant> {
+    let variant = VARIANTS.iter().find(|(name, _)| *name == text).map(|(_, variant)| *variant);
+    variant.with_context(|| format!("expected one of {}", VARIANTS.map(|(name, _)| name).join(", ")))
 }
 
 #[derive(Clone)]
@@ -84,11 +99,9 @@ pub struct SimulationOptions {
     pub fault_period: Option<Duration>,
     /// Nodes receive their inputs in batches, at multiples of this time.
     pub tick: Duration,
-    pub sign_without_margin: bool,
-    pub propose_eagerly: bool,
+    /// A changed or removed rule, at every node.
+    pub variant: Option<Variant>,
     pub rule: ConfirmationRule,
-    /// Without certificates, the network drops every attestation, so nothing becomes final and only votes decide.
-    pub has_certificates: bool,
 }
 
 impl SimulationOptions {
@@ -111,10 +124,7 @@ impl SimulationOptions {
             faults: Vec::new(),
             fault_period: None,
             tick: Duration::from_millis(25),
-            sign_without_margin: false,
-            propose_eagerly: false,
-            rule: ConfirmationRule::Margin,
-            has_certificates: true,
+variant: None, rule: ConfirmationRule::Margin,
         }
     }
 
@@ -135,6 +145,8 @@ impl SimulationOptions {
             ensure!(share > 0.0 && share < 1.0, "--attacker-share is {share}, expected more than 0 and less than 1");
             ensure!(node_count > 1, "--nodes is 1, which leaves no honest node beside the attacker");
         }
+        let (non_founder_count, honest_count) = (self.non_founder_count, self.count_honest_nodes());
+        ensure!(non_founder_count < honest_count, "--non-founders is {non_founder_count}, expected under {honest_count}");
         check_key_count(self.attacker_key_count)?;
         nilvara_risk::check_parameters(&self.parameters)?;
         let work = self.parameters.initial_vote_work;

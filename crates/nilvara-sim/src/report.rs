@@ -75,16 +75,12 @@ pub struct Report {
     pub conflict_count: u64,
     pub confirmed_block_count: u64,
     pub reverted_confirmation_count: u64,
-    pub overruled_confirmation_count: u64,
-    pub uncovered_confirmation_count: u64,
     pub longest_stall_seconds: f64,
     pub longest_stall_outside_faults_seconds: f64,
     pub longest_recovery_seconds: f64,
-    pub longest_catch_up_seconds: f64,
     pub longest_censorship_seconds: f64,
     pub attacker_block_share: Share,
     pub attacker_weight_share: Share,
-    pub weightless_work_share: Share,
     pub largest_attacker_table_share: f64,
     #[serde(flatten)]
     pub latencies: Latencies,
@@ -121,8 +117,6 @@ impl Report {
             (&mut self.conflict_count, other.conflict_count),
             (&mut self.confirmed_block_count, other.confirmed_block_count),
             (&mut self.reverted_confirmation_count, other.reverted_confirmation_count),
-            (&mut self.overruled_confirmation_count, other.overruled_confirmation_count),
-            (&mut self.uncovered_confirmation_count, other.uncovered_confirmation_count),
             (&mut self.final_transfer_count, other.final_transfer_count),
             (&mut self.pending_transfer_count, other.pending_transfer_count),
             (&mut self.published_block_count, other.published_block_count),
@@ -136,7 +130,6 @@ impl Report {
             (&mut self.longest_stall_seconds, other.longest_stall_seconds),
             (&mut self.longest_stall_outside_faults_seconds, other.longest_stall_outside_faults_seconds),
             (&mut self.longest_recovery_seconds, other.longest_recovery_seconds),
-            (&mut self.longest_catch_up_seconds, other.longest_catch_up_seconds),
             (&mut self.longest_censorship_seconds, other.longest_censorship_seconds),
             (&mut self.largest_attacker_table_share, other.largest_attacker_table_share),
         ] {
@@ -145,7 +138,6 @@ impl Report {
         self.largest_tree_block_count = self.largest_tree_block_count.max(other.largest_tree_block_count);
         self.attacker_block_share.add_share(other.attacker_block_share);
         self.attacker_weight_share.add_share(other.attacker_weight_share);
-        self.weightless_work_share.add_share(other.weightless_work_share);
         add_counts(&mut self.latencies.0, other.latencies.0);
         add_counts(&mut self.withheld_reasons, other.withheld_reasons);
         add_counts(&mut self.attacker_counters, other.attacker_counters);

@@ -129,12 +129,14 @@ impl Workload {
     ) -> PayloadCommitment {
         let batch_counts = self.get_payload(&request.parent).batch_counts;
         let mut payload = Payload { batch_counts, built_at: now, builder, ..Payload::default() };
-        if let PayloadContent::Given(transactions) = &request.content {
+        match &request.content { PayloadContent::Given(transactions) => {
             payload.cold_count = self.max_transaction_count.min(transactions.len() as u32);
             payload.transaction_count = payload.cold_count;
-        } else {
-            let known_counts: BatchCounts = std::array::from_fn(|index| mempool.count_batches(index, now));
-            while payload.transaction_count < self.max_transaction_count
+        } PayloadContent::Mempool { max_bytes, extra_age } => {
+            let arrived_by = now.saturating_sub(*extra_age);
+            let known_counts: BatchCounts = std::array::from_fn(|index| mempool.count_batches(index, arrived_by));
+            let max_count = u64::from(self.max_transaction_count).min(max_bytes / TRANSACTION_BYTES as u64);
+            while u64::from(payload.transaction_count) < max_count
                 && let Some((index, batch)) = (0..self.lanes.len())
                     .filter(|&index| payload.batch_counts[index] < known_counts[index])
                     .map(|index| (index, self.lanes[index].batches[payload.batch_counts[index]]))
@@ -144,6 +146,7 @@ impl Workload {
                 payload.transaction_count += batch.transfer_count;
             }
         }
+}
         let transactions_root = Hash::compute(Domain::TransactionBody, &(self.payloads.len() as u64));
         self.indexes.insert(transactions_root, self.payloads.len());
         self.payloads.push(payload);

@@ -1,15 +1,13 @@
 //! Checks what honest nodes report against the promises. It calls no consensus code.
 
-mod confirmations;
-#[cfg(test)]
-mod tests;
+mod blocks;
 mod weight;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use confirmations::{ConfirmationChecker, Coverage, Loss};
-use foldhash::HashSet;
-use nilvara_types::{Block, Genesis, Hash, PendingReason, PublicKey, SignerTable};
+use blocks::BlockIndex;
+use foldhash::{HashMap, HashSet};
+use nilvara_types::{Block, Genesis, Hash, PendingReason, PublicKey, SignerTable, VACANT_KEY};
 use weight::WeightChecker;
 
 use crate::{
@@ -21,12 +19,7 @@ use crate::{
 #[derive(Clone, Default)]
 struct NodeRecord {
     is_down: bool,
-    /// From a heal or a restart, at `reconnected_at`, until the node has the other nodes' blocks.
-    is_lagging: bool,
-    reconnected_at: Duration,
-    root: Hash,
-    tip: Hash,
-    confirmed_tip: Hash,
+    final_hash: Hash,
     final_height: u64,
     /// The last finalization or start.
     progress_at: Duration,
@@ -36,7 +29,9 @@ struct NodeRecord {
 
 pub(crate) struct Checker {
     pub report: Report,
-    confirmations: ConfirmationChecker,
+    blocks: BlockIndex,
+    /// The accepted blocks above `final_chain`.
+    tentative_blocks: HashMap<Hash, Arc<Block>>,
     honest_keys: HashSet<PublicKey>,
     nodes: Vec<NodeRecord>,
     /// The first block that any node reported final, by height.
@@ -50,9 +45,6 @@ pub(crate) struct Checker {
     reported_counts: BatchCounts,
     /// When the last network fault ended. `None` during one.
     healed_at: Option<Duration>,
-    delay_bound: Duration,
-    /// Whether a partition or an added delay is in effect.
-    exceeds_delay_bound: bool,
 }
 
 fn raise_maximum(maximum_seconds: &mut f64, duration: Duration) {
@@ -78,8 +70,8 @@ impl Checker {
         let hash = genesis.build_block().hash();
         Self {
             report: Report::default(),
-            confirmations: ConfirmationChecker::new(hash),
-            nodes: vec![NodeRecord { root: hash, tip: hash, ..NodeRecord::default() }; honest_keys.len()],
+            blocks: BlockIndex::new(hash), tentative_blocks: HashMap::default(),
+            nodes: vec![NodeRecord { final_hash: hash, ..NodeRecord::default() }; honest_keys.len()],
             honest_keys,
             final_chain: vec![hash],
             conflicting_blocks: HashSet::default(),
@@ -88,111 +80,42 @@ impl Checker {
             included_counts: BatchCounts::default(),
             reported_counts: BatchCounts::default(),
             healed_at: Some(Duration::ZERO),
-            delay_bound: Duration::from_millis(genesis.parameters.delay_bound_ms),
-            exceeds_delay_bound: false,
         }
     }
 
     /// Records a block that an honest node has accepted.
-    pub fn record_block(&mut self, now: Duration, block: &Block) {
-        self.confirmations.record_block(now, block.hash(), block.parent());
-    }
-
-    /// Returns whether the fork choice of node `index` counts. That of a restarted node counts once it has caught up.
-    fn is_synchronous(&self, index: usize) -> bool {
-        !self.nodes[index].is_down
-            && match self.confirmations.coverage() {
-                Coverage::None => false,
-                Coverage::NewForks => true,
-                Coverage::Full => !self.nodes[index].is_lagging,
-            }
-    }
-
-    /// Ends the exclusions after a heal or a restart at the first moment at which the delay bound holds for blocks: a
-    /// node lags while it cannot select a block of another's best chain that is above its final block and `Δ` old.
-    pub fn update_lagging_nodes(&mut self, now: Duration, can_select: impl Fn(usize, &Hash) -> bool) {
-        let is_awaited = |node: &NodeRecord| node.is_lagging && !node.is_down;
-        if self.exceeds_delay_bound || !self.nodes.iter().any(is_awaited) {
-            return;
-        }
-        let tips = self.nodes.iter().filter(|node| !node.is_down).map(|node| &node.tip);
-        let due_time = now.saturating_sub(self.delay_bound);
-        let due_blocks =
-            HashSet::from_iter(tips.map(|tip| self.confirmations.find_ancestor_accepted_by(tip, due_time)));
-        for (index, node) in self.nodes.iter_mut().enumerate().filter(|(_, node)| is_awaited(node)) {
-            let final_hash = &self.final_chain[(node.final_height as usize).min(self.final_chain.len() - 1)];
-            let is_missing = |hash| self.confirmations.is_descendant(hash, final_hash) && !can_select(index, hash);
-            node.is_lagging = due_blocks.iter().any(is_missing);
-            raise_maximum(&mut self.report.longest_catch_up_seconds, now - node.reconnected_at);
-        }
-        if self.confirmations.coverage() == Coverage::NewForks && !self.nodes.iter().any(is_awaited) {
-            self.confirmations.set_coverage(Coverage::Full);
-        }
-        (0..self.nodes.len()).for_each(|index| self.check_tip(index));
-    }
-
-    fn check_tip(&mut self, index: usize) {
-        if self.is_synchronous(index) {
-            self.confirmations.revert_conflicts(&self.nodes[index].root, Loss::Overruled);
-            self.confirmations.revert_conflicts(&self.nodes[index].tip, Loss::Outweighed);
+    pub fn record_block(&mut self, block: &Arc<Block>) {
+        if self.blocks.record_block(block.hash(), block.parent(), block.height()) {
+            self.tentative_blocks.insert(block.hash(), block.clone());
         }
     }
 
-    /// `get_support` returns the support of a block at node `index`.
-    pub fn record_tip(
-        &mut self,
-        now: Duration,
-        index: usize,
-        root: Hash,
-        tip: Hash,
-        get_support: impl Fn(&Hash) -> Option<u128>,
-    ) {
-        if (root, tip) == (self.nodes[index].root, self.nodes[index].tip) {
-            return;
-        }
-        // Votes and a certificate can arrive in one tick. The votes are the cause if they suffice from the old root.
-        if self.is_synchronous(index)
-            && let Some([abandoned, rival]) = self.confirmations.find_fork(&self.nodes[index].tip, &tip)
-            && self.confirmations.find_fork(&self.nodes[index].root, &rival).is_none()
-            && get_support(&abandoned).is_some_and(|support| get_support(&rival) >= Some(support))
-        {
-            self.confirmations.revert_conflicts(&self.nodes[index].root, Loss::Overruled);
-            self.confirmations.revert_conflicts(&rival, Loss::Outweighed);
-        }
-        (self.nodes[index].root, self.nodes[index].tip) = (root, tip);
-        self.report.extend_transcript(tip, [index as u64, now.as_millis() as u64]);
-        self.check_tip(index);
+    /// Records that a node has confirmed the block `hash` and its ancestors.
+    pub fn record_confirmation(&mut self, hash: Hash) {
+        self.blocks.record_confirmation(hash);
     }
 
-    /// A node that has no confirmed block names its final block, which does not count.
-    pub fn record_confirmation(&mut self, index: usize, hash: Hash, get_final_hash: impl Fn() -> Hash) {
-        if std::mem::replace(&mut self.nodes[index].confirmed_tip, hash) != hash
-            && hash != get_final_hash()
-            && self.confirmations.record_confirmation(&hash)
-        {
-            // A certificate at one node must not hide that votes outweigh the block at another.
-            let mut indexes = Vec::from_iter(0..self.nodes.len());
-            indexes.sort_by_cached_key(|index| self.confirmations.find_fork(&self.nodes[*index].root, &hash).is_some());
-            indexes.into_iter().for_each(|index| self.check_tip(index));
-        }
+    /// Records that node `index` has established the vote bound of its final blocks up to `height`.
+    pub fn record_vote_bound(&mut self, index: usize, height: u64) {
+        let block = self.blocks.list_ancestors(self.nodes[index].final_hash).find(|block| block.0 <= height);
+        self.record_confirmation(block.expect("the ancestors of a final block are recorded").1);
     }
 
-    /// Records that node `index` has reported the consecutive `blocks` final.
-    pub fn record_final_blocks(&mut self, now: Duration, index: usize, blocks: &[Arc<Block>], workload: &Workload) {
-        for block in blocks {
-            let height = block.height() as usize;
-            if height == self.final_chain.len() && block.parent() == self.final_chain[height - 1] {
-                self.extend_final_chain(block, workload);
-            } else if self.final_chain.get(height) != Some(&block.hash()) {
-                self.conflicting_blocks.insert(block.hash());
+    /// Records that node `index` has reported the recorded block `hash` and its ancestors final.
+    pub fn record_final_block(&mut self, now: Duration, index: usize, height: u64, hash: Hash, workload: &Workload) {
+        let is_new = |(height, hash): &(u64, Hash)| {
+            self.final_chain.get(*height as usize) != Some(hash) && !self.conflicting_blocks.contains(hash)
+        };
+        for (_, hash) in Vec::from_iter(self.blocks.list_ancestors(hash).take_while(is_new)).into_iter().rev() {
+            match self.tentative_blocks.remove(&hash).filter(|block| self.final_chain.last() == Some(&block.parent())) {
+                Some(block) => self.extend_final_chain(&block, workload),
+                None => drop(self.conflicting_blocks.insert(hash)),
             }
         }
-        let node = &mut self.nodes[index];
-        let Some(block) = blocks.last().filter(|block| block.height() > node.final_height) else { return };
-        let payload = workload.get_payload(&block.hash());
-        self.report.extend_transcript(block.hash(), [index as u64, now.as_millis() as u64]);
+        let (node, payload) = (&mut self.nodes[index], workload.get_payload(&hash));
+        self.report.extend_transcript(hash, [index as u64, now.as_millis() as u64]);
         node.report_stall(now, self.healed_at, &mut self.report);
-        (node.final_height, node.progress_at) = (block.height(), now);
+        (node.final_height, node.final_hash, node.progress_at) = (height, hash, now);
         if node.recovering_since.is_some_and(|time| time <= payload.built_at) {
             node.end_recovery(now, &mut self.report);
         }
@@ -208,7 +131,7 @@ impl Checker {
 
     fn extend_final_chain(&mut self, block: &Block, workload: &Workload) {
         self.final_chain.push(block.hash());
-        self.confirmations.record_final_block(&block.hash());
+        self.tentative_blocks.retain(|_, other| other.height() > block.height());
         self.report.attacker_block_share.add_sample(!self.honest_keys.contains(&block.header().leader), 1);
         self.weights.record_final_block(block, &self.honest_keys);
 
@@ -230,7 +153,7 @@ impl Checker {
         table
             .signers
             .iter()
-            .for_each(|signer| share.add_sample(!self.honest_keys.contains(&signer.key), signer.weight));
+            .for_each(|signer| share.add_sample(signer.key != VACANT_KEY && !self.honest_keys.contains(&signer.key), signer.weight));
         self.report.largest_attacker_table_share = self.report.largest_attacker_table_share.max(share.to_ratio());
     }
 
@@ -243,7 +166,7 @@ impl Checker {
 
     /// Records the `conditions` that are in effect from `now` on.
     pub fn record_network_state(&mut self, now: Duration, conditions: &Conditions) {
-        let (exceeds_delay_bound, is_faulty) = (conditions.exceeds_delay_bound(), conditions.is_faulty());
+        let is_faulty = conditions.is_faulty();
         if is_faulty == self.healed_at.is_some() {
             for node in &mut self.nodes {
                 node.report_stall(now, self.healed_at, &mut self.report);
@@ -251,10 +174,6 @@ impl Checker {
                 node.recovering_since = (!is_faulty && !node.is_down).then_some(now);
             }
             self.healed_at = (!is_faulty).then_some(now);
-        }
-        if std::mem::replace(&mut self.exceeds_delay_bound, exceeds_delay_bound) != exceeds_delay_bound {
-            self.confirmations.set_coverage(if exceeds_delay_bound { Coverage::None } else { Coverage::NewForks });
-            self.nodes.iter_mut().for_each(|node| (node.is_lagging, node.reconnected_at) = (true, now));
         }
     }
 
@@ -265,10 +184,6 @@ impl Checker {
         let was_down = std::mem::replace(&mut node.is_down, true);
         if self.nodes.iter().all(|node| node.is_down) {
             self.outage.start = if was_down { self.outage.start } else { now };
-            // Votes are not stored, so they are lost once no node runs.
-            if !self.exceeds_delay_bound {
-                self.confirmations.set_coverage(Coverage::NewForks);
-            }
         }
     }
 
@@ -277,14 +192,11 @@ impl Checker {
             self.outage.end = now;
         }
         self.nodes[index] = NodeRecord {
-            is_lagging: true,
-            reconnected_at: now,
-            root: self.final_chain[0],
-            tip: self.final_chain[0],
+            final_hash: self.nodes[index].final_hash,
             final_height,
             progress_at: now,
             recovering_since: self.healed_at.and(Some(now)),
-            ..NodeRecord::default()
+ is_down: false,
         };
     }
 
@@ -297,16 +209,14 @@ impl Checker {
 
     /// Counts every wait that has not ended as if it ended at `now`.
     pub fn build_report(&self, now: Duration, workload: &Workload, block_count: u64) -> Report {
+        let final_hashes = Vec::from_iter(self.nodes.iter().map(|node| node.final_hash));
         let mut report = Report {
             final_block_count: self.final_chain.len() as u64 - 1,
             conflict_count: self.conflicting_blocks.len() as u64,
-            confirmed_block_count: self.confirmations.count_confirmed_blocks(),
-            reverted_confirmation_count: self.confirmations.count_losses(Loss::Outweighed),
-            overruled_confirmation_count: self.confirmations.count_losses(Loss::Overruled),
-            uncovered_confirmation_count: self.confirmations.count_losses(Loss::Uncovered),
-            published_block_count: self.confirmations.count_blocks(),
-            attacker_weight_share: self.weights.compute_attacker_share(),
-            weightless_work_share: self.weights.compute_weightless_share(),
+            confirmed_block_count: self.blocks.count_confirmed_blocks(),
+            reverted_confirmation_count: self.blocks.count_reverted_blocks(&final_hashes),
+            published_block_count: self.blocks.count_blocks(),
+            attacker_weight_share: self.weights.attacker_share,
             simulated_seconds: now.as_secs() as f64,
             ..self.report.clone()
         };

@@ -4,12 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use nilvara_consensus::{Consensus, EngineOptions, EngineSetup, Input, InsecureKeyring};
 use nilvara_types::PeerId;
-use rand::seq::IndexedRandom;
+use rand::{RngExt, seq::IndexedRandom};
 
 use super::{Cluster, NodeEngine, Process};
 use crate::{DiskState, Fault, disk::Disk};
 
-/// A node reports `syncing` while it fetches at least this many final blocks.
+/// A node reports `syncing` while it fetches at least this many blocks.
 const SYNCING_HEIGHT_COUNT: usize = 12;
 
 impl Cluster {
@@ -36,6 +36,11 @@ impl Cluster {
                 self.workload.transfer_rate = *rate;
                 self.conditions.is_load_spike = *rate > self.options.transfer_rate;
             }
+            Fault::Miner(indexes, factor) => {
+                let parameters = &self.options.parameters;
+                let hash_rate = f64::from(*factor) * parameters.get_vote_rate() * parameters.initial_vote_work as f64;
+                indexes.iter().for_each(|index| self.nodes[*index].extra_hash_rate = hash_rate);
+            }
             Fault::Crash(indexes) => indexes.iter().for_each(|index| self.crash_node(*index)),
             Fault::Backup(indexes) => {
                 indexes.iter().for_each(|index| self.nodes[*index].backup = self.nodes[*index].disk.clone());
@@ -46,10 +51,10 @@ impl Cluster {
                     let node = &mut self.nodes[index];
                     match disk_state {
                         DiskState::Current => {}
-                        DiskState::Old => node.disk = node.backup.clone(),
+                        DiskState::Old => { node.disk = node.backup.clone(); node.disk.is_trusted = false; }
                         DiskState::Empty => node.disk = Disk::default(),
                     }
-                    self.checker.record_start(self.now, index, node.disk.get_final_height());
+                    self.checker.record_start(self.now, index, node.disk.final_block.map_or(0, |block| block.0));
                     self.start_process(index);
                 }
             }
@@ -82,7 +87,6 @@ impl Cluster {
     fn crash_node(&mut self, index: usize) {
         self.checker.record_crash(self.now, index);
         self.queue.discard_deliveries(index);
-        self.nodes[index].has_signed = false;
         if self.nodes[index].process.take().is_some() {
             for peer in self.list_peers(index) {
                 self.handle_input(peer, Input::PeerDisconnected(PeerId(index as u64)));
@@ -99,12 +103,10 @@ impl Cluster {
             keyring: Arc::new(InsecureKeyring(node.key)),
             snapshot: disk.snapshot.clone(),
             signing_state: disk.signing_state.clone(),
-            is_signing_state_current: node.has_signed,
-            options: EngineOptions {
-                sign_without_margin: self.options.sign_without_margin,
-                propose_eagerly: self.options.propose_eagerly,
-                ..Default::default()
-            },
+            seed: self.random.random(),
+            final_block: disk.final_block,
+            is_disk_trusted: disk.is_trusted,
+            options: EngineOptions { variant: self.options.variant, ..Default::default() },
         };
         let process = node.process.insert(Process::new(match &self.options.attacker {
             Some(attacker) if index == self.honest_count => {
@@ -116,10 +118,11 @@ impl Cluster {
             }
             _ => NodeEngine::Honest(Box::new(Consensus::new(setup, now).expect("the genesis and the disk are valid"))),
         }));
-        let blocks = disk.list_blocks_above(disk.get_snapshot_height()).expect("the snapshot is final").to_vec();
+        let blocks = disk.list_blocks_above(disk.get_snapshot_height()).expect("the snapshot is stored").to_vec();
         if !blocks.is_empty() {
-            process.handle_input(now, Input::FinalBlocks { blocks, certificate: disk.certificate.clone() });
+            process.handle_input(now, Input::CommittedBlocks { blocks, certificate: disk.certificate.clone() });
         }
+        disk.conflict.iter().for_each(|conflict| process.handle_input(now, Input::Conflict(conflict.clone())));
         disk.tentative_blocks.values().for_each(|block| process.handle_input(now, Input::StoredBlock(block.clone())));
         for peer in self.list_peers(index) {
             self.handle_input(index, Input::PeerConnected(PeerId(peer as u64)));
@@ -131,29 +134,28 @@ impl Cluster {
     pub(super) fn poll_sync(&mut self, index: usize) {
         if let Some((peer, height)) = self.get_process(index).sync_claim
             && self.can_reach(index, peer)
-            && self.nodes[index].disk.get_final_height() < height.min(self.nodes[peer].disk.get_final_height())
+            && self.nodes[index].disk.get_stored_height() < height.min(self.nodes[peer].disk.get_stored_height())
         {
-            self.copy_final_blocks(index, peer);
+            self.copy_blocks(index, peer);
         }
         let peer = self.topology.list_peers(index).choose(&mut self.random).copied();
         let peer = peer.filter(|peer| self.is_honest(*peer) && self.can_reach(index, *peer));
-        self.get_process(index).sync_claim = peer.map(|peer| (peer, self.nodes[peer].disk.get_final_height()));
+        self.get_process(index).sync_claim = peer.map(|peer| (peer, self.nodes[peer].disk.get_stored_height()));
     }
 
-    fn copy_final_blocks(&mut self, index: usize, peer: usize) {
+    fn copy_blocks(&mut self, index: usize, peer: usize) {
         let source = self.nodes[peer].disk.clone();
-        if source.list_blocks_above(self.nodes[index].disk.get_final_height()).is_none() {
+        if source.list_blocks_above(self.nodes[index].disk.get_stored_height()).is_none() {
             self.nodes[index].disk.write_snapshot(source.snapshot.clone().expect("a pruned disk has a snapshot"));
             self.start_process(index);
         }
-        let blocks = source.list_blocks_above(self.nodes[index].disk.get_final_height()).unwrap_or_default().to_vec();
-        let now = self.nodes[index].read_clocks(self.now);
-        let final_hash = self.get_process(index).engine.as_engine().get_status(now).final_hash;
+        let blocks = source.list_blocks_above(self.nodes[index].disk.get_stored_height()).unwrap_or_default().to_vec();
+        let disk = &mut self.nodes[index].disk;
         // A node never adopts a history that conflicts with its own.
-        if blocks.iter().any(|block| block.parent() == final_hash) {
-            self.store_final_blocks(index, &blocks, source.certificate.clone());
+        if blocks.first().is_some_and(|first| disk.get_last_block().is_none_or(|last| first.parent() == last.hash())) {
+            disk.append_blocks(&blocks, source.certificate.clone());
             self.handle_input(index, Input::Syncing(blocks.len() >= SYNCING_HEIGHT_COUNT));
-            self.handle_input(index, Input::FinalBlocks { blocks, certificate: source.certificate });
+            self.handle_input(index, Input::CommittedBlocks { blocks, certificate: source.certificate });
             self.handle_input(index, Input::Syncing(false));
         }
     }

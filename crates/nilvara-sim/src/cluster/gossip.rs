@@ -21,7 +21,6 @@ enum MessageKey {
     /// An insecure signature contains the key and the hash of the signed message.
     Signature(Signature),
     Certificate(Statement),
-    Header(Hash),
 }
 
 fn get_message_key(message: &ConsensusMessage) -> Option<MessageKey> {
@@ -29,11 +28,10 @@ fn get_message_key(message: &ConsensusMessage) -> Option<MessageKey> {
         ConsensusMessage::Vote(vote) => MessageKey::Hash(vote.hash()),
         ConsensusMessage::Block(block) => MessageKey::Hash(block.hash()),
         ConsensusMessage::Attestation(attestation) => MessageKey::Signature(attestation.signature),
-        ConsensusMessage::TieBreak(tie_break) => MessageKey::Signature(tie_break.signature),
+        ConsensusMessage::ReportRequest(request) => MessageKey::Signature(request.signature),
         ConsensusMessage::Heartbeat(heartbeat) => MessageKey::Signature(heartbeat.signature),
         ConsensusMessage::Certificate(certificate) => MessageKey::Certificate(certificate.statement),
-        ConsensusMessage::Header(header) => MessageKey::Header(header.compute_hash()),
-        ConsensusMessage::BranchRequest(_) => return None,
+ConsensusMessage::Progress(_) => return None,
     })
 }
 
@@ -122,8 +120,7 @@ impl Cluster {
             ConsensusMessage::Block(block) => self.workload.bind_block(block),
             ConsensusMessage::Attestation(Attestation { statement, .. })
             | ConsensusMessage::Certificate(Certificate { statement, .. })
-                if !self.options.has_certificates
-                    || self.conditions.first_dropped_phase.is_some_and(|phase| statement.phase >= phase) =>
+                if self.conditions.first_dropped_phase.is_some_and(|phase| statement.phase >= phase) =>
             {
                 return;
             }
@@ -173,7 +170,7 @@ impl Cluster {
         let peers = peer.map(|peer| peer.0 as usize).into_iter().chain(self.list_peers(index));
         let response = peers
             .filter(|peer| self.can_reach(index, *peer))
-            .find_map(|peer| Some((peer, self.nodes[peer].get_consensus()?.tree().get_block(hash)?.block().clone())));
+            .find_map(|peer| Some((peer, self.nodes[peer].process.as_ref()?.served_blocks.get(hash)?.clone())));
         if let Some((peer, block)) = response {
             let message = ConsensusMessage::Block(block);
             let delay = self.choose_delay(peer, index, &message, self.compute_delay_limit(&message));

@@ -10,8 +10,8 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use gossip::DirectMessages;
-use nilvara_consensus::{BlockTree, Consensus, ConsensusStatus, Effect, Engine, Input, InsecureKeyring, TreeBlock};
-use nilvara_types::{Genesis, Hash, Parameters, Signer};
+use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, Input, InsecureKeyring};
+use nilvara_types::{Genesis, Hash, Signer};
 pub(crate) use node::draw_exponential;
 use node::{LocalEvent, Node, NodeEngine, Process};
 use rand::SeedableRng;
@@ -88,17 +88,6 @@ pub(crate) fn map_seeds<T: Send>(
     pool.install(|| (0..seed_count).into_par_iter().map(|offset| run_seed(first_seed.wrapping_add(offset))).collect())
 }
 
-/// Returns whether the block `hash` is validated, and no timed hold-out excludes it from the fork choice at `now`.
-fn can_select_block(now: Duration, parameters: &Parameters, tree: &BlockTree, hash: &Hash) -> bool {
-    let is_selectable = |block: &TreeBlock| {
-        let holdout = block.omission().get_longest_holdout(parameters);
-        block.validated_at().is_some_and(|time| !block.is_held_out() || time + holdout <= now)
-    };
-    tree.get_block(hash).is_some_and(|block| {
-        tree.list_ancestors(block).take_while(|block| !tree.is_on_best_chain(block)).all(is_selectable)
-    })
-}
-
 impl Cluster {
     /// Starts all nodes. Their puzzle rates sum to the target vote rate, and those of honest nodes are equal.
     pub fn new(options: SimulationOptions) -> Result<Self> {
@@ -116,7 +105,7 @@ impl Cluster {
             payload_delay: Duration::ZERO,
             disk: Disk::new(),
             backup: Disk::new(),
-            has_signed: false,
+            extra_hash_rate: 0.0,
             process: None,
         }));
         let founders = options.non_founder_count..nodes.len();
@@ -216,10 +205,6 @@ impl Cluster {
                 self.run_node(index);
             }
         }
-        self.checker.update_lagging_nodes(self.now, |index, hash| {
-            let tree = self.nodes[index].get_consensus().map(Consensus::tree);
-            tree.is_some_and(|tree| can_select_block(self.now, &self.options.parameters, tree, hash))
-        });
         if self.now >= self.next_sample_at {
             self.sample_status();
         }
@@ -232,8 +217,10 @@ impl Cluster {
             self.direct_messages.remove_expired(self.now);
         }
         let index = sample_index % self.honest_count;
-        if let Some(consensus) = self.nodes[index].get_consensus() {
-            self.checker.record_status(self.get_status(index).withheld_reason, consensus.tree().list_blocks().count());
+        if self.nodes[index].process.is_some() {
+            let status = self.get_status(index);
+            tracing::debug!(time = ?self.now, index, status.final_height, status.committed_height, status.tip_height, ?status.withheld_reason, status.is_in_backoff, status.vote_work);
+            self.checker.record_status(status.withheld_reason, status.blocks.len());
         }
     }
 
@@ -297,15 +284,11 @@ impl Cluster {
             let process = self.get_process(index);
             process.poll_at = process.engine.as_engine().poll_effects(now, &mut effects);
             effects.drain(..).for_each(|effect| self.apply_effect(index, effect));
-            if let Some(consensus) = self.nodes[index].get_consensus() {
-                let confirmed_tip = match self.options.rule {
-                    ConfirmationRule::Margin => consensus.get_confirmed_tip(),
-                    ConfirmationRule::Ak => find_ak_decision(consensus.tree(), &self.options.parameters),
-                };
-                let tree = consensus.tree();
-                let get_support = |hash: &Hash| tree.get_block(hash).map(|block| tree.get_support(block));
-                self.checker.record_tip(self.now, index, tree.root().hash(), tree.tip().hash(), get_support);
-                self.checker.record_confirmation(index, confirmed_tip, || tree.final_block().hash());
+            if self.options.rule == ConfirmationRule::Ak
+                && self.is_honest(index)
+                && let Some(hash) = find_ak_decision(&self.get_status(index), &self.options.parameters)
+            {
+                self.checker.record_confirmation(hash);
             }
         }
         self.effects = effects;

@@ -2,8 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use nilvara_consensus::{ChainSnapshot, Consensus, Engine, Input, MiningJob, Now};
-use nilvara_types::{Block, Certificate, ConsensusMessage, Hash, PublicKey, Vote};
+use foldhash::HashMap;
+use nilvara_consensus::{ChainSnapshot, Consensus, Engine, Finalization, Input, MiningJob, Now};
+use nilvara_types::{Block, ConsensusMessage, Hash, PublicKey, Vote};
 use rand::{Rng, RngExt};
 
 use crate::{Attacker, disk::Disk, workload::Mempool};
@@ -27,9 +28,10 @@ impl NodeEngine {
 /// The completion of local work. A crash loses it.
 pub(super) enum LocalEvent {
     Input(Input),
-    PayloadChecked(Hash),
     SigningStateWritten { signing_state: Vec<u8>, blocks: Vec<Arc<Block>>, messages: Vec<ConsensusMessage> },
-    FinalBlocksWritten { blocks: Vec<Arc<Block>>, certificate: Certificate },
+    BlocksWritten(Finalization),
+    /// The vote bound of the final blocks up to this height is established.
+ RiskLowered(u64),
     SnapshotWritten(ChainSnapshot),
 }
 
@@ -37,19 +39,21 @@ pub(super) enum LocalEvent {
 pub(super) struct Process {
     pub engine: NodeEngine,
     pub mempool: Mempool,
+    /// The blocks that peers can request.
+    pub served_blocks: HashMap<Hash, Arc<Block>>,
     pub job: Option<MiningJob>,
     pub poll_at: Duration,
     pub events: BTreeMap<Duration, Vec<LocalEvent>>,
     /// When the verification of the queued cold payloads ends.
     pub verifier_idle_at: Duration,
-    /// The peer and its final height at the last sync poll.
+    /// The peer and its stored height at the last sync poll.
     pub sync_claim: Option<(usize, u64)>,
 }
 
 impl Process {
     pub fn new(engine: NodeEngine) -> Self {
-        let (mempool, job, poll_at, events, verifier_idle_at, sync_claim) = Default::default();
-        Self { engine, mempool, job, poll_at, events, verifier_idle_at, sync_claim }
+        let (mempool, served_blocks, job, poll_at, events, verifier_idle_at, sync_claim) = Default::default();
+        Self { engine, mempool, served_blocks, job, poll_at, events, verifier_idle_at, sync_claim }
     }
 
     pub fn handle_input(&mut self, now: Now, input: Input) {
@@ -66,14 +70,14 @@ pub(super) struct Node {
     pub key: PublicKey,
     /// Puzzle attempts per second.
     pub hash_rate: f64,
+    /// Of [`crate::Fault::Miner`].
+    pub extra_hash_rate: f64,
     /// The exponentially distributed distance to the next vote, in expected votes.
     pub mining_distance: f64,
     pub clock_offset_ms: i64,
     pub payload_delay: Duration,
     pub disk: Disk,
     pub backup: Disk,
-    /// Whether the node has written a signing state since its last crash.
-    pub has_signed: bool,
     /// `None` while the node is down.
     pub process: Option<Process>,
 }
@@ -107,7 +111,7 @@ impl Node {
     pub fn mine_votes(&mut self, now: Now, tick: Duration, random: &mut impl Rng) {
         let Some(process) = &mut self.process else { return };
         let Some(job) = process.job else { return };
-        self.mining_distance -= self.hash_rate * tick.as_secs_f64() / job.work as f64;
+        self.mining_distance -= (self.hash_rate + self.extra_hash_rate) * tick.as_secs_f64() / job.work as f64;
         while self.mining_distance < 0.0 {
             self.mining_distance += draw_exponential(random);
             let mut attempts = std::iter::repeat_with(|| Vote::new(job.parent, self.key, now.wall_ms, random.random()));

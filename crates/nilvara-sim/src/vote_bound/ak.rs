@@ -2,21 +2,17 @@
 
 use std::collections::VecDeque;
 
-use nilvara_consensus::BlockTree;
+use nilvara_consensus::ConsensusStatus;
 use nilvara_types::{Hash, Parameters};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use super::{Experiment, Outcome, VoteClock};
 
-/// Returns the highest block of the best chain that has `k` votes, or else the genesis block.
-pub(crate) fn find_ak_decision(tree: &BlockTree, parameters: &Parameters) -> Hash {
-    let tip = tree.tip();
-    if tip.height() == 0 || tip.vote_times().len() >= parameters.votes_per_block as usize {
-        tip.hash()
-    } else {
-        tip.parent()
-    }
+/// Returns the highest tentative block of the best chain that has `k` votes.
+pub(crate) fn find_ak_decision(status: &ConsensusStatus, parameters: &Parameters) -> Option<Hash> {
+    let mut best_chain = status.blocks.iter().filter(|block| block.is_on_best_chain);
+    best_chain.rfind(|block| block.vote_count >= parameters.votes_per_block as usize).map(|block| block.hash)
 }
 
 /// Two equal halves of the honest nodes start with different values, and are one delay bound apart. The attacker mines

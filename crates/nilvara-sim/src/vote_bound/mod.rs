@@ -1,13 +1,10 @@
 //! Single-fork experiments on the vote bound, without certificates. `docs/vote-bound-test.md` has the results.
 
 mod ak;
-mod hidden_fork;
-mod observer;
 
 pub use ak::AkBalancing;
 pub(crate) use ak::find_ak_decision;
 use anyhow::Result;
-pub use hidden_fork::{Diversion, HiddenFork};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
@@ -67,9 +64,5 @@ impl VoteClock {
     fn take_vote(&mut self, random: &mut ChaCha8Rng) -> f64 {
         let next = Self::new(self.rate, self.next_time, random);
         std::mem::replace(self, next).next_time
-    }
-
-    fn count_votes_until(&mut self, time: f64, random: &mut ChaCha8Rng) -> usize {
-        std::iter::from_fn(|| (self.next_time <= time).then(|| self.take_vote(random))).count()
     }
 }

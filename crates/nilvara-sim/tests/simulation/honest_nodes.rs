@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_consensus::{ConsensusStatus, InsecureKeyring};
+use nilvara_consensus::{ConsensusStatus};
 use nilvara_sim::{Cluster, DiskState, Fault, SimulationOptions};
 use nilvara_types::{Parameters, PendingReason, Profile};
 
@@ -38,7 +38,7 @@ fn assert_finality_resumes(cluster: &mut Cluster, timeout_seconds: u64) {
 #[test]
 fn every_profile_finalizes_at_its_expected_latency() {
     for (profile, run_seconds, expected_seconds) in
-        [(Profile::Fast, 120, 6.5..12.5), (Profile::OneBlock, 400, 15.5..27.5), (Profile::K51, 900, 27.5..77.5)]
+        [(Profile::Fast, 120, 2.0..5.0), (Profile::OneBlock, 400, 15.0..27.5), (Profile::K51, 900, 15.0..77.5)]
     {
         let parameters = Parameters { initial_vote_work: 1, ..profile.to_parameters() };
         let mut cluster = Cluster::new(SimulationOptions { parameters, ..create_options(1) }).unwrap();
@@ -70,7 +70,7 @@ fn a_new_miner_becomes_a_signer_and_an_idle_founder_ages_out() {
     let signing = cluster.get_status(0).signing;
     assert!(signing.epoch >= 3 && signing.last_signed_height.is_some(), "{signing:?}");
     assert!((0.18..0.22).contains(&signing.own_weight_share), "{signing:?}");
-    assert_eq!(cluster.get_consensus(0).checkpoint().table.find_index(&InsecureKeyring::from_index(1).0), None);
+    assert_eq!(cluster.get_status(1).signing.own_weight_share, 0.0);
 }
 
 #[test]
@@ -84,7 +84,7 @@ fn a_node_started_from_a_snapshot_follows_the_same_chain_and_signs_again() {
         }
         cluster.apply_fault(&Fault::Restart(vec![index], DiskState::Current));
     }
-    assert_finality_resumes(&mut cluster, 60);
+    assert_finality_resumes(&mut cluster, 15);
     for status in list_statuses(&cluster) {
         assert!(status.signing.last_signed_height > Some(80), "{:?}", status.signing);
         assert_eq!(status.withheld_reason, None);
@@ -96,19 +96,18 @@ fn finality_resumes_after_all_nodes_restart() {
     let mut cluster = Cluster::new(create_options(6)).unwrap();
     cluster.run_for(Duration::from_secs(45));
     cluster.apply_fault(&Fault::Restart((0..HONEST_COUNT).collect(), DiskState::Current));
-    assert_finality_resumes(&mut cluster, 60);
+    assert_finality_resumes(&mut cluster, 15);
 }
 
 #[test]
 fn an_even_partition_withholds_finality_until_it_heals() {
-    // The longest partition leaves branches that take several branch requests.
     for partition_seconds in [15, 60, 400] {
         let mut options = create_options(partition_seconds);
         options.parameters.epoch_length = 150;
         let mut cluster = Cluster::new(options).unwrap();
         cluster.run_for(Duration::from_secs(20));
         cluster.apply_fault(&Fault::Partition(vec![(0..HONEST_COUNT / 2).collect()]));
-        cluster.run_for(Duration::from_secs(2));
+        cluster.run_for(Duration::from_secs(3));
         let before = list_statuses(&cluster);
         cluster.run_for(Duration::from_secs(partition_seconds));
         for (status, before) in list_statuses(&cluster).iter().zip(before) {
@@ -116,25 +115,8 @@ fn an_even_partition_withholds_finality_until_it_heals() {
             assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
         }
         cluster.apply_fault(&Fault::Heal);
-        assert_finality_resumes(&mut cluster, 60);
+        assert_finality_resumes(&mut cluster, 15);
     }
-}
-
-#[test]
-fn a_long_partition_pauses_the_chain_until_it_heals() {
-    let mut options = create_options(10);
-    options.parameters.stall_heights = 20;
-    let mut cluster = Cluster::new(options).unwrap();
-    cluster.run_for(Duration::from_secs(20));
-    cluster.apply_fault(&Fault::Partition(vec![(0..HONEST_COUNT / 2).collect()]));
-    let [first, second] = [150, 100].map(|seconds| {
-        cluster.run_for(Duration::from_secs(seconds));
-        let tree = cluster.get_consensus(0).tree();
-        (tree.tip().height() - tree.root().height(), tree.get_received_work())
-    });
-    assert_eq!(second, (40, first.1));
-    cluster.apply_fault(&Fault::Heal);
-    assert_finality_resumes(&mut cluster, 60);
 }
 
 #[test]
@@ -156,7 +138,7 @@ fn excess_delay_withholds_finality_until_it_ends() {
     cluster.run_for(Duration::from_secs(40));
     assert!(list_statuses(&cluster).iter().all(|status| status.withheld_reason == Some(PendingReason::DelayExceeded)));
     cluster.apply_fault(&Fault::Heal);
-    assert_finality_resumes(&mut cluster, 60);
+    assert_finality_resumes(&mut cluster, 15);
 }
 
 #[test]

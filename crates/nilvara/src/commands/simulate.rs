@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use humantime::parse_duration;
 use nilvara_sim::{
-    AttackerOptions, ConfirmationRule, DelayMode, ScheduledFault, SimulationOptions, attack::AttackKind, run_seeds,
+    AttackerOptions, ConfirmationRule, DelayMode, ScheduledFault, SimulationOptions, Variant, attack::AttackKind, parse_variant, run_seeds,
 };
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::Profile;
@@ -20,6 +20,9 @@ pub struct Arguments {
     /// Adds this many nodes that only forward messages, to get the delays of a larger network at no cost.
     #[arg(long, value_name = "N", default_value_t = 0)]
     relays: u16,
+    /// This many honest nodes, from index 0, have no founding weight.
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    non_founders: usize,
     /// Ends a run once every honest node has this many final blocks. Without it and --duration, 100.
     #[arg(long, value_name = "B")]
     blocks: Option<u64>,
@@ -50,8 +53,7 @@ pub struct Arguments {
     /// The share of the puzzle rate and founding weight of the last node, which runs --attack.
     #[arg(long, requires = "attack")]
     attacker_share: Option<f64>,
-    /// silent, private-fork, withhold, balance, equivocate, bounce, censor, cold-block, combined, mixed, hoard, preempt,
-    /// old-certificate, split-lock, outrun, skip-turns, refused-name or distant-block.
+    /// silent, private-fork, withhold, balance, equivocate, bounce, censor, cold-block or combined.
     #[arg(long, requires = "attacker_share")]
     attack: Option<AttackKind>,
     /// Divides the attacker's share equally among this many keys.
@@ -67,7 +69,8 @@ pub struct Arguments {
     #[arg(long, default_value_t = 1_000)]
     bandwidth: u32,
     /// A time and a fault: `20s partition 0-3 4-7`, `20s delay 5s`, `80s heal`, `20s load 12000`, `20s crash 0,2`,
-    /// `20s payload-delay 2s`, `20s backup 0`, `40s restart 0 [current|old|empty]` or `20s clock 0 -5m`. Repeatable.
+    /// `20s payload-delay 2s`, `20s backup 0`, `40s restart 0 [current|old|empty]`, `20s miner 0 10x` or
+    /// `20s clock 0 -5m`. Repeatable.
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<ScheduledFault>,
     /// Repeats the faults with this period.
@@ -76,23 +79,23 @@ pub struct Arguments {
     /// The resolution of the simulated clock.
     #[arg(long, value_parser = parse_duration, default_value = "25ms")]
     tick: Duration,
-    /// Runs every node with the setting `consensus.sign_without_margin`.
-    #[arg(long)]
-    sign_without_margin: bool,
-    /// Runs every node with the setting `consensus.propose_eagerly`.
-    #[arg(long)]
-    propose_eagerly: bool,
+    /// Changes or removes one rule at every node: table-ranks, early-mining, deferred-commit, no-backoff, no-age-wait
+    /// or no-vote-bound.
+    #[arg(long, value_parser = parse_variant)]
+    variant: Option<Variant>,
     /// The rule whose confirmations are counted and checked.
     #[arg(long, value_enum, default_value = "margin")]
     rule: ConfirmationRule,
-    /// Drops all attestations, to test the vote bound by itself. Nothing becomes final.
-    #[arg(long, requires = "duration")]
-    no_certificates: bool,
+    /// Logs to standard error. debug shows one node's status per second, and trace every effect except votes.
+    #[arg(long, default_value = "warn")]
+    log_level: tracing::Level,
     #[command(flatten)]
     output: Output,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    let logger = tracing_subscriber::fmt().with_max_level(arguments.log_level).with_writer(std::io::stderr);
+    logger.without_time().with_target(false).with_ansi(false).init();
     let block_count = arguments.blocks.unwrap_or(if arguments.duration.is_some() { u64::MAX } else { 100 });
     let defaults = SimulationOptions::new(arguments.profile, arguments.nodes, block_count, arguments.seed);
     let mut overrides = arguments.parameter_overrides;
@@ -115,10 +118,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         faults: arguments.faults,
         fault_period: arguments.fault_period,
         tick: arguments.tick,
-        sign_without_margin: arguments.sign_without_margin,
-        propose_eagerly: arguments.propose_eagerly,
-        rule: arguments.rule,
-        has_certificates: !arguments.no_certificates,
+variant: arguments.variant, rule: arguments.rule, non_founder_count: arguments.non_founders,
         ..defaults
     };
     let report = run_seeds(&options, arguments.seeds, arguments.jobs.into())?;
