@@ -38,6 +38,11 @@ pub struct Conditions {
 }
 
 impl Conditions {
+    /// The attacker has no side, and reaches all.
+    pub fn is_connected(&self, first_index: usize, second_index: usize) -> bool {
+        self.sides.get(first_index).zip(self.sides.get(second_index)).is_none_or(|(first, second)| first == second)
+    }
+
     pub fn is_faulty(&self) -> bool {
         !self.sides.is_empty() || !self.extra_delay.is_zero() || self.first_dropped_phase.is_some()
     }

@@ -20,7 +20,7 @@ pub enum DiskState {
     Empty,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Fault {
     /// Loses all messages between the sides. Unlisted honest nodes form one more side.
     Partition(Vec<Vec<usize>>),
@@ -33,7 +33,11 @@ pub enum Fault {
     NodePayloadDelay(Vec<usize>, Duration),
     /// Loses the attestations and certificates of this phase and the later one. Heartbeats still arrive.
     DropAttestations(Phase),
-    /// Ends the partition, [`Fault::Delay`] and [`Fault::DropAttestations`].
+    /// Limits each of the nodes, or of all nodes if the list is empty, to this many Mbit/s each way.
+    Bandwidth(Vec<usize>, u32),
+    /// Loses each packet from or to the nodes, or every packet if the list is empty, with this probability.
+    Loss(Vec<usize>, f64),
+    /// Ends the partition, [`Fault::Delay`], [`Fault::Bandwidth`], [`Fault::Loss`] and [`Fault::DropAttestations`].
     Heal,
     /// Sets the transfers per second.
     Load(u32),
@@ -64,7 +68,14 @@ impl Fault {
             Self::Miner(_, factor) if *factor > MAX_MINER_FACTOR => {
                 bail!("the miner's factor is {factor}, the limit is {MAX_MINER_FACTOR}")
             }
-            Self::NodePayloadDelay(nodes, _) | Self::Miner(nodes, _) => nodes.clone(),
+            Self::Bandwidth(_, 0) => bail!("the bandwidth is 0, expected at least 1Mbit"),
+            Self::Loss(_, loss) if !(0.0..=0.5).contains(loss) => {
+                bail!("the loss is {}%, expected 0% to 50%", loss * 100.0)
+            }
+            Self::NodePayloadDelay(nodes, _)
+            | Self::Miner(nodes, _)
+            | Self::Bandwidth(nodes, _)
+            | Self::Loss(nodes, _) => nodes.clone(),
             Self::Delay(_) | Self::PayloadDelay(_) | Self::DropAttestations(_) | Self::Load(_) | Self::Heal => {
                 Vec::new()
             }
@@ -80,7 +91,7 @@ impl Fault {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ScheduledFault {
     pub time: Duration,
     pub fault: Fault,
@@ -98,6 +109,11 @@ fn parse_nodes(text: &str) -> Result<Vec<usize>> {
     let ranges: Vec<_> =
         ranges.collect::<Option<_>>().with_context(|| format!("{text:?} is not a list of nodes such as 0-3,7"))?;
     Ok(ranges.into_iter().flatten().map(usize::from).collect())
+}
+
+fn parse_quantity<T: FromStr>(text: &str, unit: &str) -> Result<T> {
+    let value = text.strip_suffix(unit).and_then(|number| number.parse().ok());
+    value.with_context(|| format!("{text:?} is not a quantity such as 10{unit}"))
 }
 
 fn parse_clock_step(text: &str) -> Result<i64> {
@@ -122,12 +138,13 @@ impl FromStr for ScheduledFault {
             ["payload-delay", delay, nodes] => Fault::NodePayloadDelay(parse_nodes(nodes)?, parse_duration(delay)?),
             ["drop-attestations"] => Fault::DropAttestations(Phase::Prepare),
             ["drop-commits"] => Fault::DropAttestations(Phase::Commit),
+            ["bandwidth", rate] => Fault::Bandwidth(Vec::new(), parse_quantity(rate, "Mbit")?),
+            ["bandwidth", rate, nodes] => Fault::Bandwidth(parse_nodes(nodes)?, parse_quantity(rate, "Mbit")?),
+            ["loss", loss] => Fault::Loss(Vec::new(), parse_quantity::<f64>(loss, "%")? / 100.0),
+            ["loss", loss, nodes] => Fault::Loss(parse_nodes(nodes)?, parse_quantity::<f64>(loss, "%")? / 100.0),
             ["heal"] => Fault::Heal,
             ["load", rate] => Fault::Load(rate.parse().with_context(|| format!("{rate:?} is not a transfer rate"))?),
-            ["miner", nodes, factor] => {
-                let value = factor.trim_end_matches('x').parse();
-                Fault::Miner(parse_nodes(nodes)?, value.with_context(|| format!("{factor:?} is not a factor such as 10x"))?)
-            }
+            ["miner", nodes, factor] => Fault::Miner(parse_nodes(nodes)?, parse_quantity(factor, "x")?),
             ["crash", nodes] => Fault::Crash(parse_nodes(nodes)?),
             ["backup", nodes] => Fault::Backup(parse_nodes(nodes)?),
             ["restart", nodes] | ["restart", nodes, "current"] => {
@@ -138,6 +155,7 @@ impl FromStr for ScheduledFault {
             ["clock", nodes, step] => Fault::Clock(parse_nodes(nodes)?, parse_clock_step(step)?),
             _ => bail!(
                 "expected a time and one of: partition NODES..., delay DURATION, payload-delay DURATION [NODES], \
+                 bandwidth RATE [NODES], loss PERCENT [NODES], \
                  drop-attestations, drop-commits, heal, load RATE, miner NODES FACTOR, crash NODES, backup NODES, \
                  restart NODES [current|old|empty], clock NODES [-]DURATION"
             ),

@@ -10,6 +10,7 @@ mod message_queue;
 mod options;
 mod report;
 mod topology;
+mod transport;
 pub mod vote_bound;
 mod workload;
 

@@ -13,6 +13,20 @@ use crate::{
 
 pub const MAX_NODE_COUNT: usize = 5_000;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum NetworkModel {
+    /// Each message takes the fastest path, or a chosen delay. Nothing competes for bandwidth.
+    Messages,
+    /// The node's own gossip, block relay and sync, over links with limited bandwidth and loss.
+    Links,
+}
+
+impl NetworkModel {
+    pub fn get_default_tick(self) -> Duration {
+        if self == Self::Links { nilvara_network::POLL_INTERVAL } else { Duration::from_millis(25) }
+    }
+}
+
 /// Who sets the delay of a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum DelayMode {
@@ -89,10 +103,11 @@ pub struct SimulationOptions {
     pub attacker: Option<AttackerOptions>,
     /// The attacker divides its puzzle rate and founding weight equally among this many keys.
     pub attacker_key_count: usize,
+    pub network: NetworkModel,
     pub delay_mode: DelayMode,
     /// Transfers per second.
     pub transfer_rate: u32,
-    /// Of each link, in Mbit/s.
+    /// Of each node, each way, in Mbit/s.
     pub bandwidth: u32,
     pub faults: Vec<ScheduledFault>,
     /// Repeats `faults` with this period.
@@ -118,13 +133,15 @@ impl SimulationOptions {
             seed,
             attacker: None,
             attacker_key_count: 1,
+            network: NetworkModel::Messages,
             delay_mode: DelayMode::Chosen,
             transfer_rate: 4_000,
             bandwidth: 1_000,
             faults: Vec::new(),
             fault_period: None,
-            tick: Duration::from_millis(25),
-variant: None, rule: ConfirmationRule::Margin,
+            tick: NetworkModel::Messages.get_default_tick(),
+            variant: None,
+            rule: ConfirmationRule::Margin,
         }
     }
 
@@ -146,16 +163,30 @@ variant: None, rule: ConfirmationRule::Margin,
             ensure!(node_count > 1, "--nodes is 1, which leaves no honest node beside the attacker");
         }
         let (non_founder_count, honest_count) = (self.non_founder_count, self.count_honest_nodes());
-        ensure!(non_founder_count < honest_count, "--non-founders is {non_founder_count}, expected under {honest_count}");
+        ensure!(
+            non_founder_count < honest_count,
+            "--non-founders is {non_founder_count}, expected under {honest_count}"
+        );
         check_key_count(self.attacker_key_count)?;
         nilvara_risk::check_parameters(&self.parameters)?;
         let work = self.parameters.initial_vote_work;
         ensure!(work <= 4_096, "initial_vote_work is {work}, expected at most 4096, since every attempt is hashed");
         let tick_range = Duration::from_millis(1)..=self.get_delay_bound() / 4;
         ensure!(tick_range.contains(&tick), "--tick is {tick:?}, expected 1ms to a quarter of the delay bound");
+        let has_links = self.network == NetworkModel::Links;
+        ensure!(!has_links || self.delay_mode == DelayMode::Ordinary, "--network links needs --delays ordinary");
         Fault::Load(self.transfer_rate).check_ranges(0)?;
         for ScheduledFault { time, fault } in &self.faults {
             fault.check_ranges(self.count_honest_nodes())?;
+            match fault {
+                Fault::Bandwidth(..) | Fault::Loss(..) => {
+                    ensure!(has_links, "the faults bandwidth and loss need --network links")
+                }
+                Fault::DropAttestations(_) => {
+                    ensure!(!has_links, "the faults drop-attestations and drop-commits need --network messages")
+                }
+                _ => {}
+            }
             if let Some(period) = self.fault_period {
                 ensure!(tick.max(*time) < period, "--fault-period is {period:?}, expected over {:?}", tick.max(*time));
             }

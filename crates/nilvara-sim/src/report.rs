@@ -86,6 +86,8 @@ pub struct Report {
     pub latencies: Latencies,
     pub final_transfer_count: u64,
     pub pending_transfer_count: u64,
+    /// Bits over node-microseconds. 0 in the message model.
+    pub mean_sent_megabits_per_second: Share,
     pub published_block_count: u64,
     pub honest_penalty_count: u64,
     pub halt_count: u64,
@@ -136,6 +138,7 @@ impl Report {
             *maximum = maximum.max(value);
         }
         self.largest_tree_block_count = self.largest_tree_block_count.max(other.largest_tree_block_count);
+        self.mean_sent_megabits_per_second.add_share(other.mean_sent_megabits_per_second);
         self.attacker_block_share.add_share(other.attacker_block_share);
         self.attacker_weight_share.add_share(other.attacker_weight_share);
         add_counts(&mut self.latencies.0, other.latencies.0);

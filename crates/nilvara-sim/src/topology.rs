@@ -37,6 +37,11 @@ pub(crate) struct Topology {
     bandwidth: u32,
 }
 
+/// A node's region is its index modulo 4.
+pub(crate) fn get_one_way_delay(sender: usize, recipient: usize) -> Duration {
+    Duration::from_millis(ONE_WAY_MS[sender % 4][recipient % 4].into())
+}
+
 /// Each node dials its successor, which makes the graph connected, and random others.
 fn build_graph(node_count: usize, random: &mut impl Rng) -> Vec<Vec<usize>> {
     let mut peers = vec![Vec::new(); node_count];
@@ -52,7 +57,7 @@ fn build_graph(node_count: usize, random: &mut impl Rng) -> Vec<Vec<usize>> {
     peers
 }
 
-/// Runs Dijkstra's algorithm from `sender`. A node's region is its index modulo 4.
+/// Runs Dijkstra's algorithm from `sender`.
 fn compute_routes(peers: &[Vec<usize>], sender: usize) -> Vec<Route> {
     let mut routes = vec![Route { delay_ms: u16::MAX, hop_count: 0 }; peers.len()];
     routes[sender].delay_ms = 0;

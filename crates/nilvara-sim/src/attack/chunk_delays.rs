@@ -14,6 +14,14 @@ use parking_lot::Mutex;
 const MAX_BLOCK_COUNT: usize = 256;
 const MAX_DELAYED_FRAME_COUNT: usize = 1024;
 
+/// Returns the block of whose payload `frame` is the first chunk.
+pub(crate) fn find_first_chunk_block(frame: &Frame) -> Option<Hash> {
+    match frame {
+        Frame::Payload(block, PayloadFrame::Chunk { first_index: 0, .. }) => Some(*block),
+        _ => None,
+    }
+}
+
 /// The delay of the first chunk, by block hash. `Duration::MAX` withholds the chunk permanently. Clones share the table.
 #[derive(Clone, Default)]
 pub struct ChunkDelays(Arc<Mutex<VecDeque<(Hash, Duration)>>>);
@@ -37,7 +45,9 @@ impl ChunkDelays {
 
     fn get_action_delay(&self, action: &Action) -> Duration {
         match action {
-            Action::Send(_, Frame::Payload(block, PayloadFrame::Chunk { first_index: 0, .. })) => self.get_delay(block),
+            Action::Send(_, frame) => {
+                find_first_chunk_block(frame).map_or(Duration::ZERO, |block| self.get_delay(&block))
+            }
             _ => Duration::ZERO,
         }
     }

@@ -8,6 +8,7 @@ mod payloads;
 use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
 pub use chunk_delays::ChunkDelays;
+pub(crate) use chunk_delays::find_first_chunk_block;
 use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, Now, SetupError};
 use nilvara_types::{ParseError, PublicKey, SecretKey};
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
@@ -111,7 +112,14 @@ impl Engine for AttackEngine {
     fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
         let deadline = self.0.poll_effects(now, effects);
         effects.retain(|effect| {
-            !matches!(effect, Effect::Mine(_) | Effect::Broadcast { .. } | Effect::Send { .. } | Effect::Persist { .. } | Effect::BuildPayload(_))
+            !matches!(
+                effect,
+                Effect::Mine(_)
+                    | Effect::Broadcast { .. }
+                    | Effect::Send { .. }
+                    | Effect::Persist { .. }
+                    | Effect::BuildPayload(_)
+            )
         });
         deadline
     }

@@ -70,7 +70,8 @@ impl Checker {
         let hash = genesis.build_block().hash();
         Self {
             report: Report::default(),
-            blocks: BlockIndex::new(hash), tentative_blocks: HashMap::default(),
+            blocks: BlockIndex::new(hash),
+            tentative_blocks: HashMap::default(),
             nodes: vec![NodeRecord { final_hash: hash, ..NodeRecord::default() }; honest_keys.len()],
             honest_keys,
             final_chain: vec![hash],
@@ -150,10 +151,9 @@ impl Checker {
 
     pub fn record_signer_table(&mut self, table: &SignerTable) {
         let mut share = Share::default();
-        table
-            .signers
-            .iter()
-            .for_each(|signer| share.add_sample(signer.key != VACANT_KEY && !self.honest_keys.contains(&signer.key), signer.weight));
+        table.signers.iter().for_each(|signer| {
+            share.add_sample(signer.key != VACANT_KEY && !self.honest_keys.contains(&signer.key), signer.weight)
+        });
         self.report.largest_attacker_table_share = self.report.largest_attacker_table_share.max(share.to_ratio());
     }
 
@@ -196,7 +196,7 @@ impl Checker {
             final_height,
             progress_at: now,
             recovering_since: self.healed_at.and(Some(now)),
- is_down: false,
+            is_down: false,
         };
     }
 

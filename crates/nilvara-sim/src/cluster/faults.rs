@@ -7,7 +7,7 @@ use nilvara_types::PeerId;
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{Cluster, NodeEngine, Process};
-use crate::{DiskState, Fault, disk::Disk};
+use crate::{DiskState, Fault, disk::Disk, transport::Host};
 
 /// A node reports `syncing` while it fetches at least this many blocks.
 const SYNCING_HEIGHT_COUNT: usize = 12;
@@ -27,7 +27,11 @@ impl Cluster {
                 indexes.iter().for_each(|index| self.nodes[*index].payload_delay = *delay);
             }
             Fault::DropAttestations(phase) => self.conditions.first_dropped_phase = Some(*phase),
+            Fault::Bandwidth(indexes, bandwidth) => self.update_hosts(indexes, |host| host.bandwidth = *bandwidth),
+            Fault::Loss(indexes, loss) => self.update_hosts(indexes, |host| host.loss = *loss),
             Fault::Heal => {
+                let bandwidth = self.options.bandwidth;
+                self.update_hosts(&[], |host| (host.bandwidth, host.loss) = (bandwidth, 0.0));
                 self.conditions.first_dropped_phase = None;
                 self.conditions.extra_delay = Duration::ZERO;
                 self.set_sides(Vec::new());
@@ -51,7 +55,10 @@ impl Cluster {
                     let node = &mut self.nodes[index];
                     match disk_state {
                         DiskState::Current => {}
-                        DiskState::Old => { node.disk = node.backup.clone(); node.disk.is_trusted = false; }
+                        DiskState::Old => {
+                            node.disk = node.backup.clone();
+                            node.disk.is_trusted = false;
+                        }
                         DiskState::Empty => node.disk = Disk::default(),
                     }
                     self.checker.record_start(self.now, index, node.disk.final_block.map_or(0, |block| block.0));
@@ -63,12 +70,21 @@ impl Cluster {
             }
         }
         if self.conditions != old_conditions {
+            self.transport.iter_mut().for_each(|transport| transport.extra_delay = self.conditions.extra_delay);
             self.checker.record_network_state(self.now, &self.conditions);
             let node = self.nodes.last_mut().expect("a cluster has a node");
             if let (now, Some(attacker)) = (node.read_clocks(self.now), node.get_attacker()) {
                 attacker.observe_conditions(now, &self.conditions);
             }
         }
+    }
+
+    /// Empty `indexes` select every node.
+    fn update_hosts(&mut self, indexes: &[usize], update_host: impl Fn(&mut Host)) {
+        let hosts = self.transport.iter_mut().flat_map(|transport| transport.hosts.iter_mut().enumerate());
+        hosts
+            .filter(|(index, _)| indexes.is_empty() || indexes.contains(index))
+            .for_each(|(_, host)| update_host(host));
     }
 
     /// A cut link loses messages silently, and is replaced by a new connection when the cut ends.
@@ -86,6 +102,7 @@ impl Cluster {
 
     fn crash_node(&mut self, index: usize) {
         self.checker.record_crash(self.now, index);
+        self.transport.iter_mut().for_each(|transport| transport.set_key(index, None));
         self.queue.discard_deliveries(index);
         if self.nodes[index].process.take().is_some() {
             for peer in self.list_peers(index) {
@@ -94,8 +111,20 @@ impl Cluster {
         }
     }
 
-    /// Starts an engine from the node's disk, and connects it.
+    /// Starts the node from its disk, and connects it.
     pub(super) fn start_process(&mut self, index: usize) {
+        self.nodes[index].process = Some(Process::default());
+        self.start_engine(index);
+        if self.transport.is_some() {
+            self.start_protocol(index);
+        }
+        for peer in self.list_peers(index) {
+            self.handle_input(index, Input::PeerConnected(PeerId(peer as u64)));
+            self.handle_input(peer, Input::PeerConnected(PeerId(index as u64)));
+        }
+    }
+
+    pub(super) fn start_engine(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
         let setup = EngineSetup {
@@ -108,26 +137,28 @@ impl Cluster {
             is_disk_trusted: disk.is_trusted,
             options: EngineOptions { variant: self.options.variant, ..Default::default() },
         };
-        let process = node.process.insert(Process::new(match &self.options.attacker {
-            Some(attacker) if index == self.honest_count => {
-                let mut engine = (attacker.factory)(setup, now, self.options.seed);
-                for key_index in index + 1..index + self.options.attacker_key_count {
-                    engine.add_keyring(Arc::new(InsecureKeyring::from_index(key_index)));
+        let process = node.process.as_mut().expect("the node is running");
+        process.core.start_engine(
+            now,
+            Box::new(match &self.options.attacker {
+                Some(attacker) if index == self.honest_count => {
+                    let mut engine = (attacker.factory)(setup, now, self.options.seed);
+                    for key_index in index + 1..index + self.options.attacker_key_count {
+                        engine.add_keyring(Arc::new(InsecureKeyring::from_index(key_index)));
+                    }
+                    NodeEngine::Attacker(engine)
                 }
-                NodeEngine::Attacker(engine)
-            }
-            _ => NodeEngine::Honest(Box::new(Consensus::new(setup, now).expect("the genesis and the disk are valid"))),
-        }));
+                _ => NodeEngine::Honest(Box::new(
+                    Consensus::new(setup, now).expect("the genesis and the disk are valid"),
+                )),
+            }),
+        );
         let blocks = disk.list_blocks_above(disk.get_snapshot_height()).expect("the snapshot is stored").to_vec();
         if !blocks.is_empty() {
             process.handle_input(now, Input::CommittedBlocks { blocks, certificate: disk.certificate.clone() });
         }
         disk.conflict.iter().for_each(|conflict| process.handle_input(now, Input::Conflict(conflict.clone())));
         disk.tentative_blocks.values().for_each(|block| process.handle_input(now, Input::StoredBlock(block.clone())));
-        for peer in self.list_peers(index) {
-            self.handle_input(index, Input::PeerConnected(PeerId(peer as u64)));
-            self.handle_input(peer, Input::PeerConnected(PeerId(index as u64)));
-        }
     }
 
     /// Catches up if the node lacks a height that a peer had at the previous poll, and then polls a random peer.
@@ -147,13 +178,14 @@ impl Cluster {
         let source = self.nodes[peer].disk.clone();
         if source.list_blocks_above(self.nodes[index].disk.get_stored_height()).is_none() {
             self.nodes[index].disk.write_snapshot(source.snapshot.clone().expect("a pruned disk has a snapshot"));
-            self.start_process(index);
+            self.get_process(index).events.clear();
+            self.start_engine(index);
         }
         let blocks = source.list_blocks_above(self.nodes[index].disk.get_stored_height()).unwrap_or_default().to_vec();
-        let disk = &mut self.nodes[index].disk;
+        let disk = &self.nodes[index].disk;
         // A node never adopts a history that conflicts with its own.
         if blocks.first().is_some_and(|first| disk.get_last_block().is_none_or(|last| first.parent() == last.hash())) {
-            disk.append_blocks(&blocks, source.certificate.clone());
+            self.store_blocks(index, &blocks, source.certificate.clone());
             self.handle_input(index, Input::Syncing(blocks.len() >= SYNCING_HEIGHT_COUNT));
             self.handle_input(index, Input::CommittedBlocks { blocks, certificate: source.certificate });
             self.handle_input(index, Input::Syncing(false));

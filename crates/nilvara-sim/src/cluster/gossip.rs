@@ -1,4 +1,4 @@
-//! Who receives a message, and when.
+//! `--network messages`: who receives a message, and when.
 //!
 //! A broadcast goes from its origin to every reachable node at once, with the delay of the fastest path, so relays cost
 //! nothing. Only a message that was sent to single nodes is broadcast on its first relay.
@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use foldhash::HashMap;
+use nilvara_network::Command;
 use nilvara_types::{Attestation, Certificate, ConsensusMessage, Hash, PeerId, Signature, Statement};
 use rand::RngExt;
 
@@ -14,6 +15,8 @@ use crate::{DelayMode, Delivery};
 
 /// A node that relays a directly sent message later than this is ignored.
 const RELAY_TIMEOUT: Duration = Duration::from_secs(90);
+/// Peers can request blocks down to this many heights below the stored height.
+const SERVED_HEIGHT_COUNT: u64 = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum MessageKey {
@@ -31,7 +34,7 @@ fn get_message_key(message: &ConsensusMessage) -> Option<MessageKey> {
         ConsensusMessage::ReportRequest(request) => MessageKey::Signature(request.signature),
         ConsensusMessage::Heartbeat(heartbeat) => MessageKey::Signature(heartbeat.signature),
         ConsensusMessage::Certificate(certificate) => MessageKey::Certificate(certificate.statement),
-ConsensusMessage::Progress(_) => return None,
+        ConsensusMessage::Progress(_) => return None,
     })
 }
 
@@ -46,6 +49,33 @@ impl DirectMessages {
 }
 
 impl Cluster {
+    pub(super) fn model_command(&mut self, index: usize, command: Command) {
+        if let Command::Broadcast { message: ConsensusMessage::Block(block), .. }
+        | Command::FetchPayload { block, .. }
+        | Command::PublishPayload { block, .. } = &command
+            && self.is_honest(index)
+        {
+            self.get_process(index).served_blocks.insert(block.hash(), block.clone());
+        }
+        match command {
+            Command::Broadcast { message, source: None } => self.broadcast_message(index, message),
+            Command::Broadcast { message, source: Some(_) } => self.relay_message(index, message),
+            Command::Send { peer, message } => self.send_message(index, peer.0 as usize, message),
+            Command::RequestBlock { hash, peer } => self.request_block(index, &hash, peer),
+            Command::FetchPayload { block, .. } => self.fetch_payload(index, block.hash()),
+            Command::PublishPayload { block, .. } => self.release_payload(block.hash()),
+            Command::Prune { final_height } => {
+                self.get_process(index)
+                    .served_blocks
+                    .retain(|_, block| block.height() + SERVED_HEIGHT_COUNT >= final_height);
+            }
+            Command::DiscardBlocks(hashes) => {
+                self.get_process(index).served_blocks.retain(|hash, _| !hashes.contains(hash))
+            }
+            _ => {}
+        }
+    }
+
     fn get_side(&self, index: usize) -> usize {
         self.conditions.sides.get(index).copied().unwrap_or(0)
     }
@@ -55,13 +85,13 @@ impl Cluster {
     }
 
     pub(super) fn can_reach(&self, sender: usize, recipient: usize) -> bool {
-        self.nodes[recipient].process.is_some()
-            && (self.get_side(sender) == self.get_side(recipient) || !self.is_honest(sender.max(recipient)))
+        self.nodes[recipient].process.is_some() && self.conditions.is_connected(sender, recipient)
     }
 
-    /// Returns the reachable peers. The attacker is a peer of every node.
+    /// Returns the reachable peers in the message model. The attacker is a peer of every node.
     pub(super) fn list_peers(&self, index: usize) -> Vec<usize> {
         let mut peers = match self.is_honest(index) {
+            _ if self.transport.is_some() => return Vec::new(),
             true => {
                 Vec::from_iter(self.topology.list_peers(index).iter().copied().filter(|peer| self.is_honest(*peer)))
             }
@@ -144,18 +174,18 @@ impl Cluster {
         self.queue.push_message(PeerId(sender as u64), message, &self.deliveries);
     }
 
-    pub(super) fn broadcast_message(&mut self, sender: usize, message: ConsensusMessage) {
+    fn broadcast_message(&mut self, sender: usize, message: ConsensusMessage) {
         self.transmit_message(sender, 0..self.nodes.len(), message);
     }
 
-    pub(super) fn send_message(&mut self, sender: usize, recipient: usize, message: ConsensusMessage) {
+    fn send_message(&mut self, sender: usize, recipient: usize, message: ConsensusMessage) {
         if let Some(key) = get_message_key(&message).filter(|_| self.is_honest(recipient)) {
             self.direct_messages.0.insert((key, self.get_side(recipient)), self.now);
         }
         self.transmit_message(sender, recipient..recipient + 1, message);
     }
 
-    pub(super) fn relay_message(&mut self, sender: usize, message: ConsensusMessage) {
+    fn relay_message(&mut self, sender: usize, message: ConsensusMessage) {
         if !self.direct_messages.0.is_empty()
             && self.is_honest(sender)
             && let Some(key) = get_message_key(&message)
@@ -166,7 +196,7 @@ impl Cluster {
     }
 
     /// Asks `peer` and then the node's other honest peers. The request takes as long as the response.
-    pub(super) fn request_block(&mut self, index: usize, hash: &Hash, peer: Option<PeerId>) {
+    fn request_block(&mut self, index: usize, hash: &Hash, peer: Option<PeerId>) {
         let peers = peer.map(|peer| peer.0 as usize).into_iter().chain(self.list_peers(index));
         let response = peers
             .filter(|peer| self.can_reach(index, *peer))

@@ -3,15 +3,19 @@
 mod effects;
 mod faults;
 mod gossip;
+mod links;
 mod node;
+mod payloads;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use gossip::DirectMessages;
-use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, Input, InsecureKeyring};
-use nilvara_types::{Genesis, Hash, Signer};
+use nilvara_consensus::{Consensus, ConsensusStatus, Engine, Input, InsecureKeyring};
+use nilvara_core::Output;
+use nilvara_network::Command;
+use nilvara_types::{ConsensusMessage, Genesis, Hash, Signer};
 pub(crate) use node::draw_exponential;
 use node::{LocalEvent, Node, NodeEngine, Process};
 use rand::SeedableRng;
@@ -19,8 +23,9 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::{
-    Conditions, ConfirmationRule, Report, ScheduledFault, SimulationOptions, checker::Checker, disk::Disk,
-    message_queue::MessageQueue, topology::Topology, vote_bound::find_ak_decision, workload::Workload,
+    Conditions, ConfirmationRule, NetworkModel, Report, ScheduledFault, Share, SimulationOptions, checker::Checker,
+    disk::Disk, message_queue::MessageQueue, topology::Topology, transport::Transport, vote_bound::find_ak_decision,
+    workload::Workload,
 };
 
 const TOTAL_FOUNDING_WEIGHT: f64 = 1e9;
@@ -35,6 +40,8 @@ pub struct Cluster {
     now: Duration,
     random: ChaCha8Rng,
     topology: Topology,
+    /// Present in the links model.
+    transport: Option<Transport>,
     queue: MessageQueue,
     direct_messages: DirectMessages,
     conditions: Conditions,
@@ -50,7 +57,7 @@ pub struct Cluster {
     next_sample_at: Duration,
     next_sync_at: Duration,
     /// Reused buffers.
-    effects: Vec<Effect>,
+    outputs: Vec<Output>,
     deliveries: Vec<(usize, usize)>,
 }
 
@@ -119,11 +126,13 @@ impl Cluster {
         nilvara_risk::check_genesis(&genesis)?;
         let mut pending_faults = options.faults.clone();
         pending_faults.sort_by_key(|fault| fault.time);
+        let has_links = options.network == NetworkModel::Links;
         let mut cluster = Self {
+            transport: has_links.then(|| Transport::new(nodes.len(), options.bandwidth)),
             checker: Checker::new(&genesis, nodes[..honest_count].iter().map(|node| node.key).collect()),
             topology: Topology::new(nodes.len(), options.relay_count.into(), options.bandwidth, &mut random),
             queue: MessageQueue::new(nodes.len()),
-            workload: Workload::new(parameters, honest_count, options.transfer_rate),
+            workload: Workload::new(parameters, honest_count, options.transfer_rate, has_links),
             genesis: Arc::new(genesis),
             pending_faults: pending_faults.into(),
             now: Duration::ZERO,
@@ -134,7 +143,7 @@ impl Cluster {
             awaited_payloads: HashMap::default(),
             next_sample_at: POLL_INTERVAL,
             next_sync_at: POLL_INTERVAL,
-            effects: Vec::new(),
+            outputs: Vec::new(),
             deliveries: Vec::new(),
             options,
             honest_count,
@@ -161,12 +170,17 @@ impl Cluster {
     pub fn build_report(&self) -> Report {
         let (seed, report) =
             (self.options.seed, self.checker.build_report(self.now, &self.workload, self.options.block_count));
-        let attacker_counters = match self.nodes.last().and_then(|node| node.process.as_ref()) {
-            Some(Process { engine: NodeEngine::Attacker(attacker), .. }) => attacker.get_counters(),
+        let attacker_counters = match self.nodes.last().and_then(|node| node.process.as_ref()?.core.engine()) {
+            Some(NodeEngine::Attacker(attacker)) => attacker.get_counters(),
             _ => Default::default(),
         };
+        let sent_bits = self.transport.as_ref().map_or(0, |transport| 8 * transport.sent_bytes);
         Report {
             run_count: 1,
+            mean_sent_megabits_per_second: Share {
+                part: sent_bits,
+                total: self.now.as_micros() as u64 * self.nodes.len() as u64,
+            },
             conflict_seeds: Vec::from_iter((report.conflict_count > 0).then_some(seed)),
             reverted_seeds: Vec::from_iter((report.reverted_confirmation_count > 0).then_some(seed)),
             longest_stall_seed: seed,
@@ -205,6 +219,10 @@ impl Cluster {
                 self.run_node(index);
             }
         }
+        if let Some(transport) = &mut self.transport {
+            transport.update_connections(self.now, |first, second| self.conditions.is_connected(first, second));
+            transport.send_packets(self.now, &mut self.random);
+        }
         if self.now >= self.next_sample_at {
             self.sample_status();
         }
@@ -229,7 +247,12 @@ impl Cluster {
         let Some(lane_index) = self.workload.submit_batch(self.now, self.options.tick, is_running) else { return };
         let lane = &self.workload.lanes[lane_index];
         let (sender, batch_count) = (lane.entry_node, lane.batches.len());
-        let horizon = self.now.saturating_sub(8 * self.options.get_delay_bound());
+        let now = self.now;
+        if self.transport.is_some() {
+            let transactions = lane.batches[batch_count - 1].list_transactions(lane_index).collect();
+            self.get_process(sender).mempool.record_arrival(now, lane_index, now, batch_count);
+            return self.execute_command(sender, Command::PublishTransactions { transactions, source: None });
+        }
         for index in 0..self.nodes.len() {
             if self.can_reach(sender, index) {
                 let delay = match self.options.delay_mode {
@@ -237,7 +260,7 @@ impl Cluster {
                     _ => self.topology.compute_transaction_delay(sender, index),
                 };
                 let arrives_at = self.now + delay + self.get_extra_delay(sender, index);
-                self.get_process(index).mempool.record_arrival(lane_index, arrives_at, batch_count, horizon);
+                self.get_process(index).mempool.record_arrival(now, lane_index, arrives_at, batch_count);
             }
         }
     }
@@ -270,7 +293,8 @@ impl Cluster {
         }
         // A local event occurs in the nearest tick.
         let due_by = self.now + self.options.tick / 2;
-        let mut effects = std::mem::take(&mut self.effects);
+        let mut outputs = std::mem::take(&mut self.outputs);
+        self.poll_protocol(index);
         let mut is_poll_due = self.get_process(index).poll_at <= now.monotonic;
         loop {
             while let Some(entry) = self.get_process(index).events.first_entry().filter(|entry| *entry.key() <= due_by)
@@ -282,8 +306,16 @@ impl Cluster {
                 break;
             }
             let process = self.get_process(index);
-            process.poll_at = process.engine.as_engine().poll_effects(now, &mut effects);
-            effects.drain(..).for_each(|effect| self.apply_effect(index, effect));
+            process.poll_at = process.core.poll_outputs(now, &mut outputs);
+            for output in outputs.drain(..) {
+                if !matches!(output, Output::Command(Command::Broadcast { message: ConsensusMessage::Vote(_), .. })) {
+                    tracing::trace!(time = ?self.now, index, "{:.400}", format!("{output:?}"));
+                }
+                match output {
+                    Output::Command(command) => self.execute_command(index, command),
+                    Output::Effect(effect) => self.apply_effect(index, effect),
+                }
+            }
             if self.options.rule == ConfirmationRule::Ak
                 && self.is_honest(index)
                 && let Some(hash) = find_ak_decision(&self.get_status(index), &self.options.parameters)
@@ -291,6 +323,6 @@ impl Cluster {
                 self.checker.record_confirmation(hash);
             }
         }
-        self.effects = effects;
+        self.outputs = outputs;
     }
 }

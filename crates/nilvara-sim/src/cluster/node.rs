@@ -3,10 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_consensus::{ChainSnapshot, Consensus, Engine, Finalization, Input, MiningJob, Now};
-use nilvara_types::{Block, ConsensusMessage, Hash, PublicKey, Vote};
+use nilvara_consensus::{
+    ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, Finalization, Input, MiningJob, Now,
+};
+use nilvara_core::Core;
+use nilvara_network::{Command, Frame};
+use nilvara_types::{Block, ConsensusMessage, Hash, PeerId, PublicKey, Vote};
 use rand::{Rng, RngExt};
 
+use super::links::PeerStack;
 use crate::{Attacker, disk::Disk, workload::Mempool};
 
 const START_WALL_MS: u64 = 1_800_000_000_000;
@@ -17,7 +22,7 @@ pub(super) enum NodeEngine {
 }
 
 impl NodeEngine {
-    pub fn as_engine(&mut self) -> &mut dyn Engine {
+    fn as_engine(&mut self) -> &mut dyn Engine {
         match self {
             Self::Honest(consensus) => &mut **consensus,
             Self::Attacker(attacker) => &mut **attacker,
@@ -25,21 +30,51 @@ impl NodeEngine {
     }
 }
 
+impl Engine for NodeEngine {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.as_engine().handle_input(now, input);
+    }
+
+    fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
+        self.as_engine().poll_effects(now, effects)
+    }
+
+    fn get_status(&self, now: Now) -> ConsensusStatus {
+        match self {
+            Self::Honest(consensus) => consensus.get_status(now),
+            Self::Attacker(attacker) => attacker.get_status(now),
+        }
+    }
+}
+
 /// The completion of local work. A crash loses it.
 pub(super) enum LocalEvent {
     Input(Input),
-    SigningStateWritten { signing_state: Vec<u8>, blocks: Vec<Arc<Block>>, messages: Vec<ConsensusMessage> },
+    Command(Command),
+    /// A frame that the attacker has delayed.
+    Frame(PeerId, Frame),
+    PayloadChecked(Hash),
+    SigningStateWritten {
+        signing_state: Vec<u8>,
+        blocks: Vec<Arc<Block>>,
+        messages: Vec<ConsensusMessage>,
+    },
     BlocksWritten(Finalization),
     /// The vote bound of the final blocks up to this height is established.
- RiskLowered(u64),
+    RiskLowered(u64),
     SnapshotWritten(ChainSnapshot),
 }
 
 /// The state that a crash loses.
+#[derive(Default)]
 pub(super) struct Process {
-    pub engine: NodeEngine,
+    pub core: Core<NodeEngine>,
+    /// Present in the links model.
+    pub stack: Option<Box<PeerStack>>,
+    /// The blocks whose payload check has not ended.
+    pub unchecked_blocks: HashMap<Hash, Arc<Block>>,
     pub mempool: Mempool,
-    /// The blocks that peers can request.
+    /// In the message model, the blocks that peers can request.
     pub served_blocks: HashMap<Hash, Arc<Block>>,
     pub job: Option<MiningJob>,
     pub poll_at: Duration,
@@ -51,13 +86,8 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn new(engine: NodeEngine) -> Self {
-        let (mempool, served_blocks, job, poll_at, events, verifier_idle_at, sync_claim) = Default::default();
-        Self { engine, mempool, served_blocks, job, poll_at, events, verifier_idle_at, sync_claim }
-    }
-
     pub fn handle_input(&mut self, now: Now, input: Input) {
-        self.engine.as_engine().handle_input(now, input);
+        self.core.handle_input(now, input);
         self.poll_at = now.monotonic;
     }
 
@@ -94,14 +124,14 @@ impl Node {
     }
 
     pub fn get_consensus(&self) -> Option<&Consensus> {
-        match &self.process.as_ref()?.engine {
+        match self.process.as_ref()?.core.engine()? {
             NodeEngine::Honest(consensus) => Some(consensus),
             NodeEngine::Attacker(_) => None,
         }
     }
 
     pub fn get_attacker(&mut self) -> Option<&mut Box<dyn Attacker>> {
-        match &mut self.process.as_mut()?.engine {
+        match self.process.as_mut()?.core.engine_mut()? {
             NodeEngine::Honest(_) => None,
             NodeEngine::Attacker(attacker) => Some(attacker),
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_consensus::{ConsensusStatus};
+use nilvara_consensus::ConsensusStatus;
 use nilvara_sim::{Cluster, DiskState, Fault, SimulationOptions};
 use nilvara_types::{Parameters, PendingReason, Profile};
 

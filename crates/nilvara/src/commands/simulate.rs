@@ -5,7 +5,8 @@ use std::time::Duration;
 use anyhow::Result;
 use humantime::parse_duration;
 use nilvara_sim::{
-    AttackerOptions, ConfirmationRule, DelayMode, ScheduledFault, SimulationOptions, Variant, attack::AttackKind, parse_variant, run_seeds,
+    AttackerOptions, ConfirmationRule, DelayMode, NetworkModel, ScheduledFault, SimulationOptions, Variant,
+    attack::AttackKind, parse_variant, run_seeds,
 };
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::Profile;
@@ -59,26 +60,29 @@ pub struct Arguments {
     /// Divides the attacker's share equally among this many keys.
     #[arg(long, value_name = "N", default_value_t = 1, requires = "attack")]
     attacker_keys: usize,
-    /// Who sets the delay of each message.
-    #[arg(long, value_enum, default_value = "chosen")]
-    delays: DelayMode,
+    /// The network model.
+    #[arg(long, value_enum, default_value = "messages")]
+    network: NetworkModel,
+    /// Who sets the delay of each message. The default is chosen, or ordinary with --network links.
+    #[arg(long, value_enum)]
+    delays: Option<DelayMode>,
     /// Transfers per second.
     #[arg(long, default_value_t = 4_000)]
     rate: u32,
-    /// The bandwidth of each link, in Mbit/s.
+    /// The bandwidth of each node, each way, in Mbit/s.
     #[arg(long, default_value_t = 1_000)]
     bandwidth: u32,
     /// A time and a fault: `20s partition 0-3 4-7`, `20s delay 5s`, `80s heal`, `20s load 12000`, `20s crash 0,2`,
-    /// `20s payload-delay 2s`, `20s backup 0`, `40s restart 0 [current|old|empty]`, `20s miner 0 10x` or
-    /// `20s clock 0 -5m`. Repeatable.
+    /// `20s payload-delay 2s`, `20s backup 0`, `40s restart 0 [current|old|empty]`, `20s miner 0 10x`,
+    /// `20s bandwidth 25Mbit [0-3]`, `20s loss 1% [0-3]` or `20s clock 0 -5m`. Repeatable.
     #[arg(long = "fault", value_name = "FAULT")]
     faults: Vec<ScheduledFault>,
     /// Repeats the faults with this period.
     #[arg(long, value_parser = parse_duration, requires = "faults")]
     fault_period: Option<Duration>,
-    /// The resolution of the simulated clock.
-    #[arg(long, value_parser = parse_duration, default_value = "25ms")]
-    tick: Duration,
+    /// The resolution of the simulated clock. The default is 25ms, or 5ms with --network links.
+    #[arg(long, value_parser = parse_duration)]
+    tick: Option<Duration>,
     /// Changes or removes one rule at every node: table-ranks, early-mining, deferred-commit, no-backoff, no-age-wait
     /// or no-vote-bound.
     #[arg(long, value_parser = parse_variant)]
@@ -112,13 +116,19 @@ pub fn run(arguments: Arguments) -> Result<()> {
             .zip(arguments.attacker_share)
             .map(|(attack, share)| AttackerOptions::new(attack, share)),
         attacker_key_count: arguments.attacker_keys,
-        delay_mode: arguments.delays,
+        network: arguments.network,
+        delay_mode: arguments.delays.unwrap_or(match arguments.network {
+            NetworkModel::Messages => DelayMode::Chosen,
+            NetworkModel::Links => DelayMode::Ordinary,
+        }),
         transfer_rate: arguments.rate,
         bandwidth: arguments.bandwidth,
         faults: arguments.faults,
         fault_period: arguments.fault_period,
-        tick: arguments.tick,
-variant: arguments.variant, rule: arguments.rule, non_founder_count: arguments.non_founders,
+        tick: arguments.tick.unwrap_or(arguments.network.get_default_tick()),
+        variant: arguments.variant,
+        rule: arguments.rule,
+        non_founder_count: arguments.non_founders,
         ..defaults
     };
     let report = run_seeds(&options, arguments.seeds, arguments.jobs.into())?;
