@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilvara_types::{GENESIS_VERSION, Genesis, OpeningBalance, compute_opening_balances_hash, encode};
+use nilvara_types::{Genesis, OpeningBalance, compute_opening_balances_hash, encode};
 
 use crate::{FileError, access_file, strip_byte_order_mark};
 
@@ -21,13 +21,7 @@ pub fn write_genesis(path: &Path, genesis: &Genesis, balances: &[OpeningBalance]
 }
 
 pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
-    access_file(path, || {
-        let genesis: Genesis = serde_json::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?;
-        if genesis.version != GENESIS_VERSION {
-            return Err(format!("genesis version is {}, expected {GENESIS_VERSION}", genesis.version).into());
-        }
-        Ok(genesis)
-    })
+    access_file(path, || Ok(serde_json::from_str(strip_byte_order_mark(&fs::read_to_string(path)?))?))
 }
 
 /// Reads the balances beside `genesis_path`, and checks them against `genesis`.

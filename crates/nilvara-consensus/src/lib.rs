@@ -1,5 +1,6 @@
 //! Parallel proof-of-work and certificates as a state machine without I/O.
 
+pub mod chain;
 mod engine;
 mod insecure_keyring;
 mod status;

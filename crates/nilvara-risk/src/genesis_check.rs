@@ -2,16 +2,19 @@
 
 use std::{collections::HashSet, fmt::Debug, ops::RangeInclusive};
 
-use nilvara_types::{AssetId, Currency, GENESIS_VERSION, Genesis, MAX_DECIMALS, MAX_SIGNERS, Parameters, Signer};
+use nilvara_types::{AssetId, Currency, Genesis, MAX_DECIMALS, MAX_SIGNERS, Parameters, Signer};
 
-use crate::{
-    MAX_CONFIRMATION_TIME, MIN_VOTE_RISK, MarginRule, SignerSample, compute_signer_risk, estimate_confirmation_time,
-};
+use crate::{MIN_VOTE_RISK, NetworkConditions, SignerSample, VoteBound, estimate_latency};
 
 const MAX_VOTES_PER_BLOCK: u32 = 8_192;
 const MAX_DURATION_MS: u64 = 3_600_000;
 const MAX_CURRENCY_CODE_BYTES: usize = 12;
 const MAX_NAME_BYTES: usize = 128;
+const MAX_FINALITY_HOURS: f64 = 24.0;
+/// The chain state has eight bytes for each vote that a later block could repeat.
+const MAX_RECENT_VOTES: u64 = 1 << 19;
+/// The chain state divides a fixed number of keys among the epochs of the window.
+pub const MAX_WINDOW_EPOCHS: u64 = 48;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum GenesisError {
@@ -20,27 +23,21 @@ pub enum GenesisError {
     #[error("{kind} {value} is listed twice")]
     Duplicate { kind: &'static str, value: String },
     #[error(
-        "margin_theta {theta} gives no vote bound at attacker_share {attacker_share}; `nilvara risk --rule margin` \
-         prints valid values"
+        "vote_theta {theta} gives no vote bound while an attacker with attacker_share {attacker_share} is silent; \
+         `nilvara risk --rule margin` prints a valid value"
     )]
-    MarginTheta { theta: f64, attacker_share: f64 },
+    VoteTheta { theta: f64, attacker_share: f64 },
     #[error(
-        "start_theta {start_theta} gives no vote bound at margin_theta {margin_theta} and attacker_share \
-         {attacker_share}; `nilvara risk --rule margin` prints valid values"
+        "a block would need over {MAX_FINALITY_HOURS} hours to meet risk_bound {risk_bound:e}; raise the vote rate, or \
+         use the vote_theta that `nilvara risk --rule margin` prints"
     )]
-    StartTheta { start_theta: f64, margin_theta: f64, attacker_share: f64 },
-    #[error(
-        "a block would need over {} hours to meet risk_bound {risk_bound:e}; raise the vote rate, or use the thetas \
-         that `nilvara risk --rule margin` prints",
-        MAX_CONFIRMATION_TIME.as_secs() / 3600
-    )]
-    ConfirmationTime { risk_bound: f64 },
+    FinalityTime { risk_bound: f64 },
     #[error(
         "a signer window of {vote_count} votes has a signer_risk of {signer_risk:.1e} at attacker_share \
          {attacker_share}, above risk_bound {risk_bound:e}; raise epoch_length, window_epochs or votes_per_block, or \
          lower attacker_share"
     )]
-    SignerWindow { vote_count: u128, signer_risk: f64, attacker_share: f64, risk_bound: f64 },
+    SignerWindow { vote_count: u64, signer_risk: f64, attacker_share: f64, risk_bound: f64 },
 }
 
 fn check_field(is_valid: bool, field: &str, value: impl Debug, expected: &str) -> Result<(), GenesisError> {
@@ -54,18 +51,18 @@ fn check_range<T: PartialOrd + Debug>(field: &str, value: T, range: RangeInclusi
     check_field(range.contains(&value), field, value, &format!("{:?} to {:?}", range.start(), range.end()))
 }
 
-/// Checks each parameter by itself, apart from the thetas.
+/// Checks each parameter by itself, apart from `vote_theta`.
 pub fn check_parameter_ranges(parameters: &Parameters) -> Result<(), GenesisError> {
     check_range("votes_per_block", parameters.votes_per_block, 1..=MAX_VOTES_PER_BLOCK)?;
     for (field, value, range) in [
         ("block_interval_ms", parameters.block_interval_ms, 1..=MAX_DURATION_MS),
         ("delay_bound_ms", parameters.delay_bound_ms, 1..=MAX_DURATION_MS),
         ("initial_vote_work", parameters.initial_vote_work, 1..=1 << 40),
-        ("leader_timeout_ms", parameters.leader_timeout_ms, 1..=MAX_DURATION_MS),
-        ("holdout_ms", parameters.holdout_ms, 0..=MAX_DURATION_MS),
-        ("late_vote_heights", parameters.late_vote_heights, 1..=1_024),
-        ("stall_heights", parameters.stall_heights, 1..=100_000),
-        ("stall_timeout_ms", parameters.stall_timeout_ms, 1..=MAX_DURATION_MS),
+        (
+            "late_vote_heights",
+            parameters.late_vote_heights,
+            1..=MAX_RECENT_VOTES / parameters.get_vote_limit().max(512) as u64,
+        ),
         ("epoch_length", parameters.epoch_length, 1..=1 << 32),
         ("window_epochs", parameters.window_epochs, 1..=1_024),
         ("snapshot_interval", parameters.snapshot_interval, 1..=1 << 32),
@@ -79,27 +76,29 @@ pub fn check_parameter_ranges(parameters: &Parameters) -> Result<(), GenesisErro
     check_range("risk_bound", parameters.risk_bound, MIN_VOTE_RISK..=0.5)
 }
 
-/// Checks that the vote margin reaches `risk_bound`, for `parameters` that passed [`check_parameter_ranges`].
-pub fn check_vote_margin(parameters: &Parameters) -> Result<(), GenesisError> {
-    MarginRule::new(parameters)?;
-    if estimate_confirmation_time(parameters) >= MAX_CONFIRMATION_TIME {
-        return Err(GenesisError::ConfirmationTime { risk_bound: parameters.risk_bound });
+/// Checks that the vote bound reaches `risk_bound`, for `parameters` that passed [`check_parameter_ranges`].
+pub fn check_vote_bound(parameters: &Parameters) -> Result<(), GenesisError> {
+    let Parameters { attacker_share, risk_bound, vote_theta: theta, .. } = *parameters;
+    if !(theta > 0.0 && VoteBound::new(parameters).get_min_rate_share() < 1.0 - attacker_share) {
+        return Err(GenesisError::VoteTheta { theta, attacker_share });
+    }
+    let estimate = estimate_latency(parameters, NetworkConditions::from_parameters(parameters));
+    if estimate.longest_finality_seconds > MAX_FINALITY_HOURS * 3600.0 {
+        return Err(GenesisError::FinalityTime { risk_bound });
     }
     Ok(())
 }
 
-/// Checks that `parameters` are well formed, and that both the vote margin and the signer window meet `risk_bound`.
+/// Checks that `parameters` are well formed, and that both the vote bound and the signer window meet `risk_bound`.
 pub fn check_parameters(parameters: &Parameters) -> Result<(), GenesisError> {
+    check_range("window_epochs", parameters.window_epochs, 1..=MAX_WINDOW_EPOCHS)?;
     check_parameter_ranges(parameters)?;
-    check_vote_margin(parameters)?;
-    let min_heights = estimate_confirmation_time(parameters).as_millis() as u64 / parameters.block_interval_ms + 2;
-    let expected = format!("at least {min_heights}, or blocks are stalled while their ancestors await confirmation");
-    check_field(parameters.stall_heights >= min_heights, "stall_heights", parameters.stall_heights, &expected)?;
+    check_vote_bound(parameters)?;
     let Parameters { attacker_share, risk_bound, .. } = *parameters;
     let sample = SignerSample::from_full_window(parameters);
-    let signer_risk = compute_signer_risk(parameters, &sample);
+    let signer_risk = sample.compute_risk(parameters).to_probability();
     if signer_risk > risk_bound {
-        let vote_count = sample.weighted_work;
+        let vote_count = sample.vote_counts.iter().sum();
         return Err(GenesisError::SignerWindow { vote_count, signer_risk, attacker_share, risk_bound });
     }
     Ok(())
@@ -135,10 +134,11 @@ fn check_founders(founders: &[Signer]) -> Result<(), GenesisError> {
 }
 
 pub fn check_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
-    check_field(genesis.version == GENESIS_VERSION, "version", genesis.version, &GENESIS_VERSION.to_string())?;
     check_range("the length of name in bytes", genesis.name.len(), 1..=MAX_NAME_BYTES)?;
     check_field(!genesis.name.contains(char::is_control), "name", &genesis.name, "no control characters")?;
-    check_parameters(&genesis.parameters)?;
+    // A network of version 1 must continue. If its window is too short for `risk_bound`, it keeps its signer table.
+    let check = if genesis.version1_parameters.is_some() { check_parameter_ranges } else { check_parameters };
+    check(&genesis.parameters)?;
     check_currencies(&genesis.currencies)?;
     check_founders(&genesis.founders)
 }

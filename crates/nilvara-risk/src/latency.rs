@@ -1,13 +1,8 @@
-//! Latency estimates with votes at their mean rate, and the choice of `θ₁` and `θ₂` that minimizes them.
-
-use std::time::Duration;
+//! Latency estimates with votes at their mean rate, and the choice of `θ` that minimizes them.
 
 use nilvara_types::Parameters;
 
-use crate::{MarginRule, OpposingVotes, compute_attacker_rate, to_seconds};
-
-/// The limit of [`estimate_confirmation_time`], which `check_parameters` refuses.
-pub const MAX_CONFIRMATION_TIME: Duration = Duration::from_hours(24);
+use crate::{VoteBound, to_seconds};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct NetworkConditions {
@@ -18,26 +13,26 @@ pub struct NetworkConditions {
 }
 
 impl NetworkConditions {
-    /// Returns the conditions that the profiles are tuned for: a delay of a quarter of the bound, and no attacker.
+    /// Returns a delay of an eighth of the bound, and no attacker.
     pub fn from_parameters(parameters: &Parameters) -> Self {
-        Self { delay_seconds: to_seconds(parameters.delay_bound_ms) / 4.0, silent_share: 0.0 }
+        Self { delay_seconds: to_seconds(parameters.delay_bound_ms) / 8.0, silent_share: 0.0 }
     }
 
-    pub(crate) fn compute_vote_rate(self, parameters: &Parameters) -> f64 {
+    fn compute_vote_rate(self, parameters: &Parameters) -> f64 {
         (1.0 - self.silent_share) * parameters.get_vote_rate()
     }
 
-    /// Returns the seconds between two blocks: the block reaches the miners, and `k` votes reach the leader.
+    /// Returns the seconds between two blocks: `k` votes, and one delay each for the block, its prepares and its votes.
     pub fn compute_round_seconds(self, parameters: &Parameters) -> f64 {
-        f64::from(parameters.votes_per_block) / self.compute_vote_rate(parameters) + 2.0 * self.delay_seconds
+        f64::from(parameters.votes_per_block) / self.compute_vote_rate(parameters) + 3.0 * self.delay_seconds
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LatencyEstimate {
-    /// The votes that a block without siblings needs.
+    /// The votes on a block and its descendants that establish `risk_bound`.
     pub required_support: f64,
-    /// From a block's creation to its confirmation.
+    /// From a block's prepare certificate to its finality.
     pub confirmation_seconds: f64,
     /// From submission to finality, for a transfer that waits half a round for its block.
     pub median_finality_seconds: f64,
@@ -45,54 +40,40 @@ pub struct LatencyEstimate {
     pub longest_finality_seconds: f64,
 }
 
-/// Returns the expected latencies. They are infinite if the thetas of `parameters` give no bound.
+/// Returns the expected latencies at a node whose anchor is its prepare of the block's parent. They are infinite if the
+/// vote rate is too low for `vote_theta`.
 pub fn estimate_latency(parameters: &Parameters, conditions: NetworkConditions) -> LatencyEstimate {
-    let vote_rate = conditions.compute_vote_rate(parameters);
-    let delay = conditions.delay_seconds;
-    // The parent and the grandparent each get one round trip of votes beyond their quorum.
-    let outside_votes = f64::from(parameters.votes_per_block) + 4.0 * delay * vote_rate;
-    let opposing = OpposingVotes { rival_support: 0.0, outside_votes };
-    let required_support = MarginRule::new(parameters)
-        .map_or(f64::INFINITY, |rule| rule.compute_required_support(opposing, compute_attacker_rate(parameters, 0.0)));
-    let margin_seconds = (delay + required_support / vote_rate).max(to_seconds(parameters.holdout_ms));
-    let confirmation_seconds = delay + margin_seconds + 2.0 * to_seconds(parameters.delay_bound_ms);
-    // The transaction, the prepare signatures and the commit signatures each take one delay.
-    let shortest_finality_seconds = confirmation_seconds + 3.0 * delay;
+    let (bound, reference_rate) = (VoteBound::new(parameters), parameters.get_vote_rate());
+    let (vote_rate, delay) = (conditions.compute_vote_rate(parameters), conditions.delay_seconds);
     let round_seconds = conditions.compute_round_seconds(parameters);
+    // The anchor precedes the parent's certificate by one delay, and the first vote follows the block's by another.
+    let initial_deficit =
+        bound.compute_required_support(parameters.risk_bound, round_seconds + 2.0 * delay, reference_rate);
+    let voting_seconds = initial_deficit / (vote_rate - bound.get_min_rate_share() * reference_rate).max(0.0);
+    // Commits leave once the next block is prepared.
+    let confirmation_seconds = (delay + voting_seconds.max(round_seconds)).max(to_seconds(parameters.delay_bound_ms));
+    // The transaction, its block and the prepares each take one delay.
+    let shortest_finality_seconds = confirmation_seconds + 3.0 * delay;
     LatencyEstimate {
-        required_support,
+        required_support: voting_seconds * vote_rate,
         confirmation_seconds,
         median_finality_seconds: shortest_finality_seconds + round_seconds / 2.0,
         longest_finality_seconds: shortest_finality_seconds + round_seconds,
     }
 }
 
-/// Returns the time from a block's creation to its confirmation under [`NetworkConditions::from_parameters`].
-pub fn estimate_confirmation_time(parameters: &Parameters) -> Duration {
-    let estimate = estimate_latency(parameters, NetworkConditions::from_parameters(parameters));
-    Duration::from_secs_f64(estimate.confirmation_seconds.min(MAX_CONFIRMATION_TIME.as_secs_f64()))
-}
-
-/// Sets `start_theta` and `margin_theta` to the values that need the least support under
-/// [`NetworkConditions::from_parameters`].
-pub fn tune_thetas(parameters: &mut Parameters) {
-    let conditions = NetworkConditions::from_parameters(parameters);
-    minimize_over_thetas(parameters, |candidate| estimate_latency(candidate, conditions).required_support);
-}
-
-/// Sets both thetas to the values of two significant digits, from 0.001 to 9.9, that minimize `compute_cost`.
-pub fn minimize_over_thetas(parameters: &mut Parameters, compute_cost: impl Fn(&Parameters) -> f64) {
-    let thetas =
-        [1e4, 1e3, 1e2, 1e1].into_iter().flat_map(|scale| (10..100).map(move |digits| f64::from(digits) / scale));
-    let mut candidate = parameters.clone();
-    let mut lowest_cost = f64::INFINITY;
-    for start_theta in thetas.clone() {
-        for margin_theta in thetas.clone() {
-            (candidate.start_theta, candidate.margin_theta) = (start_theta, margin_theta);
-            let cost = compute_cost(&candidate);
-            if cost < lowest_cost {
-                (lowest_cost, parameters.start_theta, parameters.margin_theta) = (cost, start_theta, margin_theta);
-            }
-        }
-    }
+/// Sets `vote_theta` to the multiple of 0.01 that minimizes the sum of the confirmation times without an attacker and
+/// with a silent one. Of equally fast values it takes the smallest, which tolerates the lowest hash rate.
+pub fn tune_theta(parameters: &mut Parameters) {
+    let compute_cost = |vote_theta: f64| {
+        let candidate = Parameters { vote_theta, ..parameters.clone() };
+        let estimate_seconds = |silent_share| {
+            let conditions = NetworkConditions { silent_share, ..NetworkConditions::from_parameters(&candidate) };
+            estimate_latency(&candidate, conditions).confirmation_seconds
+        };
+        estimate_seconds(0.0) + estimate_seconds(candidate.attacker_share)
+    };
+    let thetas = (1..=300).map(|hundredths| f64::from(hundredths) / 100.0);
+    let best = thetas.min_by(|left, right| compute_cost(*left).total_cmp(&compute_cost(*right)));
+    parameters.vote_theta = best.expect("the range is not empty");
 }

@@ -5,10 +5,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, AssetId, Block, BlockBody, BlockHeader, Currency, Domain, FIRST_BLOCK_VERSION, NetworkId, Parameters,
-    ParseError, PublicKey, Signature, Signer, SignerTable, hash::Hash,
+    ParseError, PublicKey, Signature, Signer, SignerTable, Version1Parameters,
+    genesis_document::{GenesisDocument, StoredParameters},
+    hash::Hash,
 };
 
-pub const GENESIS_VERSION: u32 = 1;
+/// The version of new networks.
+pub const GENESIS_VERSION: u32 = 2;
 const SUCCESSOR_SEPARATOR: &str = " after ";
 /// Leaves space for the separator and a hash in a name of 128 bytes.
 const MAX_BASE_NAME_BYTES: usize = 57;
@@ -21,13 +24,14 @@ pub struct OpeningBalance {
 }
 
 /// The opening balances are a separate file, so that a receipt can be verified without them.
-#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(into = "GenesisDocument<StoredParameters>", try_from = "GenesisDocument<serde_json::Value>")]
 pub struct Genesis {
-    pub version: u32,
     pub name: String,
     pub timestamp_ms: u64,
     pub parameters: Parameters,
+    /// In a genesis of version 1, what its file and its network id have instead of `parameters`, which derive from it.
+    pub version1_parameters: Option<Version1Parameters>,
     /// Indexed by [`AssetId`]. The first is the native asset.
     pub currencies: Vec<Currency>,
     /// The minimum fee of one operation, in minor units of the native asset.
@@ -54,10 +58,10 @@ impl Genesis {
         balances: &[OpeningBalance],
     ) -> Self {
         Self {
-            version: GENESIS_VERSION,
             name: name.to_owned(),
             timestamp_ms,
             parameters,
+            version1_parameters: None,
             currencies: [&[Currency { code: "NIL".into(), decimals: 6 }], currencies].concat(),
             operation_fee: 10,
             vote_reward: 1_000,
@@ -67,7 +71,7 @@ impl Genesis {
     }
 
     pub fn compute_network_id(&self) -> NetworkId {
-        Hash::compute(Domain::Genesis, self)
+        Hash::compute(Domain::Genesis, &GenesisDocument::from(self.clone()))
     }
 
     /// Returns the name of a network that continues from this one's block `last_hash`.

@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ParseError, Work};
 
+/// Bounds the size of a block and of the chain state at any vote rate.
+const MAX_VOTE_LIMIT: u64 = 16_384;
+
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
@@ -20,21 +23,14 @@ pub struct Parameters {
     pub attacker_share: f64,
     /// `ε`, per block.
     pub risk_bound: f64,
-    /// `θ₁`, of the bound on the attacker's votes in a rival's quorum.
-    pub start_theta: f64,
-    /// `θ₂`, of the vote margin.
-    pub margin_theta: f64,
+    /// `θ`, of the vote bound.
+    pub vote_theta: f64,
 
     /// The work of a vote on the genesis block.
     pub initial_vote_work: Work,
-    pub leader_timeout_ms: u64,
-    pub holdout_ms: u64,
     /// How many heights below a block the parent of one of its late votes may lie.
     pub late_vote_heights: u64,
-    /// A block more than this many heights above the last commit certificate in its ancestors is stalled.
-    pub stall_heights: u64,
 
-    pub stall_timeout_ms: u64,
     /// Heights per epoch.
     pub epoch_length: u64,
     /// The length of the signer weight window, in epochs.
@@ -50,6 +46,12 @@ impl Parameters {
     /// Returns `r`, the target number of votes per second.
     pub fn get_vote_rate(&self) -> f64 {
         f64::from(self.votes_per_block) * 1000.0 / self.block_interval_ms as f64
+    }
+
+    /// Returns `C = r·max(16 s, 8T)`: the limit on the late votes of one block, and on the included votes of one height.
+    pub fn get_vote_limit(&self) -> usize {
+        let quorum_size = u64::from(self.votes_per_block);
+        (quorum_size * 16_000 / self.block_interval_ms.clamp(1, 2_000)).min(MAX_VOTE_LIMIT) as usize
     }
 
     pub fn is_snapshot_height(&self, height: u64) -> bool {
@@ -73,31 +75,27 @@ impl Profile {
     pub const ALL: [Self; 3] = [Self::Fast, Self::OneBlock, Self::K51];
 
     pub fn to_parameters(self) -> Parameters {
-        let (votes_per_block, block_interval_ms, start_theta, margin_theta) = match self {
-            Self::Fast => (512, 1_000, 0.25, 0.11),
-            Self::OneBlock => (1024, 15_000, 0.19, 0.18),
-            Self::K51 => (51, 15_000, 0.57, 0.41),
+        let (votes_per_block, block_interval_ms, vote_theta) = match self {
+            Self::Fast => (128, 250, 0.2),
+            Self::OneBlock => (1024, 15_000, 0.23),
+            Self::K51 => (51, 15_000, 0.5),
         };
         Parameters {
             votes_per_block,
             block_interval_ms,
             delay_bound_ms: 2_000,
             attacker_share: 0.25,
-            risk_bound: 1e-4,
-            start_theta,
-            margin_theta,
+            risk_bound: 1e-9,
+            vote_theta,
 
             initial_vote_work: 1024,
-            leader_timeout_ms: 2_000,
-            holdout_ms: 2_000,
-            late_vote_heights: (32_000 / block_interval_ms).max(16),
-            stall_heights: (96_000 / block_interval_ms).max(48),
+            late_vote_heights: 32,
 
-            stall_timeout_ms: 10_000,
-            epoch_length: 3_600_000 / block_interval_ms,
+            // About an hour: on a large network a height takes a second, even if its votes take less.
+            epoch_length: 3_600_000 / block_interval_ms.max(1_000),
             window_epochs: 24,
 
-            snapshot_interval: (50_000 / block_interval_ms).max(16),
+            snapshot_interval: (32_000 / block_interval_ms).max(16),
             max_payload_bytes: if self == Self::Fast { 24 << 20 } else { 64 << 20 },
         }
     }

@@ -162,7 +162,7 @@ pub fn override_parameters(parameters: Parameters, overrides: &[Assignment]) -> 
     let mut parameters = apply_assignments(parameters, overrides)?;
     if overrides.iter().any(|assignment| THETA_INPUT_NAMES.contains(&assignment.name.as_str())) {
         nilvara_risk::check_parameter_ranges(&parameters)?;
-        nilvara_risk::tune_thetas(&mut parameters);
+        nilvara_risk::tune_theta(&mut parameters);
     }
     apply_assignments(parameters, overrides)
 }

@@ -1,0 +1,48 @@
+//! The vote bound of rule V: the probability that an attacker alone mined the votes since an anchor.
+
+use nilvara_types::Parameters;
+
+/// The honest hash rate is assumed to be at most this multiple of the reference hash rate.
+pub const RATE_HEADROOM: f64 = 1.1;
+
+/// The smallest `vote_risk` that a node reports.
+pub const MIN_VOTE_RISK: f64 = 1e-30;
+
+/// The constants of the bound for one set of parameters. Votes and rates share one unit of work.
+#[derive(Clone, Copy, Debug)]
+pub struct VoteBound {
+    theta: f64,
+    /// `(exp(θ) - 1)·A`, per unit of the reference rate.
+    attacker_growth: f64,
+    /// `ln k`.
+    log_anchor_count: f64,
+}
+
+impl VoteBound {
+    pub fn new(parameters: &Parameters) -> Self {
+        let Parameters { attacker_share, vote_theta: theta, .. } = *parameters;
+        Self {
+            theta,
+            attacker_growth: libm::expm1(theta) * RATE_HEADROOM * attacker_share / (1.0 - attacker_share),
+            log_anchor_count: libm::log(parameters.votes_per_block.into()),
+        }
+    }
+
+    /// Returns the share of the reference rate below which votes never establish the bound.
+    pub fn get_min_rate_share(&self) -> f64 {
+        self.attacker_growth / self.theta
+    }
+
+    /// Returns the bound, from [`MIN_VOTE_RISK`] to 1, for `support` votes of other nodes within `anchor_age_seconds`.
+    /// `reference_vote_rate` is the reference hash rate divided by the unit of `support`.
+    pub fn compute_vote_risk(&self, support: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> f64 {
+        let score = self.theta * support - self.attacker_growth * reference_vote_rate * anchor_age_seconds;
+        libm::exp(self.log_anchor_count - score).clamp(MIN_VOTE_RISK, 1.0)
+    }
+
+    /// Returns the support at which [`Self::compute_vote_risk`] equals `risk`.
+    pub fn compute_required_support(&self, risk: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> f64 {
+        (self.log_anchor_count - libm::log(risk)) / self.theta
+            + self.get_min_rate_share() * reference_vote_rate * anchor_age_seconds
+    }
+}
