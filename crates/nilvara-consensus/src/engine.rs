@@ -112,8 +112,8 @@ pub struct EngineOptions {
 /// A changed or removed rule, with which the simulator compares designs and shows that its checkers can fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Variant {
-    /// Ranks come from the signer table alone. See `journal/leader-tickets.md`.
-    TableRanks,
+    /// Outside backoff, recent votes are tickets that rank their miners. See `journal/leader-tickets.md`.
+    TicketRanks,
     /// Miners vote on the best validated block before it is prepared. See `journal/early-mining.md`.
     EarlyMining,
     /// A commit leaves with the signer's next prepare. See `journal/deferred-commit.md`.

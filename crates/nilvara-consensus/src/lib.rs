@@ -1,10 +1,28 @@
-//! Parallel proof-of-work and certificates as a state machine without I/O.
+//! Parallel proof-of-work and certificates as a state machine without I/O. `docs/protocol.md` defines the rules that the
+//! modules cite.
 
+mod certificates;
 pub mod chain;
+mod consensus;
+mod delay_monitor;
 mod engine;
+mod finality;
+mod inbox;
 mod insecure_keyring;
+mod leaders;
+mod orphans;
+mod reporter;
+mod restart;
+pub mod signing;
 mod status;
+mod timing;
+mod tree;
+mod vote_bound;
 
+pub use certificates::CertificatePool;
+pub use consensus::*;
 pub use engine::*;
 pub use insecure_keyring::*;
+pub use leaders::{MAX_PAYLOAD_RANK, Round, draw_table_order};
 pub use status::*;
+pub use tree::*;

@@ -50,7 +50,7 @@ pub enum ConfirmationRule {
 }
 
 const VARIANTS: [(&str, Variant); 6] = [
-    ("table-ranks", Variant::TableRanks),
+    ("ticket-ranks", Variant::TicketRanks),
     ("early-mining", Variant::EarlyMining),
     ("deferred-commit", Variant::DeferredCommit),
     ("no-backoff", Variant::NoBackoff),

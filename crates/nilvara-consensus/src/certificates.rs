@@ -1,0 +1,205 @@
+//! The verified signatures and certificates of recent heights, the epochs that they belong to, and their conflicts.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+use foldhash::HashMap;
+use nilvara_types::{
+    Attestation, Certificate, CertificateError, Checkpoint, Hash, Phase, Signature, SignerIndex, Statement, is_quorum,
+};
+
+use crate::Keyring;
+
+/// Attestations count within this many heights of the highest certificate.
+const TALLY_HEIGHTS: u64 = 6;
+/// The limit on one signer's attestations of one height on blocks that this node has not requested.
+const MAX_UNKNOWN_ATTESTATIONS: u8 = 4;
+/// Two certificates prove a contest or a conflict, so further ones of their height and phase are not relayed.
+const MAX_CERTIFICATES_PER_HEIGHT: usize = 2;
+
+#[derive(Default)]
+struct Tally {
+    weight: u128,
+    signatures: BTreeMap<SignerIndex, Signature>,
+}
+
+pub struct CertificatePool {
+    /// By epoch. The last is the current one.
+    checkpoints: BTreeMap<u64, Checkpoint>,
+    total_weight: u128,
+    certificates: BTreeMap<Statement, Certificate>,
+    /// Of the current epoch. A prepare tally grows beyond its quorum, since each prepare is its signer's anchor.
+    tallies: HashMap<Statement, Tally>,
+    unknown_counts: HashMap<(u64, SignerIndex), u8>,
+    /// The height of the current epoch's highest certificate, or of its start.
+    highest_height: u64,
+}
+
+impl CertificatePool {
+    pub(crate) fn new(checkpoint: Checkpoint, height: u64) -> Self {
+        Self {
+            total_weight: checkpoint.table.compute_total_weight(),
+            checkpoints: BTreeMap::from([(checkpoint.epoch, checkpoint)]),
+            certificates: BTreeMap::new(),
+            tallies: HashMap::default(),
+            unknown_counts: HashMap::default(),
+            highest_height: height,
+        }
+    }
+
+    pub(crate) fn enter_epoch(&mut self, checkpoint: Checkpoint, start_height: u64) {
+        let mut previous = std::mem::replace(self, Self::new(checkpoint, start_height));
+        self.checkpoints.append(&mut previous.checkpoints);
+        self.certificates = previous.certificates;
+    }
+
+    /// Returns the checkpoint of the current epoch.
+    pub fn checkpoint(&self) -> &Checkpoint {
+        self.checkpoints.values().next_back().expect("the pool holds the current epoch")
+    }
+
+    pub fn highest_height(&self) -> u64 {
+        self.highest_height
+    }
+
+    /// Returns a statement of `epoch`. If the pool lacks that epoch, no certificate has this statement.
+    pub fn build_statement(&self, epoch: u64, height: u64, block: Hash, phase: Phase) -> Statement {
+        let boundary = self.checkpoints.get(&epoch).map_or(Hash::ZERO, |checkpoint| checkpoint.boundary);
+        Statement { epoch, boundary, height, block, phase }
+    }
+
+    /// Returns the checkpoint of the epoch of `statement` (rule E1).
+    pub(crate) fn find_checkpoint(&self, statement: &Statement) -> Option<&Checkpoint> {
+        self.checkpoints.get(&statement.epoch).filter(|checkpoint| {
+            checkpoint.boundary == statement.boundary && statement.height > checkpoint.epoch * checkpoint.epoch_length
+        })
+    }
+
+    pub fn find_certificate(&self, statement: &Statement) -> Option<&Certificate> {
+        self.certificates.get(statement)
+    }
+
+    /// Returns the certificates of `epoch` at `heights`, by ascending height.
+    pub fn list_certificates(
+        &self,
+        epoch: u64,
+        heights: RangeInclusive<u64>,
+    ) -> impl DoubleEndedIterator<Item = &Certificate> {
+        let first = self.build_statement(epoch, *heights.start(), Hash::ZERO, Phase::Prepare);
+        let last = self.build_statement(epoch, *heights.end(), Hash([u8::MAX; 32]), Phase::Commit);
+        self.certificates.range(first..=last.max(first)).map(|(_, certificate)| certificate)
+    }
+
+    /// Returns the commit certificates of `epoch` from `height` on, by descending height.
+    pub fn list_commits(&self, epoch: u64, height: u64) -> impl DoubleEndedIterator<Item = &Certificate> {
+        let certificates = self.list_certificates(epoch, height..=u64::MAX).rev();
+        certificates.filter(|certificate| certificate.statement.phase == Phase::Commit)
+    }
+
+    /// Returns whether `block` has a certificate of either phase.
+    pub fn is_certified(&self, epoch: u64, height: u64, block: Hash) -> bool {
+        self.list_certificates(epoch, height..=height).any(|certificate| certificate.statement.block == block)
+    }
+
+    /// Returns whether a certificate over `statement` that no block carries is worth verifying.
+    pub(crate) fn is_useful_certificate(&self, statement: &Statement) -> bool {
+        let same_height = self.list_certificates(statement.epoch, statement.height..=statement.height);
+        !self.certificates.contains_key(statement)
+            && same_height.filter(|other| other.statement.phase == statement.phase).count()
+                < MAX_CERTIFICATES_PER_HEIGHT
+    }
+
+    /// Verifies those signatures of `certificate` that the pool does not hold.
+    pub(crate) fn verify_certificate(
+        &self,
+        keyring: &dyn Keyring,
+        checkpoint: &Checkpoint,
+        certificate: &Certificate,
+    ) -> Result<(), CertificateError> {
+        let tally = self.tallies.get(&certificate.statement);
+        let stored = self.certificates.get(&certificate.statement);
+        let is_verified = |entry: &(SignerIndex, Signature)| {
+            tally.is_some_and(|tally| tally.signatures.get(&entry.0) == Some(&entry.1))
+                || stored.is_some_and(|stored| stored.signatures.binary_search(entry).is_ok())
+        };
+        let claims = certificate.list_claims(&checkpoint.table)?.into_iter().zip(certificate.signatures.iter());
+        let claims: Vec<_> = claims.filter(|(_, entry)| !is_verified(entry)).map(|(claim, _)| claim).collect();
+        keyring.verify_claims(&claims).then_some(()).ok_or(CertificateError::InvalidSignature)
+    }
+
+    /// Adds a verified certificate, and returns whether its statement is new.
+    pub(crate) fn insert_certificate(&mut self, certificate: &Certificate) -> bool {
+        let statement = certificate.statement;
+        if self.certificates.contains_key(&statement) || self.find_checkpoint(&statement).is_none() {
+            return false;
+        }
+        if statement.epoch == self.checkpoint().epoch {
+            self.highest_height = self.highest_height.max(statement.height);
+        }
+        self.certificates.insert(statement, certificate.clone());
+        true
+    }
+
+    /// Returns a certificate that cannot exist beside one over `statement` while under a third of the weight is faulty.
+    pub(crate) fn find_conflict(&self, statement: &Statement) -> Option<&Certificate> {
+        self.list_certificates(statement.epoch, statement.height..=statement.height).find(|other| {
+            other.statement.block != statement.block
+                && [other.statement.phase, statement.phase].contains(&Phase::Commit)
+        })
+    }
+
+    /// Returns whether `attestation` is new and may enter a certificate. `is_requested` tells whether this node has
+    /// requested the payload of its block.
+    pub(crate) fn is_useful_attestation(&self, attestation: &Attestation, is_requested: bool) -> bool {
+        let Attestation { statement, signer_index, .. } = attestation;
+        let is_open = match statement.phase {
+            Phase::Prepare => statement.height >= self.highest_height,
+            Phase::Commit => !self.certificates.contains_key(statement),
+        };
+        let unknown_count = || self.unknown_counts.get(&(statement.height, *signer_index)).copied().unwrap_or(0);
+        is_open
+            && statement.epoch == self.checkpoint().epoch
+            && self.find_checkpoint(statement).is_some()
+            && statement.height.abs_diff(self.highest_height) <= TALLY_HEIGHTS
+            && !self.tallies.get(statement).is_some_and(|tally| tally.signatures.contains_key(signer_index))
+            && (is_requested || unknown_count() < MAX_UNKNOWN_ATTESTATIONS)
+    }
+
+    /// Adds a verified, useful attestation, and returns the certificate that it completes.
+    pub(crate) fn insert_attestation(&mut self, attestation: Attestation, is_requested: bool) -> Option<Certificate> {
+        let Attestation { statement, signer_index, signature } = attestation;
+        if !is_requested {
+            *self.unknown_counts.entry((statement.height, signer_index)).or_default() += 1;
+        }
+        let weight = u128::from(self.checkpoint().table.signers[usize::from(signer_index)].weight);
+        let tally = self.tallies.entry(statement).or_default();
+        tally.signatures.insert(signer_index, signature);
+        tally.weight += weight;
+        let is_complete =
+            is_quorum(tally.weight, self.total_weight) && !is_quorum(tally.weight - weight, self.total_weight);
+        is_complete.then(|| Certificate { statement, signatures: Arc::new(Vec::from_iter(tally.signatures.clone())) })
+    }
+
+    /// Returns the signatures over `statement` that arrived one by one.
+    pub fn list_attestations(&self, statement: Statement) -> impl Iterator<Item = Attestation> {
+        let signatures = self.tallies.get(&statement).into_iter().flat_map(|tally| &tally.signatures);
+        signatures.map(move |(&signer_index, &signature)| Attestation { statement, signer_index, signature })
+    }
+
+    /// Returns the certificate over `statement` with every signature that the pool holds.
+    pub fn build_full_certificate(&self, statement: Statement) -> Option<Certificate> {
+        let mut signatures: BTreeMap<_, _> = self.certificates.get(&statement)?.signatures.iter().copied().collect();
+        signatures.extend(self.list_attestations(statement).map(|entry| (entry.signer_index, entry.signature)));
+        Some(Certificate { statement, signatures: Arc::new(Vec::from_iter(signatures)) })
+    }
+
+    /// Removes the closed tallies, the epochs that end below `lowest_height`, and the certificates below it or at
+    /// `skipped_heights`.
+    pub(crate) fn prune_heights(&mut self, lowest_height: u64, skipped_heights: &std::ops::Range<u64>) {
+        let lowest_open_height = self.highest_height.saturating_sub(TALLY_HEIGHTS);
+        self.tallies.retain(|statement, _| statement.height >= lowest_open_height);
+        self.unknown_counts.retain(|(height, _), _| *height >= lowest_open_height);
+        self.checkpoints.retain(|_, checkpoint| checkpoint.get_end_height() >= lowest_height);
+        self.certificates
+            .retain(|statement, _| statement.height >= lowest_height && !skipped_heights.contains(&statement.height));
+    }
+}

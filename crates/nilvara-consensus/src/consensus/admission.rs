@@ -1,0 +1,190 @@
+//! Admits blocks to the tree: from peers, from this node's proposals, and from the store.
+
+use std::sync::Arc;
+
+use nilvara_types::{Block, Certificate, Hash, PeerId};
+
+use super::Consensus;
+use crate::{
+    Conflict, Effect, LOCAL_PEER, PayloadVerdict, Stage, TreeBlock,
+    chain::{BlockError, check_format, check_transition},
+};
+
+/// Two blocks prove that their leader equivocates (rule L4).
+const MAX_BLOCKS_PER_LEADER: usize = 2;
+/// The limit on one peer's blocks that are neither due nor certified. Its oldest is evicted.
+const MAX_WAITING_BLOCKS_PER_PEER: usize = 16;
+
+impl Consensus {
+    pub(super) fn is_certified(&self, block: &Block) -> bool {
+        self.pool.is_certified(block.get_epoch(self.parameters().epoch_length), block.height(), block.hash())
+    }
+
+    /// Returns whether `block` is new and can still be prepared or committed.
+    fn is_useful_block(&self, source: PeerId, block: &Block) -> bool {
+        let (height, epoch) = (block.height(), self.epoch());
+        let is_same_leader =
+            |other: &&TreeBlock| other.epoch == epoch && other.block.header().leader == block.header().leader;
+        let is_candidate = || {
+            height > self.tree.tip().height()
+                && self.tree.list_blocks(height..=height).filter(is_same_leader).count() < MAX_BLOCKS_PER_LEADER
+        };
+        self.tree.find_block(&block.hash()).is_none()
+            && !self.orphans.contains_block(height, block.hash())
+            && block.get_epoch(self.parameters().epoch_length) == epoch
+            && height > self.tree.committed().height()
+            && (source == LOCAL_PEER || self.is_certified(block) || is_candidate())
+    }
+
+    pub(super) fn receive_block(&mut self, source: PeerId, block: Arc<Block>) {
+        if !self.is_useful_block(source, &block) {
+            return;
+        }
+        if let Err(error) = check_format(self.parameters(), &*self.keyring, &block) {
+            return self.penalize_peer(source, error);
+        }
+        for certificate in &block.body().certificates {
+            if !self.verify_certificate(source, certificate) {
+                return;
+            }
+            self.record_certificate(source, certificate);
+        }
+        if self.tree.find_block(&block.parent()).is_some() {
+            self.connect_blocks(vec![(source, block)]);
+        } else {
+            let (pool, epoch) = (&self.pool, self.epoch());
+            let is_required =
+                |block: &Block| source == LOCAL_PEER || pool.is_certified(epoch, block.height(), block.hash());
+            self.orphans.insert_block(source, block, is_required);
+        }
+    }
+
+    /// Adds well-formed blocks whose parents are in the tree, and then their orphans.
+    fn connect_blocks(&mut self, mut blocks: Vec<(PeerId, Arc<Block>)>) {
+        while let Some((source, block)) = blocks.pop() {
+            let parent = self.tree.find_block(&block.parent());
+            let is_in_epoch =
+                |parent: &TreeBlock| parent.epoch == self.epoch() || parent.hash() == self.pool.checkpoint().boundary;
+            if !self.is_useful_block(source, &block) || !parent.is_some_and(is_in_epoch) {
+                continue;
+            }
+            // Peers may never get an uncertified block, so its new votes are relayed by themselves.
+            match self.insert_block(source, &block, source != LOCAL_PEER && !self.is_certified(&block)) {
+                Ok(()) => blocks.extend(self.orphans.take_children(&block)),
+                Err(error) => self.penalize_peer(source, error),
+            }
+            self.evict_waiting_block(source);
+        }
+    }
+
+    /// Checks `block` against the state after its parent, and adds it and its votes to the tree.
+    pub(super) fn insert_block(
+        &mut self,
+        source: PeerId,
+        block: &Arc<Block>,
+        relays_votes: bool,
+    ) -> Result<(), BlockError> {
+        let parent = self.tree.find_block(&block.parent()).expect("the tree holds the parent");
+        let state = check_transition(&self.genesis, &parent.state, block)?;
+        let bound = self.vote_bound.create_bound(block, &parent.bound, self.find_signer_index());
+        let epoch = block.get_epoch(self.parameters().epoch_length);
+        self.tree.insert_block(TreeBlock::new(block.clone(), epoch, state, source, bound));
+        for &vote in block.body().votes.iter().chain(&block.body().late_votes) {
+            if relays_votes {
+                self.receive_vote(source, vote);
+            } else if let Some(parent) = self.tree.find_block_mut(&vote.parent()) {
+                parent.insert_vote(vote, vote.miner() == self.key);
+            }
+        }
+        self.inbox.release_deferred();
+        Ok(())
+    }
+
+    fn evict_waiting_block(&mut self, source: PeerId) {
+        let excess = self
+            .tree
+            .list_blocks(self.tree.tip().height() + 1..)
+            .filter(|block| block.source == source && block.stage == Stage::Received && !block.is_relayed)
+            .filter(|block| source != LOCAL_PEER && !self.is_certified(&block.block))
+            .nth_back(MAX_WAITING_BLOCKS_PER_PEER);
+        if let Some(hash) = excess.map(TreeBlock::hash) {
+            self.tree.remove_subtree(hash);
+        }
+    }
+
+    pub(super) fn record_verdict(&mut self, hash: Hash, verdict: PayloadVerdict) {
+        let Some(block) = self.tree.find_block_mut(&hash) else { return };
+        let Stage::Requested(request_time) = block.stage else { return };
+        match verdict {
+            PayloadVerdict::Valid => {
+                (block.stage, block.payload_duration) = (Stage::Validated, self.now.monotonic - request_time)
+            }
+            PayloadVerdict::Invalid => block.stage = Stage::Invalid,
+        }
+    }
+
+    /// Moves the stored block to the last of `blocks`, which the driver has stored.
+    pub(super) fn adopt_committed_blocks(&mut self, blocks: Vec<Arc<Block>>, certificate: Option<Certificate>) {
+        let stored_height = self.tree.stored().height();
+        for block in blocks.iter().filter(|block| block.height() > stored_height) {
+            if self.finality.conflict.is_some() {
+                return;
+            }
+            if !self.adopt_committed_block(block) {
+                // A quorum has committed a rival or an invalid block. The evidence is the nearest certificates.
+                let certificate = certificate.as_ref().or(block.body().certificates.first());
+                let certificate = certificate.expect("a block from sync has a certificate");
+                let own_certificate = self.list_latest_commits().pop().unwrap_or_else(|| certificate.clone());
+                let height = if block.parent() == self.tree.stored().hash() { block.height() } else { 1 };
+                return self
+                    .halt_finality(Conflict { evidence: Box::new([own_certificate, certificate.clone()]), height });
+            }
+        }
+        if let Some(certificate) = &certificate {
+            self.store_certificate(certificate);
+        }
+        let stored = self.tree.stored().block.clone();
+        if stored.height() > stored_height {
+            self.finality.catch_up_height = self.finality.catch_up_height.map(|height| height.max(stored.height()));
+            self.start_hold();
+            let children = self.orphans.take_children(&stored);
+            self.connect_blocks(children);
+        }
+    }
+
+    /// Returns whether `block` is valid and agrees with the committed chain.
+    fn adopt_committed_block(&mut self, block: &Arc<Block>) -> bool {
+        let hash = block.hash();
+        if block.parent() != self.tree.stored().hash()
+            || (self.tree.find_block(&hash).is_none() && self.insert_block(LOCAL_PEER, block, false).is_err())
+        {
+            return false;
+        }
+        let entry = self.tree.get_block_mut(&hash);
+        entry.stage = Stage::Prepared(entry.get_prepare_time().unwrap_or(self.now.monotonic));
+        if block.height() > self.tree.committed().height() {
+            self.tree.set_committed(hash);
+        } else if !self.tree.list_ancestors(self.tree.committed().hash()).any(|ancestor| ancestor.hash() == hash) {
+            return false;
+        }
+        for certificate in &block.body().certificates {
+            self.store_certificate(certificate);
+        }
+        if block.height() == self.pool.checkpoint().get_end_height() {
+            self.enter_next_epoch();
+        }
+        self.advance_stored_block(hash);
+        true
+    }
+
+    /// Moves the stored block to its child `hash`.
+    pub(super) fn advance_stored_block(&mut self, hash: Hash) {
+        self.tree.get_block_mut(&hash).is_persisted = true;
+        self.tree.set_stored(hash, self.parameters().late_vote_heights);
+        let stored = self.tree.stored();
+        if self.parameters().is_snapshot_height(stored.height()) {
+            let chain_state = stored.state.encode_snapshot(self.parameters());
+            self.effects.push(Effect::Snapshot(crate::ChainSnapshot { block: stored.block.clone(), chain_state }));
+        }
+    }
+}

@@ -1,0 +1,99 @@
+//! Signs what the [signing rules](crate::signing) allow, and hands it to the driver with what must be durable first.
+
+use nilvara_types::{Attestation, Certificate, ConsensusMessage, Hash, Phase, encode};
+
+use super::Consensus;
+use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extract_nonce};
+
+/// The first byte of an encoded signing state.
+pub const SIGNING_STATE_VERSION: u8 = 2;
+
+pub(super) fn decode_signing_state(
+    bytes: Option<&[u8]>,
+) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
+    match bytes.map(borsh::from_slice) {
+        None => Ok((None, Vec::new())),
+        Some(Ok((SIGNING_STATE_VERSION, state, evidence))) => Ok((Some(state), evidence)),
+        Some(_) => Err(SetupError::SigningStateFormat { expected_version: SIGNING_STATE_VERSION }),
+    }
+}
+
+impl Consensus {
+    /// Rules S1, S2 and S4.
+    pub(super) fn sign_statements(&mut self) {
+        let Some(signer_index) = self.find_signer_index().filter(|_| self.is_active()) else { return };
+        let (tip_height, tip_hash) = (self.tree.tip().height(), self.tree.tip().hash());
+        // A node that is catching up would only sign what already has a certificate.
+        if self.pool.highest_height() > tip_height + 2 {
+            return;
+        }
+        let mut signed = Vec::new();
+        // A signer that got the certificate before the block still prepares it, since that prepare is its anchor.
+        if self.signing.state().prepared_height < tip_height && self.signing.try_prepare(tip_height, tip_hash) {
+            signed.push((tip_height, tip_hash, Phase::Prepare));
+        }
+        self.signing.decide_commit(tip_height, tip_hash);
+        if let Some(candidate) = self.candidate.map(|hash| self.tree.get_block_mut(&hash))
+            && !candidate.is_signed
+            && self.signing.try_prepare(tip_height + 1, candidate.hash())
+        {
+            candidate.is_signed = true;
+            signed.push((tip_height + 1, candidate.hash(), Phase::Prepare));
+        }
+        if !signed.is_empty() || self.options.variant != Some(Variant::DeferredCommit) {
+            let commits = self.signing.take_commits(tip_height);
+            signed.extend(commits.into_iter().map(|(height, hash)| (height, hash, Phase::Commit)));
+        }
+        if signed.is_empty() {
+            return;
+        }
+
+        let mut messages = Vec::new();
+        for &(height, hash, phase) in &signed {
+            let statement = self.pool.build_statement(self.epoch(), height, hash, phase);
+            let entropy = self.draw_entropy();
+            let signature = self.keyring.sign_randomized(&statement.compute_signing_hash(), &entropy);
+            if phase == Phase::Prepare {
+                self.vote_bound.record_anchor(self.now.monotonic, &self.tree, height, extract_nonce(&signature));
+            }
+            self.last_signed_height = self.last_signed_height.max(Some(height));
+            messages.push(ConsensusMessage::Attestation(Attestation { statement, signer_index, signature }));
+        }
+        self.persist_state(signed.iter().map(|entry| entry.1).chain([tip_hash]), messages);
+    }
+
+    /// Stores limits that rely on `certificate`, together with it and its block. Without them, a restart of all nodes
+    /// could leave limits above every certificate that still exists.
+    pub(super) fn persist_evidence(&mut self, certificate: Option<Certificate>) {
+        let hash = certificate.as_ref().map(|certificate| certificate.statement.block);
+        self.signing_evidence.retain(|old| certificate.as_ref().is_none_or(|new| new.statement != old.statement));
+        self.signing_evidence.extend(certificate);
+        self.persist_state(hash, Vec::new());
+    }
+
+    /// Rule S3.
+    fn persist_state(&mut self, hashes: impl IntoIterator<Item = Hash>, messages: Vec<ConsensusMessage>) {
+        let mut blocks = Vec::new();
+        for hash in Vec::from_iter(hashes.into_iter().filter(|hash| self.tree.is_descendant(*hash, self.tree.stored())))
+        {
+            let mut entry = self.tree.get_block_mut(&hash);
+            while !std::mem::replace(&mut entry.is_persisted, true) {
+                blocks.push(entry.block.clone());
+                let parent = entry.block.parent();
+                entry = self.tree.get_block_mut(&parent);
+            }
+        }
+        blocks.sort_by_key(|block| block.height());
+
+        let (state, stored_height) = (*self.signing.state(), self.tree.stored().height());
+        let stored_epoch = stored_height / self.parameters().epoch_length;
+        self.signing_evidence.retain(|Certificate { statement, .. }| match statement.phase {
+            Phase::Commit => statement.epoch >= stored_epoch,
+            Phase::Prepare => {
+                (statement.epoch, statement.height) >= (state.epoch, state.prepared_height.max(state.committed_height))
+            }
+        });
+        let signing_state = encode(&(SIGNING_STATE_VERSION, state, &self.signing_evidence));
+        self.effects.push(Effect::Persist { signing_state, blocks, messages });
+    }
+}

@@ -1,0 +1,132 @@
+//! Hands committed blocks to the driver once they are [final](crate::finality), and halts on a conflict.
+
+use std::time::Duration;
+
+use nilvara_types::{BlockRisk, FinalityProof, PendingReason};
+
+use super::Consensus;
+use crate::{
+    Conflict, Effect, Finalization, Variant,
+    finality::{Target, list_targets},
+    vote_bound::VoteRiskTracker,
+};
+
+/// Committed blocks that are not final go to the store once there are this many.
+const MAX_UNSTORED_HEIGHTS: u64 = 128;
+
+impl Consensus {
+    /// Returns the attempts per second that the vote bound assumes for all honest miners.
+    pub(super) fn get_reference_hash_rate(&self) -> f64 {
+        let get_chain_rate = || self.tree.stored().state.get_reference_hash_rate(&self.genesis);
+        self.options.reference_hash_rate.unwrap_or_else(get_chain_rate)
+    }
+
+    pub(super) fn get_own_weight_share(&self) -> f64 {
+        let weight = self.find_signer_index().map_or(0, |index| self.table().signers[usize::from(index)].weight);
+        weight as f64 / self.table().compute_total_weight() as f64
+    }
+
+    /// A smaller node has too few anchors, and a larger one too few other miners (section V).
+    pub(super) fn waits_for_vote_risk(&self) -> bool {
+        (1.0 / 2_000.0..=0.1).contains(&self.get_own_weight_share())
+            && self.options.variant != Some(Variant::NoVoteBound)
+    }
+
+    pub(super) fn update_vote_risks(&mut self) {
+        let hash_rate = self.get_reference_hash_rate();
+        let lowered =
+            VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.genesis.parameters, hash_rate);
+        let reported = lowered.into_iter().filter(|(height, _)| *height <= self.tree.stored().height());
+        if self.finality.conflict.is_none() {
+            let final_height = self.finality.height;
+            self.effects.extend(
+                reported.map(|(height, vote_risk)| Effect::RiskLowered { height: height.min(final_height), vote_risk }),
+            );
+        }
+    }
+
+    /// Returns what `target` waits for under rules F2 and F3, and until when if that is known.
+    pub(super) fn find_obstacle(&self, target: &Target) -> Option<(Duration, PendingReason)> {
+        let (time, reason) = self.finality.compute_age_time(&self.tree, &self.pool, self.parameters(), target);
+        if time > self.now.monotonic && self.options.variant != Some(Variant::NoAgeWait) {
+            return Some((time, reason));
+        }
+        let block = target.path[target.last_index];
+        let lacks_votes = block.votes().len() < self.parameters().votes_per_block as usize
+            || (block.bound.vote_risk.is_none() && self.waits_for_vote_risk());
+        lacks_votes.then_some((Duration::MAX, PendingReason::AwaitingVotes))
+    }
+
+    pub(super) fn finalize_blocks(&mut self) {
+        while self.tree.committed().height() > self.tree.stored().height() && self.finality.conflict.is_none() {
+            let is_open = self.is_active() && self.poll_timer(self.finality.hold_end_time);
+            let is_overdue = self.tree.committed().height() > self.tree.stored().height() + MAX_UNSTORED_HEIGHTS;
+            if !is_open && !is_overdue {
+                return;
+            }
+            if self.find_next_obstacle() == Some((Duration::MAX, PendingReason::AwaitingVotes)) {
+                self.update_vote_risks();
+            }
+            let obstacle = self.find_next_obstacle();
+            if let Some((time, _)) = obstacle.filter(|_| !is_overdue) {
+                self.poll_timer(time);
+                return;
+            }
+            let Some(target) = self.find_next_target() else { return };
+            let finalization = self.build_finalization(&target, is_open && obstacle.is_none());
+            self.store_blocks(finalization);
+        }
+    }
+
+    fn find_next_target(&self) -> Option<Target<'_>> {
+        list_targets(&self.tree, &self.pool, self.parameters()).next()
+    }
+
+    /// Returns what the next committed block waits for, and until when if that is known.
+    pub(super) fn find_next_obstacle(&self) -> Option<(Duration, PendingReason)> {
+        self.find_obstacle(&self.find_next_target()?)
+    }
+
+    fn build_finalization(&self, target: &Target, is_final: bool) -> Finalization {
+        let checkpoint = self.pool.find_checkpoint(&target.certificate.statement).expect("the pool holds the epoch");
+        let signer_risk = checkpoint.table.compute_reported_risk(&self.genesis);
+        let last = target.path[target.last_index];
+        let blocks = target.path[..=target.last_index]
+            .iter()
+            .map(|block| (block.block.clone(), BlockRisk { vote_risk: block.bound.vote_risk, signer_risk }));
+        Finalization {
+            is_final,
+            blocks: blocks.collect(),
+            proof: FinalityProof {
+                headers: target.path[target.last_index..].iter().map(|block| block.block.header().clone()).collect(),
+                certificate: target.certificate.clone(),
+            },
+            next_table: (last.height() == checkpoint.get_end_height())
+                .then(|| last.state.build_checkpoint(&self.genesis).table),
+        }
+    }
+
+    fn store_blocks(&mut self, finalization: Finalization) {
+        let (is_final, unreported_height) = (finalization.is_final, self.tree.stored().height());
+        let hashes: Vec<_> = finalization.blocks.iter().map(|(block, _)| block.hash()).collect();
+        self.effects.push(Effect::Finalize(finalization));
+        hashes.into_iter().for_each(|hash| self.advance_stored_block(hash));
+        if is_final {
+            let stored = self.tree.stored();
+            // The blocks that were stored earlier without being final have no `vote_risk` on the disk.
+            if let Some(vote_risk) = stored.bound.vote_risk.filter(|_| unreported_height > self.finality.height) {
+                self.effects.push(Effect::RiskLowered { height: unreported_height, vote_risk });
+            }
+            (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());
+            self.finality.last_time = Some(self.now.monotonic);
+        }
+    }
+
+    pub(super) fn halt_finality(&mut self, conflict: Conflict) {
+        if self.finality.conflict.is_none() {
+            self.finality.conflict = Some(conflict.clone());
+            self.effects.push(Effect::Halt(conflict));
+            self.repair.schedule_comparison();
+        }
+    }
+}

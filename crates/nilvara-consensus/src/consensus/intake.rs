@@ -1,0 +1,150 @@
+//! Verifies received votes, signatures and certificates, and relays those that are new and still useful.
+
+use std::mem;
+
+use nilvara_types::{Attestation, Certificate, ConsensusMessage, PeerId, Phase, SignatureClaim, Vote};
+
+use super::Consensus;
+use crate::{Conflict, LOCAL_PEER, Stage, inbox::Received};
+
+impl Consensus {
+    pub(super) fn process_messages(&mut self) {
+        let (mut attestations, mut heartbeats, mut requests) = (Vec::new(), Vec::new(), Vec::new());
+        for received in mem::take(&mut self.inbox.ready) {
+            if self.is_early(&received.message) {
+                self.inbox.defer_message(received);
+                continue;
+            }
+            let Received { source, message, .. } = received;
+            match message {
+                ConsensusMessage::Vote(vote) => self.receive_vote(source, vote),
+                ConsensusMessage::Block(block) => self.receive_block(source, block),
+                ConsensusMessage::Certificate(certificate) => self.receive_certificate(source, certificate),
+                ConsensusMessage::Progress(progress) => self.answer_progress(source, &progress),
+                ConsensusMessage::Attestation(attestation) => attestations.push((source, attestation)),
+                ConsensusMessage::Heartbeat(heartbeat) => heartbeats.push((source, heartbeat)),
+                ConsensusMessage::ReportRequest(request) => requests.push((source, request)),
+            }
+        }
+        self.process_signed(attestations, Self::find_attestation_claim, Self::record_attestation);
+        self.process_signed(heartbeats, Self::find_heartbeat_claim, Self::record_heartbeat);
+        self.process_signed(requests, Self::find_request_claim, Self::record_request);
+    }
+
+    /// Returns whether `message` can be verified only after a further block or in the next epoch.
+    fn is_early(&self, message: &ConsensusMessage) -> bool {
+        let epoch = match message {
+            ConsensusMessage::Vote(vote) => return self.tree.find_block(&vote.parent()).is_none(),
+            ConsensusMessage::Block(block) => block.get_epoch(self.parameters().epoch_length),
+            ConsensusMessage::Attestation(Attestation { statement, .. })
+            | ConsensusMessage::Certificate(Certificate { statement, .. }) => statement.epoch,
+            _ => return false,
+        };
+        epoch > self.epoch()
+    }
+
+    /// Verifies `messages` in one batch and records the valid ones. `find_claim` returns `None` for a useless message.
+    fn process_signed<T>(
+        &mut self,
+        messages: Vec<(PeerId, T)>,
+        find_claim: fn(&Self, PeerId, &T) -> Option<SignatureClaim>,
+        record_message: fn(&mut Self, PeerId, T),
+    ) {
+        let useful = messages.into_iter().filter_map(|entry| Some((find_claim(self, entry.0, &entry.1)?, entry)));
+        let (claims, messages): (Vec<_>, Vec<_>) = useful.unzip();
+        let are_all_valid = self.keyring.verify_claims(&claims);
+        let mut offenders = Vec::new();
+        for (claim, (source, message)) in claims.into_iter().zip(messages) {
+            if offenders.contains(&source) {
+                continue;
+            }
+            if are_all_valid || self.keyring.verify_claims(&[claim]) {
+                record_message(self, source, message);
+            } else {
+                self.penalize_peer(source, "invalid signature");
+                offenders.push(source);
+            }
+        }
+    }
+
+    pub(super) fn record_own_vote(&mut self, vote: Vote) {
+        if let Some(parent) = self.tree.find_block(&vote.parent()) {
+            self.vote_bound.record_anchor(self.now.monotonic, &self.tree, parent.height(), vote.hash());
+            self.receive_vote(LOCAL_PEER, vote);
+        }
+    }
+
+    pub(super) fn receive_vote(&mut self, source: PeerId, vote: Vote) {
+        // Honest miners stop at the limit (rule C4), apart from the votes in transit.
+        let max_count = 2 * self.parameters().get_vote_limit();
+        let Some(parent) = self.tree.find_block_mut(&vote.parent()) else { return };
+        let work = parent.block.header().vote_work;
+        if !vote.meets_work(work) {
+            self.penalize_peer(source, format!("vote {} does not meet work {work}", vote.hash()));
+        } else if parent.votes().len() < max_count && parent.insert_vote(vote, vote.miner() == self.key) {
+            self.vote_bound.record_work(work);
+            self.broadcast_message(source, ConsensusMessage::Vote(vote));
+        }
+    }
+
+    fn is_block_requested(&self, attestation: &Attestation) -> bool {
+        self.tree.find_block(&attestation.statement.block).is_some_and(|block| block.stage != Stage::Received)
+    }
+
+    fn find_attestation_claim(&self, _source: PeerId, attestation: &Attestation) -> Option<SignatureClaim> {
+        let key = self.table().signers.get(usize::from(attestation.signer_index))?.key;
+        self.pool.is_useful_attestation(attestation, self.is_block_requested(attestation)).then(|| SignatureClaim {
+            key,
+            message: attestation.statement.compute_signing_hash(),
+            signature: attestation.signature,
+        })
+    }
+
+    fn record_attestation(&mut self, source: PeerId, attestation: Attestation) {
+        let is_requested = self.is_block_requested(&attestation);
+        if self.pool.is_useful_attestation(&attestation, is_requested) {
+            if source != LOCAL_PEER {
+                self.broadcast_message(source, ConsensusMessage::Attestation(attestation));
+            }
+            if let Some(certificate) = self.pool.insert_attestation(attestation, is_requested) {
+                self.record_certificate(LOCAL_PEER, &certificate);
+            }
+        }
+    }
+
+    fn receive_certificate(&mut self, source: PeerId, certificate: Certificate) {
+        let statement = certificate.statement;
+        if statement.height <= self.tree.get_lowest_height() && statement.phase == Phase::Commit {
+            self.check_old_certificate(source, certificate);
+        } else if statement.height >= self.tree.get_lowest_height()
+            && self.pool.is_useful_certificate(&statement)
+            && self.verify_certificate(source, &certificate)
+        {
+            self.record_certificate(source, &certificate);
+        }
+    }
+
+    /// Returns whether `certificate` is valid in an epoch of this node's chain.
+    pub(super) fn verify_certificate(&mut self, source: PeerId, certificate: &Certificate) -> bool {
+        let Some(checkpoint) = self.pool.find_checkpoint(&certificate.statement) else { return false };
+        let result = self.pool.verify_certificate(&*self.keyring, checkpoint, certificate);
+        result.map_err(|error| self.penalize_peer(source, error)).is_ok()
+    }
+
+    /// Stores and relays a verified certificate without waiting for its block, also after a halt (section F).
+    pub(super) fn record_certificate(&mut self, source: PeerId, certificate: &Certificate) {
+        if self.store_certificate(certificate) {
+            self.broadcast_message(source, ConsensusMessage::Certificate(certificate.clone()));
+        }
+    }
+
+    /// Stores a verified certificate, halts if it conflicts with another, and returns whether it is new.
+    pub(super) fn store_certificate(&mut self, certificate: &Certificate) -> bool {
+        let is_new = self.pool.insert_certificate(certificate);
+        if is_new && let Some(other) = self.pool.find_conflict(&certificate.statement) {
+            let height = self.tree.find_fork_height(other.statement.block, certificate.statement.block).unwrap_or(1);
+            self.halt_finality(Conflict { evidence: Box::new([other.clone(), certificate.clone()]), height });
+        }
+        is_new
+    }
+}

@@ -1,0 +1,309 @@
+//! The honest engine. It owns one state machine per section of `docs/protocol.md`, and runs them in a fixed order:
+//!
+//! ```text
+//! poll:  verify and relay messages       intake.rs, admission.rs, reports.rs
+//!        prepare, commit, change epoch   progress.rs     C2, E
+//!        resume after a start            reports.rs      R
+//!        rank, fetch and propose         proposing.rs    L1 to L5
+//!        sign                            attesting.rs    S
+//!        finalize                        finalizing.rs   F, V
+//!        ask a peer for missing items    repair.rs       L6
+//! ```
+
+mod admission;
+mod attesting;
+mod finalizing;
+mod intake;
+mod progress;
+mod proposing;
+mod repair;
+mod reports;
+mod status;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use nilvara_types::{
+    Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
+};
+
+pub use self::attesting::SIGNING_STATE_VERSION;
+use self::{proposing::Proposal, repair::RepairSchedule};
+use crate::{
+    BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
+    Round, SetupError, Stage, TreeBlock, Variant,
+    chain::ChainState,
+    delay_monitor::DelayMonitor,
+    finality::Finality,
+    inbox::{Inbox, Received},
+    leaders::{Backoff, PayloadLimit},
+    orphans::Orphans,
+    reporter::{Reporter, Requester},
+    restart::ReportCollector,
+    signing::{Position, SigningRules},
+    status::ConsensusStatus,
+    timing::Timing,
+    vote_bound::{BlockBound, VoteRiskTracker},
+};
+
+pub struct Consensus {
+    genesis: Arc<Genesis>,
+    keyring: Arc<dyn Keyring>,
+    key: PublicKey,
+    options: EngineOptions,
+    timing: Timing,
+    /// The seed, and the number of values drawn from it.
+    entropy: ([u8; 32], u64),
+    now: Now,
+    /// The time of the next poll, and of the next run of the periodic tasks.
+    deadline: Duration,
+    next_tick_time: Duration,
+    effects: Vec<Effect>,
+    is_syncing: bool,
+
+    inbox: Inbox,
+    orphans: Orphans,
+    tree: BlockTree,
+    pool: CertificatePool,
+    /// The time of the latest request of each missing block.
+    block_requests: BTreeMap<Hash, Duration>,
+    mining_job: Option<MiningJob>,
+
+    round: Option<Round>,
+    /// The best validated block of the round that is due.
+    candidate: Option<Hash>,
+    proposal: Option<Proposal>,
+    backoff: Backoff,
+    payload_limit: PayloadLimit,
+
+    signing: SigningRules,
+    /// The certificates that the signing state relies on and that no stored block carries.
+    signing_evidence: Vec<Certificate>,
+    last_signed_height: Option<u64>,
+    monitor: DelayMonitor,
+    reporter: Reporter,
+    report_collector: ReportCollector,
+    /// When a heartbeat of another process with this key last arrived.
+    duplicate_key_time: Option<Duration>,
+
+    vote_bound: VoteRiskTracker,
+    finality: Finality,
+    repair: RepairSchedule,
+}
+
+impl Consensus {
+    pub fn new(setup: EngineSetup, now: Now) -> Result<Self, SetupError> {
+        let EngineSetup { genesis, keyring, seed, snapshot, final_block, signing_state, is_disk_trusted, options } =
+            setup;
+        let (timing, key, time) = (Timing::new(&genesis.parameters), keyring.public_key(), now.monotonic);
+        let (state, block) = match snapshot {
+            Some(snapshot) => (ChainState::from_snapshot(&genesis, &snapshot)?, snapshot.block),
+            None => (ChainState::from_genesis(&genesis), Arc::new(genesis.build_block())),
+        };
+        let checkpoint = state.build_checkpoint(&genesis);
+        let (stored_state, signing_evidence) = attesting::decode_signing_state(signing_state.as_deref())?;
+        let mut signing = SigningRules::new(stored_state, is_disk_trusted);
+        signing.enter_epoch(checkpoint.epoch, checkpoint.epoch * checkpoint.epoch_length);
+        let (epoch, height) = (block.height().saturating_sub(1) / checkpoint.epoch_length, block.height());
+        let vote_bound = VoteRiskTracker::new(key, time, state.get_reference_hash_rate(&genesis));
+        let mut first_block = TreeBlock::new(block, epoch, state, LOCAL_PEER, BlockBound::default());
+        (first_block.stage, first_block.is_persisted) = (Stage::Prepared(time), true);
+        let mut consensus = Self {
+            finality: Finality::new(timing, time, final_block.unwrap_or_else(|| (0, genesis.build_block().hash()))),
+            genesis,
+            keyring,
+            key,
+            options,
+            timing,
+            entropy: (seed, 0),
+            now,
+            deadline: time,
+            next_tick_time: time,
+            effects: Vec::new(),
+            is_syncing: false,
+            inbox: Inbox::default(),
+            orphans: Orphans::default(),
+            tree: BlockTree::new(first_block),
+            pool: CertificatePool::new(checkpoint, height),
+            block_requests: BTreeMap::new(),
+            mining_job: None,
+            round: None,
+            candidate: None,
+            proposal: None,
+            backoff: Backoff::default(),
+            payload_limit: PayloadLimit::default(),
+            signing,
+            signing_evidence: signing_evidence.clone(),
+            last_signed_height: None,
+            monitor: DelayMonitor::new(timing, key),
+            reporter: Reporter::new(timing),
+            report_collector: ReportCollector::new(timing, time),
+            duplicate_key_time: None,
+            vote_bound,
+            repair: RepairSchedule::default(),
+        };
+        for certificate in signing_evidence {
+            consensus.queue_message(LOCAL_PEER, ConsensusMessage::Certificate(certificate));
+        }
+        Ok(consensus)
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn tree(&self) -> &BlockTree {
+        &self.tree
+    }
+
+    pub fn pool(&self) -> &CertificatePool {
+        &self.pool
+    }
+
+    /// Returns the round of the height above the tip, once that height has started.
+    pub fn round(&self) -> Option<&Round> {
+        self.round.as_ref()
+    }
+
+    /// Returns the best validated block of the round that is due.
+    pub fn candidate(&self) -> Option<Hash> {
+        self.candidate
+    }
+
+    /// Returns this node's index in the current epoch's table.
+    pub fn find_signer_index(&self) -> Option<SignerIndex> {
+        self.table().find_index(&self.key)
+    }
+
+    fn parameters(&self) -> &Parameters {
+        &self.genesis.parameters
+    }
+
+    fn epoch(&self) -> u64 {
+        self.pool.checkpoint().epoch
+    }
+
+    fn table(&self) -> &SignerTable {
+        &self.pool.checkpoint().table
+    }
+
+    fn get_position(&self) -> Position {
+        (self.epoch(), self.tree.tip().height())
+    }
+
+    /// Returns whether the node may propose, sign and finalize (rules R1, S4 and F4).
+    fn is_active(&self) -> bool {
+        self.signing.is_resumed() && !self.is_cut_off() && self.finality.conflict.is_none()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        self.is_syncing || self.monitor.find_suspension_reason().is_some()
+    }
+
+    fn draw_entropy(&mut self) -> Hash {
+        self.entropy.1 += 1;
+        Hash::compute(Domain::Nonce, &self.entropy)
+    }
+
+    /// Returns whether `time` has come. If not, schedules a poll for it.
+    fn poll_timer(&mut self, time: Duration) -> bool {
+        if time > self.now.monotonic {
+            self.deadline = self.deadline.min(time);
+        }
+        time <= self.now.monotonic
+    }
+
+    fn queue_message(&mut self, source: PeerId, message: ConsensusMessage) {
+        self.inbox.ready.push(Received { time: self.now.monotonic, source, message });
+    }
+
+    fn broadcast_message(&mut self, source: PeerId, message: ConsensusMessage) {
+        self.effects.push(Effect::Broadcast { message, source: to_remote_peer(source) });
+    }
+
+    fn penalize_peer(&mut self, source: PeerId, reason: impl ToString) {
+        self.effects.extend(to_remote_peer(source).map(|peer| Effect::Penalize { peer, reason: reason.to_string() }));
+    }
+
+    fn run_periodic_tasks(&mut self) {
+        let now = self.now.monotonic;
+        // A paused process has not read its sockets, so the age of its blocks proves nothing.
+        let was_paused = now > self.next_tick_time + self.timing.delay_bound / 2;
+        let was_cut_off = self.is_cut_off();
+        self.next_tick_time = now + self.timing.poll_interval;
+        self.monitor.update_weights(now, &self.pool.checkpoint().table);
+        if was_paused || was_cut_off {
+            self.start_hold();
+        }
+        self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout);
+        self.update_vote_risks();
+        self.prune_state();
+        self.request_reports();
+    }
+
+    /// Rules C2 and C4.
+    fn update_mining_job(&mut self) {
+        let early_parent = self.candidate.filter(|_| self.options.variant == Some(Variant::EarlyMining));
+        let parent = early_parent.and_then(|hash| self.tree.find_block(&hash)).unwrap_or(self.tree.tip());
+        let is_mining = parent.votes().len() < self.parameters().get_vote_limit()
+            && !self.is_syncing
+            && self.finality.conflict.is_none();
+        let job = is_mining.then(|| MiningJob { parent: parent.hash(), work: parent.block.header().vote_work });
+        if std::mem::replace(&mut self.mining_job, job) != job {
+            self.effects.push(Effect::Mine(job));
+        }
+    }
+}
+
+fn to_remote_peer(source: PeerId) -> Option<PeerId> {
+    (source != LOCAL_PEER).then_some(source)
+}
+
+impl Engine for Consensus {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.now = now;
+        match input {
+            Input::VoteMined(vote) => self.record_own_vote(vote),
+            Input::Message { source, message } => self.queue_message(source, message),
+            Input::StoredBlock(block) => self.queue_message(LOCAL_PEER, ConsensusMessage::Block(block)),
+            Input::PayloadBuilt { request_id, commitment } => self.record_built_payload(request_id, commitment),
+            Input::PayloadChecked { block, verdict } => self.record_verdict(block, verdict),
+            Input::CommittedBlocks { blocks, certificate } => self.adopt_committed_blocks(blocks, certificate),
+            Input::PeerConnected(peer) => self.add_peer(peer),
+            Input::PeerDisconnected(peer) => {
+                self.repair.remove_peer(peer);
+                self.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
+            }
+            Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
+            Input::Conflict(conflict) => self.halt_finality(conflict),
+        }
+    }
+
+    fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
+        self.now = now;
+        if now.monotonic >= self.next_tick_time {
+            self.run_periodic_tasks();
+        }
+        self.deadline = self.next_tick_time;
+        // A new block or epoch releases deferred messages.
+        loop {
+            self.process_messages();
+            self.advance_chain();
+            if self.inbox.ready.is_empty() {
+                break;
+            }
+        }
+        self.try_resume();
+        self.run_round();
+        self.sign_statements();
+        self.finalize_blocks();
+        self.send_heartbeat();
+        self.request_repair();
+        self.update_mining_job();
+        effects.append(&mut self.effects);
+        self.deadline
+    }
+
+    fn get_status(&self, now: Now) -> ConsensusStatus {
+        self.build_status(now.monotonic)
+    }
+}

@@ -1,0 +1,128 @@
+//! Follows the certificates: fetches their blocks, marks them prepared or committed, and changes the epoch.
+
+use std::ops::Range;
+
+use nilvara_types::{Certificate, Hash};
+
+use super::{Consensus, to_remote_peer};
+use crate::{Effect, Stage, reporter::Requester};
+
+/// Committed blocks further above the tip are left to the driver's sync.
+const MAX_FETCHED_HEIGHTS: u64 = 64;
+
+impl Consensus {
+    pub(super) fn advance_chain(&mut self) {
+        self.request_missing_blocks();
+        let previous_height = self.tree.tip().height();
+        let unprepared = self.tree.list_blocks(self.tree.committed().height() + 1..).filter(|block| {
+            block.epoch == self.epoch()
+                && matches!(block.stage, Stage::Received | Stage::Validated)
+                && self.is_certified(&block.block)
+        });
+        for (hash, stage) in Vec::from_iter(unprepared.map(|block| (block.hash(), block.stage))) {
+            match stage {
+                Stage::Received => self.request_payload(hash),
+                _ => self.tree.get_block_mut(&hash).stage = Stage::Prepared(self.now.monotonic),
+            }
+        }
+        self.advance_committed_block();
+        self.tree.update_tip(self.epoch());
+        if self.tree.tip().height() > previous_height {
+            self.close_heights(previous_height + 1);
+        }
+    }
+
+    pub(super) fn request_payload(&mut self, hash: Hash) {
+        let entry = self.tree.get_block_mut(&hash);
+        entry.stage = Stage::Requested(self.now.monotonic);
+        self.effects.push(Effect::CheckPayload { block: entry.block.clone(), source: to_remote_peer(entry.source) });
+    }
+
+    /// Returns the committed heights that are too far above the tip to be fetched.
+    fn get_skipped_heights(&self) -> Range<u64> {
+        let start = self.tree.tip().height() + MAX_FETCHED_HEIGHTS;
+        start..self.pool.list_commits(self.epoch(), start).next().map_or(start, |commit| commit.statement.height)
+    }
+
+    /// Requests each certified block that this node lacks. It carries its parent's certificate, which continues the fetch.
+    fn request_missing_blocks(&mut self) {
+        if self.is_syncing || !self.get_skipped_heights().is_empty() {
+            return;
+        }
+        let certificates = self.pool.list_certificates(self.epoch(), self.tree.committed().height() + 1..=u64::MAX);
+        for Certificate { statement, .. } in certificates {
+            let hash = statement.block;
+            if self.tree.find_block(&hash).is_none()
+                && !self.orphans.contains_block(statement.height, hash)
+                && !self.block_requests.contains_key(&hash)
+            {
+                self.block_requests.insert(hash, self.now.monotonic);
+                self.effects.push(Effect::RequestBlock { hash, peer: None });
+            }
+        }
+    }
+
+    /// Commits the highest prepared block that a commit certificate covers (rule E2).
+    fn advance_committed_block(&mut self) {
+        let (committed, end_height) = (self.tree.committed(), self.pool.checkpoint().get_end_height());
+        let covered = self.pool.list_commits(self.epoch(), committed.height() + 1).filter_map(|certificate| {
+            let certified = self.tree.find_block(&certificate.statement.block)?;
+            // The boundary's proof needs the blocks up to the certified one on this node's disk.
+            let max_height = end_height - u64::from(certified.get_prepare_time().is_none());
+            let mut ancestors = self.tree.list_ancestors(certified.hash());
+            let block = ancestors.find(|block| block.height() <= max_height && block.get_prepare_time().is_some())?;
+            let is_match = (certified.epoch, certified.height()) == (self.epoch(), certificate.statement.height);
+            (is_match && self.tree.is_descendant(block.hash(), committed)).then_some((block, certificate))
+        });
+        let Some((block, certificate)) = covered.max_by_key(|(block, _)| block.height()) else { return };
+        let closing_certificate = (block.height() == end_height).then(|| certificate.clone());
+        self.tree.set_committed(block.hash());
+        if let Some(certificate) = closing_certificate {
+            self.enter_next_epoch();
+            self.persist_evidence(Some(certificate));
+        }
+    }
+
+    /// Starts the epoch above the committed block (rule E3).
+    pub(super) fn enter_next_epoch(&mut self) {
+        let boundary = self.tree.committed();
+        let checkpoint = boundary.state.build_checkpoint(&self.genesis);
+        self.monitor.change_table(self.now.monotonic, &self.pool.checkpoint().table, &checkpoint.table);
+        self.reporter.retain_budgets(|requester| match requester {
+            Requester::Signer(key) => checkpoint.table.find_index(key).is_some(),
+            Requester::Peer(_) => true,
+        });
+        self.signing.enter_epoch(checkpoint.epoch, boundary.height());
+        self.pool.enter_epoch(checkpoint, boundary.height());
+        self.orphans.retain_heights(|_| false);
+        self.inbox.release_deferred();
+    }
+
+    /// Stops fetching the rivals that have lost at the heights from `first_height` to the tip.
+    fn close_heights(&mut self, first_height: u64) {
+        let tip = self.tree.tip();
+        let rivals = self.tree.list_blocks(first_height..=tip.height());
+        let rivals: Vec<_> =
+            rivals.filter(|block| block.epoch == tip.epoch && block.get_prepare_time().is_none()).collect();
+        let has_losing_payload = rivals.iter().any(|block| block.stage != Stage::Received && block.has_transactions());
+        self.payload_limit.record_winner(&self.timing, tip, has_losing_payload);
+        let unvalidated = rivals.iter().filter(|block| !block.is_validated() && !self.is_certified(&block.block));
+        // A block from the disk may have this node's prepare, so it stays until its height is committed (rule S3).
+        for hash in
+            Vec::from_iter(unvalidated.filter(|block| block.source != crate::LOCAL_PEER).map(|block| block.hash()))
+        {
+            let hashes = self.tree.remove_subtree(hash);
+            self.effects.push(Effect::DiscardBlocks(hashes));
+        }
+    }
+
+    pub(super) fn prune_state(&mut self) {
+        let (now, lowest_height) = (self.now.monotonic, self.tree.get_lowest_height());
+        let (committed_height, skipped_heights) = (self.tree.committed().height(), self.get_skipped_heights());
+        self.pool.prune_heights(lowest_height, &skipped_heights);
+        self.orphans.retain_heights(|height| height > committed_height && !skipped_heights.contains(&height));
+        self.vote_bound.prune_anchors(lowest_height);
+        self.inbox.prune_deferred(now.saturating_sub(4 * self.timing.delay_bound));
+        self.block_requests.retain(|_, time| now < *time + self.timing.delay_bound / 2);
+    }
+}

@@ -1,0 +1,174 @@
+//! Runs the round of the height above the tip: starts it, relays and fetches the blocks that are due, and proposes.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, Phase, PublicKey};
+
+use super::Consensus;
+use crate::{
+    Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock, Variant,
+    chain::{BlockDraft, VoteSource},
+    draw_table_order,
+    leaders::list_ticket_order,
+};
+
+/// A leader proposes no transactions further above its committed block, and signers prepare none twice as far (rule C5).
+const MAX_UNCOMMITTED_HEIGHTS: u64 = 32;
+
+/// This node's block of the current round, until it is published.
+pub(super) struct Proposal {
+    request_id: u64,
+    draft: BlockDraft,
+    commitment: Option<PayloadCommitment>,
+}
+
+impl Consensus {
+    pub(super) fn run_round(&mut self) {
+        self.candidate = None;
+        self.update_round();
+        let Some(round) = self.round.take() else { return };
+        let mut is_payload_pending = false;
+        for &(leader, rank) in round.leaders() {
+            if !self.poll_timer(round.get_due_time(rank, is_payload_pending)) {
+                break;
+            }
+            if leader == self.key && self.is_active() {
+                self.propose_block(rank);
+            }
+            let Some(block) = self.relay_blocks(&leader) else { continue };
+            if block.is_validated() {
+                self.candidate = Some(block.hash());
+                break;
+            }
+            is_payload_pending |= block.stage != Stage::Invalid;
+        }
+        // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
+        self.proposal.take_if(|proposal| proposal.commitment.is_some());
+        self.round = Some(round);
+    }
+
+    /// Returns the tip if it has `k` votes.
+    fn find_parent(&self) -> Option<&TreeBlock> {
+        Some(self.tree.tip()).filter(|tip| tip.votes().len() >= self.parameters().votes_per_block as usize)
+    }
+
+    fn count_uncommitted_heights(&self) -> u64 {
+        self.tree.tip().height() + 1 - self.tree.committed().height()
+    }
+
+    /// Rules L1, L2, L5 and C5.
+    fn update_round(&mut self) {
+        let (now, position) = (self.now.monotonic, (self.epoch(), self.tree.tip().height() + 1));
+        let commit_time = self.tree.committed().get_prepare_time().expect("the committed block is prepared");
+        let is_in_backoff = self.backoff.update_state(&self.timing, position.1, now - commit_time)
+            && self.options.variant != Some(Variant::NoBackoff);
+        if self.round.take_if(|round| round.position != position).is_some() {
+            self.proposal = None;
+        }
+        let uses_tickets = self.options.variant == Some(Variant::TicketRanks) && !is_in_backoff;
+        let list_order = || {
+            let table_order = draw_table_order(self.pool.checkpoint(), position.1);
+            if uses_tickets { list_ticket_order(&self.tree, table_order) } else { table_order }
+        };
+        if let Some(round) = self.round.as_mut().filter(|round| round.is_in_backoff || !is_in_backoff) {
+            if uses_tickets {
+                round.set_order(&list_order());
+            }
+        } else if self.find_parent().is_some() {
+            let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS;
+            let start_time = now + 2 * self.timing.delay_bound * u32::from(is_stalled);
+            let is_expected = |key: &PublicKey| uses_tickets || self.is_signing(key);
+            self.round = Some(Round::new(self.timing, position, start_time, is_in_backoff, &list_order(), is_expected));
+        }
+    }
+
+    /// Returns whether the node with `key` signs, as far as this node can tell.
+    pub(super) fn is_signing(&self, key: &PublicKey) -> bool {
+        if *key == self.key { self.is_active() } else { self.monitor.is_signing(self.now.monotonic, key) }
+    }
+
+    /// Returns the blocks of `leader` in the current round.
+    pub(super) fn list_round_blocks(&self, leader: &PublicKey) -> impl Iterator<Item = &TreeBlock> {
+        let height = self.tree.tip().height() + 1;
+        let blocks = self.tree.list_blocks(height..=height);
+        blocks.filter(move |block| block.block.header().leader == *leader && block.epoch == self.epoch())
+    }
+
+    /// Relays the blocks of a `leader` that is due. Fetches and returns its block unless it has two (rule L4).
+    fn relay_blocks(&mut self, leader: &PublicKey) -> Option<&TreeBlock> {
+        let is_eligible = |block: &&TreeBlock| {
+            self.tree.is_descendant(block.hash(), self.tree.committed())
+                && !(block.has_transactions() && self.count_uncommitted_heights() > 2 * MAX_UNCOMMITTED_HEIGHTS)
+        };
+        let hashes: Vec<Hash> = self.list_round_blocks(leader).filter(is_eligible).map(TreeBlock::hash).collect();
+        for hash in &hashes {
+            let entry = self.tree.get_block_mut(hash);
+            if !std::mem::replace(&mut entry.is_relayed, true) {
+                let (source, block) = (entry.source, entry.block.clone());
+                self.broadcast_message(source, ConsensusMessage::Block(block));
+            }
+        }
+        let [hash] = hashes[..] else { return None };
+        if self.tree.find_block(&hash)?.stage == Stage::Received {
+            self.request_payload(hash);
+        }
+        self.tree.find_block(&hash)
+    }
+
+    /// Returns a block on `parent`, which has `k` votes, with every vote and prepare that it can include. `None` if this
+    /// node lacks the prepare certificate of `parent`.
+    pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
+        let is_first = parent.hash() == self.pool.checkpoint().boundary
+            || parent.block.header().version < nilvara_types::BLOCK_VERSION;
+        let statement = self.pool.build_statement(self.epoch(), parent.height(), parent.hash(), Phase::Prepare);
+        let certificate = if is_first { None } else { Some(self.pool.build_full_certificate(statement)?) };
+        let blocks = self.tree.list_blocks(..=parent.height());
+        let mut sources: Vec<_> =
+            blocks.map(|block| VoteSource { block: &block.block, votes: block.votes() }).collect();
+        sources.sort_by_key(|source| (source.block.height(), Reverse(source.votes.len())));
+        Some(BlockDraft::assemble(&self.genesis, &parent.state, &sources, certificate))
+    }
+
+    /// Rule L3. Requests the payload, and publishes the block once that is built.
+    fn propose_block(&mut self, rank: usize) {
+        // A block of this key from before a restart counts as its proposal.
+        if self.list_round_blocks(&self.key).next().is_some() {
+            return;
+        }
+        if let Some(Proposal { request_id, draft, commitment: Some(commitment) }) =
+            self.proposal.take_if(|proposal| proposal.commitment.is_some())
+        {
+            let block = Arc::new(draft.sign_block(&*self.keyring, commitment));
+            self.insert_block(LOCAL_PEER, &block, false).expect("an assembled block is valid");
+            self.tree.get_block_mut(&block.hash()).stage = Stage::Validated;
+            self.effects.push(Effect::BlockProposed { request_id, block });
+            return;
+        }
+        if self.proposal.is_some() {
+            return;
+        }
+        let Some(draft) = self.find_parent().and_then(|parent| self.assemble_draft(parent)) else { return };
+        let height = self.tree.tip().height() + 1;
+        let has_payload = rank <= MAX_PAYLOAD_RANK
+            && height <= self.pool.checkpoint().get_end_height()
+            && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
+        let request_id = self.draw_entropy().get_prefix();
+        self.effects.push(Effect::BuildPayload(PayloadRequest {
+            request_id,
+            parent: self.tree.tip().hash(),
+            height,
+            rewarded_miners: draft.body().list_rewarded_miners(),
+            content: match has_payload {
+                true => self.payload_limit.get_content(&self.timing, self.parameters()),
+                false => PayloadContent::Given(Arc::default()),
+            },
+        }));
+        self.proposal = Some(Proposal { request_id, draft, commitment: None });
+    }
+
+    pub(super) fn record_built_payload(&mut self, request_id: u64, commitment: PayloadCommitment) {
+        if let Some(proposal) = self.proposal.as_mut().filter(|proposal| proposal.request_id == request_id) {
+            proposal.commitment = Some(commitment);
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Sends and receives heartbeats and report requests, and resumes signing after a start (section R).
+
+use std::sync::Arc;
+
+use nilvara_types::{
+    ConsensusMessage, Domain, Hash, Heartbeat, MAX_HEARTBEAT_NONCES, PeerId, PendingReason, PublicKey, ReportRequest,
+    Signature, SignatureClaim,
+};
+
+use super::Consensus;
+use crate::{
+    LOCAL_PEER,
+    reporter::Requester,
+    restart::{is_reduced_quorum, sum_reporting_weight},
+};
+
+impl Consensus {
+    fn get_instance(&self) -> u32 {
+        Hash::compute(Domain::Nonce, &self.entropy.0).get_prefix() as u32
+    }
+
+    pub(super) fn send_heartbeat(&mut self) {
+        let is_signing = self.is_active() && self.find_signer_index().is_some();
+        let Some((sequence, nonces)) = self.reporter.poll_heartbeat(self.now.monotonic, is_signing) else { return };
+        if self.find_signer_index().is_none() {
+            return;
+        }
+        let (epoch, height) = self.get_position().max(self.signing.get_report_position());
+        let mut heartbeat = Heartbeat {
+            key: self.key,
+            instance: self.get_instance(),
+            sequence,
+            timestamp_ms: self.now.wall_ms,
+            epoch,
+            height,
+            is_trusted: self.signing.state().is_trusted,
+            is_signing,
+            nonces,
+            signature: Signature([0; 64]),
+        };
+        heartbeat.signature = self.keyring.sign(&heartbeat.compute_signing_hash(&self.pool.checkpoint().network_id));
+        self.broadcast_message(LOCAL_PEER, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));
+    }
+
+    pub(super) fn find_heartbeat_claim(&self, _source: PeerId, heartbeat: &Arc<Heartbeat>) -> Option<SignatureClaim> {
+        let is_useful = heartbeat.nonces.len() <= MAX_HEARTBEAT_NONCES
+            && self.table().find_index(&heartbeat.key).is_some()
+            && self.monitor.is_useful(self.now, heartbeat)
+            && (heartbeat.key != self.key || heartbeat.instance != self.get_instance());
+        is_useful.then(|| SignatureClaim {
+            key: heartbeat.key,
+            message: heartbeat.compute_signing_hash(&self.pool.checkpoint().network_id),
+            signature: heartbeat.signature,
+        })
+    }
+
+    pub(super) fn record_heartbeat(&mut self, source: PeerId, heartbeat: Arc<Heartbeat>) {
+        let now = self.now.monotonic;
+        let round_trip = self.report_collector.record_heartbeat(now, &heartbeat);
+        if !self.monitor.is_useful(self.now, &heartbeat) {
+            return;
+        }
+        // A heartbeat from before this engine's start is that of its predecessor.
+        let age = std::time::Duration::from_millis(self.now.wall_ms.saturating_sub(heartbeat.timestamp_ms));
+        if heartbeat.key == self.key && age < now - self.report_collector.start_time() {
+            self.duplicate_key_time = Some(now);
+        }
+        self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
+        self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));
+    }
+
+    fn get_requester(&self, source: PeerId, key: PublicKey) -> Requester {
+        if self.table().find_index(&key).is_some() { Requester::Signer(key) } else { Requester::Peer(source) }
+    }
+
+    pub(super) fn find_request_claim(&self, source: PeerId, request: &ReportRequest) -> Option<SignatureClaim> {
+        self.reporter.is_useful(self.now.monotonic, self.get_requester(source, request.key), request).then(|| {
+            let message = request.compute_signing_hash(&self.pool.checkpoint().network_id);
+            SignatureClaim { key: request.key, message, signature: request.signature }
+        })
+    }
+
+    pub(super) fn record_request(&mut self, source: PeerId, request: ReportRequest) {
+        let requester = self.get_requester(source, request.key);
+        if self.reporter.is_useful(self.now.monotonic, requester, &request) {
+            self.reporter.record_request(self.now.monotonic, requester, &request);
+            self.broadcast_message(source, ConsensusMessage::ReportRequest(request));
+        }
+    }
+
+    /// Rule R1. A node also asks while heartbeats seem late although blocks are being prepared: the others are then
+    /// timely, and the round trip reveals a wrong clock.
+    pub(super) fn request_reports(&mut self) {
+        let (now, table) = (self.now.monotonic, &self.pool.checkpoint().table);
+        let is_tip_recent =
+            self.tree.tip().get_prepare_time().is_some_and(|time| now < time + self.timing.delay_bound / 2);
+        let doubts_clock = is_tip_recent && self.monitor.find_suspension_reason() == Some(PendingReason::DelayExceeded);
+        let is_needed = (doubts_clock || !self.signing.is_resumed()) && !self.is_syncing && self.repair.has_peers();
+        let is_trusted = |key: &PublicKey| *key == self.key || self.monitor.is_trusted(now, key);
+        let can_succeed = || doubts_clock || is_reduced_quorum(sum_reporting_weight(table, is_trusted), table);
+        if self.report_collector.poll_request(now, is_needed, can_succeed) {
+            let nonce = self.draw_entropy().get_prefix();
+            self.report_collector.record_request(now, nonce);
+            let (key, timestamp_ms) = (self.key, self.now.wall_ms);
+            let mut request = ReportRequest { key, timestamp_ms, nonce, signature: Signature([0; 64]) };
+            request.signature = self.keyring.sign(&request.compute_signing_hash(&self.pool.checkpoint().network_id));
+            self.broadcast_message(LOCAL_PEER, ConsensusMessage::ReportRequest(request));
+        }
+    }
+
+    pub(super) fn sum_reported_weight(&self) -> u128 {
+        sum_reporting_weight(self.table(), |key| match *key == self.key {
+            true => self.signing.state().is_trusted,
+            false => self.report_collector.has_report(key, self.get_position()),
+        })
+    }
+
+    /// Rule R2, with this node's tip as `H`.
+    pub(super) fn try_resume(&mut self) {
+        let (epoch, height) = self.get_position();
+        if self.signing.is_resumed()
+            || self.is_syncing
+            || (epoch, height) < self.signing.get_report_position()
+            || !self.report_collector.is_sufficient(self.now.monotonic, self.sum_reported_weight(), self.table())
+        {
+            return;
+        }
+        self.signing.resume_signing(height, self.pool.checkpoint().get_end_height());
+        self.finality.catch_up_height.get_or_insert(height);
+        let tip_hash = self.tree.tip().hash();
+        let certificate = self
+            .pool
+            .list_certificates(epoch, height..=height)
+            .find(|certificate| certificate.statement.block == tip_hash);
+        self.persist_evidence(certificate.cloned());
+    }
+}

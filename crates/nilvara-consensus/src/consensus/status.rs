@@ -1,0 +1,103 @@
+//! Builds the [`ConsensusStatus`].
+
+use std::time::Duration;
+
+use nilvara_types::PendingReason;
+
+use super::Consensus;
+use crate::{ConsensusStatus, SigningStatus, TentativeBlockStatus, finality::is_contested};
+
+impl Consensus {
+    pub(super) fn build_status(&self, now: Duration) -> ConsensusStatus {
+        let (tip, committed_height) = (self.tree.tip(), self.tree.committed().height());
+        let vote_work = tip.block.header().vote_work;
+        let best_chain = self.tree.list_ancestors(tip.hash()).map(|block| block.hash()).chain(self.candidate);
+        let best_chain: foldhash::HashSet<_> = best_chain.collect();
+        let validated = self.tree.list_blocks(self.tree.stored().height() + 1..).filter(|block| block.is_validated());
+        let blocks = validated.map(|block| TentativeBlockStatus {
+            hash: block.hash(),
+            parent: block.block.parent(),
+            height: block.height(),
+            is_on_best_chain: best_chain.contains(&block.hash()),
+            is_committed: best_chain.contains(&block.hash()) && block.height() <= committed_height,
+            is_contested: is_contested(&self.tree, &self.pool, self.parameters(), block),
+            age: block.get_prepare_time().map(|time| now.saturating_sub(time)),
+            vote_count: block.votes().len(),
+            vote_risk: block.bound.vote_risk,
+        });
+        ConsensusStatus {
+            final_height: self.finality.height,
+            final_hash: self.finality.hash,
+            committed_height,
+            tip_height: tip.height(),
+            tip_hash: tip.hash(),
+            withheld_reason: self.find_withheld_reason(now),
+            conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
+            vote_work,
+            measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
+            reference_vote_rate: self.get_reference_hash_rate() / vote_work as f64,
+            is_in_backoff: self.backoff.contains_height(tip.height() + 1),
+            blocks: blocks.collect(),
+            signing: self.build_signing_status(now),
+        }
+    }
+
+    fn find_withheld_reason(&self, now: Duration) -> Option<PendingReason> {
+        if self.finality.conflict.is_some() {
+            return Some(PendingReason::Halted);
+        }
+        let has_caught_up = self.finality.catch_up_height.is_some_and(|height| self.finality.height >= height);
+        if self.is_syncing || !has_caught_up || !self.signing.is_resumed() {
+            return Some(PendingReason::Syncing);
+        }
+        if let Some(reason) = self.monitor.find_suspension_reason() {
+            return Some(reason);
+        }
+        let obstacle = self.find_next_obstacle().map(|(_, reason)| reason);
+        if obstacle == Some(PendingReason::RivalVotes) {
+            return obstacle;
+        }
+        if self.finality.last_time.is_some_and(|time| now < time + self.timing.withheld_timeout) {
+            return None;
+        }
+        let min_hash_rate =
+            nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share() * self.get_reference_hash_rate();
+        Some(if self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate {
+            PendingReason::LowHashRate
+        } else if self.tree.committed().height() > self.finality.height || self.round.is_none() {
+            PendingReason::AwaitingVotes
+        } else if self.candidate.is_none() {
+            PendingReason::AwaitingBlock
+        } else {
+            PendingReason::AwaitingCertificate
+        })
+    }
+
+    fn build_signing_status(&self, now: Duration) -> SigningStatus {
+        let (table, weights) = (self.table(), self.monitor.weights());
+        let total_weight = table.compute_total_weight();
+        let to_share = |weight: u128| weight as f64 / total_weight as f64;
+        let signers = table.signers.iter().filter(|signer| signer.key != nilvara_types::VACANT_KEY);
+        let (signing, mut missing): (Vec<&nilvara_types::Signer>, Vec<_>) =
+            signers.partition(|signer| self.is_signing(&signer.key));
+        missing.sort_by_key(|signer| std::cmp::Reverse(signer.weight));
+        SigningStatus {
+            epoch: self.epoch(),
+            signer_count: signing.len() + missing.len(),
+            signer_risk: table.compute_reported_risk(&self.genesis),
+            own_weight_share: self.get_own_weight_share(),
+            largest_key_share: table.compute_largest_share(),
+            is_signing: self.is_active() && self.find_signer_index().is_some(),
+            is_disk_trusted: self.signing.state().is_trusted,
+            reported_weight_share: (!self.signing.is_resumed()).then(|| to_share(self.sum_reported_weight())),
+            is_key_duplicated: self
+                .duplicate_key_time
+                .is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
+            last_signed_height: self.last_signed_height,
+            participating_weight_share: to_share(signing.iter().map(|signer| u128::from(signer.weight)).sum()),
+            missing_signers: missing.iter().map(|signer| (signer.key, to_share(signer.weight.into()))).collect(),
+            late_weight_share: to_share(weights.present - weights.timely),
+            measured_delay: self.monitor.measure_quorum_delay(now, table),
+        }
+    }
+}

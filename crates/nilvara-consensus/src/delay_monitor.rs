@@ -1,0 +1,154 @@
+//! Measures how much of the signer weight reaches this node within the delay bound (rules S4 and F4).
+//!
+//! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. Two facts remove
+//! the offset between two wall clocks: no delay is negative, and none exceeds the round trip of a nonce. See
+//! `journal/delay-monitor.md`.
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use nilvara_types::{Heartbeat, PendingReason, PublicKey, Signer, SignerTable, is_quorum};
+
+use crate::{Now, timing::Timing};
+
+/// A signer's latest heartbeat.
+#[derive(Clone, Copy, Default)]
+struct Sample {
+    arrival_time: Duration,
+    instance: u32,
+    sequence: u32,
+    timestamp_ms: u64,
+    /// The local clock's estimated lead over the signer's.
+    clock_offset_ms: i128,
+    delay: Duration,
+    is_trusted: bool,
+    is_signing: bool,
+}
+
+/// Sums of signer weight, this node's included.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Weights {
+    pub total: u128,
+    /// Has a recent heartbeat.
+    pub present: u128,
+    /// Is present, and its latest heartbeat arrived within the delay bound.
+    pub timely: u128,
+}
+
+pub(crate) struct DelayMonitor {
+    timing: Timing,
+    key: PublicKey,
+    samples: HashMap<PublicKey, Sample>,
+    weights: Weights,
+}
+
+impl DelayMonitor {
+    pub fn new(timing: Timing, key: PublicKey) -> Self {
+        Self { timing, key, samples: HashMap::default(), weights: Weights::default() }
+    }
+
+    /// Returns whether `heartbeat` replaces its signer's sample, in which case it is verified and relayed.
+    pub fn is_useful(&self, now: Now, heartbeat: &Heartbeat) -> bool {
+        let Some(sample) = self.samples.get(&heartbeat.key) else { return true };
+        // An older timestamp that is closer to the local clock comes from a corrected clock.
+        let is_newer = if heartbeat.instance == sample.instance {
+            heartbeat.sequence > sample.sequence
+        } else {
+            heartbeat.timestamp_ms > sample.timestamp_ms
+                || heartbeat.timestamp_ms.abs_diff(now.wall_ms) < sample.timestamp_ms.abs_diff(now.wall_ms)
+        };
+        // Replayed heartbeats must not use up the rate limit of the signer's current ones.
+        let ends_lateness = !self.is_timely(sample) && self.is_timely(&self.create_sample(now, heartbeat, None));
+        is_newer && (ends_lateness || now.monotonic >= sample.arrival_time + self.timing.min_heartbeat_interval / 4)
+    }
+
+    fn create_sample(&self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) -> Sample {
+        let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, .. } = *heartbeat;
+        let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.instance == instance);
+        let difference_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
+        let max_delay_ms = round_trip.map_or(u64::MAX, |duration| duration.as_millis() as u64);
+        let delay_ms =
+            (difference_ms - previous.map_or(0, |sample| sample.clock_offset_ms)).clamp(0, max_delay_ms.into());
+        let (clock_offset_ms, delay) = (difference_ms - delay_ms, Duration::from_millis(delay_ms as u64));
+        let arrival_time = now.monotonic;
+        Sample { arrival_time, instance, sequence, timestamp_ms, clock_offset_ms, delay, is_trusted, is_signing }
+    }
+
+    /// `round_trip` is the age of this node's nonce in `heartbeat`, if it has one.
+    pub fn record_heartbeat(&mut self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) {
+        self.samples.insert(heartbeat.key, self.create_sample(now, heartbeat, round_trip));
+    }
+
+    /// While the monitor is timely, a new signer counts as timely until its first heartbeat is overdue, so that an epoch
+    /// change costs no time.
+    pub fn change_table(&mut self, now: Duration, table: &SignerTable, next_table: &SignerTable) {
+        self.samples.retain(|key, _| next_table.find_index(key).is_some());
+        if self.find_suspension_reason().is_none() {
+            let sample = Sample { arrival_time: now.saturating_sub(self.timing.delay_bound), ..Sample::default() };
+            let new_signers = next_table.signers.iter().filter(|signer| table.find_index(&signer.key).is_none());
+            self.samples.extend(new_signers.map(|signer| (signer.key, sample)));
+        }
+    }
+
+    fn is_timely(&self, sample: &Sample) -> bool {
+        sample.delay <= self.timing.delay_bound
+    }
+
+    /// Returns the sample of `key` unless it is overdue. One lost heartbeat is tolerated.
+    fn find_present_sample(&self, now: Duration, key: &PublicKey) -> Option<Sample> {
+        if *key == self.key {
+            return Some(Sample::default());
+        }
+        let timeout = 2 * self.timing.heartbeat_interval + self.timing.delay_bound;
+        self.samples.get(key).copied().filter(|sample| now <= sample.arrival_time + timeout)
+    }
+
+    fn list_present_samples(&self, now: Duration, table: &SignerTable) -> impl Iterator<Item = (Sample, u128)> {
+        let weigh = move |signer: &Signer| Some((self.find_present_sample(now, &signer.key)?, signer.weight.into()));
+        table.signers.iter().filter_map(weigh)
+    }
+
+    /// Returns whether another node with `key` is timely and says that it signs.
+    pub fn is_signing(&self, now: Duration, key: &PublicKey) -> bool {
+        self.find_present_sample(now, key).is_some_and(|sample| sample.is_signing && self.is_timely(&sample))
+    }
+
+    /// Returns whether another node with `key` is present and says that its disk is trusted.
+    pub fn is_trusted(&self, now: Duration, key: &PublicKey) -> bool {
+        self.find_present_sample(now, key).is_some_and(|sample| sample.is_trusted)
+    }
+
+    pub fn update_weights(&mut self, now: Duration, table: &SignerTable) {
+        let mut weights = Weights { total: table.compute_total_weight(), ..Weights::default() };
+        for (sample, weight) in self.list_present_samples(now, table) {
+            weights.present += weight;
+            weights.timely += weight * u128::from(self.is_timely(&sample));
+        }
+        self.weights = weights;
+    }
+
+    pub fn weights(&self) -> Weights {
+        self.weights
+    }
+
+    /// Returns why the node may neither sign nor finalize, if it may not.
+    pub fn find_suspension_reason(&self) -> Option<PendingReason> {
+        let Weights { total, present, timely } = self.weights;
+        match (is_quorum(timely, total), is_quorum(present, total)) {
+            (true, _) => None,
+            (false, true) => Some(PendingReason::DelayExceeded),
+            (false, false) => Some(PendingReason::InsufficientSigners),
+        }
+    }
+
+    /// Returns the delay within which a quorum reaches this node, or `None` if no quorum is present.
+    pub fn measure_quorum_delay(&self, now: Duration, table: &SignerTable) -> Option<Duration> {
+        let mut samples: Vec<_> = self.list_present_samples(now, table).collect();
+        samples.sort_unstable_by_key(|(sample, _)| sample.delay);
+        let mut weight_sum = 0;
+        samples.into_iter().find_map(|(sample, weight)| {
+            weight_sum += weight;
+            is_quorum(weight_sum, self.weights.total).then_some(sample.delay)
+        })
+    }
+}

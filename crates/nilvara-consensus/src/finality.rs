@@ -1,0 +1,98 @@
+//! When a committed block is reported final (section F).
+
+use std::time::Duration;
+
+use nilvara_types::{Certificate, Hash, Parameters, PendingReason};
+
+use crate::{BlockTree, CertificatePool, Conflict, TreeBlock, timing::Timing};
+
+pub(crate) struct Finality {
+    timing: Timing,
+    pub height: u64,
+    pub hash: Hash,
+    /// When this engine last finalized a block.
+    pub last_time: Option<Duration>,
+    /// Nothing becomes final before this time.
+    pub hold_end_time: Duration,
+    /// The node is `syncing` until this height is final. `None` until it has resumed for the first time.
+    pub catch_up_height: Option<u64>,
+    pub conflict: Option<Conflict>,
+}
+
+/// A commit certificate on a prepared descendant of the stored block, in the epoch of that block's child.
+pub(crate) struct Target<'a> {
+    pub certificate: &'a Certificate,
+    /// From the child of the stored block to the certified block.
+    pub path: Vec<&'a TreeBlock>,
+    /// The index in `path` of the last block that the certificate commits (rule E2).
+    pub last_index: usize,
+}
+
+/// Returns the targets by ascending height (rule F1).
+pub(crate) fn list_targets<'a>(
+    tree: &'a BlockTree,
+    pool: &'a CertificatePool,
+    parameters: &Parameters,
+) -> impl Iterator<Item = Target<'a>> + use<'a> {
+    let stored = tree.stored();
+    let epoch = stored.height() / parameters.epoch_length;
+    let end_height = (epoch + 1) * parameters.epoch_length;
+    pool.list_commits(epoch, stored.height() + 1).rev().filter_map(move |certificate| {
+        let ancestors = tree.list_ancestors(certificate.statement.block);
+        let mut path: Vec<_> = ancestors.take_while(|block| block.height() > stored.height()).collect();
+        let certified = *path.first()?;
+        path.reverse();
+        let last_index = path.iter().rposition(|block| block.height() <= end_height)?;
+        let is_target = (certified.epoch, certified.height()) == (epoch, certificate.statement.height)
+            && certified.get_prepare_time().is_some()
+            && tree.is_descendant(tree.committed().hash(), path[last_index]);
+        is_target.then_some(Target { certificate, path, last_index })
+    })
+}
+
+/// Returns whether another block of the height of `block` has a certificate or `k` votes.
+pub(crate) fn is_contested(
+    tree: &BlockTree,
+    pool: &CertificatePool,
+    parameters: &Parameters,
+    block: &TreeBlock,
+) -> bool {
+    let heights = block.height()..=block.height();
+    let has_quorum = |other: &TreeBlock| other.votes().len() >= parameters.votes_per_block as usize;
+    pool.list_certificates(block.epoch, heights.clone()).any(|other| other.statement.block != block.hash())
+        || tree
+            .list_blocks(heights)
+            .any(|other| other.epoch == block.epoch && other.hash() != block.hash() && has_quorum(other))
+}
+
+impl Finality {
+    pub fn new(timing: Timing, now: Duration, (height, hash): (u64, Hash)) -> Self {
+        let mut finality =
+            Self { timing, height, hash, last_time: None, hold_end_time: now, catch_up_height: None, conflict: None };
+        finality.start_hold(now);
+        finality
+    }
+
+    /// Withholds finality for a round trip to the peers, because this node may have missed messages until `now`.
+    pub fn start_hold(&mut self, now: Duration) {
+        self.hold_end_time = now + 2 * self.timing.delay_bound;
+    }
+
+    /// Returns the time at which every block of `target` has its age (rule F2), and what it waits for until then.
+    pub fn compute_age_time(
+        &self,
+        tree: &BlockTree,
+        pool: &CertificatePool,
+        parameters: &Parameters,
+        target: &Target,
+    ) -> (Duration, PendingReason) {
+        let times = target.path.iter().map(|block| {
+            let time = block.get_prepare_time().expect("the ancestors of a prepared block are prepared");
+            match is_contested(tree, pool, parameters, block) {
+                true => (time + 2 * self.timing.delay_bound, PendingReason::RivalVotes),
+                false => (time + self.timing.delay_bound, PendingReason::AwaitingVotes),
+            }
+        });
+        times.max_by_key(|(time, _)| *time).expect("a target has a block")
+    }
+}

@@ -1,0 +1,99 @@
+//! Who proposes a height, and when (section L). All of this is policy: no safety rule reads a rank.
+
+mod order;
+mod payload_limit;
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use nilvara_types::PublicKey;
+pub use order::draw_table_order;
+pub(crate) use order::list_ticket_order;
+pub(crate) use payload_limit::PayloadLimit;
+
+use crate::{signing::Position, timing::Timing};
+
+/// Worse ranks propose no transactions (rule L3).
+pub const MAX_PAYLOAD_RANK: usize = 2;
+/// Backoff lasts for this many heights after the stall.
+const BACKOFF_HEIGHTS: u64 = 20;
+
+/// The attempt to prepare one height.
+pub struct Round {
+    pub position: Position,
+    pub start_time: Duration,
+    pub is_in_backoff: bool,
+    /// Each possible leader with its rank, best first. Ranks ascend, and may repeat.
+    leaders: Vec<(PublicKey, usize)>,
+    /// The ranks of the leaders that were expected to propose at `start_time` (rule L2).
+    frozen_ranks: HashMap<PublicKey, usize>,
+    timing: Timing,
+}
+
+impl Round {
+    /// A key of `order` for which `is_expected` is false keeps its index in the order, but delays nobody. So nodes that
+    /// disagree on `is_expected` still agree on the best block.
+    pub(crate) fn new(
+        timing: Timing,
+        position: Position,
+        start_time: Duration,
+        is_in_backoff: bool,
+        order: &[PublicKey],
+        is_expected: impl Fn(&PublicKey) -> bool,
+    ) -> Self {
+        let frozen_ranks = order.iter().copied().filter(is_expected).zip(0..).collect();
+        let leaders = Vec::new();
+        let mut round = Self { position, start_time, is_in_backoff, leaders, frozen_ranks, timing };
+        round.set_order(order);
+        round
+    }
+
+    pub(crate) fn set_order(&mut self, order: &[PublicKey]) {
+        let mut rank = self.frozen_ranks.len();
+        let ranked = order.iter().rev().map(|key| {
+            rank = self.frozen_ranks.get(key).map_or(rank, |frozen_rank| rank.min(*frozen_rank));
+            (*key, rank)
+        });
+        self.leaders = ranked.collect();
+        self.leaders.reverse();
+    }
+
+    /// Returns each possible leader with its rank, best first.
+    pub fn leaders(&self) -> &[(PublicKey, usize)] {
+        &self.leaders
+    }
+
+    /// Returns the time from which a block of `rank` is proposed, relayed and prepared (rules L2, L3 and L5).
+    /// `is_payload_pending` tells whether the payload of a better block is being fetched.
+    pub fn get_due_time(&self, rank: usize, is_payload_pending: bool) -> Duration {
+        if self.is_in_backoff {
+            return self.start_time + self.timing.backoff_step * rank as u32;
+        }
+        let wait = match rank {
+            0 => Duration::ZERO,
+            1..=MAX_PAYLOAD_RANK => self.timing.payload_timeout * u32::from(is_payload_pending),
+            _ => self.timing.delay_bound,
+        };
+        self.start_time + self.timing.rank_step.mul_f64((1.0 + rank as f64).log2()) + wait
+    }
+}
+
+/// Rule L5.
+#[derive(Default)]
+pub(crate) struct Backoff {
+    end_height: u64,
+}
+
+impl Backoff {
+    /// Returns whether `height` is in backoff, given the age of the committed block.
+    pub fn update_state(&mut self, timing: &Timing, height: u64, committed_age: Duration) -> bool {
+        if committed_age > timing.backoff_timeout {
+            self.end_height = height + BACKOFF_HEIGHTS;
+        }
+        self.contains_height(height)
+    }
+
+    pub fn contains_height(&self, height: u64) -> bool {
+        height < self.end_height
+    }
+}

@@ -1,0 +1,39 @@
+//! Sizes a leader's payload by how recent payloads have fared (rule L3).
+//!
+//! A transaction that has spread costs a block a few bytes, so a slow payload calls for older transactions, which costs
+//! no throughput. Only a payload that loses to an empty block calls for fewer.
+
+use nilvara_types::Parameters;
+
+use crate::{PayloadContent, TreeBlock, timing::Timing};
+
+const MAX_SIZE_SHIFT: u32 = 8;
+const MAX_AGE_STEPS: u32 = 8;
+
+#[derive(Default)]
+pub(crate) struct PayloadLimit {
+    /// The limit is `max_payload_bytes` shifted right by this.
+    size_shift: u32,
+    /// The extra age, in units of `Δ / 8`.
+    age_steps: u32,
+}
+
+impl PayloadLimit {
+    /// Records the first prepared block of a height. `has_losing_payload` tells whether this node has requested or
+    /// proposed a rival with transactions.
+    pub fn record_winner(&mut self, timing: &Timing, winner: &TreeBlock, has_losing_payload: bool) {
+        let is_lost = has_losing_payload && !winner.has_transactions();
+        let is_slow = is_lost || winner.payload_duration > timing.payload_timeout;
+        let step =
+            |value: u32, is_raised, limit| if is_raised { (value + 2).min(limit) } else { value.saturating_sub(1) };
+        self.size_shift = step(self.size_shift, is_lost, MAX_SIZE_SHIFT);
+        self.age_steps = step(self.age_steps, is_slow, MAX_AGE_STEPS);
+    }
+
+    pub fn get_content(&self, timing: &Timing, parameters: &Parameters) -> PayloadContent {
+        PayloadContent::Mempool {
+            max_bytes: parameters.max_payload_bytes >> self.size_shift,
+            extra_age: timing.delay_bound * self.age_steps / MAX_AGE_STEPS,
+        }
+    }
+}

@@ -1,0 +1,82 @@
+//! Requests and counts the fresh reports on which a started node resumes (rules R1 and R2).
+
+use std::{collections::VecDeque, time::Duration};
+
+use foldhash::HashMap;
+use nilvara_types::{Heartbeat, PublicKey, SignerTable, VACANT_KEY, is_quorum};
+
+use crate::{signing::Position, timing::Timing};
+
+const MAX_OPEN_NONCES: usize = 8;
+/// The time between two requests doubles from `Δ` to `Δ` shifted left by this.
+pub(crate) const MAX_REQUEST_SHIFT: u32 = 4;
+
+pub(crate) struct ReportCollector {
+    timing: Timing,
+    start_time: Duration,
+    /// The latest nonces with the times of their requests, oldest first.
+    nonces: VecDeque<(u64, Duration)>,
+    /// The requests since reports were last unnecessary.
+    attempt_count: u32,
+    /// Each signer's first trusted report. Any report since the start bounds what this key signed before it.
+    reports: HashMap<PublicKey, Position>,
+}
+
+/// Returns the weight of the vacant key and of the signers for which `is_counted` holds.
+pub(crate) fn sum_reporting_weight(table: &SignerTable, is_counted: impl Fn(&PublicKey) -> bool) -> u128 {
+    let signers = table.signers.iter().filter(|signer| signer.key == VACANT_KEY || is_counted(&signer.key));
+    signers.map(|signer| u128::from(signer.weight)).sum()
+}
+
+/// Returns whether `weight` is at least 60% of the table's.
+pub(crate) fn is_reduced_quorum(weight: u128, table: &SignerTable) -> bool {
+    weight * 5 >= table.compute_total_weight() * 3
+}
+
+impl ReportCollector {
+    pub fn new(timing: Timing, start_time: Duration) -> Self {
+        Self { timing, start_time, nonces: VecDeque::new(), attempt_count: 0, reports: HashMap::default() }
+    }
+
+    pub fn start_time(&self) -> Duration {
+        self.start_time
+    }
+
+    /// Returns whether a request is due. A repeated one also needs `can_succeed`.
+    pub fn poll_request(&mut self, now: Duration, is_needed: bool, can_succeed: impl FnOnce() -> bool) -> bool {
+        let Some(&(_, last_time)) = self.nonces.back() else { return is_needed };
+        let is_due = |shift: u32| now >= last_time + self.timing.delay_bound * (1 << shift.min(MAX_REQUEST_SHIFT));
+        if !is_needed && is_due(MAX_REQUEST_SHIFT) {
+            self.attempt_count = 0;
+        }
+        is_needed && is_due(self.attempt_count / 2) && can_succeed()
+    }
+
+    pub fn record_request(&mut self, now: Duration, nonce: u64) {
+        if self.nonces.len() == MAX_OPEN_NONCES {
+            self.nonces.pop_front();
+        }
+        self.nonces.push_back((nonce, now));
+        self.attempt_count += 1;
+    }
+
+    /// Records a verified heartbeat. Returns the age of this node's newest nonce in it, if it has one.
+    pub fn record_heartbeat(&mut self, now: Duration, heartbeat: &Heartbeat) -> Option<Duration> {
+        let (_, request_time) = self.nonces.iter().rfind(|(nonce, _)| heartbeat.nonces.contains(nonce))?;
+        if heartbeat.is_trusted {
+            self.reports.entry(heartbeat.key).or_insert((heartbeat.epoch, heartbeat.height));
+        }
+        Some(now - *request_time)
+    }
+
+    /// Returns whether `key` has a trusted report that a node at `position` has caught up with. A report needs no
+    /// certificate, because a false high one only goes uncounted.
+    pub fn has_report(&self, key: &PublicKey, position: Position) -> bool {
+        self.reports.get(key).is_some_and(|reported| *reported <= position)
+    }
+
+    pub fn is_sufficient(&self, now: Duration, weight: u128, table: &SignerTable) -> bool {
+        is_quorum(weight, table.compute_total_weight())
+            || (now >= self.start_time + self.timing.report_timeout && is_reduced_quorum(weight, table))
+    }
+}

@@ -1,0 +1,50 @@
+//! Every timeout of the protocol, derived from `T` and `Δ`.
+
+use std::time::Duration;
+
+use nilvara_types::Parameters;
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    /// `Δ`.
+    pub delay_bound: Duration,
+    /// The due time of rank 1 (rule L2).
+    pub rank_step: Duration,
+    /// The time between two ranks in backoff (rule L5).
+    pub backoff_step: Duration,
+    /// The age of the committed block at which backoff starts.
+    pub backoff_timeout: Duration,
+    /// How long a block whose payload is being fetched delays worse ranks.
+    pub payload_timeout: Duration,
+    pub heartbeat_interval: Duration,
+    /// The shortest time between two heartbeats of one signer.
+    pub min_heartbeat_interval: Duration,
+    /// The time after which a restarted node accepts fewer reports (rule R2).
+    pub report_timeout: Duration,
+    /// The time without a new tip after which a node asks a peer for what it lacks (rule L6).
+    pub repair_timeout: Duration,
+    /// The time without a new final block after which the status gives a reason.
+    pub withheld_timeout: Duration,
+    /// The longest time between two polls of a running engine.
+    pub poll_interval: Duration,
+}
+
+impl Timing {
+    pub fn new(parameters: &Parameters) -> Self {
+        let delay_bound = Duration::from_millis(parameters.delay_bound_ms);
+        let block_interval = Duration::from_millis(parameters.block_interval_ms);
+        Self {
+            delay_bound,
+            rank_step: delay_bound / 4,
+            backoff_step: delay_bound * 5 / 2,
+            backoff_timeout: (10 * delay_bound).max(8 * block_interval),
+            payload_timeout: delay_bound / 2,
+            heartbeat_interval: 2 * delay_bound,
+            min_heartbeat_interval: delay_bound / 2,
+            report_timeout: 5 * delay_bound,
+            repair_timeout: delay_bound + 2 * block_interval,
+            withheld_timeout: 3 * (delay_bound + block_interval),
+            poll_interval: delay_bound / 8,
+        }
+    }
+}

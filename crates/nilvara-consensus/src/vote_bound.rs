@@ -1,0 +1,121 @@
+//! The bound on a secret history, from the votes that follow an anchor (section V).
+
+use std::time::Duration;
+
+use foldhash::HashMap;
+use nilvara_risk::MIN_VOTE_RISK;
+use nilvara_types::{Block, Hash, Parameters, PublicKey, Signature, SignerIndex, Work};
+
+use crate::BlockTree;
+
+/// A value that nobody could predict before `time`.
+#[derive(Clone, Copy, Debug)]
+struct Anchor {
+    time: Duration,
+    /// The `vote_work` of the stored block at `time`.
+    unit: Work,
+}
+
+/// What the bound needs of one block.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct BlockBound {
+    /// The newest anchor that the block commits to, itself or through an ancestor.
+    anchor: Option<Anchor>,
+    pub other_vote_count: u32,
+    /// The smallest bound so far, once it is at most `risk_bound`.
+    pub vote_risk: Option<f64>,
+}
+
+pub(crate) struct VoteRiskTracker {
+    key: PublicKey,
+    /// This engine's votes and prepares, each with the height of its block.
+    anchors: HashMap<Hash, (u64, Anchor)>,
+    /// The work of the votes since `rate_time`.
+    recent_work: f64,
+    rate_time: Duration,
+    hash_rate: f64,
+}
+
+/// Returns the half of `signature` that is its random nonce.
+pub(crate) fn extract_nonce(signature: &Signature) -> Hash {
+    Hash(*signature.0.first_chunk().expect("a signature has 64 bytes"))
+}
+
+impl VoteRiskTracker {
+    pub fn new(key: PublicKey, now: Duration, hash_rate: f64) -> Self {
+        Self { key, anchors: HashMap::default(), recent_work: 0.0, rate_time: now, hash_rate }
+    }
+
+    /// Records a vote's hash or a prepare's nonce that this engine has just made on a block of `height`.
+    pub fn record_anchor(&mut self, now: Duration, tree: &BlockTree, height: u64, value: Hash) {
+        self.anchors.insert(value, (height, Anchor { time: now, unit: tree.stored().block.header().vote_work }));
+    }
+
+    pub fn prune_anchors(&mut self, lowest_height: u64) {
+        self.anchors.retain(|_, (height, _)| *height >= lowest_height);
+    }
+
+    /// Returns the initial bound of `block`. `signer_index` is this node's in the epoch of `block`.
+    pub fn create_bound(&self, block: &Block, parent: &BlockBound, signer_index: Option<SignerIndex>) -> BlockBound {
+        let body = block.body();
+        let votes = body.votes.iter().chain(&body.late_votes).filter(|vote| vote.miner() == self.key);
+        let signatures = body.certificates.iter().flat_map(|certificate| certificate.signatures.iter());
+        let prepares = signatures.filter(|entry| Some(entry.0) == signer_index).map(|entry| extract_nonce(&entry.1));
+        let values = votes.map(|vote| vote.hash()).chain(prepares);
+        let anchors = values.filter_map(|value| self.anchors.get(&value).map(|entry| entry.1));
+        BlockBound { anchor: anchors.chain(parent.anchor).max_by_key(|anchor| anchor.time), ..BlockBound::default() }
+    }
+
+    /// Lowers the bounds of the tip and its ancestors. Returns the height and the new bound of each block whose bound is
+    /// newly established or has fallen tenfold.
+    pub fn update_bounds(
+        now: Duration,
+        tree: &mut BlockTree,
+        parameters: &Parameters,
+        reference_hash_rate: f64,
+    ) -> Vec<(u64, f64)> {
+        let chain: Vec<_> = tree.list_ancestors(tree.tip().hash()).collect();
+        let (mut unit, mut summed_count, mut vote_sum, mut risk) = (0, 0, 0.0, 1.0_f64);
+        let (formula, mut lowered) = (nilvara_risk::VoteBound::new(parameters), Vec::new());
+        for (index, block) in chain.iter().enumerate() {
+            if block.bound.vote_risk == Some(MIN_VOTE_RISK) {
+                break;
+            }
+            if let Some(anchor) = block.bound.anchor {
+                if anchor.unit != unit {
+                    (unit, summed_count, vote_sum) = (anchor.unit, 0, 0.0);
+                }
+                for descendant in &chain[summed_count..=index] {
+                    let vote_value = (descendant.block.header().vote_work as f64 / unit as f64).min(1.0);
+                    vote_sum += vote_value * f64::from(descendant.bound.other_vote_count);
+                }
+                summed_count = index + 1;
+                let age_seconds = (now - anchor.time).as_secs_f64();
+                let vote_rate = reference_hash_rate / unit as f64;
+                risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
+            }
+            let is_lower = block.bound.vote_risk.is_none_or(|old| risk == MIN_VOTE_RISK || risk <= old / 10.0);
+            if risk <= parameters.risk_bound && is_lower {
+                lowered.push((block.hash(), block.height(), risk));
+            }
+        }
+        lowered.iter().for_each(|(hash, _, risk)| tree.get_block_mut(hash).bound.vote_risk = Some(*risk));
+        lowered.into_iter().map(|(_, height, risk)| (height, risk)).collect()
+    }
+
+    pub fn record_work(&mut self, work: Work) {
+        self.recent_work += work as f64;
+    }
+
+    /// Folds the recent votes into a moving average over about `window`.
+    pub fn update_hash_rate(&mut self, now: Duration, window: Duration) {
+        let elapsed = now - std::mem::replace(&mut self.rate_time, now);
+        let work = self.hash_rate * window.as_secs_f64() + std::mem::take(&mut self.recent_work);
+        self.hash_rate = work / (window + elapsed).as_secs_f64();
+    }
+
+    /// Returns the measured attempts per second of all miners.
+    pub fn hash_rate(&self) -> f64 {
+        self.hash_rate
+    }
+}
