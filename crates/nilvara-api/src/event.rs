@@ -149,6 +149,10 @@ pub struct Event {
     pub sender: PublicKey,
     pub lane: u16,
     pub sequence: u64,
+    /// Random, or the hash of an idempotency key. Null for bulk payments without a key, and for exchanges.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[schema(value_type = Option<String>)]
+    pub nonce: Option<u64>,
     /// In minor units of the native asset.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]

@@ -10,6 +10,7 @@ mod event;
 mod node;
 mod proof;
 mod risk;
+mod signing_input;
 mod transaction;
 
 use std::time::Duration;
@@ -22,6 +23,7 @@ pub use event::*;
 pub use node::*;
 pub use proof::*;
 pub use risk::*;
+pub use signing_input::*;
 pub use transaction::*;
 
 /// The limit on a request body.

@@ -61,6 +61,7 @@ impl AccountFilter {
             sender: body.sender,
             lane: body.lane,
             sequence: body.sequence,
+            nonce: body.nonce,
             fee: body.fee,
             transfers,
             risk: risk.clone(),

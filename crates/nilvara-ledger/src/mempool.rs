@@ -415,6 +415,10 @@ impl Mempool {
         Some(PendingTransaction { transaction: entry.transaction.clone(), blocks })
     }
 
+    pub fn list_slot_candidates(&self, slot: Slot) -> Vec<Transaction> {
+        self.list_entries(slot).map(|(_, entry)| entry.transaction.clone()).collect()
+    }
+
     pub fn list_transactions(&self) -> impl Iterator<Item = &Transaction> {
         self.entries.list_values().map(|entry| &entry.transaction)
     }

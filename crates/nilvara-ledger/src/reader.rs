@@ -74,6 +74,11 @@ impl LedgerReader {
         self.mempool.read().find_pending(id)
     }
 
+    /// Returns the pending transactions of one slot, in no order.
+    pub fn list_slot_candidates(&self, lane_key: LaneKey, sequence: u64) -> Vec<Transaction> {
+        self.mempool.read().list_slot_candidates((lane_key, sequence))
+    }
+
     /// Returns the maximal runs of pending sequence numbers as (lane, run), in ascending order.
     ///
     /// Call it before [`Self::get_account`]: a sequence that turns final between the two calls then appears in both

@@ -39,6 +39,8 @@ pub enum Domain {
     RetirementReport = 31,
     BulkPaymentLane = 40,
     FileChecksum = 41,
+    IdempotencyKey = 42,
+    PaymentJournal = 43,
 }
 
 /// A SHA-256 digest. Its text form is 64 hexadecimal digits.

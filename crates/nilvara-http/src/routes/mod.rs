@@ -5,6 +5,7 @@ mod blocks;
 mod lanes;
 mod node;
 mod proofs;
+mod signing_input;
 mod streams;
 mod transactions;
 
@@ -47,6 +48,8 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))
         .routes(routes!(blocks::get_block_bytes))
+        .routes(routes!(signing_input::get_lane_head))
+        .routes(routes!(signing_input::get_height_rate))
         .routes(routes!(streams::stream_events))
         .routes(routes!(streams::stream_final_blocks))
         .routes(routes!(proofs::get_transaction_proof))
