@@ -7,6 +7,10 @@ use utoipa::ToSchema;
 #[serde(rename_all = "snake_case")]
 pub enum ErrorCode {
     MalformedRequest,
+    /// The id differs in a few digits from that of a known transaction, so no transaction has it.
+    MistypedId,
+    /// The cursor is from another network, or names a position that this network has not reached.
+    InvalidCursor,
     InvalidSignature,
     /// The transaction breaks a rule of the network, such as the minimum fee. No node accepts it.
     InvalidTransaction,
@@ -24,6 +28,8 @@ pub enum ErrorCode {
     UnsupportedMediaType,
     Overloaded,
     Syncing,
+    /// The node has seen conflicting certificates, and the response would depend on a block that they may affect.
+    Halted,
     /// Finality is withheld. Only the readiness check returns this.
     NotReady,
     Internal,
@@ -32,7 +38,11 @@ pub enum ErrorCode {
 impl ErrorCode {
     pub fn to_http_status(self) -> u16 {
         match self {
-            Self::MalformedRequest | Self::InvalidSignature | Self::InvalidTransaction => 400,
+            Self::MalformedRequest
+            | Self::MistypedId
+            | Self::InvalidCursor
+            | Self::InvalidSignature
+            | Self::InvalidTransaction => 400,
             Self::UnfundedFee => 402,
             Self::ForbiddenHost => 403,
             Self::NotFound => 404,
@@ -44,7 +54,7 @@ impl ErrorCode {
             Self::UnsupportedMediaType => 415,
             Self::Overloaded => 429,
             Self::Internal => 500,
-            Self::Syncing | Self::NotReady => 503,
+            Self::Syncing | Self::Halted | Self::NotReady => 503,
         }
     }
 

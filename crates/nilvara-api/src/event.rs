@@ -1,15 +1,11 @@
-//! The outcomes in final blocks, and cursors over them.
+//! The outcomes in final blocks.
 
-use std::{fmt, str::FromStr};
-
-use nilvara_types::{Amount, AssetId, Genesis, Operation, ParseError, PublicKey, TransactionBody, TransactionId};
+use nilvara_types::{Amount, AssetId, Genesis, Operation, PublicKey, TransactionBody, TransactionId};
 use serde::{Deserialize, Serialize};
-use serde_with::{
-    DeserializeFromStr, DisplayFromStr, SerializeDisplay, StringWithSeparator, formats::CommaSeparator, serde_as,
-};
+use serde_with::{DisplayFromStr, StringWithSeparator, formats::CommaSeparator, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{Position, Reason, Risk, Status};
+use crate::{Cursor, Freshness, Position, Reason, Risk, Status};
 
 /// The name of a server-sent message whose data is an [`Event`].
 pub const OUTCOME_MESSAGE: &str = "outcome";
@@ -19,40 +15,6 @@ pub const CURSOR_MESSAGE: &str = "cursor";
 pub const BLOCK_MESSAGE: &str = "block";
 /// The name of a server-sent message whose data is an [`ErrorResponse`](crate::ErrorResponse). It ends the stream.
 pub const FAILURE_MESSAGE: &str = "failure";
-
-/// The first position of the final history that a reader has not consumed. Its text form is `height-index`.
-///
-/// All nodes share one final history, so a cursor is valid on any node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, SerializeDisplay, DeserializeFromStr)]
-pub struct Cursor {
-    pub height: u64,
-    pub index: u32,
-}
-
-impl Cursor {
-    /// Returns the cursor before the first transaction of the block at `height`.
-    pub fn from_height(height: u64) -> Self {
-        Self { height, index: 0 }
-    }
-}
-
-impl fmt::Display for Cursor {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}-{}", self.height, self.index)
-    }
-}
-
-impl FromStr for Cursor {
-    type Err = ParseError;
-
-    fn from_str(text: &str) -> Result<Self, ParseError> {
-        let (height, index) = text.split_once('-').unwrap_or((text, "0"));
-        match (height.parse(), index.parse()) {
-            (Ok(height), Ok(index)) => Ok(Self { height, index }),
-            _ => Err(ParseError::new("cursor", "expected height-index, such as 120-0")),
-        }
-    }
-}
 
 /// One movement of funds. A transfer operation has one, and an exchange has two: the maker's, then the taker's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -178,6 +140,8 @@ pub struct EventPage {
     pub next_cursor: Cursor,
     /// Whether final transactions of the requested range remain from `next_cursor` on.
     pub has_more: bool,
+    #[serde(flatten)]
+    pub freshness: Freshness,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -218,6 +182,19 @@ pub struct HistoryQuery {
     pub limit: Option<usize>,
 }
 
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RecentEventsQuery {
+    /// Lists the events before this cursor, such as the previous page's `next_cursor`. Default: all final ones.
+    #[param(value_type = Option<String>)]
+    pub before: Option<Cursor>,
+    /// Lists only the transfers with exactly this reference.
+    pub reference: Option<String>,
+    /// The largest number of events to return. Default 1000, at most 4096.
+    pub limit: Option<usize>,
+}
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
@@ -249,4 +226,6 @@ pub struct LanePage {
     pub events: Vec<Event>,
     /// Whether the page ended at its size limit.
     pub has_more: bool,
+    #[serde(flatten)]
+    pub freshness: Freshness,
 }

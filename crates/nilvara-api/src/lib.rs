@@ -4,9 +4,11 @@
 
 mod account;
 mod block;
+mod cursor;
 mod encoded;
 mod error;
 mod event;
+mod freshness;
 mod node;
 mod proof;
 mod risk;
@@ -17,9 +19,11 @@ use std::time::Duration;
 
 pub use account::*;
 pub use block::*;
+pub use cursor::*;
 pub use encoded::*;
 pub use error::*;
 pub use event::*;
+pub use freshness::*;
 pub use node::*;
 pub use proof::*;
 pub use risk::*;

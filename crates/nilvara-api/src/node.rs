@@ -17,6 +17,9 @@ pub struct NodeStatus {
     /// Null while finality advances, and otherwise a reason of the status `pending`. An `awaiting_` value means that no
     /// block has become final recently, and names what the next one lacks.
     pub withheld_reason: Option<Reason>,
+    /// Null unless the node has halted: the lowest height that the conflict may affect. No block from there on is final,
+    /// whatever `final_height` is.
+    pub conflict_height: Option<u64>,
     /// The lowest height whose transactions this node stores.
     pub first_stored_height: u64,
     /// Whether the node has signer weight and signs.

@@ -2,11 +2,12 @@
 
 use std::{fmt, time::Duration};
 
-use nilvara_types::{Hash, PendingReason, RejectionReason, Transaction, TransactionId};
+use nilvara_types::{Amount, Hash, PendingReason, PublicKey, RejectionReason, Transaction, TransactionId};
 use serde::{Deserialize, Serialize};
+use serde_with::{DisplayFromStr, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::{ApiError, Encoded, Risk, risk::serialize_optional_risk};
+use crate::{ApiError, Encoded, Risk, TransferView, risk::serialize_optional_risk};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
@@ -14,7 +15,7 @@ pub enum Status {
     /// This node cannot tell. The transaction may still be pending or final elsewhere.
     Unknown,
     Pending,
-    /// The funds moved. Permanent.
+    /// Every operation took effect. Permanent.
     Final,
     /// The funds will never move. Permanent.
     Rejected,
@@ -41,6 +42,8 @@ macro_rules! define_reason {
             NotSeen,
             /// The sequence number was consumed in a block that this node does not store.
             HistoryUnavailable,
+            /// The node has seen conflicting certificates. An outcome that it reported earlier may not hold.
+            Halted,
             $($pending_variant,)+
             InsufficientFunds,
             Expired,
@@ -98,6 +101,10 @@ pub struct TransactionStatus {
     pub reason: Option<Reason>,
     /// Set for an outcome. For a conflict, the position of the transaction that consumed the sequence number.
     pub position: Option<Position>,
+    /// Present for a conflict: the transaction that consumed the sequence number.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub conflicting_id: Option<TransactionId>,
     /// Set for an outcome.
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
     #[schema(value_type = crate::risk::OptionalRisk)]
@@ -105,16 +112,42 @@ pub struct TransactionStatus {
     /// Present if the request had `max_risk`: whether this is an outcome whose `risk` is at most that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub meets_max_risk: Option<bool>,
-    /// Present in the result of a submission that this node refused. A refusal is not an outcome.
+    /// Present in the result of a submission that this node refused, or of a mistyped id. Neither is an outcome.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<ApiError>,
 }
 
 impl TransactionStatus {
+    /// Returns an `unknown` or `pending` status.
+    pub fn without_outcome(id: TransactionId, status: Status, reason: Reason) -> Self {
+        let reason = Some(reason);
+        Self { id, status, reason, position: None, conflicting_id: None, risk: None, meets_max_risk: None, error: None }
+    }
+
     /// Returns the status with its reason, such as `pending (awaiting_votes)`.
     pub fn describe_state(&self) -> String {
         self.reason.map_or_else(|| self.status.to_string(), |reason| format!("{} ({reason})", self.status))
     }
+}
+
+/// What a pending or final transaction requests. It says nothing about the outcome.
+#[serde_as]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TransactionContent {
+    #[schema(value_type = String)]
+    pub id: TransactionId,
+    #[schema(value_type = String)]
+    pub sender: PublicKey,
+    pub lane: u16,
+    pub sequence: u64,
+    /// The last height at which the transaction can settle. Null if it never expires.
+    pub expiry_height: Option<u64>,
+    /// In minor units of the native asset.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub fee: Amount,
+    /// Empty for a no-op.
+    pub transfers: Vec<TransferView>,
 }
 
 /// Has exactly one of its two fields.

@@ -4,10 +4,11 @@ use std::{error::Error, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future, stream::BoxStream};
 use nilvara_api::{
-    Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, BlockPageQuery, BlockView, CURSOR_MESSAGE,
-    CheckpointQuery, CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event, EventPage,
-    EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HistoryQuery, LanePage, LaneQuery, LookupRequest,
-    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Progress, StatusList, TransactionProof, TransactionStatus, WaitQuery,
+    Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, Balances, BalancesQuery, BlockPageQuery, BlockView,
+    CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event,
+    EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery, HeightView, HistoryQuery,
+    LanePage, LaneQuery, LookupRequest, NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Progress, RecentEventsQuery,
+    StatusList, TransactionContent, TransactionProof, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{EpochProof, ExecutedBlock, PublicKey, Transaction, TransactionId};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
@@ -153,6 +154,22 @@ impl NodeClient {
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
         self.fetch_json(self.build_get(&format!("accounts/{address}/history")).query(&query)).await
+    }
+
+    pub async fn get_balances(&self, address: &PublicKey, height: u64) -> Result<Balances> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}/balances")).query(&BalancesQuery { height })).await
+    }
+
+    pub async fn get_recent_events(&self, address: &PublicKey, query: &RecentEventsQuery) -> Result<EventPage> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}/recent")).query(query)).await
+    }
+
+    pub async fn find_height(&self, before_timestamp_ms: u64) -> Result<HeightView> {
+        self.fetch_json(self.build_get("heights").query(&HeightQuery { before_timestamp_ms })).await
+    }
+
+    pub async fn get_transaction_content(&self, id: &TransactionId) -> Result<TransactionContent> {
+        self.fetch_json(self.build_get(&format!("transactions/{id}/content"))).await
     }
 
     pub async fn get_lane_history(&self, address: &PublicKey, lane: u16, query: LaneQuery) -> Result<LanePage> {

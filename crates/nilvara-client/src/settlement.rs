@@ -114,9 +114,7 @@ struct Entry {
 
 impl Entry {
     fn from_id(&id: &TransactionId) -> Self {
-        let (status, reason) = (Status::Unknown, Some(Reason::NotSeen));
-        let status =
-            TransactionStatus { id, status, reason, position: None, risk: None, meets_max_risk: None, error: None };
+        let status = TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen);
         Self { transaction: None, status, may_be_delivered: false }
     }
 

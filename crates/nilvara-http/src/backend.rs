@@ -22,7 +22,8 @@ pub trait Backend: Send + Sync + 'static {
     /// The ledger finalizes a block only after the store has committed it.
     fn ledger(&self) -> &LedgerReader;
 
-    /// The state advances only after the ledger has finalized the block. The server reports nothing above it as final.
+    /// The state advances only after the ledger has finalized the block. The store and the ledger can be far ahead of it
+    /// while the node is syncing. The server reports nothing that derives from a block above it.
     fn watch_finality(&self) -> watch::Receiver<FinalityState>;
 
     /// Returns a recent status. Its `withheld_reason` is `Syncing` while the node is behind.
@@ -58,6 +59,7 @@ pub enum SubmitError {
 pub struct FinalityState {
     pub height: u64,
     pub hash: Hash,
+    pub(crate) conflict_height: Option<u64>,
     /// Each entry bounds every block up to its height. The bounds ascend with the heights.
     lowered_vote_risks: BTreeMap<u64, f64>,
 }
@@ -66,7 +68,13 @@ impl FinalityState {
     const MAX_LOWERED_COUNT: usize = 256;
 
     pub fn new(height: u64, hash: Hash) -> Self {
-        Self { height, hash, lowered_vote_risks: BTreeMap::new() }
+        Self { height, hash, conflict_height: None, lowered_vote_risks: BTreeMap::new() }
+    }
+
+    /// Withdraws every block from `conflict_height` on, the lowest height that a conflict of certificates may affect.
+    /// Without this call, a halted node withdraws every block above the genesis.
+    pub fn halt(&mut self, conflict_height: u64) {
+        self.conflict_height = Some(self.conflict_height.unwrap_or(u64::MAX).min(conflict_height).max(1));
     }
 
     /// Records that the vote bound of every final block up to `height` is at most `vote_risk`.

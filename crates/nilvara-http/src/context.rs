@@ -6,7 +6,7 @@ use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Risk};
 use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
-use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId, PendingReason};
+use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
@@ -79,20 +79,6 @@ impl Context {
             .transpose()
     }
 
-    pub fn get_final_height(&self) -> u64 {
-        self.finality.borrow().height
-    }
-
-    /// Checks that the node's final state can be presented as the current one.
-    pub fn check_synced(&self) -> Result<()> {
-        if self.backend.get_consensus_status().withheld_reason == Some(PendingReason::Syncing) {
-            let message =
-                format!("the node is syncing and has reached height {}; retry later", self.get_final_height());
-            return Err(HttpError::new(ErrorCode::Syncing, message));
-        }
-        Ok(())
-    }
-
     /// Returns the current figures of the final block at `height`, given the bounds stored with it.
     pub fn compute_risk(&self, height: u64, stored: BlockRisk) -> Risk {
         let bounds = self.finality.borrow().compute_current_risk(height, stored);
@@ -111,6 +97,7 @@ impl Context {
 
     /// Returns the final block at `height`. Concurrent readers of one height share one read.
     pub async fn read_executed_block(self: &Arc<Self>, height: u64) -> Result<StoredBlock> {
+        self.check_final(height)?;
         let cell = self.blocks.lock().get_or_insert(height, Arc::default).clone();
         let read_block = move |context: &Self| context.read_final(height, StoreReader::read_executed_block);
         cell.get_or_try_init(|| self.run_blocking(Pool::Scans, read_block)).await.cloned()
@@ -125,15 +112,6 @@ impl Context {
         self.check_final(height)?;
         let lookup = read(self.backend.store(), height)?;
         lookup.into_option().ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
-    }
-
-    pub fn check_final(&self, height: u64) -> Result<()> {
-        let final_height = self.get_final_height();
-        if height > final_height {
-            let message = format!("height {height} is not final on this node, whose final height is {final_height}");
-            return Err(HttpError::new(ErrorCode::NotFound, message));
-        }
-        Ok(())
     }
 
     /// Checks that the store holds every final block from `first_height` on.

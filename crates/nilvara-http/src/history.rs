@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use nilvara_api::{Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Risk, Status, list_legs};
-use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey, RejectionReason, Transaction};
+use nilvara_api::{
+    Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Risk, Status, TransferView, list_legs,
+};
+use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey, RejectionReason, Transaction, TransactionBody};
 
 use crate::{
     context::{Context, Pool},
@@ -36,6 +38,13 @@ impl AccountFilter {
         self.includes_account(&leg.recipient) || self.includes_account(&leg.sender)
     }
 
+    pub fn list_transfers(&self, context: &Context, body: &TransactionBody) -> Vec<TransferView> {
+        list_legs(body)
+            .filter(|leg| self.includes_leg(leg))
+            .map(|leg| leg.to_view(context.backend.genesis()).expect("the ledger admits only defined assets"))
+            .collect()
+    }
+
     /// Returns `None` if `transaction` involves none of the accounts.
     pub fn build_event(
         &self,
@@ -47,12 +56,9 @@ impl AccountFilter {
         risk: &Risk,
     ) -> Option<Event> {
         let body = transaction.body();
-        let transfers: Vec<_> = list_legs(body)
-            .filter(|leg| self.includes_leg(leg))
-            .map(|leg| leg.to_view(context.backend.genesis()).expect("a final block names only defined assets"))
-            .collect();
+        let transfers = self.list_transfers(context, body);
         (!transfers.is_empty() || self.includes_account(&body.sender)).then(|| Event {
-            cursor: Cursor { height: position.height, index: position.index + 1 },
+            cursor: Cursor::new(position.height, position.index + 1).with_network(&context.network_id),
             id: *transaction.id(),
             status: Status::from_rejection(rejection),
             reason: rejection.map(Reason::from),
@@ -77,12 +83,9 @@ pub async fn read_page(
     to_height: u64,
     limit: Option<usize>,
 ) -> Result<EventPage> {
-    let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
-    if !(1..=MAX_BATCH_LENGTH).contains(&limit) {
-        return Err(HttpError::from_malformed(format!("limit is {limit}, expected 1 to {MAX_BATCH_LENGTH}")));
-    }
-    let (cursor, last_height) = (cursor.max(Cursor::from_height(1)), to_height.min(context.get_final_height()));
-    let mut page = PageBuilder { filter: filter.clone(), cursor, limit, events: Vec::new(), transfer_count: 0 };
+    let (cursor, final_height) = (cursor.max(Cursor::from_height(1)), context.get_final_height());
+    let last_height = to_height.min(final_height);
+    let mut page = PageBuilder::new(filter.clone(), cursor, limit)?;
     if cursor.height <= last_height {
         let filter = filter.clone();
         let find_heights = move |context: &Context| find_heights(context, &filter, cursor.height, last_height);
@@ -101,7 +104,9 @@ pub async fn read_page(
             page.cursor = Cursor::from_height(covered_height + 1);
         }
     }
-    Ok(EventPage { events: page.events, next_cursor: page.cursor, has_more: page.cursor.height <= last_height })
+    context.check_not_withdrawn(to_height)?;
+    let has_more = page.cursor.height <= last_height;
+    page.into_page(context, final_height, has_more).await
 }
 
 /// Returns the first heights that may match `filter`, and the height up to which that list is complete.
@@ -129,36 +134,59 @@ fn find_heights(
     Ok((heights, covered_height))
 }
 
-struct PageBuilder {
+pub struct PageBuilder {
     filter: AccountFilter,
-    cursor: Cursor,
+    /// Where the next page starts.
+    pub cursor: Cursor,
     limit: usize,
     events: Vec<Event>,
     transfer_count: usize,
 }
 
 impl PageBuilder {
-    fn is_full(&self) -> bool {
+    pub fn new(filter: AccountFilter, cursor: Cursor, limit: Option<usize>) -> Result<Self> {
+        let limit = limit.unwrap_or(DEFAULT_PAGE_LENGTH);
+        if !(1..=MAX_BATCH_LENGTH).contains(&limit) {
+            return Err(HttpError::from_malformed(format!("limit is {limit}, expected 1 to {MAX_BATCH_LENGTH}")));
+        }
+        let cursor = Cursor::new(cursor.height, cursor.index);
+        Ok(Self { filter, cursor, limit, events: Vec::new(), transfer_count: 0 })
+    }
+
+    pub fn is_full(&self) -> bool {
         self.events.len() >= self.limit || self.transfer_count >= self.limit * TRANSFERS_PER_EVENT
     }
 
+    pub async fn into_page(self, context: &Arc<Context>, final_height: u64, has_more: bool) -> Result<EventPage> {
+        let (next_cursor, events) = (self.cursor.with_network(&context.network_id), self.events);
+        Ok(EventPage { events, next_cursor, has_more, freshness: context.read_freshness(final_height).await? })
+    }
+
+    /// Returns the event of the transaction at the cursor, which must lie in `executed`, if it passes the filter.
+    pub fn build_current_event(&self, context: &Context, executed: &ExecutedBlock, risk: &Risk) -> Option<Event> {
+        let (block, index) = (&executed.block, self.cursor.index);
+        let position = Position { height: block.height(), index, block_hash: block.hash() };
+        let (transaction, rejection) = (&executed.payload[index as usize], executed.rejections.find_reason(index));
+        self.filter.build_event(context, transaction, rejection, position, block.header().timestamp_ms, risk)
+    }
+
+    pub fn add_event(&mut self, event: Event) {
+        self.transfer_count += event.transfers.len();
+        self.events.push(event);
+    }
+
     fn add_block(mut self, context: &Context, executed: &ExecutedBlock, stored_risk: BlockRisk) -> Self {
-        let (block, height) = (&executed.block, executed.block.height());
+        let height = executed.block.height();
         let risk = context.compute_risk(height, stored_risk);
         self.cursor = self.cursor.max(Cursor::from_height(height));
-        for transaction in executed.payload.iter().skip(self.cursor.index as usize) {
+        while (self.cursor.index as usize) < executed.payload.len() {
             if self.is_full() {
                 return self;
             }
-            let position = Position { height, index: self.cursor.index, block_hash: block.hash() };
-            let (rejection, timestamp_ms) =
-                (executed.rejections.find_reason(position.index), block.header().timestamp_ms);
-            self.cursor.index += 1;
-            if let Some(event) = self.filter.build_event(context, transaction, rejection, position, timestamp_ms, &risk)
-            {
-                self.transfer_count += event.transfers.len();
-                self.events.push(event);
+            if let Some(event) = self.build_current_event(context, executed, &risk) {
+                self.add_event(event);
             }
+            self.cursor.index += 1;
         }
         self.cursor = Cursor::from_height(height + 1);
         self

@@ -1,18 +1,23 @@
 //! The HTTP server of a node.
 
 mod backend;
+mod balances;
 mod context;
+mod cursor;
 mod dashboard;
 mod error;
 mod extract;
 mod history;
 mod limits;
 mod lookup;
+mod mistyped_id;
+mod recent_events;
 mod response_body;
 mod routes;
 mod server;
 #[cfg(feature = "test-node")]
 pub mod test_node;
+mod visibility;
 mod worker_pool;
 
 pub use backend::*;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilvara_api::{MAX_WAIT, MIN_RISK, Position, Reason, Status, TransactionStatus, WaitQuery};
+use nilvara_api::{ErrorCode, MAX_WAIT, MIN_RISK, Position, Reason, Status, TransactionStatus, WaitQuery};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::PendingTransaction;
 use nilvara_storage::BlockSummary;
@@ -13,13 +13,18 @@ use crate::{
     FinalityState,
     context::{Context, Pool},
     error::{HttpError, Result},
+    mistyped_id::{create_mistyped_error, find_similar_id},
 };
+
+/// A larger request is searched for mistyped ids only among its conflicts. Its other mistyped ids are `not_seen`.
+const MAX_SEARCHED_UNKNOWN_COUNT: usize = 16;
 
 /// What this node knows about one id.
 #[derive(Clone, Copy)]
 pub enum Record {
     Unknown(Reason),
-    Pending { reason: PendingReason, witness_hash: Hash },
+    Mistyped { similar_id: TransactionId },
+    Pending { reason: Reason, witness_hash: Hash },
     Outcome(Outcome),
 }
 
@@ -28,28 +33,70 @@ pub struct Outcome {
     pub block: BlockSummary,
     pub index: u32,
     pub rejection: Option<RejectionReason>,
+    pub conflicting_id: Option<TransactionId>,
     /// Of the transaction that consumed the sequence number.
     pub witness_hash: Hash,
 }
 
 impl Record {
     pub fn to_status(self, context: &Context, id: TransactionId) -> TransactionStatus {
-        let (status, reason, position, risk) = match self {
-            Self::Unknown(reason) => (Status::Unknown, Some(reason), None, None),
-            Self::Pending { reason, .. } => (Status::Pending, Some(reason.into()), None, None),
-            Self::Outcome(Outcome { block, index, rejection, .. }) => (
-                Status::from_rejection(rejection),
-                rejection.map(Reason::from),
-                Some(Position { height: block.height, index, block_hash: block.hash }),
-                Some(context.compute_risk(block.height, block.risk)),
-            ),
-        };
-        TransactionStatus { id, status, reason, position, risk, meets_max_risk: None, error: None }
+        match self.hide_unreportable(context) {
+            Self::Unknown(reason) => TransactionStatus::without_outcome(id, Status::Unknown, reason),
+            Self::Mistyped { similar_id } => TransactionStatus {
+                error: Some(create_mistyped_error(&id, &similar_id)),
+                ..TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen)
+            },
+            Self::Pending { reason, .. } => TransactionStatus::without_outcome(id, Status::Pending, reason),
+            Self::Outcome(Outcome { block, index, rejection, conflicting_id, .. }) => TransactionStatus {
+                id,
+                status: Status::from_rejection(rejection),
+                reason: rejection.map(Reason::from),
+                position: Some(Position { height: block.height, index, block_hash: block.hash }),
+                conflicting_id,
+                risk: Some(context.compute_risk(block.height, block.risk)),
+                meets_max_risk: None,
+                error: None,
+            },
+        }
+    }
+
+    /// Returns the outcome if a final block contains the transaction, and otherwise an error that says why none does.
+    pub fn require_inclusion(self, context: &Context, id: TransactionId) -> Result<Outcome> {
+        Err(match self {
+            Self::Outcome(outcome) if outcome.conflicting_id.is_none() => return Ok(outcome),
+            Self::Mistyped { similar_id } => HttpError(create_mistyped_error(&id, &similar_id)),
+            Self::Unknown(reason) | Self::Pending { reason, .. }
+                if matches!(reason, Reason::Syncing | Reason::Halted) =>
+            {
+                context.create_unavailable_error()
+            }
+            Self::Unknown(Reason::HistoryUnavailable) => {
+                context.create_history_error("the block that consumed this sequence number")
+            }
+            _ => {
+                let state = self.to_status(context, id).describe_state();
+                HttpError::new(
+                    ErrorCode::NotFound,
+                    format!("no final block contains the transaction, which is {state}"),
+                )
+            }
+        })
+    }
+
+    /// Replaces an outcome in a block that a halt has withdrawn, or that the node has not reported yet.
+    fn hide_unreportable(self, context: &Context) -> Self {
+        let Self::Outcome(Outcome { block, conflicting_id, witness_hash, .. }) = self else { return self };
+        match conflicting_id {
+            _ if context.is_withdrawn(block.height) => Self::Pending { reason: Reason::Halted, witness_hash },
+            _ if block.height <= context.get_final_height() => self,
+            Some(_) => Self::Unknown(Reason::Syncing),
+            None => Self::Pending { reason: Reason::Syncing, witness_hash },
+        }
     }
 
     /// Returns whether a later final block can change this record.
     fn is_open(&self) -> bool {
-        !matches!(self, Self::Outcome(_) | Self::Unknown(Reason::HistoryUnavailable))
+        !matches!(self, Self::Outcome(_) | Self::Mistyped { .. } | Self::Unknown(Reason::HistoryUnavailable))
     }
 
     /// Returns whether further votes can bring the risk down to `max_risk`. They never lower `signer_risk`.
@@ -63,16 +110,16 @@ impl Record {
 /// Returns the record of each id. Reads the store only for consumed sequence numbers.
 pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Result<Vec<Record>> {
     let (ledger, consensus) = (context.backend.ledger(), context.backend.get_consensus_status());
-    let is_syncing = consensus.withheld_reason == Some(PendingReason::Syncing);
+    let node_reason = context.get_withheld_reason().filter(|reason| matches!(reason, Reason::Syncing | Reason::Halted));
     let (mut records, mut consumed_ids) = (Vec::with_capacity(ids.len()), Vec::new());
     for (index, id) in ids.iter().enumerate() {
         // The mempool is read first, so a transaction that turns final between the two reads is in both.
         records.push(match ledger.find_pending(id) {
             Some(pending) => Record::Pending {
-                reason: compute_pending_reason(&consensus, &pending),
+                reason: node_reason.unwrap_or_else(|| compute_pending_reason(&consensus, &pending).into()),
                 witness_hash: pending.transaction.witness_hash(),
             },
-            None => Record::Unknown(if is_syncing { Reason::Syncing } else { Reason::NotSeen }),
+            None => Record::Unknown(node_reason.unwrap_or(Reason::NotSeen)),
         });
         if id.sequence < ledger.get_next_sequence(&id.lane_key) {
             consumed_ids.push((index, *id));
@@ -88,22 +135,52 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
         Ok(records)
     };
     let records = context.run_blocking(Pool::PointReads, read_outcomes).await?;
-    // The ledger is briefly ahead of the published height. Every other route must already serve a reported outcome.
-    let is_published = |state: &FinalityState| {
-        !records.iter().any(|record| matches!(record, Record::Outcome(outcome) if outcome.block.height > state.height))
-    };
-    context.finality.clone().wait_for(is_published).await.map_err(HttpError::from_internal)?;
+    let heights = records.iter().filter_map(|record| match record {
+        Record::Outcome(outcome) => Some(outcome.block.height),
+        _ => None,
+    });
+    // After a failure, the outcomes that are still unreported are hidden one by one.
+    let _ = context.wait_until_reported(heights.max().unwrap_or(0)).await;
+    Ok(records.into_iter().map(|record| record.hide_unreportable(context)).collect())
+}
+
+/// Like [`find_records`], for ids that a client has sent as text, and so may have mistyped.
+pub async fn find_typed_records(context: &Arc<Context>, ids: &[TransactionId]) -> Result<Vec<Record>> {
+    let mut records = find_records(context, ids).await?;
+    for (record, &id) in records.iter_mut().zip(ids) {
+        let may_be_mistyped = match record {
+            Record::Outcome(outcome) => outcome.conflicting_id.is_some(),
+            Record::Unknown(Reason::NotSeen) => ids.len() <= MAX_SEARCHED_UNKNOWN_COUNT,
+            _ => false,
+        };
+        // The search finds `id` itself if that transaction has just arrived.
+        if may_be_mistyped
+            && let Some(similar_id) =
+                context.run_blocking(Pool::PointReads, move |context| find_similar_id(context, &id)).await?
+            && similar_id != id
+        {
+            *record = Record::Mistyped { similar_id };
+        }
+    }
     Ok(records)
 }
 
 fn read_outcome(context: &Context, id: &TransactionId) -> Result<Record> {
-    let Some(found) = context.backend.store().find_transaction(&id.lane_key, id.sequence)? else {
-        return Ok(Record::Unknown(Reason::HistoryUnavailable));
+    let store = context.backend.store();
+    let Some(found) = store.find_transaction(&id.lane_key, id.sequence)? else {
+        let last_missing_height = store.get_first_contiguous_height() - 1;
+        return Ok(Record::Unknown(match last_missing_height {
+            height if context.is_withdrawn(height) => Reason::Halted,
+            height if height > context.get_final_height() => Reason::Syncing,
+            _ => Reason::HistoryUnavailable,
+        }));
     };
+    let conflicting_id = Some(*found.transaction.id()).filter(|found_id| found_id != id);
     Ok(Record::Outcome(Outcome {
         block: found.block,
         index: found.index,
-        rejection: if found.transaction.id() == id { found.rejection } else { Some(RejectionReason::Conflict) },
+        rejection: conflicting_id.map_or(found.rejection, |_| Some(RejectionReason::Conflict)),
+        conflicting_id,
         witness_hash: found.transaction.witness_hash(),
     }))
 }
@@ -141,7 +218,7 @@ pub async fn wait_for_statuses(
     }
     let (deadline, mut finality) = (Instant::now() + wait, context.finality.clone());
     let mut read_height = context.get_final_height();
-    let mut records = find_records(context, ids).await?;
+    let mut records = find_typed_records(context, ids).await?;
     let (mut is_expired, mut permit) = (wait.is_zero(), None);
     while !is_expired {
         let open_indexes: Vec<_> = (0..ids.len()).filter(|&index| records[index].is_open()).collect();
@@ -161,7 +238,7 @@ pub async fn wait_for_statuses(
         };
         read_height = context.get_final_height();
         let open_ids: Vec<_> = open_indexes.iter().map(|&index| ids[index]).collect();
-        for (index, record) in open_indexes.into_iter().zip(find_records(context, &open_ids).await?) {
+        for (index, record) in open_indexes.into_iter().zip(find_typed_records(context, &open_ids).await?) {
             records[index] = record;
         }
     }

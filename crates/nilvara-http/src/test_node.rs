@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
-use nilvara_api::PeerView;
+use nilvara_api::{Cursor, PeerView};
 use nilvara_config::ApiConfig;
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
@@ -70,6 +70,7 @@ pub struct TestNode {
     listener: std::net::TcpListener,
     server: Mutex<JoinSet<()>>,
     shutdown: CancellationToken,
+    is_reporting: Mutex<bool>,
 }
 
 impl TestNode {
@@ -105,7 +106,14 @@ impl TestNode {
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         listener.set_nonblocking(true).unwrap();
-        let node = Self { backend, config, listener, server: Mutex::default(), shutdown: CancellationToken::new() };
+        let node = Self {
+            backend,
+            config,
+            listener,
+            server: Mutex::default(),
+            shutdown: CancellationToken::new(),
+            is_reporting: Mutex::new(true),
+        };
         node.start_server();
         node
     }
@@ -116,6 +124,11 @@ impl TestNode {
 
     pub fn genesis(&self) -> &Genesis {
         &self.backend.genesis
+    }
+
+    /// Returns a cursor as this node issues it.
+    pub fn create_cursor(&self, height: u64, index: u32) -> Cursor {
+        Cursor::new(height, index).with_network(&self.backend.network_id)
     }
 
     pub fn start_server(&self) {
@@ -148,6 +161,20 @@ impl TestNode {
 
     pub fn update_consensus(&self, update: impl FnOnce(&mut ConsensusStatus)) {
         update(Arc::make_mut(&mut self.backend.consensus.lock()));
+    }
+
+    pub fn halt_finality(&self, conflict_height: u64) {
+        self.backend.finality.send_modify(|state| state.halt(conflict_height));
+    }
+
+    /// Until [`Self::resume_reports`], finalized blocks reach only the store and the ledger, as during a sync.
+    pub fn suspend_reports(&self) {
+        *self.is_reporting.lock() = false;
+    }
+
+    pub fn resume_reports(&self) {
+        *self.is_reporting.lock() = true;
+        self.report_final_block(&self.backend.writers.lock().0);
     }
 
     pub fn lower_risk(&self, height: u64, vote_risk: f64) {
@@ -212,7 +239,7 @@ impl TestNode {
             .unwrap();
         store.commit().unwrap();
         ledger.apply_final(block, executed.payload.clone()).unwrap();
-        self.publish_block(block);
+        self.report_final_block(ledger);
     }
 
     /// Finalizes a block of the executable pending transactions.
@@ -246,7 +273,7 @@ impl TestNode {
             .install_snapshot(&metadata, [].into_iter(), BLOCK_RISK, &source.certify_block(&block), &[epoch_proof])
             .unwrap();
         ledger.install_snapshot(importer).unwrap();
-        self.publish_block(&block);
+        self.report_final_block(ledger);
     }
 
     fn certify_block(&self, block: &Block) -> FinalityProof {
@@ -259,8 +286,11 @@ impl TestNode {
         FinalityProof { headers: vec![block.header().clone()], certificate: Certificate { statement, signatures } }
     }
 
-    fn publish_block(&self, block: &Block) {
-        self.backend.finality.send_modify(|state| (state.height, state.hash) = (block.height(), block.hash()));
+    fn report_final_block(&self, ledger: &Ledger) {
+        if *self.is_reporting.lock() {
+            let final_block = (ledger.final_height(), ledger.final_hash());
+            self.backend.finality.send_modify(|state| (state.height, state.hash) = final_block);
+        }
     }
 }
 

@@ -23,7 +23,7 @@ async fn payments_arrive_once_across_a_crashed_and_a_stalled_node() {
         assert_eq!(&follower.receive_payment().await.unwrap().id, transaction.id());
     }
     assert_eq!(follower.receive_payment().await.unwrap().transfers[0].amount, 77);
-    assert_eq!(follower.cursor(), Cursor { height: 2, index: 3 });
+    assert_eq!((follower.cursor().height, follower.cursor().index), (2, 3));
 }
 
 #[tokio::test]

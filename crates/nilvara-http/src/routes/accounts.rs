@@ -3,14 +3,20 @@
 use std::collections::BTreeMap;
 
 use axum::{Json, extract::State};
-use nilvara_api::{Account, AccountQuery, Cursor, ErrorResponse, EventPage, HistoryQuery, Lane, SequenceRange};
+use nilvara_api::{
+    Account, AccountQuery, Balances, BalancesQuery, Cursor, ErrorResponse, EventPage, HistoryQuery, Lane,
+    RecentEventsQuery, SequenceRange,
+};
 use nilvara_types::PublicKey;
 
 use super::SharedContext;
 use crate::{
+    balances::{compute_past_balances, name_balances, read_reported_state},
+    cursor::validate_cursor,
     error::Result,
     extract::{Path, Query},
     history::{AccountFilter, read_page},
+    recent_events::read_recent_page,
 };
 
 /// Final balances and next sequence numbers. An account that has never been used has zero balances.
@@ -24,16 +30,13 @@ pub async fn get_account(
     Query(query): Query<AccountQuery>,
 ) -> Result<Json<Account>> {
     if !query.allow_stale {
-        context.check_synced()?;
+        context.check_current()?;
     }
     // The mempool is read first, so a sequence number that turns final between the two reads is in both.
     let pending_ranges = context.backend.ledger().list_pending_sequences(&address);
-    let state = context.backend.ledger().get_account(&address);
-
-    let currencies = &context.backend.genesis().currencies;
-    let mut balances: BTreeMap<_, _> = currencies.iter().map(|currency| (currency.code.clone(), 0)).collect();
-    balances
-        .extend(state.balances.iter().map(|&(asset, amount)| (currencies[usize::from(asset)].code.clone(), amount)));
+    let state = read_reported_state(&context, &address).await?;
+    let (height, balances) = (state.final_height, name_balances(&context, &state.balances));
+    let freshness = context.read_freshness(height).await?;
 
     let create_lane = |lane, next_sequence| Lane { lane, next_sequence, pending_sequences: Vec::new() };
     let mut lanes: BTreeMap<_, _> =
@@ -45,7 +48,22 @@ pub async fn get_account(
             lane.pending_sequences.push(SequenceRange { first, last });
         }
     }
-    Ok(Json(Account { address, height: state.final_height, balances, lanes: lanes.into_values().collect() }))
+    Ok(Json(Account { address, height, balances, lanes: lanes.into_values().collect(), freshness }))
+}
+
+/// The balances after a final block. They include the vote rewards up to that block, and never change.
+#[utoipa::path(get, path = "/v1/accounts/{address}/balances", params(("address" = String, Path), BalancesQuery), responses(
+    (status = OK, body = Balances),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_balances(
+    State(context): SharedContext,
+    Path(address): Path<PublicKey>,
+    Query(BalancesQuery { height }): Query<BalancesQuery>,
+) -> Result<Json<Balances>> {
+    let balances = name_balances(&context, &compute_past_balances(&context, address, height).await?);
+    let freshness = context.read_freshness(context.get_final_height()).await?;
+    Ok(Json(Balances { address, height, balances, freshness }))
 }
 
 /// One page of the account's final and rejected transactions, oldest first. Vote rewards are not listed.
@@ -60,7 +78,24 @@ pub async fn get_history(
 ) -> Result<Json<EventPage>> {
     let (cursor, to_height) = (query.cursor.unwrap_or(Cursor::from_height(1)), query.to_height.unwrap_or(u64::MAX));
     if to_height > context.get_final_height() {
-        context.check_synced()?;
+        context.check_current()?;
     }
+    let cursor = validate_cursor(&context, cursor).await?;
     Ok(Json(read_page(&context, &AccountFilter::new([address]), cursor, to_height, query.limit).await?))
+}
+
+/// One page of the account's final and rejected transactions, newest first, or of those with one payment reference.
+#[utoipa::path(get, path = "/v1/accounts/{address}/recent", params(("address" = String, Path), RecentEventsQuery), responses(
+    (status = OK, body = EventPage),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_recent_events(
+    State(context): SharedContext,
+    Path(address): Path<PublicKey>,
+    Query(query): Query<RecentEventsQuery>,
+) -> Result<Json<EventPage>> {
+    if query.before.is_none() {
+        context.check_current()?;
+    }
+    Ok(Json(read_recent_page(&context, address, query).await?))
 }

@@ -11,7 +11,8 @@ use axum::{
 };
 use futures::{StreamExt, TryStreamExt};
 use nilvara_api::{
-    BINARY_CONTENT_TYPE, BlockPageQuery, BlockView, Cursor, ErrorCode, ErrorResponse, EventPage, Status, VoteView,
+    BINARY_CONTENT_TYPE, BlockPageQuery, BlockView, Cursor, ErrorCode, ErrorResponse, EventPage, Reason, Status,
+    VoteView,
 };
 use nilvara_storage::StoreReader;
 use nilvara_types::{Block, BlockRisk, Vote};
@@ -41,6 +42,7 @@ pub async fn get_block(State(context): SharedContext, Path(height): Path<u64>) -
             hash: block.hash(),
             parent_hash: block.parent(),
             status: if risk.is_some() { Status::Final } else { Status::Pending },
+            reason: context.is_withdrawn(height).then_some(Reason::Halted),
             risk: risk.map(|risk| context.compute_risk(height, risk)),
             timestamp_ms: block.header().timestamp_ms,
             leader: block.header().leader,
@@ -63,7 +65,7 @@ pub async fn get_block_transactions(
     Query(query): Query<BlockPageQuery>,
 ) -> Result<Json<EventPage>> {
     context.check_final(height)?;
-    let cursor = Cursor { height, index: query.from_index };
+    let cursor = Cursor::new(height, query.from_index);
     Ok(Json(read_page(&context, &AccountFilter::default(), cursor, height, query.limit).await?))
 }
 
@@ -101,11 +103,11 @@ fn find_block(context: &Context, height: u64) -> Result<(Arc<Block>, Option<Bloc
     {
         return Ok((block, None));
     }
-    if height <= context.get_final_height() {
+    if height <= context.get_final_height() && !context.is_withdrawn(height) {
         let risk = context.read_final(height, StoreReader::read_summary)?.risk;
         return Ok((context.read_final(height, StoreReader::read_block)?, Some(risk)));
     }
-    // A block that is turning final can be in the store before its height is published.
+    // The store also has the blocks that are not reported yet, and those that a halt has withdrawn.
     let lookup = context.backend.store().read_block(height)?;
     let create_error = || HttpError::new(ErrorCode::NotFound, format!("this node has no block at height {height} yet"));
     Ok((lookup.into_option().ok_or_else(create_error)?, None))

@@ -1,7 +1,7 @@
 //! The final transactions of one lane, read by sequence number without scanning blocks.
 
 use axum::{Json, extract::State};
-use nilvara_api::{ErrorCode, ErrorResponse, LanePage, LaneQuery, Position};
+use nilvara_api::{ErrorCode, ErrorResponse, Event, LanePage, LaneQuery, Position};
 use nilvara_types::{LaneKey, PublicKey};
 
 use super::SharedContext;
@@ -28,27 +28,40 @@ pub async fn get_lane_history(
     Path(lane): Path<u16, 1>,
     Query(query): Query<LaneQuery>,
 ) -> Result<Json<LanePage>> {
-    let read_page = move |context: &Context| read_lane_page(context, &LaneKey::new(&address, lane), query);
-    Ok(Json(context.run_blocking(Pool::Scans, read_page).await?))
+    let read_events = move |context: &Context| read_lane_events(context, &LaneKey::new(&address, lane), query);
+    let LaneEvents { events, has_more, last_height } = context.run_blocking(Pool::Scans, read_events).await?;
+    context.wait_until_reported(last_height).await?;
+    context.check_not_withdrawn(last_height)?;
+    Ok(Json(LanePage { events, has_more, freshness: context.read_freshness(context.get_final_height()).await? }))
 }
 
-fn read_lane_page(context: &Context, lane_key: &LaneKey, query: LaneQuery) -> Result<LanePage> {
+struct LaneEvents {
+    events: Vec<Event>,
+    has_more: bool,
+    /// The highest block that the result depends on.
+    last_height: u64,
+}
+
+fn read_lane_events(context: &Context, lane_key: &LaneKey, query: LaneQuery) -> Result<LaneEvents> {
     let (before_sequence, next_sequence) =
         (query.before_sequence, context.backend.ledger().get_next_sequence(lane_key));
     if before_sequence > next_sequence {
+        context.check_current()?;
         let message = format!("before_sequence is {before_sequence}, but the lane is at {next_sequence} on this node");
         return Err(HttpError::new(ErrorCode::NotFound, message));
     }
-    let (filter, mut events, mut operation_count) = (AccountFilter::default(), Vec::new(), 0);
+    let (filter, mut events, mut operation_count, mut last_height) = (AccountFilter::default(), Vec::new(), 0, 0);
     for sequence in (query.from_sequence..before_sequence).rev() {
         if operation_count >= PAGE_OPERATION_COUNT {
-            return Ok(LanePage { events, has_more: true });
+            return Ok(LaneEvents { events, has_more: true, last_height });
         }
         let Some(found) = context.backend.store().find_transaction(lane_key, sequence)? else {
             context.check_history(query.from_height)?;
+            last_height = last_height.max(context.backend.store().get_first_contiguous_height() - 1);
             break;
         };
         let (block, transaction) = (found.block, &found.transaction);
+        last_height = last_height.max(block.height);
         if block.height < query.from_height {
             break;
         }
@@ -57,5 +70,5 @@ fn read_lane_page(context: &Context, lane_key: &LaneKey, query: LaneQuery) -> Re
         events.extend(filter.build_event(context, transaction, found.rejection, position, block.timestamp_ms, &risk));
         operation_count += transaction.body().operations.len();
     }
-    Ok(LanePage { events, has_more: false })
+    Ok(LaneEvents { events, has_more: false, last_height })
 }

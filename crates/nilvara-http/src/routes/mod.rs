@@ -2,6 +2,7 @@
 
 mod accounts;
 mod blocks;
+mod heights;
 mod lanes;
 mod node;
 mod proofs;
@@ -42,8 +43,12 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(transactions::submit_transactions))
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(transactions::get_transactions))
+        .routes(routes!(transactions::get_transaction_content))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_history))
+        .routes(routes!(accounts::get_balances))
+        .routes(routes!(accounts::get_recent_events))
+        .routes(routes!(heights::find_height))
         .routes(routes!(lanes::get_lane_history))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))

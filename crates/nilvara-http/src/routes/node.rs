@@ -1,9 +1,7 @@
 //! The state of the node.
 
 use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
-use nilvara_api::{
-    ConsensusView, ErrorCode, ErrorResponse, NetworkInfo, NodeStatus, Reason, SigningView, TentativeBlockView,
-};
+use nilvara_api::{ConsensusView, ErrorCode, ErrorResponse, NetworkInfo, NodeStatus, SigningView, TentativeBlockView};
 use nilvara_consensus::{ConsensusStatus, SigningStatus, TentativeBlockStatus};
 
 use super::SharedContext;
@@ -27,9 +25,6 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
     let consensus = context.backend.get_consensus_status();
     let status = build_status(&context, &consensus);
     match status.withheld_reason {
-        _ if consensus.signing.is_halted => {
-            Err(HttpError::new(ErrorCode::NotReady, "conflicting commit certificates have halted finality"))
-        }
         Some(reason) => Err(HttpError::new(ErrorCode::NotReady, format!("finality is withheld: {reason}"))),
         None => Ok(Json(status)),
     }
@@ -71,13 +66,15 @@ pub async fn get_metrics(State(context): SharedContext) -> impl IntoResponse {
 
 fn build_status(context: &Context, consensus: &ConsensusStatus) -> NodeStatus {
     let first_stored_height = context.backend.store().get_first_contiguous_height();
+    let (withheld_reason, conflict_height) = (context.get_withheld_reason(), context.get_conflict_height());
     let finality = context.finality.borrow();
     NodeStatus {
         network_id: context.network_id,
         final_height: finality.height,
         final_hash: finality.hash,
         tip_height: consensus.tip_height.max(finality.height),
-        withheld_reason: consensus.withheld_reason.map(Reason::from),
+        withheld_reason,
+        conflict_height,
         first_stored_height,
         is_signing: consensus.signing.is_signing,
     }

@@ -2,17 +2,17 @@
 
 use axum::{Json, extract::State};
 use nilvara_api::{
-    CheckpointQuery, CheckpointView, Encoded, EpochProofView, ErrorCode, ErrorResponse, Reason, TransactionProof,
+    CheckpointQuery, CheckpointView, Encoded, EpochProofView, ErrorCode, ErrorResponse, TransactionProof,
 };
 use nilvara_storage::StoreReader;
-use nilvara_types::{Checkpoint, EpochProof, RejectionReason, Transaction, TransactionId, merkle};
+use nilvara_types::{Checkpoint, EpochProof, Transaction, TransactionId, merkle};
 
 use super::SharedContext;
 use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
     extract::{Path, Query},
-    lookup::{Record, find_records},
+    lookup::find_typed_records,
 };
 
 /// Proves that a final block contains the transaction, and whether it settled there.
@@ -24,17 +24,7 @@ pub async fn get_transaction_proof(
     State(context): SharedContext,
     Path(id): Path<TransactionId>,
 ) -> Result<Json<TransactionProof>> {
-    let outcome = match find_records(&context, &[id]).await?[0] {
-        Record::Outcome(outcome) if outcome.rejection != Some(RejectionReason::Conflict) => outcome,
-        Record::Unknown(Reason::HistoryUnavailable) => {
-            return Err(context.create_history_error("the block that consumed this sequence number"));
-        }
-        record => {
-            let status = record.to_status(&context, id);
-            let message = format!("no final block contains the transaction, which is {}", status.describe_state());
-            return Err(HttpError::new(ErrorCode::NotFound, message));
-        }
-    };
+    let outcome = find_typed_records(&context, &[id]).await?[0].require_inclusion(&context, id)?;
     let (height, index) = (outcome.block.height, outcome.index as usize);
     let (executed, _) = context.read_executed_block(height).await?;
     let build_proof = move |context: &Context| {
@@ -82,5 +72,8 @@ pub async fn get_checkpoint(
 
 fn read_epoch_proof(context: &Context, epoch: u64) -> Result<EpochProof> {
     let proof = context.backend.store().read_epoch_proof(epoch)?;
-    proof.ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("epoch {epoch} has not ended on this node")))
+    let proof = proof
+        .ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("epoch {epoch} has not ended on this node")))?;
+    context.check_final(proof.finality.headers[0].height)?;
+    Ok(proof)
 }

@@ -2,10 +2,12 @@
 
 use axum::{Json, extract::State};
 use nilvara_api::{Encoded, ErrorResponse, HeightRate, LaneHead};
+use nilvara_ledger::AccountState;
 use nilvara_types::{LaneKey, PublicKey};
 
 use super::SharedContext;
 use crate::{
+    balances::read_reported_state,
     context::{Context, Pool},
     error::Result,
     extract::Path,
@@ -29,9 +31,10 @@ pub async fn get_lane_head(
     Path(address): Path<PublicKey>,
     Path(lane): Path<u16, 1>,
 ) -> Result<Json<LaneHead>> {
-    context.check_synced()?;
+    context.check_current()?;
     let (ledger, lane_key) = (context.backend.ledger(), LaneKey::new(&address, lane));
-    let (final_height, next_sequence) = (context.get_final_height(), ledger.get_next_sequence(&lane_key));
+    let AccountState { final_height, next_sequences, .. } = read_reported_state(&context, &address).await?;
+    let next_sequence = next_sequences.iter().find(|entry| entry.0 == lane).map_or(0, |entry| entry.1);
     let candidates = ledger.list_slot_candidates(lane_key, next_sequence).into_iter().take(MAX_CANDIDATE_COUNT);
     Ok(Json(LaneHead { final_height, next_sequence, pending_transactions: candidates.map(Encoded).collect() }))
 }
@@ -42,7 +45,7 @@ pub async fn get_lane_head(
     (status = "default", body = ErrorResponse),
 ))]
 pub async fn get_height_rate(State(context): SharedContext) -> Result<Json<HeightRate>> {
-    context.check_synced()?;
+    context.check_current()?;
     let height_interval_ms = context.run_blocking(Pool::PointReads, measure_height_interval).await?;
     let tip_height = context.backend.get_consensus_status().tip_height.max(context.get_final_height());
     Ok(Json(HeightRate { tip_height, height_interval_ms }))

@@ -23,6 +23,7 @@ use tokio::time::timeout;
 use super::SharedContext;
 use crate::{
     context::{Context, Pool},
+    cursor::validate_cursor,
     error::{HttpError, Result},
     extract::{LastEventId, Query},
     history::{AccountFilter, read_page},
@@ -49,7 +50,7 @@ pub async fn stream_events(
         let message = format!("account lists {} addresses, the limit is {MAX_FILTER_ACCOUNTS}", query.account.len());
         return Err(HttpError::from_malformed(message));
     }
-    open_stream(context, Source::Events(AccountFilter::new(query.account)), last_cursor.or(query.cursor))
+    open_stream(context, Source::Events(AccountFilter::new(query.account)), last_cursor.or(query.cursor)).await
 }
 
 /// Server-sent final blocks, without their transactions.
@@ -65,7 +66,8 @@ pub async fn stream_final_blocks(
     LastEventId(last_height): LastEventId<u64>,
 ) -> Result<Response> {
     let from_height = last_height.map(|height| height.saturating_add(1)).or(query.from_height);
-    open_stream(context, Source::FinalBlocks, from_height.map(Cursor::from_height))
+    let cursor = from_height.map(|height| Cursor::from_height(height).with_network(&context.network_id));
+    open_stream(context, Source::FinalBlocks, cursor).await
 }
 
 #[derive(Clone)]
@@ -74,8 +76,10 @@ enum Source {
     FinalBlocks,
 }
 
-fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Cursor>) -> Result<Response> {
-    let cursor = cursor.unwrap_or(Cursor::from_height(context.get_final_height() + 1)).max(Cursor::from_height(1));
+async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Cursor>) -> Result<Response> {
+    let cursor =
+        validate_cursor(&context, cursor.unwrap_or(Cursor::from_height(context.get_final_height() + 1))).await?;
+    context.check_not_withdrawn(cursor.height)?;
     context.check_history(cursor.height)?;
     let permit = context.streams.acquire_permit(1)?;
     let mut opening = Vec::new();
@@ -103,12 +107,16 @@ fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Cursor>) ->
 
 /// Returns the next messages from `cursor`, or a keep-alive comment, and the cursor after them.
 async fn read_chunk(context: &Arc<Context>, source: &Source, cursor: Cursor) -> Result<(Vec<u8>, Cursor)> {
+    context.check_not_withdrawn(cursor.height)?;
     let mut finality = context.finality.clone();
     let final_height =
         match timeout(KEEP_ALIVE_INTERVAL, finality.wait_for(|state| state.height >= cursor.height)).await {
             Ok(state) => state.map_err(HttpError::from_internal)?.height,
             Err(_) => return Ok((KEEP_ALIVE_COMMENT.to_vec(), cursor)),
         };
+    // The stream delivers the blocks below a conflict, and then fails.
+    let final_height = final_height.min(context.get_conflict_height().unwrap_or(u64::MAX) - 1);
+    context.check_not_withdrawn(cursor.height)?;
     match source {
         Source::Events(filter) => {
             let page = read_page(context, filter, cursor, final_height, Some(PAGE_LENGTH)).await?;

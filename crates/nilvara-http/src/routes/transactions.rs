@@ -11,7 +11,7 @@ use axum::{
 use borsh::BorshDeserialize;
 use nilvara_api::{
     ApiError, ErrorCode, ErrorResponse, LookupRequest, MAX_BATCH_LENGTH, Reason, StatusList, SubmitRequest,
-    TransactionStatus, WaitQuery,
+    TransactionContent, TransactionStatus, WaitQuery,
 };
 use nilvara_ledger::AdmissionError;
 use nilvara_types::{Transaction, TransactionId, verify_transactions};
@@ -22,11 +22,12 @@ use crate::{
     context::{Context, Pool},
     error::{HttpError, Result, build_error_response},
     extract::{Path, Query, RequestBody, check_batch_length},
-    lookup::{Outcome, Record, find_records, wait_for_statuses},
+    history::AccountFilter,
+    lookup::{Outcome, Record, find_records, find_typed_records, wait_for_statuses},
 };
 
 /// An upper bound on the JSON encoding of a [`TransactionStatus`].
-const MAX_STATUS_BYTES: usize = 768;
+const MAX_STATUS_BYTES: usize = 1_024;
 
 /// A larger submission is refused without being decoded while the node is congested. See `journal/overload.md`.
 const MAX_CONGESTED_BODY_BYTES: usize = 64 << 10;
@@ -61,7 +62,7 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
     // A refusal after the submission would state that nothing was submitted.
     let permit = context.reserve_response((transactions.len() + 1) * MAX_STATUS_BYTES)?;
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
-    let answers = context.backend.submit_transactions(transactions.clone()).await;
+    let answers = admit_transactions(&context, &transactions).await;
     let records = find_records(&context, &ids).await?;
     let submissions = transactions.into_iter().zip(answers).zip(records);
     let submissions =
@@ -79,6 +80,28 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
     Ok((Extension(permit), response).into_response())
 }
 
+/// Returns no refusal that may derive from a block that is unreported or withdrawn, or that the node lacks.
+async fn admit_transactions(
+    context: &Context,
+    transactions: &[Transaction],
+) -> Vec<std::result::Result<(), SubmitError>> {
+    if context.get_conflict_height().is_some() {
+        return vec![Err(SubmitError::Syncing); transactions.len()];
+    }
+    let mut answers = context.backend.submit_transactions(transactions.to_vec()).await;
+    let is_refusal = |answer: &std::result::Result<_, _>| matches!(answer, Err(SubmitError::Admission(error)) if !error.is_retryable());
+    if answers.iter().any(is_refusal) {
+        let stored_height = context.backend.store().get_final_height();
+        if context.wait_until_reported(stored_height).await.and(context.check_current()).is_err() {
+            answers
+                .iter_mut()
+                .filter(|answer| is_refusal(answer))
+                .for_each(|answer| *answer = Err(SubmitError::Syncing));
+        }
+    }
+    answers
+}
+
 /// The status of one transaction.
 #[utoipa::path(get, path = "/v1/transactions/{id}", params(("id" = String, Path), WaitQuery), responses(
     (status = OK, body = TransactionStatus),
@@ -89,7 +112,43 @@ pub async fn get_transaction(
     Path(id): Path<TransactionId>,
     Query(query): Query<WaitQuery>,
 ) -> Result<Json<TransactionStatus>> {
-    Ok(Json(wait_for_statuses(&context, &[id], query).await?.remove(0)))
+    let status = wait_for_statuses(&context, &[id], query).await?.remove(0);
+    match status.error {
+        Some(error) => Err(HttpError(error)),
+        None => Ok(Json(status)),
+    }
+}
+
+/// The sender, fee and transfers of a transaction that is pending on this node or in a final block.
+#[utoipa::path(get, path = "/v1/transactions/{id}/content", params(("id" = String, Path)), responses(
+    (status = OK, body = TransactionContent),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_transaction_content(
+    State(context): SharedContext,
+    Path(id): Path<TransactionId>,
+) -> Result<Json<TransactionContent>> {
+    let transaction = match context.backend.ledger().find_pending(&id) {
+        Some(pending) => pending.transaction,
+        None => {
+            find_typed_records(&context, &[id]).await?[0].require_inclusion(&context, id)?;
+            let read_transaction = move |context: &Context| {
+                let found = context.backend.store().find_transaction(&id.lane_key, id.sequence)?;
+                Ok(found.ok_or_else(|| context.create_history_error("this transaction"))?.transaction)
+            };
+            context.run_blocking(Pool::PointReads, read_transaction).await?
+        }
+    };
+    let body = transaction.body();
+    Ok(Json(TransactionContent {
+        id,
+        sender: body.sender,
+        lane: body.lane,
+        sequence: body.sequence,
+        expiry_height: Some(body.expiry_height).filter(|&height| height < u64::MAX),
+        fee: body.fee,
+        transfers: AccountFilter::default().list_transfers(&context, body),
+    }))
 }
 
 /// The status of many transactions. With `wait`, waits for all of them.
@@ -154,7 +213,7 @@ impl Submission {
     /// Returns the error to report. A transaction that is already pending or final is not refused, unless its
     /// signature is invalid.
     fn get_refusal(&self) -> Option<&SubmitError> {
-        let is_unknown = matches!(self.record, Record::Unknown(Reason::NotSeen | Reason::Syncing));
+        let is_unknown = matches!(self.record, Record::Unknown(Reason::NotSeen | Reason::Syncing | Reason::Halted));
         self.error.as_ref().filter(|error| is_unknown || matches!(error, SubmitError::InvalidSignature))
     }
 
@@ -168,13 +227,7 @@ impl Submission {
     }
 
     fn into_status(self, context: &Context) -> TransactionStatus {
-        let error = self.get_refusal().map(|error| match (error, self.record) {
-            // The funds may have arrived in a block that the node lacks.
-            (SubmitError::Admission(AdmissionError::CannotPayFee { .. }), Record::Unknown(Reason::Syncing)) => {
-                convert_error(context, &SubmitError::Syncing)
-            }
-            _ => convert_error(context, error),
-        });
+        let error = self.get_refusal().map(|error| convert_error(context, error));
         TransactionStatus { error, ..self.record.to_status(context, *self.transaction.id()) }
     }
 }
@@ -185,7 +238,7 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
             ApiError::new(ErrorCode::InvalidSignature, format!("invalid signature for network {}", context.network_id))
         }
         SubmitError::Overloaded => ApiError::new(ErrorCode::Overloaded, "the node is overloaded; retry later"),
-        SubmitError::Syncing => ApiError::new(ErrorCode::Syncing, "the node is syncing; retry later"),
+        SubmitError::Syncing => context.create_unavailable_error().0,
         SubmitError::Admission(error) => {
             let code = match error {
                 AdmissionError::CannotPayFee { .. } => ErrorCode::UnfundedFee,

@@ -1,9 +1,12 @@
 //! The server, over real sockets.
 
 mod limits;
+mod mistakes;
 mod reads;
+mod statements;
 mod streams;
 mod transactions;
+mod visibility;
 
 use nilvara_client::{NodeClient, create_http_client};
 use nilvara_http::test_node::TestNode;

@@ -1,4 +1,4 @@
-use nilvara_api::{BlockPageQuery, Cursor, ErrorCode, HistoryQuery, Status};
+use nilvara_api::{BlockPageQuery, ErrorCode, HistoryQuery, Status};
 use nilvara_http::test_node::*;
 use nilvara_ledger::Selection;
 use nilvara_types::{Checkpoint, PendingReason};
@@ -33,7 +33,7 @@ async fn block_is_pending_and_then_final() {
     assert!(
         page.events.iter().map(|event| &event.id).eq(executed.payload[2_997..2_999].iter().map(|entry| entry.id()))
     );
-    assert_eq!((page.next_cursor, page.has_more), (Cursor { height: 1, index: 2_999 }, true));
+    assert_eq!((page.next_cursor, page.has_more), (node.create_cursor(1, 2_999), true));
 }
 
 #[tokio::test]

@@ -46,8 +46,9 @@ async fn last_event_id_overrides_the_cursor_in_the_url() {
     while !text.contains("id: 2-0") {
         text += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
     }
-    let ids: Vec<_> = text.lines().filter_map(|line| line.strip_prefix("id: ")).collect();
-    assert_eq!((ids, text.matches("event: outcome").count()), (vec!["1-2", "1-3", "1-4", "2-0"], 2));
+    let ids: Vec<_> = text.lines().filter_map(|line| line.strip_prefix("id: ")?.parse::<Cursor>().ok()).collect();
+    let expected_ids = [(1, 2), (1, 3), (1, 4), (2, 0)].map(|(height, index)| node.create_cursor(height, index));
+    assert_eq!((ids, text.matches("event: outcome").count()), (expected_ids.to_vec(), 2));
 }
 
 #[tokio::test]
@@ -93,7 +94,7 @@ async fn stream_fails_instead_of_skipping_the_blocks_that_a_snapshot_replaces() 
     let messages: Vec<_> = messages.map_err(|error| error.get_code()).collect().await;
     assert_eq!(
         messages,
-        [Ok(StreamMessage::Progress(Cursor::from_height(1))), Err(Some(ErrorCode::HistoryUnavailable))]
+        [Ok(StreamMessage::Progress(node.create_cursor(1, 0))), Err(Some(ErrorCode::HistoryUnavailable))]
     );
 }
 

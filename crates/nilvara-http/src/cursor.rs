@@ -1,0 +1,44 @@
+//! Refuses a cursor that would silently skip payments of this network.
+
+use std::sync::Arc;
+
+use nilvara_api::{Cursor, ErrorCode};
+use nilvara_storage::StoreReader;
+
+use crate::{
+    context::{Context, Pool},
+    error::{HttpError, Result},
+};
+
+/// A node that is further behind its network than this many heights withholds finality.
+const MAX_UNNOTICED_LAG: u64 = 64;
+
+/// Checks a client's `cursor`, and returns it with this network's tag and a height of at least 1.
+pub async fn validate_cursor(context: &Arc<Context>, cursor: Cursor) -> Result<Cursor> {
+    let Cursor { height, index, network_tag } = cursor;
+    let create_error = |code, cause: String| Err(HttpError::new(code, format!("cursor {cursor} {cause}")));
+    if network_tag.is_some() && cursor != cursor.with_network(&context.network_id) {
+        let cause = format!("is from another network; this node serves network {}", context.network_id);
+        return create_error(ErrorCode::InvalidCursor, cause);
+    }
+    let final_height = context.get_final_height();
+    // Another node may already have finalized this node's tentative blocks.
+    let tip_height = context.backend.get_consensus_status().tip_height.max(final_height);
+    if height > tip_height + 1 + network_tag.map_or(0, |_| MAX_UNNOTICED_LAG) {
+        context.check_not_withdrawn(height)?;
+        let cause = format!("is beyond this node's final height {final_height}; it may be from another network");
+        return match context.get_withheld_reason() {
+            Some(reason) => create_error(ErrorCode::Syncing, format!("{cause}, or the node is behind ({reason})")),
+            None => create_error(ErrorCode::InvalidCursor, cause),
+        };
+    }
+    if index > 0 && (1..=final_height).contains(&height) {
+        let read_summary = move |context: &Context| context.read_final(height, StoreReader::read_summary);
+        let transaction_count = context.run_blocking(Pool::PointReads, read_summary).await?.transaction_count;
+        if index > transaction_count {
+            let cause = format!("is beyond the {transaction_count} transactions of the block at height {height}");
+            return create_error(ErrorCode::InvalidCursor, cause);
+        }
+    }
+    Ok(cursor.max(Cursor::from_height(1)).with_network(&context.network_id))
+}

@@ -1,0 +1,100 @@
+//! Reads an account's final history backwards, optionally by payment reference.
+
+use std::sync::Arc;
+
+use nilvara_api::{Cursor, EventPage, RecentEventsQuery};
+use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey};
+
+use crate::{
+    context::{Context, Pool},
+    cursor::validate_cursor,
+    error::Result,
+    history::{AccountFilter, PageBuilder},
+    limits::CONNECTION,
+};
+
+/// A page ends after this many blocks, or once its blocks have `MAX_SCANNED_TRANSACTION_COUNT` transactions.
+const MAX_SCANNED_BLOCK_COUNT: usize = 256;
+const MAX_SCANNED_TRANSACTION_COUNT: usize = 1 << 18;
+
+pub async fn read_recent_page(
+    context: &Arc<Context>,
+    account: PublicKey,
+    query: RecentEventsQuery,
+) -> Result<EventPage> {
+    let final_height = context.get_final_height();
+    let cursor = validate_cursor(context, query.before.unwrap_or(Cursor::from_height(final_height + 1))).await?;
+    let newest_height = get_last_height(cursor);
+    context.check_final(newest_height)?;
+    let mut page = PageBuilder::new(AccountFilter::new([account]), cursor, query.limit)?;
+    if newest_height > 0 {
+        context.check_history(newest_height)?;
+    }
+    let (connection, mut transaction_count) = (CONNECTION.get(), 0);
+    let _client_permit = connection.client.block_reader_permits.acquire().await;
+    let _permit = context.block_reader_permits.acquire().await;
+    for _ in 0..MAX_SCANNED_BLOCK_COUNT {
+        let (last_height, reference) = (get_last_height(page.cursor), query.reference.clone());
+        let find_height = move |context: &Context| find_last_height(context, &account, last_height);
+        let height = context.run_blocking(Pool::Scans, find_height).await?;
+        // Read after the index, because concurrent pruning would remove its entries silently.
+        let first_height = context.backend.store().get_first_contiguous_height();
+        let Some(height) = height.filter(|&height| height >= first_height) else {
+            page.cursor = page.cursor.min(Cursor::from_height(first_height));
+            break;
+        };
+        if page.is_full() || transaction_count >= MAX_SCANNED_TRANSACTION_COUNT {
+            break;
+        }
+        let (executed, risk) = context.read_executed_block(height).await?;
+        transaction_count += executed.payload.len();
+        let add_block = move |context: &Context| Ok(add_block(context, page, &executed, risk, reference.as_deref()));
+        page = context.run_blocking(Pool::Scans, add_block).await?;
+    }
+    context.check_not_withdrawn(newest_height)?;
+    let has_more = get_last_height(page.cursor) > 0;
+    page.into_page(context, final_height, has_more).await
+}
+
+/// Returns the highest height that may have a transaction before `cursor`.
+fn get_last_height(cursor: Cursor) -> u64 {
+    cursor.height - u64::from(cursor.index == 0)
+}
+
+/// Returns the highest height up to `last_height` whose block may name `account`. The index searches only forwards,
+/// so this doubles a range until it has a match, and then bisects.
+fn find_last_height(context: &Context, account: &PublicKey, mut last_height: u64) -> Result<Option<u64>> {
+    let (store, mut found_height, mut range_length) = (context.backend.store(), None::<u64>, 1);
+    while last_height > found_height.unwrap_or(0) {
+        let start_height = match found_height {
+            Some(height) => height.midpoint(last_height),
+            None => last_height.saturating_sub(range_length),
+        };
+        match store.find_account_heights(account, start_height + 1..=last_height, 1)?.first() {
+            Some(&height) => found_height = Some(height),
+            None => (last_height, range_length) = (start_height, range_length.saturating_mul(2)),
+        }
+    }
+    Ok(found_height)
+}
+
+fn add_block(
+    context: &Context,
+    mut page: PageBuilder,
+    executed: &ExecutedBlock,
+    stored_risk: BlockRisk,
+    reference: Option<&str>,
+) -> PageBuilder {
+    let height = executed.block.height();
+    let risk = context.compute_risk(height, stored_risk);
+    page.cursor = page.cursor.min(Cursor::new(height, executed.payload.len() as u32));
+    while page.cursor.index > 0 && !page.is_full() {
+        page.cursor.index -= 1;
+        let Some(mut event) = page.build_current_event(context, executed, &risk) else { continue };
+        event.transfers.retain(|transfer| reference.is_none_or(|reference| transfer.reference == reference));
+        if reference.is_none() || !event.transfers.is_empty() {
+            page.add_event(event);
+        }
+    }
+    page
+}

@@ -1,0 +1,112 @@
+//! Which part of the store and the ledger the server may present as final.
+//!
+//! Both can be ahead of the reported final height, and a halt withdraws blocks below it. See `journal/api-answers.md`.
+
+use std::{
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use nilvara_api::{ErrorCode, Freshness, Reason};
+use nilvara_types::PendingReason;
+use tokio::time::timeout;
+
+use crate::{
+    context::{Context, Pool},
+    error::{HttpError, Result},
+};
+
+/// Unless the node is syncing, it reports a block right after the ledger has applied it.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+impl Context {
+    pub fn get_final_height(&self) -> u64 {
+        self.finality.borrow().height
+    }
+
+    /// Returns the lowest withdrawn height, if the node has halted.
+    pub fn get_conflict_height(&self) -> Option<u64> {
+        let is_halted = self.backend.get_consensus_status().signing.is_halted;
+        let finality = self.finality.borrow();
+        Some(finality.conflict_height.or(is_halted.then_some(1))?.min(finality.height + 1))
+    }
+
+    pub fn is_withdrawn(&self, height: u64) -> bool {
+        self.get_conflict_height().is_some_and(|conflict_height| height >= conflict_height)
+    }
+
+    pub fn get_withheld_reason(&self) -> Option<Reason> {
+        let halted = self.get_conflict_height().map(|_| Reason::Halted);
+        halted.or(self.backend.get_consensus_status().withheld_reason.map(Reason::from))
+    }
+
+    fn is_syncing(&self) -> bool {
+        self.backend.get_consensus_status().withheld_reason == Some(PendingReason::Syncing)
+    }
+
+    /// Checks that the node's final state can be presented as the current one.
+    pub fn check_current(&self) -> Result<()> {
+        if self.is_syncing() || self.get_conflict_height().is_some() {
+            return Err(self.create_unavailable_error());
+        }
+        Ok(())
+    }
+
+    pub fn check_not_withdrawn(&self, height: u64) -> Result<()> {
+        if self.is_withdrawn(height) { Err(self.create_unavailable_error()) } else { Ok(()) }
+    }
+
+    pub fn check_final(&self, height: u64) -> Result<()> {
+        self.check_not_withdrawn(height)?;
+        let final_height = self.get_final_height();
+        if height > final_height {
+            self.check_current()?;
+            let message = format!("height {height} is not final on this node, whose final height is {final_height}");
+            return Err(HttpError::new(ErrorCode::NotFound, message));
+        }
+        Ok(())
+    }
+
+    /// Fails unless the node reports `height`, which its store or ledger has reached, within a short time.
+    pub async fn wait_until_reported(&self, height: u64) -> Result<()> {
+        if height > self.get_final_height() {
+            self.check_current()?;
+            let mut finality = self.finality.clone();
+            if !matches!(timeout(REPORT_TIMEOUT, finality.wait_for(|state| state.height >= height)).await, Ok(Ok(_))) {
+                return Err(self.create_unavailable_error());
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the error `halted` if the node has halted, and otherwise `syncing`.
+    pub fn create_unavailable_error(&self) -> HttpError {
+        let Some(conflict_height) = self.get_conflict_height() else {
+            let message =
+                format!("the node is syncing and has reached height {}; retry later", self.get_final_height());
+            return HttpError::new(ErrorCode::Syncing, message);
+        };
+        let message = format!(
+            "the node has halted on conflicting certificates, so no outcome or balance from height {conflict_height} \
+             on is final; do not credit these payments or sign them again"
+        );
+        HttpError::new(ErrorCode::Halted, message)
+    }
+
+    /// Describes a response that reflects the reported blocks up to `final_height`.
+    pub async fn read_freshness(self: &Arc<Self>, final_height: u64) -> Result<Freshness> {
+        let timestamp_ms =
+            self.run_blocking(Pool::PointReads, move |context| context.read_timestamp_ms(final_height)).await?;
+        let age = UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(Duration::from_millis(timestamp_ms));
+        let age_seconds = age.as_millis() as f64 / 1000.0;
+        Ok(Freshness { final_height, age_seconds, withheld_reason: self.get_withheld_reason() })
+    }
+
+    pub fn read_timestamp_ms(&self, height: u64) -> Result<u64> {
+        match self.backend.store().read_summary(height)?.into_option() {
+            Some(summary) => Ok(summary.timestamp_ms),
+            None if height == 0 => Ok(self.backend.genesis().timestamp_ms),
+            None => Err(self.create_history_error(&format!("the block at height {height}"))),
+        }
+    }
+}

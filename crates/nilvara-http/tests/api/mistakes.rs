@@ -1,0 +1,73 @@
+//! A mistyped id or a foreign cursor is an error.
+
+use nilvara_api::{ErrorCode, Reason, Status, WaitQuery};
+use nilvara_config::ApiConfig;
+use nilvara_http::test_node::*;
+use nilvara_types::{PendingReason, TransactionId};
+
+use crate::{assert_error, get_json, start_node};
+
+fn edit_id(id: &TransactionId, edit_digits: impl FnOnce(&mut [u8])) -> TransactionId {
+    let mut digits = id.to_string().into_bytes();
+    edit_digits(&mut digits);
+    String::from_utf8(digits).unwrap().parse().unwrap()
+}
+
+#[tokio::test]
+async fn a_wrong_digit_anywhere_in_a_final_or_pending_id_is_an_error() {
+    let (node, client) = start_node();
+    let final_id = *node.finalize_transactions(&create_unsigned_transfers(300)).payload[2].id();
+    let pending = node.sign_transfer(1, 0, create_transfer(2, 5));
+    let pending_id = client.submit_transactions(&[pending]).await.unwrap()[0].id;
+    let mut mistyped_ids = vec![
+        (final_id, edit_id(&final_id, |digits| digits.swap(32, 33))),
+        (final_id, edit_id(&final_id, |digits| digits[50..].rotate_left(1))),
+        (final_id, edit_id(&final_id, |digits| digits[100..].fill(b'0'))),
+    ];
+    for (id, index) in [final_id, pending_id].into_iter().flat_map(|id| (0..112).map(move |index| (id, index))) {
+        mistyped_ids.push((id, edit_id(&id, |digits| digits[index] = if digits[index] == b'1' { b'0' } else { b'1' })));
+    }
+    for (id, mistyped_id) in &mistyped_ids {
+        assert_error(get_json(&node, &format!("/v1/transactions/{mistyped_id}?wait=60s")).await, 400, &id.to_string());
+    }
+    assert_error(get_json(&node, &format!("/v1/transactions/{}/proof", mistyped_ids[0].1)).await, 400, "mistyped");
+    let results = client.get_transactions(&[final_id, mistyped_ids[0].1], WaitQuery::default()).await.unwrap();
+    let results: Vec<_> =
+        results.into_iter().map(|result| (result.status, result.error.map(|error| error.code))).collect();
+    assert_eq!(results, [(Status::Final, None), (Status::Unknown, Some(ErrorCode::MistypedId))]);
+}
+
+#[tokio::test]
+async fn a_real_conflict_names_the_transaction_that_won() {
+    let (node, client) = start_node();
+    let transactions: Vec<_> = (1..100).map(|amount| node.sign_transfer(0, 0, create_transfer(1, amount))).collect();
+    node.finalize_transactions(&transactions[..1]);
+    let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
+    let statuses = client.get_transactions(&ids, WaitQuery::default()).await.unwrap();
+    assert_eq!((statuses[0].reason, statuses[0].conflicting_id), (None, None));
+    for status in &statuses[1..] {
+        assert_eq!((status.reason, status.conflicting_id), (Some(Reason::Conflict), Some(ids[0])));
+    }
+}
+
+#[tokio::test]
+async fn a_cursor_from_another_network_is_refused() {
+    let (node, _) = start_node();
+    node.finalize_transactions(&create_unsigned_transfers(3));
+    let foreign_cursor = TestNode::start_with("other", ApiConfig::default()).create_cursor(1, 2).to_string();
+    let account = format!("accounts/{}", derive_address(1));
+    for route in ["events?cursor".into(), format!("{account}/history?cursor"), format!("{account}/recent?before")] {
+        for (cursor, expected) in [
+            (&*foreign_cursor, "is from another network"),
+            ("500000-0", "beyond this node's final height 1"),
+            ("3-0", "beyond this node's final height 1"),
+            (&node.create_cursor(500_000, 0).to_string(), "beyond this node's final height 1"),
+            ("1-4", "beyond the 3 transactions"),
+        ] {
+            assert_error(get_json(&node, &format!("/v1/{route}={cursor}")).await, 400, expected);
+        }
+    }
+    assert_error(get_json(&node, "/v1/final-blocks?from_height=500000").await, 400, "beyond");
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    assert_error(get_json(&node, "/v1/events?cursor=500000-0").await, 503, "or the node is behind");
+}

@@ -1,0 +1,88 @@
+//! Past balances, heights by time, and the newest events.
+
+use nilvara_api::{ErrorCode, RecentEventsQuery};
+use nilvara_http::test_node::*;
+use nilvara_types::Transfer;
+
+use crate::start_node;
+
+#[tokio::test]
+async fn past_balances_equal_those_that_the_ledger_had_at_that_height() {
+    let (node, client) = start_node();
+    let miner = node.genesis().founders[0].key;
+    let mut expected_accounts = Vec::new();
+    for sequence in 0..20 {
+        for address in [miner, derive_address(0), derive_address(1), derive_address(2), derive_address(8)] {
+            expected_accounts.push(client.get_account(&address).await.unwrap());
+        }
+        node.finalize_transactions(&[
+            node.sign_transfer(0, sequence, Transfer { recipient: miner, asset: 0, ..create_transfer(0, 7) }),
+            node.sign_transfer(1, sequence, create_transfer(sequence % 9, 1 + sequence)),
+            node.sign_transfer(2, sequence, create_transfer(8, OPENING_BALANCE / 3)),
+        ]);
+    }
+    assert_eq!(expected_accounts[5].balances["NIL"], 7 + node.genesis().vote_reward);
+    for expected in expected_accounts {
+        assert_eq!(client.get_balances(&expected.address, expected.height).await.unwrap().balances, expected.balances);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_lacks_old_blocks_gives_no_partial_answer() {
+    let ((source, _), (node, client)) = (start_node(), start_node());
+    for transaction in create_unsigned_transfers(EPOCH_LENGTH) {
+        source.finalize_transactions(&[transaction]);
+    }
+    node.install_snapshot(&source);
+    node.finalize_mempool();
+    let address = derive_address(1);
+    assert_eq!(client.get_balances(&address, EPOCH_LENGTH).await.unwrap().balances["USD"], OPENING_BALANCE + 4);
+    let page = client.get_recent_events(&address, &RecentEventsQuery::default()).await.unwrap();
+    assert!(page.has_more);
+    let query = RecentEventsQuery { before: Some(page.next_cursor), ..RecentEventsQuery::default() };
+    let errors = [
+        client.get_balances(&address, EPOCH_LENGTH - 1).await.unwrap_err(),
+        client.get_recent_events(&address, &query).await.unwrap_err(),
+        client.find_height(2_000).await.unwrap_err(),
+    ];
+    assert_eq!(errors.map(|error| error.get_code()), [Some(ErrorCode::HistoryUnavailable); 3]);
+}
+
+#[tokio::test]
+async fn a_time_maps_to_the_last_block_before_it() {
+    let (node, client) = start_node();
+    (0..12).for_each(|_| drop(node.finalize_mempool()));
+    for timestamp_ms in (0..14_000_u64).step_by(500) {
+        let view = client.find_height(timestamp_ms).await.unwrap();
+        let expected_height = 12.min(timestamp_ms.saturating_sub(1) / 1_000);
+        assert_eq!((view.height, view.is_closed), (expected_height, expected_height < 12), "{timestamp_ms}");
+    }
+}
+
+#[tokio::test]
+async fn recent_pages_of_any_length_list_each_matching_event_once() {
+    let (node, client) = start_node();
+    let get_reference = |sequence: u64| format!("a&b +{}", sequence % 4);
+    let sign_transfer = |sequence| {
+        let transfer = Transfer { reference: get_reference(sequence), ..create_transfer(1 + sequence % 2, 1) };
+        node.sign_transfer(0, sequence, transfer)
+    };
+    for index in 0..6 {
+        node.finalize_transactions(&(index * 5..index * 5 + 5).map(sign_transfer).collect::<Vec<_>>());
+        (0..index).for_each(|_| drop(node.finalize_mempool()));
+    }
+    for (limit, reference, step) in [(1, None, 2), (4, None, 2), (99, None, 2), (2, Some(get_reference(1)), 4)] {
+        let (mut query, mut sequences) =
+            (RecentEventsQuery { before: None, reference, limit: Some(limit) }, Vec::new());
+        loop {
+            let page = client.get_recent_events(&derive_address(2), &query).await.unwrap();
+            assert!(page.events.len() <= limit);
+            sequences.extend(page.events.iter().map(|event| event.sequence));
+            query.before = Some(page.next_cursor);
+            if !page.has_more {
+                break;
+            }
+        }
+        assert_eq!(sequences, (0..30).rev().step_by(step).collect::<Vec<_>>(), "limit {limit}");
+    }
+}

@@ -1,0 +1,149 @@
+//! No route presents a withdrawn or unreported block as final.
+
+use futures::{StreamExt, TryStreamExt};
+use nilvara_api::{Cursor, ErrorCode, EventsQuery, Reason, Status, TransactionStatus, WaitQuery};
+use nilvara_client::{NodeClient, StreamMessage};
+use nilvara_http::test_node::*;
+use nilvara_types::{PendingReason, Transaction, TransactionBody};
+use serde_json::json;
+
+use crate::{get_json, start_node};
+
+/// Finalizes a payment at height 1, calls `between_blocks`, and finalizes the rest of the epoch. Returns that payment;
+/// a payment, an expiry and the loser of a conflict at height 2; and an unsent transaction without funds for its fee.
+fn finalize_outcomes(node: &TestNode, between_blocks: impl FnOnce()) -> Vec<Transaction> {
+    let sign_transfer = |sender, sequence, amount| node.sign_transfer(sender, sequence, create_transfer(1, amount));
+    let expired_body = TransactionBody { expiry_height: 1, ..sign_transfer(0, 2, 5).body().clone() };
+    let expired = expired_body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
+    let transactions =
+        vec![sign_transfer(0, 0, 5), sign_transfer(0, 1, 5), expired, sign_transfer(0, 1, 6), sign_transfer(9, 0, 5)];
+    node.finalize_transactions(&transactions[..1]);
+    between_blocks();
+    node.finalize_transactions(&transactions[1..3]);
+    (2..EPOCH_LENGTH).for_each(|_| drop(node.finalize_mempool()));
+    transactions
+}
+
+/// Returns the state of each transaction, on which a resend and a look-up must agree, and the last one's refusal.
+async fn read_states(client: &NodeClient, transactions: &[Transaction]) -> (Vec<String>, ErrorCode) {
+    let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
+    let statuses = client.get_transactions(&ids, WaitQuery::default()).await.unwrap();
+    let mut results = client.submit_transactions(transactions).await.unwrap();
+    let refusal = results.last().unwrap().error.clone().unwrap();
+    results.iter_mut().for_each(|result| result.error = None);
+    assert_eq!(results, statuses);
+    for status in statuses.iter().filter(|status| !status.status.is_outcome()) {
+        assert_eq!((status.position, &status.risk, status.conflicting_id), (None, &None, None));
+    }
+    (statuses.iter().map(TransactionStatus::describe_state).collect(), refusal.code)
+}
+
+/// Checks that every route serves height 1, and answers `expected_code` where it would depend on a later block.
+async fn check_routes(node: &TestNode, transactions: &[Transaction], expected_code: Option<&str>) {
+    let account = format!("accounts/{}", derive_address(0));
+    for (height, expected_code) in [(1, None), (2, expected_code)] {
+        let id = transactions[height - 1].id();
+        let mut paths = vec![
+            format!("{account}/balances?height={height}"),
+            format!("{account}/history?to_height={height}"),
+            format!("{account}/recent?before={height}-1"),
+            format!("{account}/lanes/0?before_sequence={height}"),
+            format!("blocks/{height}/transactions"),
+            format!("transactions/{id}/proof"),
+            format!("transactions/{id}/content"),
+            format!("heights?before_timestamp_ms={height}000"),
+            format!("checkpoint?epoch={}", height - 1),
+        ];
+        if height == 2 {
+            paths.extend(["", "/history", "/recent", "/lanes/0/head"].map(|suffix| format!("{account}{suffix}")));
+            paths.push("epochs/0/proof".into());
+            paths.extend(expected_code.map(|_| "blocks/2/raw".into()));
+        }
+        for path in paths {
+            let (http_status, body) = get_json(node, &format!("/v1/{path}")).await;
+            let expected_status = expected_code.map_or(200, |_| 503);
+            assert_eq!((http_status, body["error"]["code"].as_str()), (expected_status, expected_code), "{path}");
+        }
+    }
+}
+
+const OUTCOMES: [&str; 5] = ["final", "final", "rejected (expired)", "rejected (conflict)", "unknown (not_seen)"];
+
+#[tokio::test]
+async fn halt_withdraws_every_answer_from_the_conflict_height_on() {
+    let (node, client) = start_node();
+    let transactions = finalize_outcomes(&node, || ());
+    assert_eq!(read_states(&client, &transactions).await.0, OUTCOMES);
+    check_routes(&node, &transactions, None).await;
+
+    node.halt_finality(2);
+    let (states, refusal) = read_states(&client, &transactions).await;
+    assert_eq!(states, ["final", "pending (halted)", "pending (halted)", "pending (halted)", "unknown (halted)"]);
+    assert_eq!((refusal, refusal.is_retryable()), (ErrorCode::Halted, true));
+    check_routes(&node, &transactions, Some("halted")).await;
+    let (block, status) = (client.get_block(2).await.unwrap(), client.get_status().await.unwrap());
+    assert_eq!((block.status, block.reason, block.risk), (Status::Pending, Some(Reason::Halted), None));
+    assert_eq!((status.withheld_reason, status.conflict_height), (Some(Reason::Halted), Some(2)));
+    let account = client.get_stored_account(&derive_address(0)).await.unwrap();
+    assert_eq!(account.freshness.withheld_reason, Some(Reason::Halted));
+
+    let query = EventsQuery { cursor: Some(Cursor::from_height(1)), ..EventsQuery::default() };
+    let messages = client.stream_events(&query).await.unwrap().map_ok(|message| message.get_cursor());
+    let mut expected = [(1, 0), (1, 1), (2, 0)].map(|(height, index)| Ok(node.create_cursor(height, index))).to_vec();
+    expected.push(Err(Some(ErrorCode::Halted)));
+    assert_eq!(messages.map_err(|error| error.get_code()).collect::<Vec<_>>().await, expected);
+    let heights = client.stream_final_blocks(Some(1)).await.unwrap().map_ok(|block| block.height);
+    let heights: Vec<_> = heights.map_err(|error| error.get_code()).collect().await;
+    assert_eq!(heights, [Ok(1), Err(Some(ErrorCode::Halted))]);
+}
+
+#[tokio::test]
+async fn halt_at_an_unknown_height_withdraws_everything_above_the_genesis() {
+    let (node, client) = start_node();
+    let transactions = finalize_outcomes(&node, || ());
+    node.update_consensus(|status| status.signing.is_halted = true);
+    assert_eq!(read_states(&client, &transactions).await.0[0], "pending (halted)");
+    assert_eq!(client.get_block(0).await.unwrap().status, Status::Final);
+}
+
+#[tokio::test]
+async fn synced_blocks_are_invisible_until_the_node_reports_them() {
+    let (node, client) = start_node();
+    let transactions = finalize_outcomes(&node, || node.suspend_reports());
+    // The consensus status can lag, so the answers must not rely on its `syncing`.
+    for withheld_reason in [None, Some(PendingReason::Syncing)] {
+        node.update_consensus(|status| status.withheld_reason = withheld_reason);
+        let (states, refusal) = read_states(&client, &transactions).await;
+        assert_eq!(states[..4], ["final", "pending (syncing)", "pending (syncing)", "unknown (syncing)"]);
+        let account_error = client.get_stored_account(&derive_address(0)).await.unwrap_err();
+        assert_eq!((refusal, account_error.get_code()), (ErrorCode::Syncing, Some(ErrorCode::Syncing)));
+    }
+    check_routes(&node, &transactions, Some("syncing")).await;
+    assert_eq!(client.get_block(2).await.unwrap().status, Status::Pending);
+    assert_eq!(client.get_checkpoint(None).await.unwrap().epoch, 0);
+    assert_eq!(client.get_balances(&derive_address(0), 1).await.unwrap().balances["USD"], OPENING_BALANCE - 5);
+    let query = EventsQuery { cursor: Some(Cursor::from_height(1)), ..EventsQuery::default() };
+    let mut messages = client.stream_events(&query).await.unwrap().skip(2);
+    assert_eq!(messages.next().await.unwrap(), Ok(StreamMessage::Progress(node.create_cursor(2, 0))));
+
+    node.resume_reports();
+    node.update_consensus(|status| status.withheld_reason = None);
+    assert_eq!(messages.next().await.unwrap().unwrap().get_cursor(), node.create_cursor(2, 1));
+    assert_eq!(read_states(&client, &transactions).await.0, OUTCOMES);
+    check_routes(&node, &transactions, None).await;
+}
+
+#[tokio::test]
+async fn balances_and_history_give_their_height_their_age_and_the_withheld_reason() {
+    let (node, _) = start_node();
+    finalize_outcomes(&node, || ());
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    // A test block's timestamp is its height in seconds.
+    let compute_age = || (std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() - EPOCH_LENGTH) as f64;
+    for suffix in ["", "/balances?height=1", "/history", "/recent", "/lanes/0?before_sequence=1"] {
+        let earliest_age = compute_age();
+        let (_, body) = get_json(&node, &format!("/v1/accounts/{}{suffix}", derive_address(0))).await;
+        assert_eq!(json!([body["final_height"], body["withheld_reason"]]), json!([4, "insufficient_signers"]));
+        assert!((earliest_age..compute_age() + 1.0).contains(&body["age_seconds"].as_f64().unwrap()), "{body}");
+    }
+}
