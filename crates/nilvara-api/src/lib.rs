@@ -4,24 +4,30 @@
 
 mod account;
 mod block;
+mod cursor;
 mod encoded;
 mod error;
 mod event;
+mod freshness;
 mod node;
 mod proof;
 mod risk;
+mod signing_input;
 mod transaction;
 
 use std::time::Duration;
 
 pub use account::*;
 pub use block::*;
+pub use cursor::*;
 pub use encoded::*;
 pub use error::*;
 pub use event::*;
+pub use freshness::*;
 pub use node::*;
 pub use proof::*;
 pub use risk::*;
+pub use signing_input::*;
 pub use transaction::*;
 
 /// The limit on a request body.

@@ -2,9 +2,11 @@
 
 mod accounts;
 mod blocks;
+mod heights;
 mod lanes;
 mod node;
 mod proofs;
+mod signing_input;
 mod streams;
 mod transactions;
 
@@ -41,12 +43,18 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(transactions::submit_transactions))
         .routes(routes!(transactions::get_transaction))
         .routes(routes!(transactions::get_transactions))
+        .routes(routes!(transactions::get_transaction_content))
         .routes(routes!(accounts::get_account))
         .routes(routes!(accounts::get_history))
+        .routes(routes!(accounts::get_balances))
+        .routes(routes!(accounts::get_recent_events))
+        .routes(routes!(heights::find_height))
         .routes(routes!(lanes::get_lane_history))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))
         .routes(routes!(blocks::get_block_bytes))
+        .routes(routes!(signing_input::get_lane_head))
+        .routes(routes!(signing_input::get_height_rate))
         .routes(routes!(streams::stream_events))
         .routes(routes!(streams::stream_final_blocks))
         .routes(routes!(proofs::get_transaction_proof))
