@@ -8,7 +8,8 @@ use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extr
 /// The first byte of an encoded signing state.
 pub const SIGNING_STATE_VERSION: u8 = 2;
 
-pub(super) fn decode_signing_state(
+/// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.
+pub fn decode_signing_state(
     bytes: Option<&[u8]>,
 ) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
     match bytes.map(borsh::from_slice) {

@@ -26,7 +26,7 @@ use nilvara_types::{
     Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
 };
 
-pub use self::attesting::SIGNING_STATE_VERSION;
+pub use self::attesting::{SIGNING_STATE_VERSION, decode_signing_state};
 use self::{proposing::Proposal, repair::RepairSchedule};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
@@ -100,7 +100,7 @@ impl Consensus {
             None => (ChainState::from_genesis(&genesis), Arc::new(genesis.build_block())),
         };
         let checkpoint = state.build_checkpoint(&genesis);
-        let (stored_state, signing_evidence) = attesting::decode_signing_state(signing_state.as_deref())?;
+        let (stored_state, signing_evidence) = decode_signing_state(signing_state.as_deref())?;
         let mut signing = SigningRules::new(stored_state, is_disk_trusted);
         signing.enter_epoch(checkpoint.epoch, checkpoint.epoch * checkpoint.epoch_length);
         let (epoch, height) = (block.height().saturating_sub(1) / checkpoint.epoch_length, block.height());
