@@ -81,6 +81,9 @@ def test_partition_shows_why_finality_is_withheld(page: Page, devnet: Devnet) ->
     try:
         expect(page.locator("#state")).to_contain_text("insufficient_signers")
         expect(page.locator("#signers .figure")).to_have_text("50%")
+        for url in devnet.urls[2:]:
+            miner = page.request.get(f"{url}/v1/consensus").json()["miner"]
+            expect(page.locator("#missing-signers")).to_contain_text(miner)
         result = submit_query(page, send_transfer(devnet, create_address(), "--amount", "1"))
         expect(result).to_contain_text(re.compile(r"pending.*insufficient_signers"))
     finally:
@@ -88,20 +91,18 @@ def test_partition_shows_why_finality_is_withheld(page: Page, devnet: Devnet) ->
     expect(result.locator(".badge")).to_have_text("final")
 
 
-def test_rival_branch_margin_and_halt_of_a_substituted_response(page: Page, devnet: Devnet) -> None:
-    def create_block(height: int, name: str, parent: str, support: int, rival_support: int) -> dict[str, Any]:
-        position = {"height": height, "hash": name, "parent_hash": parent, "is_on_best_chain": name == "best"}
-        votes = {"support": support, "rival_support": rival_support, "required_margin": 1500}
-        return position | votes | {"age_seconds": 3, "confirmed_after_seconds": None}
+def test_rival_duplicated_key_and_halt_of_a_substituted_response(page: Page, devnet: Devnet) -> None:
+    def create_block(name: str, vote_count: int, age_seconds: float | None) -> dict[str, Any]:
+        is_best = name == "best"
+        position = {"height": 7, "hash": name, "is_on_best_chain": is_best, "is_contested": is_best}
+        return position | {"vote_count": vote_count, "age_seconds": age_seconds, "vote_risk": None}
 
     view = page.request.get(f"{devnet.urls[0]}/v1/consensus").json()
-    view["signing"]["is_halted"] = True
-    view["blocks"] = [
-        create_block(7, "best", "final", 2000, 800),
-        create_block(7, "rival", "final", 800, 2000),
-        create_block(8, "child", "rival", 100, 0),
-    ]
+    view["signing"] |= {"is_halted": True, "is_key_duplicated": True, "largest_key_share": 0.4}
+    view |= {"conflict_height": 5, "blocks": [create_block("best", 2000, 3), create_block("rival", 800, None)]}
     page.route("**/v1/consensus", lambda route: route.fulfill(json=view))
     expect(page.locator("#state-title")).to_have_text("Finality is halted")
-    expect(page.locator("#best-chain td")).to_have_text(["7", "best", "", "1,200", "1,500", "3.0 s", "pending"])
-    expect(page.locator("#rivals td")).to_have_text(["7", "rival", "2", "800", "1,200"])
+    expected_cells = ["7", "best", "", "3.0 s", "2,000", "not established", "contested"]
+    expect(page.locator("#best-chain td")).to_have_text(expected_cells)
+    expect(page.locator("#rivals td")).to_have_text(["7", "rival", "800", "proposed"])
+    expect(page.locator("#warnings .badge")).to_have_text(["key on two nodes", "dominant key"])

@@ -44,13 +44,17 @@ pub struct ConsensusView {
     /// The address of this node's mining key.
     #[schema(value_type = String)]
     pub miner: PublicKey,
-    pub root_height: u64,
+    pub committed_height: u64,
     #[schema(value_type = String)]
     pub tip_hash: Hash,
     /// The expected number of hash attempts for one vote.
     pub vote_work: u64,
     /// Votes per second.
     pub measured_vote_rate: f64,
+    /// The usual vote rate. Far below it, finality is withheld with `low_hash_rate`.
+    pub reference_vote_rate: f64,
+    /// Whether leaders are drawn from the signer table, as after a stall.
+    pub is_in_backoff: bool,
     pub pending_transaction_count: usize,
     /// The validated blocks above the final block, by ascending height.
     pub blocks: Vec<TentativeBlockView>,
@@ -66,15 +70,15 @@ pub struct TentativeBlockView {
     #[schema(value_type = String)]
     pub parent_hash: Hash,
     pub is_on_best_chain: bool,
-    pub is_held_out: bool,
-    pub age_seconds: f64,
-    /// The block's age when it became confirmed. Confirmation is not finality.
-    pub confirmed_after_seconds: Option<f64>,
-    /// In votes, like `rival_support` and `required_margin`.
-    pub support: f64,
-    pub rival_support: f64,
-    /// Null while the start of a rival is unbounded.
-    pub required_margin: Option<f64>,
+    /// A committed block is not final until it has also passed the wait for rivals and the vote bound.
+    pub is_committed: bool,
+    /// Whether another block of this height has a prepare certificate or `k` votes, which doubles the wait.
+    pub is_contested: bool,
+    /// The time since the block was prepared at this node. Null until it is.
+    pub age_seconds: Option<f64>,
+    pub vote_count: usize,
+    /// Null until it is established.
+    pub vote_risk: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -83,16 +87,32 @@ pub struct SigningView {
     pub signer_count: usize,
     pub signer_risk: f64,
     pub own_weight_share: f64,
+    pub largest_key_share: f64,
+    /// Whether the disk records everything that the key has signed. A restored or copied disk does not.
+    pub is_disk_trusted: bool,
+    /// While the node waits to resume after a start: the share of the weight that has reported from a trusted disk.
+    pub reported_weight_share: Option<f64>,
+    /// Whether another process has recently used this node's key.
+    pub is_key_duplicated: bool,
     /// The height of this node's latest signature since start-up.
     pub last_signed_height: Option<u64>,
-    /// The share of the weight that has signed recently.
+    /// The share of the weight that is reachable in time and signs.
     pub participating_weight_share: f64,
+    /// The other signers, by descending weight.
+    pub missing_signers: Vec<MissingSigner>,
     /// The share of the weight that reaches this node later than the delay bound.
     pub late_weight_share: f64,
     /// The delay within which two thirds of the weight reaches this node.
     pub measured_delay_seconds: Option<f64>,
     /// Whether conflicting commit certificates have halted finality.
     pub is_halted: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct MissingSigner {
+    #[schema(value_type = String)]
+    pub address: PublicKey,
+    pub weight_share: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -10,13 +10,19 @@ use utoipa::{
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
-    /// The larger of `vote_risk` and `signer_risk`.
+    /// The larger of the established bounds, `vote_risk` and `signer_risk`.
     pub risk: f64,
-    /// Bounds the probability that hidden or rival votes outweigh the block. Falls as further votes arrive.
-    pub vote_risk: f64,
-    /// Bounds the probability that the attacker holds a third of the signer weight.
+    /// Bounds the probability that the block is on a secret history, even if the signers' keys are stolen. Null until
+    /// this node has established it; a request with `max_risk` waits for that.
+    #[schema(required)]
+    pub vote_risk: Option<f64>,
+    /// Bounds the probability that the attacker holds a third of the signer weight. It is 1 while one key holds a third,
+    /// unless the genesis gave a founder that much.
     pub signer_risk: f64,
-    /// The larger of the union bounds over one day: `vote_risk` once per block, and `signer_risk` once per epoch.
+    /// The largest share of the signer weight that one key held in the block's epoch.
+    pub largest_key_share: f64,
+    /// The larger of the established union bounds over one day: `vote_risk` once per block, and `signer_risk` once per
+    /// epoch.
     pub risk_per_day: f64,
     pub assumptions: Assumptions,
 }
@@ -25,27 +31,35 @@ pub struct Risk {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Assumptions {
     pub attacker_share: f64,
+    /// Neither bound depends on it. Nodes whose messages meet it never finalize conflicting blocks, whatever the keys.
     pub delay_bound_seconds: f64,
     pub vote_risk: String,
     pub signer_risk: String,
 }
 
 impl Risk {
-    pub fn new(bounds: BlockRisk, parameters: &Parameters) -> Self {
+    pub fn new(bounds: BlockRisk, largest_key_share: f64, parameters: &Parameters) -> Self {
         let block_seconds = parameters.block_interval_ms as f64 / 1000.0;
         let daily_signer_risk = compute_daily_risk(bounds.signer_risk, block_seconds * parameters.epoch_length as f64);
+        let daily_vote_risk = bounds.vote_risk.map(|vote_risk| compute_daily_risk(vote_risk, block_seconds));
         Self {
             risk: bounds.get_larger_bound(),
             vote_risk: bounds.vote_risk,
             signer_risk: bounds.signer_risk,
-            risk_per_day: compute_daily_risk(bounds.vote_risk, block_seconds).max(daily_signer_risk),
+            largest_key_share,
+            risk_per_day: daily_vote_risk.unwrap_or(0.0).max(daily_signer_risk),
             assumptions: Assumptions {
                 attacker_share: parameters.attacker_share,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,
-                vote_risk: "attacker_share and delay_bound_seconds hold now".into(),
+                vote_risk: "attacker_share of the reference hash rate holds now; this node's key is not stolen".into(),
                 signer_risk: "attacker_share held over the signer window; no honest key is stolen; no lasting loss of honest votes".into(),
             },
         }
+    }
+
+    /// Returns whether both bounds are at most `max_risk`. A bound that is not established counts as 1.
+    pub fn is_within(&self, max_risk: f64) -> bool {
+        self.vote_risk.unwrap_or(1.0).max(self.signer_risk) <= max_risk
     }
 }
 

@@ -42,8 +42,6 @@ macro_rules! define_reason {
             NotSeen,
             /// The sequence number was consumed in a block that this node does not store.
             HistoryUnavailable,
-            /// The node has seen conflicting certificates. An outcome that it reported earlier may not hold.
-            Halted,
             $($pending_variant,)+
             InsufficientFunds,
             Expired,
@@ -109,7 +107,7 @@ pub struct TransactionStatus {
     #[serde(flatten, serialize_with = "serialize_optional_risk")]
     #[schema(value_type = crate::risk::OptionalRisk)]
     pub risk: Option<Risk>,
-    /// Present if the request had `max_risk`: whether this is an outcome whose `risk` is at most that.
+    /// Present if the request had `max_risk`: whether this is an outcome with both bounds established and at most that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub meets_max_risk: Option<bool>,
     /// Present in the result of a submission that this node refused, or of a mistyped id. Neither is an outcome.
@@ -185,6 +183,6 @@ pub struct WaitQuery {
     #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
     #[param(value_type = Option<String>)]
     pub wait: Option<Duration>,
-    /// Also waits until the outcome's `risk` is at most this. From 1e-9 to 1.
+    /// Also waits until `vote_risk` is established and at most this. From 1e-30 to 1, which waits for nothing.
     pub max_risk: Option<f64>,
 }

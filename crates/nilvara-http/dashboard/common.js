@@ -4,12 +4,14 @@ const REQUEST_TIMEOUT_MS = 3000;
 
 export const REASONS = {
   awaiting_block: "The next block has not arrived.",
-  awaiting_votes: "The block has not reached the required vote margin.",
-  awaiting_certificate: "The block is confirmed, and waits for the signers' certificate.",
-  rival_votes: "Votes are split between rival branches.",
-  delay_exceeded: "Signers' messages arrive later than the delay bound. Check the network and the clocks.",
+  awaiting_certificate: "The block waits for the signers' certificate.",
+  awaiting_votes: "The block is certified, and waits for votes and for the delay bound to pass without a rival.",
+  rival_votes: "A rival block has appeared, so the node waits longer.",
+  delay_exceeded: "Signers' messages arrive later than the delay bound. Check the network.",
   insufficient_signers: "A third or more of the signer weight is unreachable or does not sign.",
-  syncing: "This node has not caught up with a peer.",
+  low_hash_rate: "Far fewer votes arrive than usual. Miners have stopped, or this node is cut off from them.",
+  syncing: "This node has no proof yet that it has caught up with the network.",
+  halted: "This node has seen conflicting certificates, and has stopped.",
 };
 
 /** An error response of the API, as opposed to no response. */
@@ -25,7 +27,7 @@ export async function fetchJson(path) {
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (value) => Math.round(value).toLocaleString("en-US", { signDisplay: "negative" });
 export const formatShare = (share) => `${Number((share * 100).toFixed(1))}%`;
-export const formatRisk = (risk) => (risk === 0 ? "0" : risk.toExponential(1));
+export const formatRisk = (risk) => (risk === 0 ? "0" : (risk?.toExponential(1) ?? "not established"));
 
 export function createElement(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
@@ -36,6 +38,7 @@ export function createElement(tag, className, ...children) {
 export const createNote = (text) => createElement("p", "note", text);
 export const createCode = (text) => createElement("code", "", text);
 export const createBadge = (severity, text) => createElement("span", `badge ${severity}`, text);
+export const createSummary = (severity, label, text) => createElement("p", "", createBadge(severity, label), " ", text);
 
 /** Shows control and direction characters as code points, so that they cannot hide or reorder text. */
 export function createUserText(text) {

@@ -1,16 +1,16 @@
 // Renders the response of /v1/consensus.
 
 import {
-  createBadge, createCode, createElement, createField, createFields, createNote, createTable, formatCount, formatRisk,
-  formatShare, setContent,
+  createBadge, createCode, createElement, createField, createFields, createNote, createSummary, createTable,
+  formatCount, formatRisk, formatShare, setContent,
 } from "./common.js";
 
 const MAX_BLOCK_ROWS = 10;
 const MAX_RIVAL_ROWS = 5;
+const MAX_SIGNER_ROWS = 20;
 const QUORUM_SHARE = 2 / 3;
 
 const createShortHash = (hash) => Object.assign(createCode(hash.slice(0, 8)), { title: hash });
-const computeLead = (block) => block.support - block.rival_support;
 const listOmissionNotes = (count, noun) => (count > 0 ? [createNote(`${noun} not shown: ${formatCount(count)}`)] : []);
 
 /** A bar from 0 to `maximum`, with a mark at `threshold` unless that is null. */
@@ -27,69 +27,104 @@ function createFigure(value, caption) {
   return createElement("p", "", createElement("span", "figure", value), " ", createElement("span", "note", caption));
 }
 
-function renderBestChain(view) {
+function createStateBadge(block) {
+  // A block above the final one can still be withheld, so no state gets the color of finality.
+  if (block.is_contested) return createBadge("warning", "contested");
+  if (block.is_committed) return createBadge("", "committed");
+  return createBadge("inactive", block.age_seconds === null ? "proposed" : "prepared");
+}
+
+function renderBestChain(view, parameters) {
   const blocks = view.blocks.filter((block) => block.is_on_best_chain);
-  const shownBlocks = blocks.slice(0, MAX_BLOCK_ROWS).reverse();
-  const maximum = 1.05 * Math.max(1, ...shownBlocks.flatMap((block) => [computeLead(block), block.required_margin]));
-  const rows = shownBlocks.map((block) => {
-    // Both sides of a partition confirm blocks, so a confirmed block does not get the color of finality.
-    const [severity, state] = block.confirmed_after_seconds === null ? ["inactive", "pending"] : ["", "confirmed"];
+  const delayBound = parameters.delay_bound_ms / 1000;
+  const rows = blocks.slice(0, MAX_BLOCK_ROWS).reverse().map((block) => {
+    const requiredAge = block.is_contested ? 2 * delayBound : delayBound;
     return [
       formatCount(block.height),
       createShortHash(block.hash),
-      createMeter(severity, computeLead(block), block.required_margin, maximum),
-      formatCount(computeLead(block)),
-      block.required_margin === null ? "unknown" : formatCount(block.required_margin),
-      `${block.age_seconds.toFixed(1)} s`,
-      createBadge(severity, state),
+      createMeter(block.is_committed ? "" : "inactive", block.age_seconds ?? 0, requiredAge, 1.25 * requiredAge),
+      block.age_seconds === null ? "" : `${block.age_seconds.toFixed(1)} s`,
+      formatCount(block.vote_count),
+      formatRisk(block.vote_risk),
+      createStateBadge(block),
     ];
   });
-  const table = createTable(["Height", "Block", "Votes", "Lead", "Required", "Age", "State"], rows);
+  const table = createTable(["Height", "Block", "Wait for rivals", "Age", "Votes", "Vote risk", "State"], rows);
   setContent(
     "best-chain",
     rows.length > 0 ? table : createNote("There is no block above the final block."),
     listOmissionNotes(blocks.length - rows.length, "Higher blocks"),
+    view.is_in_backoff ? createNote("After a stall, leaders are drawn from the signer table.") : [],
   );
 }
 
-/** Returns the first block and the length of each branch that leaves the best chain, by descending support. */
-function listRivalBranches(blocks) {
-  const branchesByHash = new Map();
-  for (const block of blocks.filter((block) => !block.is_on_best_chain)) {
-    const branch = branchesByHash.get(block.parent_hash) ?? { first: block };
-    branch.length = block.height - branch.first.height + 1;
-    branchesByHash.set(block.hash, branch);
-  }
-  return [...new Set(branchesByHash.values())].sort((left, right) => right.first.support - left.first.support);
-}
-
 function renderRivals(view) {
-  const branches = listRivalBranches(view.blocks);
-  const rows = branches.slice(0, MAX_RIVAL_ROWS).map(({ first, length }) => [
-    formatCount(first.height),
-    createShortHash(first.hash),
-    ...[length, first.support, -computeLead(first)].map(formatCount),
+  const blocks = view.blocks.filter((block) => !block.is_on_best_chain);
+  blocks.sort((left, right) => right.vote_count - left.vote_count);
+  const rows = blocks.slice(0, MAX_RIVAL_ROWS).map((block) => [
+    formatCount(block.height),
+    createShortHash(block.hash),
+    formatCount(block.vote_count),
+    createStateBadge(block),
   ]);
-  const table = createTable(["Height", "Block", "Length", "Votes", "Behind by"], rows);
   setContent(
     "rivals",
-    rows.length > 0 ? table : createNote("This node sees none."),
-    listOmissionNotes(branches.length - rows.length, "Smaller branches"),
+    rows.length > 0 ? createTable(["Height", "Block", "Votes", "State"], rows) : createNote("This node sees none."),
+    listOmissionNotes(blocks.length - rows.length, "Blocks with fewer votes"),
   );
 }
 
 function renderSigners({ signing, is_signing }) {
   const share = signing.participating_weight_share;
-  const ownState = `${formatShare(signing.own_weight_share)} of the weight, ${is_signing ? "may sign" : "cannot sign"}`;
+  const ownState = `${formatShare(signing.own_weight_share)} of the weight, ${is_signing ? "signs" : "does not sign"}`;
   setContent(
     "signers",
     createFigure(formatShare(share), "of the weight; finality needs over two thirds"),
     createMeter(share > QUORUM_SHARE ? "success" : "error", share, QUORUM_SHARE, 1),
     createFields([
       ["Signers", `${formatCount(signing.signer_count)} in epoch ${formatCount(signing.epoch)}`],
+      ["Largest key", `${formatShare(signing.largest_key_share)} of the weight`],
       ["Signer risk", formatRisk(signing.signer_risk)],
       ["This node", ownState],
     ]),
+  );
+  const signers = signing.missing_signers;
+  const rows = signers.slice(0, MAX_SIGNER_ROWS).map((signer) => [
+    formatShare(signer.weight_share),
+    createCode(signer.address),
+  ]);
+  setContent(
+    "missing-signers",
+    rows.length > 0 ? createTable(["Weight", "Missing signer"], rows) : [],
+    listOmissionNotes(signers.length - rows.length, "Smaller signers"),
+  );
+}
+
+function renderWarnings({ signing }) {
+  const warnings = [];
+  if (signing.is_key_duplicated) {
+    const text = "Another process uses this node's mining key, so the key can sign conflicting blocks. Stop one of them.";
+    warnings.push(createSummary("error", "key on two nodes", text));
+  }
+  if (signing.largest_key_share >= 1 / 3) {
+    const text = `One key holds ${formatShare(signing.largest_key_share)} of the weight, and can stop finality alone.`;
+    warnings.push(createSummary("warning", "dominant key", text));
+  }
+  if (signing.reported_weight_share !== null) {
+    const text =
+      `The node resumes once enough signers have reported to it; ${formatShare(signing.reported_weight_share)} of the ` +
+      `weight has.${signing.is_disk_trusted ? "" : " Its own disk is restored, copied or empty, and does not count."}`;
+    warnings.push(createSummary("warning", "restarting", text));
+  }
+  setContent("warnings", warnings);
+}
+
+function renderVoteRate(view) {
+  const [rate, referenceRate] = [view.measured_vote_rate, Math.max(view.reference_vote_rate, 1)];
+  setContent(
+    "vote-rate",
+    createFigure(formatCount(rate), `votes per second; the usual rate is ${formatCount(referenceRate)}`),
+    createMeter(view.withheld_reason === "low_hash_rate" ? "error" : "", rate, referenceRate, 1.5 * referenceRate),
   );
 }
 
@@ -113,8 +148,10 @@ export function renderConsensus(view, parameters) {
     ["Peers", view.peers.length],
   ];
   setContent("totals", totals.map(([name, value]) => createField([name, formatCount(value)])));
-  renderBestChain(view);
+  renderWarnings(view);
+  renderBestChain(view, parameters);
   renderRivals(view);
   renderSigners(view);
   renderDelay(view, parameters);
+  renderVoteRate(view);
 }

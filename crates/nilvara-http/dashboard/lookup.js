@@ -1,7 +1,7 @@
 // Looks up a transaction or an account.
 
 import {
-  ApiError, REASONS, createBadge, createCode, createElement, createFields, createUserText, fetchJson, formatCount,
+  ApiError, REASONS, createCode, createFields, createSummary, createUserText, fetchJson, formatCount,
   formatRisk, formatShare,
 } from "./common.js";
 
@@ -22,10 +22,6 @@ function formatAmount(genesis, code, minorUnits) {
   const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
   const fraction = decimals > 0 ? `.${String(amount % scale).padStart(decimals, "0")}` : "";
   return `${(amount / scale).toLocaleString("en-US")}${fraction} ${code}`;
-}
-
-export function createSummary(severity, label, text) {
-  return createElement("p", "", createBadge(severity, label), " ", text);
 }
 
 async function describeAccount(genesis, address) {

@@ -1,8 +1,10 @@
 // Polls the node. A failed poll removes every earlier answer from the page.
 
-import { REASONS, createCode, createUserText, fetchJson, formatCount, getElement, setContent } from "./common.js";
+import {
+  REASONS, createCode, createSummary, createUserText, fetchJson, formatCount, getElement, setContent,
+} from "./common.js";
 import { renderConsensus } from "./consensus.js";
-import { createSummary, describeQuery } from "./lookup.js";
+import { describeQuery } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 1000;
 

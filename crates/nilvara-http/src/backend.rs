@@ -54,12 +54,11 @@ pub enum SubmitError {
     Admission(AdmissionError),
 }
 
-/// The durable final block, and the vote bounds that have fallen since their blocks were stored.
+/// The durable final block, and the vote bounds that were established or have fallen since their blocks were stored.
 #[derive(Clone, Debug)]
 pub struct FinalityState {
     pub height: u64,
     pub hash: Hash,
-    pub(crate) conflict_height: Option<u64>,
     /// Each entry bounds every block up to its height. The bounds ascend with the heights.
     lowered_vote_risks: BTreeMap<u64, f64>,
 }
@@ -68,18 +67,12 @@ impl FinalityState {
     const MAX_LOWERED_COUNT: usize = 256;
 
     pub fn new(height: u64, hash: Hash) -> Self {
-        Self { height, hash, conflict_height: None, lowered_vote_risks: BTreeMap::new() }
-    }
-
-    /// Withdraws every block from `conflict_height` on, the lowest height that a conflict of certificates may affect.
-    /// Without this call, a halted node withdraws every block above the genesis.
-    pub fn halt(&mut self, conflict_height: u64) {
-        self.conflict_height = Some(self.conflict_height.unwrap_or(u64::MAX).min(conflict_height).max(1));
+        Self { height, hash, lowered_vote_risks: BTreeMap::new() }
     }
 
     /// Records that the vote bound of every final block up to `height` is at most `vote_risk`.
     pub fn lower_risk(&mut self, height: u64, vote_risk: f64) {
-        if vote_risk >= self.get_lowered_risk(height) {
+        if self.get_lowered_risk(height).is_some_and(|lowered_risk| lowered_risk <= vote_risk) {
             return;
         }
         self.lowered_vote_risks.retain(|&other_height, other_risk| other_height > height || *other_risk < vote_risk);
@@ -89,13 +82,14 @@ impl FinalityState {
         }
     }
 
-    fn get_lowered_risk(&self, height: u64) -> f64 {
-        self.lowered_vote_risks.range(height..).next().map_or(1.0, |(_, vote_risk)| *vote_risk)
+    fn get_lowered_risk(&self, height: u64) -> Option<f64> {
+        self.lowered_vote_risks.range(height..).next().map(|(_, vote_risk)| *vote_risk)
     }
 
     /// Returns the current bounds of the final block at `height`, given those stored with it.
     pub(crate) fn compute_current_risk(&self, height: u64, stored: BlockRisk) -> BlockRisk {
-        BlockRisk { vote_risk: stored.vote_risk.min(self.get_lowered_risk(height)), ..stored }
+        let vote_risk = stored.vote_risk.into_iter().chain(self.get_lowered_risk(height)).reduce(f64::min);
+        BlockRisk { vote_risk, ..stored }
     }
 }
 
@@ -111,7 +105,7 @@ mod tests {
             state.lower_risk(height, vote_risk);
             for height in 0..=8 {
                 let covering = updates[..=index].iter().filter(|update| update.0 >= height);
-                assert_eq!(state.get_lowered_risk(height), covering.map(|update| update.1).fold(1.0, f64::min));
+                assert_eq!(state.get_lowered_risk(height), covering.map(|update| update.1).reduce(f64::min));
             }
         }
     }

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
-use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Risk};
+use nilvara_api::{ErrorCode, MAX_BODY_BYTES};
 use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
 use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId};
@@ -15,6 +15,7 @@ use crate::{
     Backend, FinalityState,
     error::{HttpError, Result},
     limits::{CONNECTION, Limit, Permit},
+    risk::EpochFiguresCache,
     worker_pool::WorkerPool,
 };
 
@@ -50,6 +51,7 @@ pub struct Context {
     pub lookup_ids: Limit,
     pub waiters: Limit,
     pub streams: Limit,
+    pub epoch_figures: EpochFiguresCache,
     pools: [WorkerPool; 2],
     blocks: Mutex<LruCache<u64, Arc<OnceCell<StoredBlock>>>>,
 }
@@ -68,6 +70,7 @@ impl Context {
             lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),
             waiters: Limit::new(connection_count / 2, "waiting requests"),
             streams: Limit::new(connection_count / 4, "streams"),
+            epoch_figures: EpochFiguresCache::default(),
             pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
         }
@@ -77,12 +80,6 @@ impl Context {
         (byte_count > MAX_UNCOUNTED_BYTES)
             .then(|| self.response_bytes.acquire_permit(byte_count).map(Arc::new))
             .transpose()
-    }
-
-    /// Returns the current figures of the final block at `height`, given the bounds stored with it.
-    pub fn compute_risk(&self, height: u64, stored: BlockRisk) -> Risk {
-        let bounds = self.finality.borrow().compute_current_risk(height, stored);
-        Risk::new(bounds, &self.backend.genesis().parameters)
     }
 
     pub async fn run_blocking<T: Send + 'static>(

@@ -13,6 +13,7 @@ mod lookup;
 mod mistyped_id;
 mod recent_events;
 mod response_body;
+mod risk;
 mod routes;
 mod server;
 #[cfg(feature = "test-node")]

@@ -103,7 +103,7 @@ impl Record {
     fn is_awaiting_votes(&self, finality: &FinalityState, max_risk: f64) -> bool {
         let Self::Outcome(Outcome { block, .. }) = self else { return false };
         let risk = finality.compute_current_risk(block.height, block.risk);
-        risk.vote_risk > max_risk && risk.signer_risk <= max_risk
+        risk.vote_risk.unwrap_or(1.0) > max_risk && risk.signer_risk <= max_risk
     }
 }
 
@@ -194,12 +194,12 @@ fn compute_pending_reason(consensus: &ConsensusStatus, pending: &PendingTransact
     }
     let containing = consensus.blocks.iter().filter(|block| pending.blocks.contains(&(block.height, block.hash)));
     match containing.max_by_key(|block| block.is_on_best_chain) {
-        Some(block) if block.confirmed_after.is_some() => PendingReason::AwaitingCertificate,
-        Some(block) if block.rival_support * 2.0 > block.support => PendingReason::RivalVotes,
-        None if pending.blocks.iter().all(|(height, _)| *height <= consensus.final_height) => {
-            PendingReason::AwaitingCertificate
+        Some(block) if block.is_contested => PendingReason::RivalVotes,
+        Some(block) if block.is_committed => PendingReason::AwaitingVotes,
+        None if pending.blocks.iter().all(|(height, _)| *height <= consensus.committed_height) => {
+            PendingReason::AwaitingVotes
         }
-        _ => PendingReason::AwaitingVotes,
+        _ => PendingReason::AwaitingCertificate,
     }
 }
 
@@ -244,7 +244,7 @@ pub async fn wait_for_statuses(
     }
     let convert_record = |(record, id): (Record, &TransactionId)| {
         let status = record.to_status(context, *id);
-        let meets_max_risk = query.max_risk.map(|_| status.risk.as_ref().is_some_and(|risk| risk.risk <= max_risk));
+        let meets_max_risk = query.max_risk.map(|_| status.risk.as_ref().is_some_and(|risk| risk.is_within(max_risk)));
         TransactionStatus { meets_max_risk, ..status }
     };
     Ok(records.into_iter().zip(ids).map(convert_record).collect())

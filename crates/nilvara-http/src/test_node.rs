@@ -22,7 +22,7 @@ pub const EUR: AssetId = 2;
 pub const OPENING_BALANCE: Amount = 1 << 60;
 /// Also the snapshot interval.
 pub const EPOCH_LENGTH: u64 = 4;
-pub const BLOCK_RISK: BlockRisk = BlockRisk { vote_risk: 1e-5, signer_risk: 1e-8 };
+pub const BLOCK_RISK: BlockRisk = BlockRisk { vote_risk: Some(1e-5), signer_risk: 1e-8 };
 
 pub fn derive_account_key(index: u64) -> SecretKey {
     SecretKey::derive_insecure("test-account", index)
@@ -71,6 +71,7 @@ pub struct TestNode {
     server: Mutex<JoinSet<()>>,
     shutdown: CancellationToken,
     is_reporting: Mutex<bool>,
+    block_risk: Mutex<BlockRisk>,
 }
 
 impl TestNode {
@@ -79,13 +80,17 @@ impl TestNode {
     }
 
     pub fn start_with(network_name: &str, config: ApiConfig) -> Self {
+        Self::start_with_founders(network_name, config, build_signer_table(0).signers)
+    }
+
+    /// Each later epoch has one signer. The certificates of epoch 0 are invalid for any other `founders` than the default.
+    pub fn start_with_founders(network_name: &str, config: ApiConfig, founders: Vec<Signer>) -> Self {
         let list_balances =
             |account| (0..3).map(move |asset| OpeningBalance { account, asset, amount: OPENING_BALANCE });
         let balances: Vec<_> = (0..4).map(derive_address).flat_map(list_balances).collect();
         let parameters =
             Parameters { epoch_length: EPOCH_LENGTH, snapshot_interval: EPOCH_LENGTH, ..Profile::Fast.to_parameters() };
         let currencies = ["USD", "EUR"].map(|code| Currency { code: code.into(), decimals: 2 });
-        let founders = build_signer_table(0).signers;
         let genesis = Arc::new(Genesis::new(network_name, 0, parameters, &currencies, founders, &balances));
         let ledger = Ledger::from_genesis(genesis.clone(), &balances, MempoolLimits::default()).unwrap();
         let directory = TempDir::new().unwrap();
@@ -113,6 +118,7 @@ impl TestNode {
             server: Mutex::default(),
             shutdown: CancellationToken::new(),
             is_reporting: Mutex::new(true),
+            block_risk: Mutex::new(BLOCK_RISK),
         };
         node.start_server();
         node
@@ -164,7 +170,7 @@ impl TestNode {
     }
 
     pub fn halt_finality(&self, conflict_height: u64) {
-        self.backend.finality.send_modify(|state| state.halt(conflict_height));
+        self.update_consensus(|status| status.conflict_height = Some(conflict_height));
     }
 
     /// Until [`Self::resume_reports`], finalized blocks reach only the store and the ledger, as during a sync.
@@ -175,6 +181,11 @@ impl TestNode {
     pub fn resume_reports(&self) {
         *self.is_reporting.lock() = true;
         self.report_final_block(&self.backend.writers.lock().0);
+    }
+
+    /// Sets the bounds that are stored with each further block.
+    pub fn set_block_risk(&self, risk: BlockRisk) {
+        *self.block_risk.lock() = risk;
     }
 
     pub fn lower_risk(&self, height: u64, vote_risk: f64) {
@@ -235,7 +246,11 @@ impl TestNode {
         let (ledger, store) = &mut *self.backend.writers.lock();
         let (block, next_table) = (&executed.block, get_next_table(executed.block.height()));
         store
-            .append_finalization(&[(executed.clone(), BLOCK_RISK)], &self.certify_block(block), next_table.as_ref())
+            .append_finalization(
+                &[(executed.clone(), *self.block_risk.lock())],
+                &self.certify_block(block),
+                next_table.as_ref(),
+            )
             .unwrap();
         store.commit().unwrap();
         ledger.apply_final(block, executed.payload.clone()).unwrap();

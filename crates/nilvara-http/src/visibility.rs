@@ -26,9 +26,7 @@ impl Context {
 
     /// Returns the lowest withdrawn height, if the node has halted.
     pub fn get_conflict_height(&self) -> Option<u64> {
-        let is_halted = self.backend.get_consensus_status().signing.is_halted;
-        let finality = self.finality.borrow();
-        Some(finality.conflict_height.or(is_halted.then_some(1))?.min(finality.height + 1))
+        Some(self.backend.get_consensus_status().conflict_height?.clamp(1, self.get_final_height() + 1))
     }
 
     pub fn is_withdrawn(&self, height: u64) -> bool {

@@ -37,11 +37,12 @@ pub fn format_fields(fields: &[(&str, String)]) -> String {
 pub fn list_status_fields(status: &TransactionStatus) -> Vec<(&'static str, String)> {
     let mut fields = vec![("Transaction", status.id.to_string()), ("Status", status.describe_state())];
     if let (Some(position), Some(risk)) = (&status.position, &status.risk) {
-        let (share, delay) = (risk.assumptions.attacker_share, risk.assumptions.delay_bound_seconds);
+        let share = risk.assumptions.attacker_share;
+        let vote_risk = risk.vote_risk.map(|vote_risk| format!("{vote_risk:.1e} if attacker share <= {share}"));
         fields.extend([
             ("Position", format!("height {}, index {}", position.height, position.index)),
             ("Risk", format!("{:.1e} for this block, {:.1e} for a day of such blocks", risk.risk, risk.risk_per_day)),
-            ("Vote risk", format!("{:.1e} if attacker share <= {share} and delay <= {delay} s", risk.vote_risk)),
+            ("Vote risk", vote_risk.unwrap_or_else(|| "not established".into())),
             ("Signer risk", format!("{:.1e} if attacker share <= {share} and no key is stolen", risk.signer_risk)),
         ]);
     }

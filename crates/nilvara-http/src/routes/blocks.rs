@@ -95,7 +95,7 @@ pub async fn get_block_bytes(State(context): SharedContext, Path(height): Path<u
 /// Returns the block at `height`, with its stored bounds if it is final.
 fn find_block(context: &Context, height: u64) -> Result<(Arc<Block>, Option<BlockRisk>)> {
     if height == 0 {
-        let risk = BlockRisk { vote_risk: 0.0, signer_risk: 0.0 };
+        let risk = BlockRisk { vote_risk: Some(0.0), signer_risk: 0.0 };
         return Ok((Arc::new(context.backend.genesis().build_block()), Some(risk)));
     }
     if height > context.get_final_height()

@@ -1,8 +1,10 @@
 //! The state of the node.
 
 use axum::{Json, extract::State, http::header::CONTENT_TYPE, response::IntoResponse};
-use nilvara_api::{ConsensusView, ErrorCode, ErrorResponse, NetworkInfo, NodeStatus, SigningView, TentativeBlockView};
-use nilvara_consensus::{ConsensusStatus, SigningStatus, TentativeBlockStatus};
+use nilvara_api::{
+    ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, SigningView, TentativeBlockView,
+};
+use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus};
 
 use super::SharedContext;
 use crate::{
@@ -47,13 +49,15 @@ pub async fn get_consensus(State(context): SharedContext) -> Json<ConsensusView>
     Json(ConsensusView {
         status: build_status(&context, &consensus),
         miner: context.backend.miner(),
-        root_height: consensus.root_height,
+        committed_height: consensus.committed_height,
         tip_hash: consensus.tip_hash,
         vote_work: consensus.vote_work,
         measured_vote_rate: consensus.measured_vote_rate,
+        reference_vote_rate: consensus.reference_vote_rate,
+        is_in_backoff: consensus.is_in_backoff,
         pending_transaction_count: context.backend.ledger().get_mempool_usage().pending_count,
         blocks: consensus.blocks.iter().map(convert_block).collect(),
-        signing: convert_signing(&consensus.signing),
+        signing: convert_signing(&consensus),
         peers: context.backend.list_peers(),
     })
 }
@@ -86,25 +90,31 @@ fn convert_block(block: &TentativeBlockStatus) -> TentativeBlockView {
         hash: block.hash,
         parent_hash: block.parent,
         is_on_best_chain: block.is_on_best_chain,
-        is_held_out: block.is_held_out,
-        age_seconds: block.age.as_secs_f64(),
-        confirmed_after_seconds: block.confirmed_after.map(|duration| duration.as_secs_f64()),
-        support: block.support,
-        rival_support: block.rival_support,
-        required_margin: block.required_margin,
+        is_committed: block.is_committed,
+        is_contested: block.is_contested,
+        age_seconds: block.age.map(|age| age.as_secs_f64()),
+        vote_count: block.vote_count,
+        vote_risk: block.vote_risk,
     }
 }
 
-fn convert_signing(signing: &SigningStatus) -> SigningView {
+fn convert_signing(consensus: &ConsensusStatus) -> SigningView {
+    let signing = &consensus.signing;
+    let convert_signer = |&(address, weight_share)| MissingSigner { address, weight_share };
     SigningView {
         epoch: signing.epoch,
         signer_count: signing.signer_count,
         signer_risk: signing.signer_risk,
         own_weight_share: signing.own_weight_share,
+        largest_key_share: signing.largest_key_share,
+        is_disk_trusted: signing.is_disk_trusted,
+        reported_weight_share: signing.reported_weight_share,
+        is_key_duplicated: signing.is_key_duplicated,
         last_signed_height: signing.last_signed_height,
         participating_weight_share: signing.participating_weight_share,
+        missing_signers: signing.missing_signers.iter().map(convert_signer).collect(),
         late_weight_share: signing.late_weight_share,
         measured_delay_seconds: signing.measured_delay.map(|duration| duration.as_secs_f64()),
-        is_halted: signing.is_halted,
+        is_halted: consensus.conflict_height.is_some(),
     }
 }

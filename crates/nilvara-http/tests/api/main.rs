@@ -3,6 +3,7 @@
 mod limits;
 mod mistakes;
 mod reads;
+mod risk;
 mod statements;
 mod streams;
 mod transactions;

@@ -27,7 +27,7 @@ async fn block_is_pending_and_then_final() {
 
     node.finalize_block(&executed);
     let block = client.get_block(1).await.unwrap();
-    assert_eq!((block.status, block.risk.unwrap().risk), (Status::Final, BLOCK_RISK.vote_risk));
+    assert_eq!((block.status, block.risk.unwrap().vote_risk), (Status::Final, BLOCK_RISK.vote_risk));
     assert_eq!(client.get_executed_block(1).await.unwrap(), executed);
     let page = client.get_block_transactions(1, BlockPageQuery { from_index: 2_997, limit: Some(2) }).await.unwrap();
     assert!(
@@ -158,4 +158,16 @@ async fn a_syncing_node_does_not_present_its_old_state_as_current() {
     let unfunded = node.sign_transfer(9, 0, create_transfer(1, 5));
     let error = client.submit_transactions(&[unfunded]).await.unwrap().remove(0).error.unwrap();
     assert_eq!((http_statuses, error.code), (vec![503, 503, 503, 200, 200], ErrorCode::Syncing));
+}
+
+#[tokio::test]
+async fn consensus_names_missing_signers_and_a_duplicated_key() {
+    let (node, _) = start_node();
+    node.update_consensus(|status| {
+        status.signing.missing_signers = vec![(derive_address(5), 0.25)];
+        (status.signing.largest_key_share, status.signing.is_key_duplicated) = (0.3, true);
+    });
+    let signing = &get_json(&node, "/v1/consensus").await.1["signing"];
+    assert_eq!(signing["missing_signers"], json!([{ "address": derive_address(5), "weight_share": 0.25 }]));
+    assert_eq!(json!([signing["largest_key_share"], signing["is_key_duplicated"]]), json!([0.3, true]));
 }

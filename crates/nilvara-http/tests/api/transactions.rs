@@ -41,19 +41,16 @@ async fn each_pending_stage_has_a_reason_and_the_outcome_has_its_risk() {
         parent: executed.block.parent(),
         height: 1,
         is_on_best_chain: true,
-        is_held_out: false,
-        age: Duration::ZERO,
-        confirmed_after: None,
-        support: 100.0,
-        rival_support: 3.0,
-        required_margin: None,
+        ..TentativeBlockStatus::default()
     };
     node.update_consensus(|status| status.blocks.push(block_status));
-    assert_eq!(get_state().await, "pending (awaiting_votes)");
-    node.update_consensus(|status| status.blocks[0].rival_support = 90.0);
-    assert_eq!(get_state().await, "pending (rival_votes)");
-    node.update_consensus(|status| status.blocks[0].confirmed_after = Some(Duration::ZERO));
     assert_eq!(get_state().await, "pending (awaiting_certificate)");
+    node.update_consensus(|status| status.blocks[0].is_committed = true);
+    assert_eq!(get_state().await, "pending (awaiting_votes)");
+    node.update_consensus(|status| status.blocks[0].is_contested = true);
+    assert_eq!(get_state().await, "pending (rival_votes)");
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::LowHashRate));
+    assert_eq!(get_state().await, "pending (low_hash_rate)");
     node.update_consensus(|status| status.withheld_reason = Some(PendingReason::DelayExceeded));
     assert_eq!(get_state().await, "pending (delay_exceeded)");
 

@@ -98,15 +98,6 @@ async fn halt_withdraws_every_answer_from_the_conflict_height_on() {
 }
 
 #[tokio::test]
-async fn halt_at_an_unknown_height_withdraws_everything_above_the_genesis() {
-    let (node, client) = start_node();
-    let transactions = finalize_outcomes(&node, || ());
-    node.update_consensus(|status| status.signing.is_halted = true);
-    assert_eq!(read_states(&client, &transactions).await.0[0], "pending (halted)");
-    assert_eq!(client.get_block(0).await.unwrap().status, Status::Final);
-}
-
-#[tokio::test]
 async fn synced_blocks_are_invisible_until_the_node_reports_them() {
     let (node, client) = start_node();
     let transactions = finalize_outcomes(&node, || node.suspend_reports());
