@@ -167,7 +167,7 @@ fn verify_proof(
         height: header.height,
         block_hash: header.compute_hash(),
         timestamp_ms: header.timestamp_ms,
-        risk_bound: genesis.parameters.risk_bound,
+        risk_bound: genesis.get_declared_risk_bound(),
         signer_risk: checkpoint.table.signer_risk,
     })
 }

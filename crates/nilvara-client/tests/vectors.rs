@@ -8,6 +8,7 @@ use serde_json::Value;
 struct Vectors {
     genesis: Genesis,
     network_id: NetworkId,
+    genesis_versions: [Value; 2],
     seed: Hash,
     address: PublicKey,
     invalid_addresses: Vec<String>,
@@ -64,6 +65,22 @@ fn addresses_and_transactions_match() {
         let body = TransactionBody { sender: address, lane, sequence, expiry_height, fee, operations, nonce };
         assert_eq!(body.compute_id(), id);
         assert_eq!(body.sign(&network_id, &key).unwrap(), encoding.0);
+    }
+}
+
+#[test]
+fn each_genesis_version_keeps_its_json_and_its_network_id() {
+    for (vector, other_version) in read_vectors().genesis_versions.into_iter().zip([2, 1]) {
+        let mut document = vector["genesis"].clone();
+        let genesis = Genesis::deserialize(&document).unwrap();
+        assert_eq!(genesis.compute_network_id().to_string(), vector["network_id"]);
+        assert_eq!(serde_json::to_value(&genesis).unwrap(), document);
+        let Parameters { epoch_length, snapshot_interval, .. } = genesis.parameters;
+        assert_eq!(genesis.parameters, Parameters { epoch_length, snapshot_interval, ..Profile::Fast.to_parameters() });
+        for (version, expected) in [(other_version, "unknown field"), (3, "version is 3, expected 1 or 2")] {
+            document["version"] = version.into();
+            assert!(Genesis::deserialize(&document).unwrap_err().to_string().contains(expected));
+        }
     }
 }
 

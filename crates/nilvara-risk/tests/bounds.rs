@@ -28,93 +28,86 @@ fn ak_meets_the_published_bound_at_600_seconds_but_not_at_15() {
 }
 
 #[test]
-fn the_timed_rule_matches_independently_computed_values() {
-    for (votes_per_block, block_interval_ms, start_theta, margin_theta, rate, limit, seconds) in [
-        (512, 2_000, 0.2, 0.15, 93.8667, 1076.503, 9.0),
-        (1024, 15_000, 0.2, 0.15, 25.0311, 333.839, 14.0),
-        (51, 15_000, 0.9, 0.45, 1.2467, 37.004, 31.4),
-    ] {
-        let parameters = Parameters {
-            votes_per_block,
-            block_interval_ms,
-            start_theta,
-            margin_theta,
-            ..Profile::Fast.to_parameters()
-        };
-        let attacker_rate = compute_attacker_rate(&parameters, 0.0);
-        assert_near(attacker_rate, rate, 0.00005);
-        assert_near(compute_vote_limit(attacker_rate, 10.0, margin_theta, 7e-5), limit, 0.0005);
-        assert_near(estimate_timed_confirmation_seconds(&parameters, CONDITIONS), seconds, 0.06);
+fn the_vote_bound_of_fast_matches_independently_computed_values() {
+    let bound = VoteBound::new(&Profile::Fast.to_parameters());
+    assert_near(bound.get_min_rate_share(), 0.4059, 0.0001);
+    assert_near(bound.compute_required_support(1e-9, 2.0, 512.0), 2.0 * 207.82 + 127.88, 0.02);
+    assert_near(bound.compute_vote_risk(543.52, 2.0, 512.0), 1e-9, 1e-11);
+    assert_eq!([0.0, 1e12].map(|support| bound.compute_vote_risk(support, 2.0, 512.0)), [1.0, MIN_VOTE_RISK]);
+}
+
+#[test]
+fn vote_risk_exceeds_the_exact_poisson_tail() {
+    for parameters in Profile::ALL.map(Profile::to_parameters) {
+        for seconds in [0.1, 1.0, 10.0] {
+            let rate = parameters.get_vote_rate();
+            let support = VoteBound::new(&parameters).compute_required_support(0.1, seconds, rate).ceil() as u32;
+            let mean = RATE_HEADROOM * rate / 3.0 * seconds;
+            let compute_probability = |count: f64| (count * mean.ln() - mean - libm::lgamma(count + 1.0)).exp();
+            let tail: f64 = (support..support + 1_000).map(|count| compute_probability(count.into())).sum();
+            assert!(0.0 < tail && tail * f64::from(parameters.votes_per_block) < 0.1, "{tail} after {seconds} s");
+        }
     }
 }
 
 #[test]
-fn the_required_support_is_where_the_vote_risk_equals_the_bound() {
-    for (profile, risk_bound) in Profile::ALL.into_iter().zip([1e-4, 1e-8, 0.1]) {
-        let rule = MarginRule::new(&Parameters { risk_bound, ..profile.to_parameters() }).unwrap();
-        let opposing = OpposingVotes { rival_support: 40.0, outside_votes: 1_500.0 };
-        let support = rule.compute_required_support(opposing, 50.0);
-        assert_near(rule.compute_vote_risk(support, opposing, 50.0) / risk_bound, 1.0, 1e-6);
-        assert_eq!(rule.compute_vote_risk(40.0, opposing, 50.0), 1.0);
-        assert_eq!(rule.compute_vote_risk(1e12, opposing, 50.0), MIN_VOTE_RISK);
-    }
-}
-
-#[test]
-fn the_profiles_are_valid_and_have_the_best_thetas() {
-    for profile in Profile::ALL {
-        let mut parameters = Parameters { start_theta: f64::NAN, margin_theta: f64::NAN, ..profile.to_parameters() };
-        tune_thetas(&mut parameters);
-        assert_eq!(parameters, profile.to_parameters());
+fn the_profiles_are_valid_and_their_thetas_are_as_fast_as_the_best() {
+    for parameters in Profile::ALL.map(Profile::to_parameters) {
         assert_eq!(check_parameters(&parameters), Ok(()));
+        let mut tuned = Parameters { vote_theta: f64::NAN, ..parameters.clone() };
+        tune_theta(&mut tuned);
+        for silent_share in [0.0, 0.25] {
+            let conditions = NetworkConditions { silent_share, ..NetworkConditions::from_parameters(&parameters) };
+            let [actual, best] = [&parameters, &tuned].map(|value| estimate_latency(value, conditions));
+            assert_near(actual.median_finality_seconds / best.median_finality_seconds, 1.0, 0.25);
+        }
     }
 }
 
 #[test]
-fn one_block_confirms_within_its_interval_at_half_the_delay_bound() {
-    let conditions = NetworkConditions { delay_seconds: 1.0, ..CONDITIONS };
-    assert!(estimate_latency(&Profile::OneBlock.to_parameters(), conditions).confirmation_seconds < 15.0);
+fn on_one_block_the_quorum_of_a_block_establishes_its_bound() {
+    assert!(estimate_latency(&Profile::OneBlock.to_parameters(), CONDITIONS).required_support <= 1024.0);
 }
 
 #[test]
 fn signer_risk_exceeds_the_exact_binomial_tail() {
-    for epoch_length in [1, 4, 8, 16, 32] {
+    for epoch_length in [4, 16, 32, 48, 64] {
         let parameters = Parameters { epoch_length, window_epochs: 2, ..Profile::Fast.to_parameters() };
         let sample = SignerSample::from_full_window(&parameters);
-        let total = sample.weighted_work as f64;
+        let vote_count: u64 = sample.vote_counts.iter().sum();
+        let total = vote_count as f64;
         let compute_probability = |count: f64| {
             let log_ways = libm::lgamma(total + 1.0) - libm::lgamma(count + 1.0) - libm::lgamma(total - count + 1.0);
             (log_ways + count * 0.25f64.ln() + (total - count) * 0.75f64.ln()).exp()
         };
-        let counts = sample.weighted_work.div_ceil(3)..=sample.weighted_work;
-        let tail: f64 = counts.map(|count| compute_probability(count as f64)).sum();
-        let signer_risk = compute_signer_risk(&parameters, &sample);
+        let tail: f64 = (vote_count.div_ceil(3)..=vote_count).map(|count| compute_probability(count as f64)).sum();
+        let signer_risk = sample.compute_risk(&parameters).to_probability();
         assert!(0.0 < tail && tail < signer_risk, "tail {tail}, signer_risk {signer_risk}");
-        assert_eq!(check_parameters(&parameters).is_ok(), epoch_length >= 8);
+        assert_eq!(check_parameters(&parameters).is_ok(), epoch_length >= 32, "epoch_length {epoch_length}");
     }
 }
 
 #[test]
 fn signer_risk_is_one_once_the_loss_gives_the_attacker_a_third() {
     let parameters = Profile::Fast.to_parameters();
-    let compute_risk = |lost_percentage: u128| {
-        let [weighted_work, lost_work] = [100 - lost_percentage, lost_percentage].map(|part| part << 28);
-        compute_signer_risk(
-            &parameters,
-            &SignerSample { weighted_work, lost_work, founder_work: 0, max_vote_work: 1024 },
-        )
+    let compute_bits = |lost_percentage: u64| {
+        let mut sample = SignerSample::from_full_window(&parameters);
+        sample.table_weight -= sample.table_weight * lost_percentage / 100;
+        sample.compute_risk(&parameters).0
     };
-    assert_eq!([0, 20, 25, 100].map(compute_risk), [MIN_SIGNER_RISK, MIN_SIGNER_RISK, 1.0, 1.0]);
-    assert_eq!(compute_signer_risk(&parameters, &SignerSample::default()), 1.0);
+    assert_eq!([0, 20, 25, 100].map(compute_bits), [100, 100, 0, 0]);
 }
 
 /// Signer tables hash this value, so a different result is a different protocol version.
 #[test]
-fn signer_risk_is_pinned_to_the_bit() {
-    let parameters = Parameters { epoch_length: 8, window_epochs: 2, ..Profile::OneBlock.to_parameters() };
-    let sample =
-        SignerSample { weighted_work: 5 << 20, lost_work: 1 << 18, founder_work: 1 << 20, max_vote_work: 1152 };
-    assert_eq!(compute_signer_risk(&parameters, &sample), 2.1638007420191506e-23);
+fn signer_risk_matches_its_formula_in_floating_point() {
+    let parameters = Parameters { window_epochs: 3, ..Profile::OneBlock.to_parameters() };
+    let sample = SignerSample { vote_counts: vec![1_000, 2_000], table_weight: 3 * EPOCH_WEIGHT };
+    // With 1% of loss and 151 votes in transit, the epochs have 1,010 and 2,171 mined votes, of 10 and 12 bits.
+    let margin: f64 = 1.0 - 0.25 * (1.0 + 1.01 + 2_171.0 / 2e3);
+    let bits = 2.0 * margin * margin / (1_011.0 / 1e6 + 2_172.0 / 4e6) / 2f64.ln() - 11.0;
+    assert_eq!(sample.compute_risk(&parameters).to_probability(), 0.5f64.powi(bits as i32));
+    assert_eq!([1e-9, 0.5, 0.3].map(SecurityBits::from_risk_bound), [30, 1, 2].map(SecurityBits));
 }
 
 #[test]
@@ -129,22 +122,21 @@ fn a_bad_genesis_is_refused_with_its_cause() {
         let message = check_genesis(&genesis).unwrap_err().to_string();
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
     };
-    assert_refused("version is 0", |genesis| genesis.version = 0);
     assert_refused("length of name", |genesis| genesis.name.clear());
     assert_refused("control characters", |genesis| genesis.name.push('\n'));
     assert_refused("votes_per_block is 0", |genesis| genesis.parameters.votes_per_block = 0);
     assert_refused("block_interval_ms is 0", |genesis| genesis.parameters.block_interval_ms = 0);
     assert_refused("epoch_length", |genesis| genesis.parameters.epoch_length = u64::MAX);
-    assert_refused("stall_heights is 4, expected at least 9", |genesis| genesis.parameters.stall_heights = 4);
+    assert_refused("late_vote_heights is 65, expected 1 to 64", |genesis| genesis.parameters.late_vote_heights = 65);
+    assert_refused("window_epochs is 49", |genesis| genesis.parameters.window_epochs = 49);
     assert_refused("below 1/3", |genesis| genesis.parameters.attacker_share = 0.34);
     assert_refused("attacker_share is NaN", |genesis| genesis.parameters.attacker_share = f64::NAN);
     assert_refused("risk_bound is 0.0", |genesis| genesis.parameters.risk_bound = 0.0);
-    assert_refused("margin_theta 1.2 gives", |genesis| genesis.parameters.margin_theta = 1.2);
-    assert_refused("margin_theta NaN gives", |genesis| genesis.parameters.margin_theta = f64::NAN);
-    assert_refused("start_theta 0.01 gives", |genesis| genesis.parameters.start_theta = 0.01);
-    assert_refused("start_theta -1 gives", |genesis| genesis.parameters.start_theta = -1.0);
-    assert_refused("over 24 hours", |genesis| genesis.parameters.margin_theta = 1e-12);
-    assert_refused("signer window of 12288 votes", |genesis| {
+    assert_refused("vote_theta 1.4 gives", |genesis| genesis.parameters.vote_theta = 1.4);
+    assert_refused("vote_theta NaN gives", |genesis| genesis.parameters.vote_theta = f64::NAN);
+    assert_refused("vote_theta -1 gives", |genesis| genesis.parameters.vote_theta = -1.0);
+    assert_refused("over 24 hours", |genesis| genesis.parameters.vote_theta = 1e-12);
+    assert_refused("signer window of 3072 votes", |genesis| {
         (genesis.parameters.epoch_length, genesis.parameters.attacker_share) = (1, 0.3);
     });
     assert_refused("number of currencies is 0", |genesis| genesis.currencies.clear());

@@ -74,6 +74,11 @@ impl Genesis {
         Hash::compute(Domain::Genesis, &GenesisDocument::from(self.clone()))
     }
 
+    /// Returns the `risk_bound` in the genesis file, which receipts repeat.
+    pub fn get_declared_risk_bound(&self) -> f64 {
+        self.version1_parameters.as_ref().map_or(self.parameters.risk_bound, |stored| stored.risk_bound)
+    }
+
     /// Returns the name of a network that continues from this one's block `last_hash`.
     pub fn format_successor_name(&self, last_hash: &Hash) -> String {
         let base_name = self.name.rsplit_once(SUCCESSOR_SEPARATOR).map_or(&*self.name, |parts| parts.0);

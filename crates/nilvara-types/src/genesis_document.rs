@@ -13,7 +13,7 @@ pub struct Version1Parameters {
     block_interval_ms: u64,
     delay_bound_ms: u64,
     attacker_share: f64,
-    risk_bound: f64,
+    pub(crate) risk_bound: f64,
     start_theta: f64,
     margin_theta: f64,
     initial_vote_work: Work,

@@ -63,6 +63,11 @@ impl Parameters {
     }
 }
 
+/// Returns the heights of about one hour. On a large network a height takes a second, even if its votes take less.
+pub fn compute_default_epoch_length(block_interval_ms: u64) -> u64 {
+    3_600_000u64.div_ceil(block_interval_ms.max(1_000))
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Profile {
     #[default]
@@ -91,8 +96,7 @@ impl Profile {
             initial_vote_work: 1024,
             late_vote_heights: 32,
 
-            // About an hour: on a large network a height takes a second, even if its votes take less.
-            epoch_length: 3_600_000 / block_interval_ms.max(1_000),
+            epoch_length: compute_default_epoch_length(block_interval_ms),
             window_epochs: 24,
 
             snapshot_interval: (32_000 / block_interval_ms).max(16),

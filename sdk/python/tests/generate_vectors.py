@@ -57,6 +57,11 @@ def build_transaction_vector(
     return inputs | {"nonce": nonce, "id": transaction.id, "encoding": transaction.to_hex()}
 
 
+def list_genesis_vectors() -> list[dict[str, Any]]:
+    """Keeps the vector of each genesis version, since a network id never changes."""
+    return json.loads(VECTORS_FILE.read_text())["genesis_versions"]
+
+
 def build_vectors(devnet: Devnet) -> dict[str, Any]:
     client, genesis, maker = devnet.client, devnet.client.genesis, Wallet(devnet.client, devnet.keys[0])
     wait_until(lambda: client.advance_anchor().checkpoint.epoch)
@@ -72,6 +77,7 @@ def build_vectors(devnet: Devnet) -> dict[str, Any]:
     return {
         "genesis": genesis.document,
         "network_id": genesis.network_id.hex(),
+        "genesis_versions": list_genesis_vectors(),
         "seed": SEED.hex(),
         "address": KEY.address,
         "invalid_addresses": ["", KEY.address[:-1], KEY.address[:-6] + "qqqqqq", KEY.address.capitalize()],

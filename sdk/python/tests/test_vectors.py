@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterator
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -54,6 +55,15 @@ def test_addresses_and_transactions_match(vectors: Any, genesis: Genesis) -> Non
     for vector in vectors["transactions"]:
         assert build_transaction_vector(genesis, **vector) == vector
         assert Transaction.from_hex(vector["encoding"], genesis).id == vector["id"]
+
+
+def test_each_genesis_version_keeps_its_network_id(vectors: Any, tmp_path: Path) -> None:
+    for version, vector in zip((1, 2), vectors["genesis_versions"], strict=True):
+        (path := tmp_path / "genesis.json").write_text(json.dumps(vector["genesis"]))
+        assert Genesis.from_file(path).network_id.hex() == vector["network_id"]
+        for other_version, expected in [(3 - version, "does not know the parameters"), (3, "expected 1 or 2")]:
+            with pytest.raises(InvalidInputError, match=expected):
+                Genesis(vector["genesis"] | {"version": other_version})
 
 
 def test_signature_rules_match(vectors: Any) -> None:

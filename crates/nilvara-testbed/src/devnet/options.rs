@@ -157,7 +157,7 @@ impl DevnetOptions {
     }
 }
 
-/// Retunes the thetas if an override affects them, unless they are overridden themselves.
+/// Retunes `vote_theta` if an override affects it, unless it is overridden itself.
 pub fn override_parameters(parameters: Parameters, overrides: &[Assignment]) -> Result<Parameters> {
     let mut parameters = apply_assignments(parameters, overrides)?;
     if overrides.iter().any(|assignment| THETA_INPUT_NAMES.contains(&assignment.name.as_str())) {

@@ -17,6 +17,9 @@ use serde_json::json;
 
 use crate::output::{Output, format_fields};
 
+/// The puzzle attempts per second of one CPU core with SHA-256 instructions. See `journal/profiles.md`.
+const CORE_HASH_RATE: f64 = 10e6;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The network's name.
@@ -73,6 +76,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let network_id = genesis.compute_network_id();
     let total_hash_rate = genesis.parameters.get_vote_rate() * genesis.parameters.initial_vote_work as f64;
+    let outmining_core_count = total_hash_rate / CORE_HASH_RATE;
+    if outmining_core_count < 1.0 {
+        eprintln!(
+            "warning: one CPU core outmines this network, so only a private one is safe; a public one needs a larger \
+             --parameter initial_vote_work"
+        );
+    }
     let result = json!({
         "network_id": network_id,
         "genesis_file": genesis_path.to_string_lossy(),
@@ -80,6 +90,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "founder_count": genesis.founders.len(),
         "balance_count": balances.len(),
         "total_hash_rate": total_hash_rate,
+        "outmining_core_count": outmining_core_count,
     });
     let text = format_fields(&[
         ("Network id", network_id.to_string()),
@@ -87,6 +98,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ("Founders", genesis.founders.len().to_string()),
         ("Opening balances", balances.len().to_string()),
         ("Total hash rate", format!("{total_hash_rate:.0} per second; the nodes' hash_rate values should sum to this")),
+        ("CPU cores that outmine it", format!("{outmining_core_count:.2}, at {CORE_HASH_RATE:.0} attempts per second each")),
     ]);
     arguments.output.print_result(&result, &text)
 }

@@ -4,17 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nilvara_risk::{
-    NetworkConditions, SignerSample, check_parameter_ranges, check_vote_margin, compute_ak_bound, compute_daily_risk,
-    compute_signer_risk, estimate_latency, tune_thetas,
+    MIN_VOTE_RISK, NetworkConditions, SignerSample, VoteBound, check_parameter_ranges, check_vote_bound, compute_ak_bound, compute_daily_risk, estimate_latency, tune_theta,
 };
-use nilvara_types::{Parameters, Profile};
+use nilvara_types::{Parameters, Profile, compute_default_epoch_length};
 use serde_json::{Value, json};
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum Rule {
     /// Keller and Böhme's A_k, which decides after k votes. For comparison only.
     Ak,
-    /// The vote margin that confirms a block.
+    /// The vote bound: the probability that an attacker alone mined the votes on a final block.
     Margin,
     /// The attacker's share of the signer weight.
     Signer,
@@ -39,13 +38,13 @@ pub struct Arguments {
     /// The attacker's share of the puzzle rate, such as 0.25.
     #[arg(long, value_name = "S", value_parser = parse_share, allow_negative_numbers = true)]
     attacker_share: Option<f64>,
-    /// The failure probability per block at which the margin rule confirms.
+    /// The failure probability per block that finality requires.
     #[arg(long, value_name = "E")]
     risk_bound: Option<f64>,
-    /// The one-way delay for the margin rule's latency estimate. Default: a quarter of the delay bound.
+    /// The one-way delay for the margin rule's latency estimate. Default: an eighth of the delay bound.
     #[arg(long, value_name = "D", value_parser = parse_milliseconds)]
     actual_delay: Option<u64>,
-    /// Heights per epoch, for the signer rule. Default: one hour of blocks.
+    /// Heights per epoch, for the signer rule. Default: about one hour of blocks.
     #[arg(long, value_name = "N")]
     epoch_length: Option<u64>,
     /// Epochs per signer window.
@@ -106,9 +105,9 @@ fn report_ak(parameters: &Parameters) -> Result<Report> {
 fn report_margin(parameters: &Parameters, actual_delay_ms: Option<u64>) -> Result<Report> {
     check_parameter_ranges(parameters)?;
     let mut parameters = parameters.clone();
-    tune_thetas(&mut parameters);
-    check_vote_margin(&parameters)?;
-    let Parameters { start_theta, margin_theta, risk_bound, delay_bound_ms, .. } = parameters;
+    tune_theta(&mut parameters);
+    check_vote_bound(&parameters)?;
+    let Parameters { vote_theta, risk_bound, delay_bound_ms, .. } = parameters;
     let mut conditions = NetworkConditions::from_parameters(&parameters);
     if let Some(delay_ms) = actual_delay_ms {
         ensure!(delay_ms <= delay_bound_ms, "--actual-delay is {delay_ms} ms, above the {delay_bound_ms} ms bound");
@@ -118,17 +117,19 @@ fn report_margin(parameters: &Parameters, actual_delay_ms: Option<u64>) -> Resul
     let silent_conditions = NetworkConditions { silent_share: parameters.attacker_share, ..conditions };
     let silent_seconds = estimate_latency(&parameters, silent_conditions).confirmation_seconds;
     let interval = to_seconds(parameters.block_interval_ms);
-    let strictest_bound = nilvara_risk::MIN_VOTE_RISK;
+    let strictest_bound = MIN_VOTE_RISK;
+    let min_rate_share = VoteBound::new(&parameters).get_min_rate_share();
     let strictest_daily_bound = compute_daily_risk(strictest_bound, interval);
     let strictest_seconds =
         estimate_latency(&Parameters { risk_bound: strictest_bound, ..parameters }, conditions).confirmation_seconds;
     let details = format!(
-        "thetas: start_theta {start_theta}, margin_theta {margin_theta}\n\
+        "vote_theta: {vote_theta}, at which finality needs {:.0}% of the reference hash rate\n\
          expected at an actual delay of {} s:\n  \
          required support: {:.0} votes\n  \
-         block to confirmed: {:.1} s, or {silent_seconds:.1} s with a silent attacker\n  \
+         prepared to final: {:.1} s, or {silent_seconds:.1} s with a silent attacker\n  \
          submit to final: {:.1} s, or {:.1} s for a transfer that just misses a block\n  \
-         block to a bound of {strictest_bound:e} ({strictest_daily_bound:.1e} per day): {strictest_seconds:.1} s",
+         prepared to a bound of {strictest_bound:e} ({strictest_daily_bound:.1e} per day): {strictest_seconds:.1} s",
+        min_rate_share * 100.0,
         conditions.delay_seconds,
         estimate.required_support,
         estimate.confirmation_seconds,
@@ -137,8 +138,8 @@ fn report_margin(parameters: &Parameters, actual_delay_ms: Option<u64>) -> Resul
     );
     let fields = json!({
         "rule": "margin",
-        "start_theta": start_theta,
-        "margin_theta": margin_theta,
+        "vote_theta": vote_theta,
+        "min_hash_rate_share": min_rate_share,
         "actual_delay_seconds": conditions.delay_seconds,
         "required_support": estimate.required_support,
         "confirmation_seconds": estimate.confirmation_seconds,
@@ -154,10 +155,10 @@ fn report_margin(parameters: &Parameters, actual_delay_ms: Option<u64>) -> Resul
 fn report_signer(parameters: &Parameters, loss: f64) -> Result<Report> {
     check_parameter_ranges(parameters)?;
     let window = SignerSample::from_full_window(parameters);
-    let vote_count = window.weighted_work;
-    let lost_work = (vote_count as f64 * (1.0 - parameters.attacker_share) * loss) as u128;
-    let sample = SignerSample { weighted_work: vote_count - lost_work, lost_work, ..window };
-    let bound = compute_signer_risk(parameters, &sample);
+    let vote_count: u64 = window.vote_counts.iter().sum();
+    let lost_weight = (window.table_weight as f64 * (1.0 - parameters.attacker_share) * loss) as u64;
+    let sample = SignerSample { table_weight: window.table_weight - lost_weight, ..window };
+    let bound = sample.compute_risk(parameters).to_probability();
     let meets_risk_bound = bound <= parameters.risk_bound;
     let verdict = if meets_risk_bound { "meets" } else { "does not meet" };
     let details = format!("a window of {vote_count} votes {verdict} the risk bound of {:e}", parameters.risk_bound);
@@ -169,14 +170,13 @@ fn report_signer(parameters: &Parameters, loss: f64) -> Result<Report> {
 pub fn run(arguments: Arguments) -> Result<()> {
     let profile = arguments.profile.to_parameters();
     let block_interval_ms = arguments.block_interval.unwrap_or(profile.block_interval_ms);
-    let epoch_ms = profile.epoch_length * profile.block_interval_ms;
     let parameters = Parameters {
         votes_per_block: arguments.votes_per_block.unwrap_or(profile.votes_per_block),
         block_interval_ms,
         delay_bound_ms: arguments.delay_bound.unwrap_or(profile.delay_bound_ms),
         attacker_share: arguments.attacker_share.unwrap_or(profile.attacker_share),
         risk_bound: arguments.risk_bound.unwrap_or(profile.risk_bound),
-        epoch_length: arguments.epoch_length.unwrap_or(epoch_ms.div_ceil(block_interval_ms.max(1))),
+        epoch_length: arguments.epoch_length.unwrap_or(compute_default_epoch_length(block_interval_ms)),
         window_epochs: arguments.window_epochs.unwrap_or(profile.window_epochs),
         ..profile
     };

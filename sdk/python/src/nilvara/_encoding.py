@@ -98,15 +98,19 @@ def convert_errors(name: str, error_type: type[NilvaraError] = InvalidInputError
         raise error_type(f"invalid {name}: {error!s:.400}") from error
 
 
-def parse_versioned_json(text: str | bytes) -> Json:
+def check_version(document: Json, versions: tuple[int, ...]) -> None:
+    if document["version"] not in versions:
+        raise InvalidInputError(f"version is {document['version']}, expected {' or '.join(map(str, versions))}")
+
+
+def parse_versioned_json(text: str | bytes, versions: tuple[int, ...] = (FORMAT_VERSION,)) -> Json:
     if len(text) > MAX_FILE_BYTES:
         raise InvalidInputError(f"the file exceeds the limit of {MAX_FILE_BYTES} bytes")
     text = text if isinstance(text, str) else text.decode()
     document: Json = json.loads(text.removeprefix("\ufeff"), object_pairs_hook=_build_object)
     if not isinstance(document, dict):
         raise InvalidInputError("expected a JSON object")
-    if document["version"] != FORMAT_VERSION:
-        raise InvalidInputError(f"version is {document['version']}, expected {FORMAT_VERSION}")
+    check_version(document, versions)
     return document
 
 

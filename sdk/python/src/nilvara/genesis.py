@@ -13,6 +13,7 @@ from ._encoding import (
     MAX_U64,
     Domain,
     Json,
+    check_version,
     compute_hash,
     convert_errors,
     encode_list,
@@ -26,26 +27,28 @@ Amount = Decimal | str | int
 
 MAX_AMOUNT_DIGITS = 100
 AMOUNT_PATTERN = re.compile(rf"([0-9]{{1,{MAX_AMOUNT_DIGITS}}})(?:\.([0-9]+))?")
-# The `struct` code of each consensus parameter, in the order of the canonical encoding.
+# The `struct` code of each consensus parameter, in the order of the canonical encoding, and the genesis versions with it.
 PARAMETER_CODES = {
-    "votes_per_block": "I",
-    "block_interval_ms": "Q",
-    "delay_bound_ms": "Q",
-    "attacker_share": "d",
-    "risk_bound": "d",
-    "start_theta": "d",
-    "margin_theta": "d",
-    "initial_vote_work": "Q",
-    "leader_timeout_ms": "Q",
-    "holdout_ms": "Q",
-    "late_vote_heights": "Q",
-    "stall_heights": "Q",
-    "stall_timeout_ms": "Q",
-    "epoch_length": "Q",
-    "window_epochs": "Q",
-    "snapshot_interval": "Q",
-    "max_payload_bytes": "Q",
+    "votes_per_block": ("I", {1, 2}),
+    "block_interval_ms": ("Q", {1, 2}),
+    "delay_bound_ms": ("Q", {1, 2}),
+    "attacker_share": ("d", {1, 2}),
+    "risk_bound": ("d", {1, 2}),
+    "vote_theta": ("d", {2}),
+    "start_theta": ("d", {1}),
+    "margin_theta": ("d", {1}),
+    "initial_vote_work": ("Q", {1, 2}),
+    "leader_timeout_ms": ("Q", {1}),
+    "holdout_ms": ("Q", {1}),
+    "late_vote_heights": ("Q", {1, 2}),
+    "stall_heights": ("Q", {1}),
+    "stall_timeout_ms": ("Q", {1}),
+    "epoch_length": ("Q", {1, 2}),
+    "window_epochs": ("Q", {1, 2}),
+    "snapshot_interval": ("Q", {1, 2}),
+    "max_payload_bytes": ("Q", {1, 2}),
 }
+GENESIS_VERSIONS = (1, 2)
 
 
 @dataclass(frozen=True, slots=True)
@@ -85,7 +88,9 @@ class Genesis:
         self.document = document
         self.name: str = document["name"]
         self.parameters: Json = document["parameters"]
-        if unknown_names := self.parameters.keys() - PARAMETER_CODES.keys():
+        check_version(document, GENESIS_VERSIONS)
+        codes = {name: code for name, (code, versions) in PARAMETER_CODES.items() if document["version"] in versions}
+        if unknown_names := self.parameters.keys() - codes.keys():
             raise InvalidInputError(f"this SDK does not know the parameters {sorted(unknown_names)}")
         self.operation_fee: int = document["operation_fee"]
         self.currencies = [Currency(index, **fields) for index, fields in enumerate(document["currencies"])]
@@ -95,7 +100,7 @@ class Genesis:
             struct.pack("<I", document["version"]),
             encode_string(self.name),
             struct.pack("<Q", document["timestamp_ms"]),
-            *(struct.pack(f"<{code}", self.parameters[name]) for name, code in PARAMETER_CODES.items()),
+            *(struct.pack(f"<{code}", self.parameters[name]) for name, code in codes.items()),
             encode_list([encode_string(currency.code) + bytes([currency.decimals]) for currency in self.currencies]),
             struct.pack("<QQ", self.operation_fee, document["vote_reward"]),
             encode_list([struct.pack("<32sQ", *founder) for founder in self.founders]),
@@ -106,7 +111,7 @@ class Genesis:
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> Self:
         with convert_errors(f"genesis file {path}"):
-            return cls(parse_versioned_json(Path(path).read_bytes()))
+            return cls(parse_versioned_json(Path(path).read_bytes(), GENESIS_VERSIONS))
 
     def verify_network_id(self, network_id: str) -> None:
         expected = self.network_id.hex()
