@@ -4,7 +4,9 @@ use nilvara_risk::{NetworkConditions, VoteBound, estimate_latency, tune_theta};
 use nilvara_types::{Parameters, Profile};
 
 fn main() {
-    println!("| profile | θ | lowest hash rate | support | prepared to final | with a silent attacker | median final |");
+    println!(
+        "| profile | θ | lowest hash rate | support | prepared to final | with a silent attacker | median final |"
+    );
     for profile in Profile::ALL {
         let mut tuned = profile.to_parameters();
         tune_theta(&mut tuned);

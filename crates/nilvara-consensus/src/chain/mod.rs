@@ -6,6 +6,8 @@ mod recent_votes;
 mod reference_rate;
 mod retarget;
 mod state;
+#[cfg(test)]
+mod tests;
 mod validation;
 mod weights;
 

@@ -9,9 +9,7 @@ use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extr
 pub const SIGNING_STATE_VERSION: u8 = 2;
 
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.
-pub fn decode_signing_state(
-    bytes: Option<&[u8]>,
-) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
+pub fn decode_signing_state(bytes: Option<&[u8]>) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
     match bytes.map(borsh::from_slice) {
         None => Ok((None, Vec::new())),
         Some(Ok((SIGNING_STATE_VERSION, state, evidence))) => Ok((Some(state), evidence)),

@@ -3,7 +3,7 @@
 use std::{
     collections::HashSet,
     path::PathBuf,
-    time::{SystemTime, UNIX_EPOCH},
+    time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -11,14 +11,11 @@ use nilvara_config::{get_balances_path, read_balances_table, read_founders_table
 use nilvara_risk::check_genesis;
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::{
-    Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Profile, Signer, compute_opening_balances_hash,
+    Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Profile, Signer, Vote, compute_opening_balances_hash,
 };
 use serde_json::json;
 
 use crate::output::{Output, format_fields};
-
-/// The puzzle attempts per second of one CPU core with SHA-256 instructions. See `journal/profiles.md`.
-const CORE_HASH_RATE: f64 = 10e6;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -76,7 +73,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let network_id = genesis.compute_network_id();
     let total_hash_rate = genesis.parameters.get_vote_rate() * genesis.parameters.initial_vote_work as f64;
-    let outmining_core_count = total_hash_rate / CORE_HASH_RATE;
+    let core_hash_rate = measure_core_hash_rate();
+    let outmining_core_count = total_hash_rate / core_hash_rate;
     if outmining_core_count < 1.0 {
         eprintln!(
             "warning: one CPU core outmines this network, so only a private one is safe; a public one needs a larger \
@@ -98,9 +96,25 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ("Founders", genesis.founders.len().to_string()),
         ("Opening balances", balances.len().to_string()),
         ("Total hash rate", format!("{total_hash_rate:.0} per second; the nodes' hash_rate values should sum to this")),
-        ("CPU cores that outmine it", format!("{outmining_core_count:.2}, at {CORE_HASH_RATE:.0} attempts per second each")),
+        (
+            "CPU cores that outmine it",
+            format!("{outmining_core_count:.2}, at {core_hash_rate:.0} attempts per second each"),
+        ),
     ]);
     arguments.output.print_result(&result, &text)
+}
+
+/// Returns the puzzle attempts per second of one core of this machine.
+fn measure_core_hash_rate() -> f64 {
+    const ATTEMPT_COUNT: u32 = 10_000;
+    let measure_once = |_| {
+        let start = Instant::now();
+        for nonce in 0..ATTEMPT_COUNT {
+            std::hint::black_box(Vote::new(Default::default(), Default::default(), 0, nonce.into()));
+        }
+        f64::from(ATTEMPT_COUNT) / start.elapsed().as_secs_f64()
+    };
+    (0..10).map(measure_once).fold(0.0, f64::max)
 }
 
 fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)> {

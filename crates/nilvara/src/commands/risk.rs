@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use nilvara_risk::{
-    MIN_VOTE_RISK, NetworkConditions, SignerSample, VoteBound, check_parameter_ranges, check_vote_bound, compute_ak_bound, compute_daily_risk, estimate_latency, tune_theta,
+    MIN_VOTE_RISK, NetworkConditions, SignerSample, VoteBound, check_parameter_ranges, check_vote_bound,
+    compute_ak_bound, compute_daily_risk, estimate_latency, tune_theta,
 };
 use nilvara_types::{Parameters, Profile, compute_default_epoch_length};
 use serde_json::{Value, json};

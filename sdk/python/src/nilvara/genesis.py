@@ -27,7 +27,7 @@ Amount = Decimal | str | int
 
 MAX_AMOUNT_DIGITS = 100
 AMOUNT_PATTERN = re.compile(rf"([0-9]{{1,{MAX_AMOUNT_DIGITS}}})(?:\.([0-9]+))?")
-# The `struct` code of each consensus parameter, in the order of the canonical encoding, and the genesis versions with it.
+# The `struct` code of each consensus parameter, in the order of the canonical encoding, and its genesis versions.
 PARAMETER_CODES = {
     "votes_per_block": ("I", {1, 2}),
     "block_interval_ms": ("Q", {1, 2}),
