@@ -1,8 +1,8 @@
 //! Measures how much of the signer weight reaches this node within the delay bound (rules S4 and F4).
 //!
-//! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. Two facts remove
-//! the offset between two wall clocks: no delay is negative, and none exceeds the round trip of a nonce. See
-//! `journal/delay-monitor.md`.
+//! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. Three rules
+//! remove the offset between two wall clocks: no delay is negative, none exceeds the round trip of a nonce, and a signer
+//! that stays late while both it and this node find a quorum timely has a slow clock. See `journal/delay-monitor.md`.
 
 use std::time::Duration;
 
@@ -10,6 +10,9 @@ use foldhash::HashMap;
 use nilvara_types::{Heartbeat, PendingReason, PublicKey, Signer, SignerTable, is_quorum};
 
 use crate::{Now, timing::Timing};
+
+/// More consecutive late heartbeats than this indicate a slow clock. A slow network suspends the monitor sooner.
+const MAX_LATE_COUNT: u8 = 2;
 
 /// A signer's latest heartbeat.
 #[derive(Clone, Copy, Default)]
@@ -21,6 +24,8 @@ struct Sample {
     /// The local clock's estimated lead over the signer's.
     clock_offset_ms: i128,
     delay: Duration,
+    /// The consecutive late heartbeats during which the signer signed and the monitor was timely.
+    late_count: u8,
     is_trusted: bool,
     is_signing: bool,
 }
@@ -66,12 +71,24 @@ impl DelayMonitor {
         let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, .. } = *heartbeat;
         let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.instance == instance);
         let difference_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
-        let max_delay_ms = round_trip.map_or(u64::MAX, |duration| duration.as_millis() as u64);
+        let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
+        let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
+        let max_delay = (late_count >= MAX_LATE_COUNT).then_some(self.timing.delay_bound / 2).or(round_trip);
+        let max_delay_ms = max_delay.map_or(u64::MAX, |duration| duration.as_millis() as u64);
         let delay_ms =
             (difference_ms - previous.map_or(0, |sample| sample.clock_offset_ms)).clamp(0, max_delay_ms.into());
-        let (clock_offset_ms, delay) = (difference_ms - delay_ms, Duration::from_millis(delay_ms as u64));
-        let arrival_time = now.monotonic;
-        Sample { arrival_time, instance, sequence, timestamp_ms, clock_offset_ms, delay, is_trusted, is_signing }
+        let delay = Duration::from_millis(delay_ms as u64);
+        Sample {
+            arrival_time: now.monotonic,
+            instance,
+            sequence,
+            timestamp_ms,
+            clock_offset_ms: difference_ms - delay_ms,
+            delay,
+            late_count: (late_count + 1) * u8::from(is_sole_cause && delay > self.timing.delay_bound),
+            is_trusted,
+            is_signing,
+        }
     }
 
     /// `round_trip` is the age of this node's nonce in `heartbeat`, if it has one.

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, time::Duration};
 use foldhash::HashMap;
 use nilvara_types::{MAX_HEARTBEAT_NONCES, PeerId, PublicKey, ReportRequest};
 
-use crate::{restart::MAX_REQUEST_SHIFT, timing::Timing};
+use crate::timing::Timing;
 
 const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
@@ -52,7 +52,7 @@ impl Reporter {
     /// Returns the time in which `requester` earns one request, and its burst.
     fn get_rate(&self, requester: Requester) -> (Duration, u32) {
         match requester {
-            Requester::Signer(_) => (self.timing.delay_bound * (1 << MAX_REQUEST_SHIFT), SIGNER_REQUEST_BURST),
+            Requester::Signer(_) => (self.timing.max_request_interval, SIGNER_REQUEST_BURST),
             Requester::Peer(_) => (self.timing.delay_bound, PEER_REQUEST_BURST),
         }
     }

@@ -8,8 +8,6 @@ use nilvara_types::{Heartbeat, PublicKey, SignerTable, VACANT_KEY, is_quorum};
 use crate::{signing::Position, timing::Timing};
 
 const MAX_OPEN_NONCES: usize = 8;
-/// The time between two requests doubles from `Δ` to `Δ` shifted left by this.
-pub(crate) const MAX_REQUEST_SHIFT: u32 = 4;
 
 pub(crate) struct ReportCollector {
     timing: Timing,
@@ -44,12 +42,17 @@ impl ReportCollector {
 
     /// Returns whether a request is due. A repeated one also needs `can_succeed`.
     pub fn poll_request(&mut self, now: Duration, is_needed: bool, can_succeed: impl FnOnce() -> bool) -> bool {
-        let Some(&(_, last_time)) = self.nonces.back() else { return is_needed };
-        let is_due = |shift: u32| now >= last_time + self.timing.delay_bound * (1 << shift.min(MAX_REQUEST_SHIFT));
-        if !is_needed && is_due(MAX_REQUEST_SHIFT) {
+        let age = self.get_request_age(now);
+        if !is_needed && age >= self.timing.max_request_interval {
             self.attempt_count = 0;
         }
-        is_needed && is_due(self.attempt_count / 2) && can_succeed()
+        let interval = self.timing.delay_bound * 2_u32.saturating_pow(self.attempt_count / 2);
+        is_needed && age >= interval.min(self.timing.max_request_interval) && (self.nonces.is_empty() || can_succeed())
+    }
+
+    /// Returns the time since the latest request.
+    pub fn get_request_age(&self, now: Duration) -> Duration {
+        self.nonces.back().map_or(Duration::MAX, |(_, time)| now - *time)
     }
 
     pub fn record_request(&mut self, now: Duration, nonce: u64) {

@@ -21,6 +21,8 @@ pub(crate) struct Timing {
     pub min_heartbeat_interval: Duration,
     /// The time after which a restarted node accepts fewer reports (rule R2).
     pub report_timeout: Duration,
+    /// The time between two report requests grows from `Δ` to this.
+    pub max_request_interval: Duration,
     /// The time without a new tip after which a node asks a peer for what it lacks (rule L6).
     pub repair_timeout: Duration,
     /// The time without a new final block after which the status gives a reason.
@@ -42,6 +44,7 @@ impl Timing {
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
             report_timeout: 5 * delay_bound,
+            max_request_interval: 16 * delay_bound,
             repair_timeout: delay_bound + 2 * block_interval,
             withheld_timeout: 3 * (delay_bound + block_interval),
             poll_interval: delay_bound / 8,

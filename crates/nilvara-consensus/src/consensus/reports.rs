@@ -88,16 +88,17 @@ impl Consensus {
         }
     }
 
-    /// Rule R1. A node also asks while heartbeats seem late although blocks are being prepared: the others are then
-    /// timely, and the round trip reveals a wrong clock.
+    /// Rule R1. A node also asks while heartbeats seem late, since a round trip reveals a wrong clock. Unless blocks are
+    /// being prepared meanwhile, congestion is the likelier cause, and it asks rarely.
     pub(super) fn request_reports(&mut self) {
         let (now, table) = (self.now.monotonic, &self.pool.checkpoint().table);
-        let is_tip_recent =
-            self.tree.tip().get_prepare_time().is_some_and(|time| now < time + self.timing.delay_bound / 2);
-        let doubts_clock = is_tip_recent && self.monitor.find_suspension_reason() == Some(PendingReason::DelayExceeded);
-        let is_needed = (doubts_clock || !self.signing.is_resumed()) && !self.is_syncing && self.repair.has_peers();
+        let tip_age = now - self.tree.tip().get_prepare_time().expect("the tip is prepared");
+        let is_delay_exceeded = self.monitor.find_suspension_reason() == Some(PendingReason::DelayExceeded);
+        let is_rare = tip_age.min(self.report_collector.get_request_age(now)) >= 2 * self.timing.max_request_interval;
+        let suspects_clock = is_delay_exceeded && (tip_age < self.timing.delay_bound / 2 || is_rare);
+        let is_needed = (suspects_clock || !self.signing.is_resumed()) && !self.is_syncing && self.repair.has_peers();
         let is_trusted = |key: &PublicKey| *key == self.key || self.monitor.is_trusted(now, key);
-        let can_succeed = || doubts_clock || is_reduced_quorum(sum_reporting_weight(table, is_trusted), table);
+        let can_succeed = || suspects_clock || is_reduced_quorum(sum_reporting_weight(table, is_trusted), table);
         if self.report_collector.poll_request(now, is_needed, can_succeed) {
             let nonce = self.draw_entropy().get_prefix();
             self.report_collector.record_request(now, nonce);

@@ -1,0 +1,225 @@
+//! Fully connected engines with real signatures. A message takes one step, and payloads and writes are instant.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use nilvara_consensus::{
+    Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, LOCAL_PEER, MiningJob, Now, PayloadVerdict,
+};
+use nilvara_types::{
+    Block, BlockRisk, Certificate, ConsensusMessage, Genesis, Hash, Parameters, PayloadCommitment, PeerId, Phase,
+    Profile, SecretKey, Signer, Vote,
+};
+
+const STEP: Duration = Duration::from_millis(125);
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    signing_state: Option<Vec<u8>>,
+    tentative_blocks: Vec<Arc<Block>>,
+    pub stored_blocks: Vec<(Arc<Block>, BlockRisk)>,
+    certificate: Option<Certificate>,
+    final_block: Option<(u64, Hash)>,
+}
+
+pub struct Node {
+    pub engine: Consensus,
+    pub disk: Disk,
+    pub key: SecretKey,
+    /// Nodes exchange messages only within a side.
+    pub side: usize,
+    pub is_paused: bool,
+    pub clock_offset_ms: i64,
+    pub votes_per_step: usize,
+    job: Option<MiningJob>,
+    inputs: Vec<Input>,
+}
+
+pub struct Cluster {
+    pub nodes: Vec<Node>,
+    pub penalty_count: usize,
+    genesis: Arc<Genesis>,
+    time: Duration,
+    nonce: u64,
+}
+
+impl Cluster {
+    pub fn new(node_count: usize) -> Self {
+        Self::with_epoch_length(node_count, 1_024)
+    }
+
+    pub fn with_epoch_length(node_count: usize, epoch_length: u64) -> Self {
+        let keys = Vec::from_iter((0..node_count as u64).map(|index| SecretKey::derive_insecure("engine", index)));
+        let founders = keys.iter().map(|key| Signer { key: key.public_key(), weight: 1 }).collect();
+        let parameters = Parameters { initial_vote_work: 1, epoch_length, ..Profile::Fast.to_parameters() };
+        let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], founders, &[]));
+        let mut cluster = Self { nodes: Vec::new(), penalty_count: 0, genesis, time: Duration::ZERO, nonce: 0 };
+        cluster.nodes = keys.into_iter().map(|key| cluster.create_node(key, Disk::default(), true)).collect();
+        cluster.connect_nodes();
+        cluster
+    }
+
+    pub fn create_node(&mut self, key: SecretKey, disk: Disk, is_disk_trusted: bool) -> Node {
+        self.nonce += 1;
+        let setup = EngineSetup {
+            signing_state: disk.signing_state.clone(),
+            final_block: disk.final_block,
+            is_disk_trusted,
+            ..EngineSetup::new(
+                self.genesis.clone(),
+                Arc::new(key.clone()),
+                SecretKey::derive_insecure_seed("", self.nonce),
+            )
+        };
+        let blocks = disk.stored_blocks.iter().map(|(block, _)| block.clone()).collect();
+        let mut inputs = vec![Input::CommittedBlocks { blocks, certificate: disk.certificate.clone() }];
+        inputs.extend(disk.tentative_blocks.iter().cloned().map(Input::StoredBlock));
+        let engine = Consensus::new(setup, self.read_clocks(0)).unwrap();
+        let votes_per_step = 64 / self.genesis.founders.len();
+        Node { engine, disk, key, side: 0, is_paused: false, clock_offset_ms: 0, votes_per_step, job: None, inputs }
+    }
+
+    /// Restarts a node from its own disk, or from the untrusted `copy`.
+    pub fn restart_node(&mut self, index: usize, copy: Option<Disk>) {
+        let Node { key, disk, side, clock_offset_ms, .. } = &self.nodes[index];
+        let (is_trusted, side, clock_offset_ms) = (copy.is_none(), *side, *clock_offset_ms);
+        let node = self.create_node(key.clone(), copy.unwrap_or(disk.clone()), is_trusted);
+        self.nodes[index] = Node { side, clock_offset_ms, ..node };
+        self.connect_nodes();
+    }
+
+    pub fn connect_nodes(&mut self) {
+        let node_count = self.nodes.len();
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            let peers = (0..node_count).filter(|peer| *peer != index);
+            node.inputs.extend(peers.map(|peer| Input::PeerConnected(PeerId(peer as u64))));
+        }
+    }
+
+    fn read_clocks(&self, offset_ms: i64) -> Now {
+        Now { monotonic: self.time, wall_ms: (1_800_000_000_000 + self.time.as_millis() as i64 + offset_ms) as u64 }
+    }
+
+    pub fn get_status(&self, index: usize) -> ConsensusStatus {
+        self.nodes[index].engine.get_status(self.read_clocks(0))
+    }
+
+    pub fn inject_message(&mut self, index: usize, message: ConsensusMessage) {
+        self.nodes[index].inputs.push(Input::Message { source: PeerId(1_000), message });
+    }
+
+    /// Returns a certificate of the first node's epoch that every key has signed.
+    pub fn forge_certificate(&self, height: u64, block: Hash, phase: Phase) -> Certificate {
+        let pool = self.nodes[0].engine.pool();
+        let statement = pool.build_statement(pool.checkpoint().epoch, height, block, phase);
+        let sign_statement = |node: &Node| {
+            let index = pool.checkpoint().table.find_index(&node.key.public_key()).unwrap();
+            (index, node.key.sign(&statement.compute_signing_hash()))
+        };
+        let mut signatures = Vec::from_iter(self.nodes.iter().map(sign_statement));
+        signatures.sort();
+        Certificate { statement, signatures: Arc::new(signatures) }
+    }
+
+    /// Runs all nodes, and asserts that their stored chains agree.
+    pub fn run_seconds(&mut self, seconds: f64) {
+        for _ in 0..(seconds / STEP.as_secs_f64()) as usize {
+            self.time += STEP;
+            let batches = Vec::from_iter(self.nodes.iter_mut().map(|node| mem::take(&mut node.inputs)));
+            batches.into_iter().enumerate().for_each(|(index, inputs)| self.run_node(index, inputs));
+        }
+        let longest = self.nodes.iter().map(|node| &node.disk.stored_blocks).max_by_key(|blocks| blocks.len()).unwrap();
+        for node in &self.nodes {
+            assert!(node.disk.stored_blocks.iter().zip(longest).all(|(own, other)| own.0 == other.0));
+        }
+    }
+
+    fn run_node(&mut self, index: usize, mut inputs: Vec<Input>) {
+        let now = self.read_clocks(self.nodes[index].clock_offset_ms);
+        let node = &mut self.nodes[index];
+        if node.is_paused {
+            return;
+        }
+        if let Some(job) = node.job {
+            let attempts = (0..node.votes_per_step).map(|_| {
+                self.nonce += 1;
+                Vote::new(job.parent, node.key.public_key(), now.wall_ms, self.nonce)
+            });
+            inputs.extend(attempts.filter(|vote| vote.meets_work(job.work)).map(Input::VoteMined));
+        }
+        inputs.into_iter().for_each(|input| node.engine.handle_input(now, input));
+        let mut effects = Vec::new();
+        node.engine.poll_effects(now, &mut effects);
+        effects.into_iter().for_each(|effect| self.apply_effect(index, effect));
+    }
+
+    fn send_message(&mut self, index: usize, recipient: Option<PeerId>, message: &ConsensusMessage) {
+        let (side, source) = (self.nodes[index].side, PeerId(index as u64));
+        for (node, peer) in self.nodes.iter_mut().zip((0..).map(PeerId)) {
+            if node.side == side && peer != source && recipient.is_none_or(|recipient| recipient == peer) {
+                node.inputs.push(Input::Message { source, message: message.clone() });
+            }
+        }
+    }
+
+    fn apply_effect(&mut self, index: usize, effect: Effect) {
+        let node = &mut self.nodes[index];
+        match effect {
+            Effect::Mine(job) => node.job = job,
+            Effect::Broadcast { message, source: None }
+            | Effect::Broadcast { message: message @ ConsensusMessage::Certificate(_), .. } => {
+                self.send_message(index, None, &message)
+            }
+            Effect::Send { peer, message } => self.send_message(index, Some(peer), &message),
+            Effect::RequestBlock { hash, .. } => {
+                for holder in 0..self.nodes.len() {
+                    if let Some(entry) = self.nodes[holder].engine.tree().find_block(&hash) {
+                        self.send_message(
+                            holder,
+                            Some(PeerId(index as u64)),
+                            &ConsensusMessage::Block(entry.block.clone()),
+                        );
+                    }
+                }
+            }
+            Effect::BuildPayload(request) => {
+                let state_root = self.genesis.parameters.is_snapshot_height(request.height).then_some(Hash::ZERO);
+                let commitment = PayloadCommitment { state_root, ..PayloadCommitment::default() };
+                node.inputs.push(Input::PayloadBuilt { request_id: request.request_id, commitment });
+            }
+            Effect::CheckPayload { block, .. } => {
+                node.inputs.push(Input::PayloadChecked { block: block.hash(), verdict: PayloadVerdict::Valid })
+            }
+            Effect::Persist { signing_state, blocks, messages } => {
+                node.disk.signing_state = Some(signing_state);
+                node.disk.tentative_blocks.extend(blocks);
+                for message in messages {
+                    self.send_message(index, None, &message);
+                    self.nodes[index].inputs.push(Input::Message { source: LOCAL_PEER, message });
+                }
+            }
+            Effect::Finalize(finalization) => {
+                let header = &finalization.proof.headers[0];
+                if finalization.is_final {
+                    node.disk.final_block = Some((header.height, header.compute_hash()));
+                }
+                node.disk.stored_blocks.extend(finalization.blocks);
+                node.disk.certificate = Some(finalization.proof.certificate);
+            }
+            Effect::Penalize { .. } => self.penalty_count += 1,
+            _ => {}
+        }
+    }
+
+    /// Asserts that each node signs, and finalizes a block within the next two seconds.
+    #[track_caller]
+    pub fn assert_progress(&mut self) {
+        let heights = Vec::from_iter((0..self.nodes.len()).map(|index| self.get_status(index).final_height));
+        self.run_seconds(2.0);
+        for (index, height) in heights.into_iter().enumerate() {
+            let status = self.get_status(index);
+            let is_advancing = status.final_height > height && status.withheld_reason.is_none();
+            assert!(is_advancing && status.signing.is_signing, "node {index}: {status:?}");
+        }
+        assert_eq!(self.penalty_count, 0);
+    }
+}

@@ -1,0 +1,104 @@
+//! Sections F and V.
+
+use std::sync::Arc;
+
+use nilvara_types::{ConsensusMessage, Hash, PendingReason, Phase};
+
+use crate::cluster::Cluster;
+
+const RIVAL: Hash = Hash([7; 32]);
+
+fn start_cluster(node_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(node_count);
+    cluster.run_seconds(8.0);
+    cluster.assert_progress();
+    cluster
+}
+
+/// Returns the seconds from the next prepared block until it is final. `is_contested` gives it a rival.
+fn measure_age(is_contested: bool) -> f64 {
+    let mut cluster = start_cluster(4);
+    let height = cluster.get_status(0).tip_height + 1;
+    while cluster.get_status(0).tip_height < height {
+        cluster.run_seconds(0.125);
+    }
+    if is_contested {
+        // After a restart the signers commit only higher blocks, so the rival's certificate is no conflict.
+        (1..4).for_each(|index| cluster.restart_node(index, None));
+        cluster
+            .inject_message(0, ConsensusMessage::Certificate(cluster.forge_certificate(height, RIVAL, Phase::Prepare)));
+    }
+    let step_count = (1..80).find(|_| {
+        cluster.run_seconds(0.125);
+        cluster.get_status(0).final_height >= height
+    });
+    f64::from(step_count.unwrap()) * 0.125
+}
+
+#[test]
+fn a_block_is_final_at_the_age_of_one_delay_bound_and_of_two_if_contested() {
+    assert_eq!(measure_age(false), 2.0);
+    assert!(measure_age(true) >= 4.0);
+}
+
+#[test]
+fn any_certificate_on_a_rival_of_a_committed_block_halts_every_node() {
+    for (phase, depth) in [(Phase::Prepare, 0), (Phase::Commit, 0), (Phase::Commit, 6)] {
+        let mut cluster = start_cluster(4);
+        let height = cluster.get_status(0).committed_height - depth;
+        cluster.inject_message(0, ConsensusMessage::Certificate(cluster.forge_certificate(height, RIVAL, phase)));
+        cluster.run_seconds(0.25);
+        let final_height = cluster.get_status(3).final_height;
+        assert!(depth > 0 || final_height < height);
+        cluster.run_seconds(10.0);
+        let status = cluster.get_status(3);
+        assert_eq!((status.withheld_reason, status.final_height), (Some(PendingReason::Halted), final_height));
+        assert!(status.conflict_height.unwrap() <= height && !status.signing.is_signing);
+    }
+}
+
+#[test]
+fn a_certificate_with_an_invalid_signature_halts_nothing() {
+    let mut cluster = start_cluster(4);
+    let mut certificate = cluster.forge_certificate(cluster.get_status(0).committed_height, RIVAL, Phase::Commit);
+    Arc::make_mut(&mut certificate.signatures)[0].1.0[40] ^= 1;
+    cluster.inject_message(0, ConsensusMessage::Certificate(certificate));
+    cluster.run_seconds(1.0);
+    assert_eq!(std::mem::take(&mut cluster.penalty_count), 1);
+    cluster.assert_progress();
+}
+
+#[test]
+fn a_paused_node_waits_for_its_peers_before_it_finalizes() {
+    let mut cluster = start_cluster(4);
+    let status = cluster.get_status(0);
+    assert!(status.committed_height > status.final_height);
+    cluster.nodes[0].is_paused = true;
+    cluster.run_seconds(3.0);
+    cluster.nodes[0].is_paused = false;
+    cluster.run_seconds(3.75);
+    assert_eq!(cluster.get_status(0).final_height, status.final_height);
+    cluster.assert_progress();
+}
+
+#[test]
+fn finality_is_withheld_while_the_hash_rate_is_low() {
+    let mut cluster = start_cluster(16);
+    assert!(cluster.nodes[0].disk.stored_blocks.iter().all(|(_, risk)| risk.vote_risk.unwrap() <= 1e-9));
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 1);
+    cluster.run_seconds(15.0);
+    let final_height = cluster.get_status(0).final_height;
+    cluster.run_seconds(15.0);
+    let status = cluster.get_status(0);
+    assert_eq!((status.withheld_reason, status.final_height), (Some(PendingReason::LowHashRate), final_height));
+    assert!(status.committed_height > final_height + 10);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
+    cluster.run_seconds(3.0);
+    cluster.assert_progress();
+}
+
+#[test]
+fn a_sole_miner_finalizes_without_claiming_a_vote_risk() {
+    let cluster = start_cluster(1);
+    assert!(cluster.nodes[0].disk.stored_blocks.iter().all(|(_, risk)| risk.vote_risk.is_none()));
+}

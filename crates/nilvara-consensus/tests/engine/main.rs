@@ -1,0 +1,5 @@
+//! The engine's rules for finality and restarts, on a small cluster without I/O.
+
+mod cluster;
+mod finality;
+mod restarts;

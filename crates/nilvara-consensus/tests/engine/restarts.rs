@@ -1,0 +1,95 @@
+//! Sections R and E, and the delay monitor.
+
+use nilvara_types::PendingReason;
+
+use crate::cluster::{Cluster, Disk};
+
+#[test]
+fn restored_disks_never_resume_by_timeout() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    let copies = Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.clone()));
+    cluster.run_seconds(8.0);
+    cluster.nodes[3].side = 1;
+    (0..3).for_each(|index| cluster.restart_node(index, Some(copies[index].clone())));
+    for _ in 0..2 {
+        cluster.run_seconds(120.0);
+        for status in (0..3).map(|index| cluster.get_status(index)) {
+            assert_eq!(
+                (status.withheld_reason, status.signing.last_signed_height),
+                (Some(PendingReason::Syncing), None)
+            );
+        }
+        cluster.nodes[3].side = 0;
+    }
+}
+
+#[test]
+fn two_nodes_that_reach_only_each_other_stay_syncing() {
+    let mut cluster = Cluster::new(7);
+    cluster.run_seconds(8.0);
+    for index in 0..2 {
+        cluster.nodes[index].side = 1;
+        cluster.restart_node(index, None);
+    }
+    cluster.run_seconds(12.0);
+    assert_eq!(cluster.get_status(0).withheld_reason, Some(PendingReason::Syncing));
+    assert_eq!(cluster.get_status(0).signing.reported_weight_share, Some(2.0 / 7.0));
+    assert_eq!(cluster.get_status(2).signing.missing_signers.len(), 2);
+    cluster.nodes.iter_mut().for_each(|node| node.side = 0);
+    cluster.run_seconds(20.0);
+    cluster.assert_progress();
+}
+
+#[test]
+fn finality_resumes_with_a_third_of_the_disks_empty() {
+    let mut cluster = Cluster::new(6);
+    cluster.run_seconds(4.0);
+    (0..6).for_each(|index| cluster.restart_node(index, (index < 2).then(Disk::default)));
+    cluster.run_seconds(9.0);
+    assert!(!cluster.get_status(0).signing.is_disk_trusted && !cluster.get_status(5).signing.is_signing);
+    cluster.run_seconds(4.0);
+    cluster.assert_progress();
+    assert!(cluster.get_status(0).signing.is_disk_trusted);
+}
+
+/// The restarts fall on every step around several epoch boundaries, and also between a resumption and the next prepare.
+#[test]
+fn repeated_restarts_of_all_nodes_leave_no_limit_without_its_certificate() {
+    let mut cluster = Cluster::with_epoch_length(4, 4);
+    for step_count in (0..24).flat_map(|index| [52 + index, 1 + index]) {
+        cluster.run_seconds(f64::from(step_count) * 0.125);
+        (0..4).for_each(|index| cluster.restart_node(index, None));
+    }
+    cluster.run_seconds(8.0);
+    cluster.assert_progress();
+    assert!(cluster.get_status(0).signing.epoch > 20);
+}
+
+#[test]
+fn nodes_with_wrong_clocks_sign() {
+    for offset_ms in [3_000, -3_000, 300_000, -300_000] {
+        let mut cluster = Cluster::new(4);
+        cluster.run_seconds(8.0);
+        cluster.nodes[0].clock_offset_ms = offset_ms;
+        for index in 1..4 {
+            cluster.run_seconds(16.0);
+            cluster.assert_progress();
+            assert_eq!(cluster.get_status(index).signing.missing_signers, [], "offset {offset_ms}");
+            cluster.restart_node(index, None);
+        }
+    }
+}
+
+#[test]
+fn a_key_on_two_nodes_is_reported_but_a_restart_is_not() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(4.0);
+    cluster.restart_node(0, None);
+    cluster.run_seconds(6.0);
+    assert!(!cluster.get_status(0).signing.is_key_duplicated);
+    let duplicate = cluster.create_node(cluster.nodes[0].key.clone(), Disk::default(), false);
+    cluster.nodes.push(duplicate);
+    cluster.run_seconds(6.0);
+    assert_eq!([0, 1, 4].map(|index| cluster.get_status(index).signing.is_key_duplicated), [true, false, true]);
+}
