@@ -8,7 +8,7 @@ use std::{
 };
 
 use nilvara_types::Hash;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::IgnoredAny};
 
 use crate::{FileError, NetworkConfig, access_file};
 
@@ -52,17 +52,17 @@ impl Default for ApiConfig {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ConsensusConfig {
-    /// How long finality must stand still after start-up before the node resumes from its stored signing state.
-    #[serde(with = "humantime_serde", skip_serializing_if = "Option::is_none")]
-    pub restart_timeout: Option<Duration>,
     /// The hash of a recent epoch boundary block, which the synchronized history must contain.
     pub checkpoint: Option<Hash>,
-    /// Saves the confirmation time. Off because finality then rests on the signers' keys alone. Turn it on only in a
-    /// network that accepts that assumption. See `journal/sign-without-margin.md`.
-    pub sign_without_margin: bool,
-    /// Replaces a block with a withheld payload sooner. Off because it multiplies rival blocks under load. Turn it on
-    /// while leaders withhold payloads and CPU is plentiful. See `journal/proposing-policy.md`.
-    pub propose_eagerly: bool,
+    /// Replaces the chain's reference hash rate in the vote bound, in attempts per second of all honest miners.
+    pub reference_hash_rate: Option<f64>,
+    /// This and the next two settings have no effect. Files of the first release contain them.
+    #[serde(skip_serializing)]
+    restart_timeout: IgnoredAny,
+    #[serde(skip_serializing)]
+    sign_without_margin: IgnoredAny,
+    #[serde(skip_serializing)]
+    propose_eagerly: IgnoredAny,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,6 +110,9 @@ impl NodeConfig {
             let mut config: Self = toml::from_str(&fs::read_to_string(path)?)?;
             if !(config.hash_rate.is_finite() && config.hash_rate >= 0.0) {
                 return Err(format!("hash_rate is {}, expected a finite number of at least 0", config.hash_rate).into());
+            }
+            if let Some(rate) = config.consensus.reference_hash_rate.filter(|rate| !(rate.is_finite() && *rate > 0.0)) {
+                return Err(format!("consensus.reference_hash_rate is {rate}, expected a finite number above 0").into());
             }
             let directory = path.parent().unwrap_or(Path::new(""));
             for field in [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory] {

@@ -32,6 +32,10 @@ impl BuiltPayload {
         self.commitment
     }
 
+    pub fn payload(&self) -> &ExecutedPayload {
+        &self.block.payload
+    }
+
     pub fn transactions(&self) -> &Payload {
         &self.block.payload.transactions
     }
@@ -227,13 +231,13 @@ impl Ledger {
     }
 
     /// Like [`Self::check_payload`], but calls `report_validity` for a valid block before the mempool is updated, so that
-    /// votes need not wait for that. Its argument answers [`Self::omits_overdue`] for the block.
+    /// the prepare need not wait for that.
     pub fn check_and_report_payload(
         &mut self,
         block: &Block,
         transactions: Payload,
         now: Duration,
-        report_validity: impl FnOnce(&mut dyn FnMut(Duration) -> bool),
+        report_validity: impl FnOnce(&ExecutedPayload),
     ) -> Result<ExecutedPayload, PayloadError> {
         let hash = block.hash();
         let is_new = self.tree.get_block(&hash).is_err();
@@ -241,8 +245,7 @@ impl Ledger {
             let tentative = self.execute_block(block, transactions)?;
             self.tree.push_tip(tentative, Duration::ZERO);
         }
-        // The block's own transactions still count as waiting, but their consumed slots exclude them from omissions.
-        report_validity(&mut |arrived_by| self.omits_overdue(&hash, arrived_by));
+        report_validity(&self.tree.get_block(&hash)?.payload);
         if is_new {
             let first_arrival = self.record_inclusions(self.tree.get_block(&hash)?, now);
             self.tree.set_first_arrival(&hash, first_arrival);

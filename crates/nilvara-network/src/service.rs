@@ -191,7 +191,7 @@ impl Network {
         self.submit_instruction(Instruction::Stop);
     }
 
-    fn submit_command(&self, command: Command) {
+    pub fn submit_command(&self, command: Command) {
         self.submit_instruction(Instruction::Command(command));
     }
 

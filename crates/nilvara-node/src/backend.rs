@@ -62,7 +62,7 @@ impl Backend for NodeBackend {
     }
 
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>> {
-        self.context.tentative_blocks.read().get(hash).cloned()
+        self.context.tentative_blocks.read().get(hash).map(|executed| executed.block.clone())
     }
 
     fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {

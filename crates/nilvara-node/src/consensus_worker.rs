@@ -1,20 +1,21 @@
-//! The thread that drives the consensus engine and the miner. It never waits for the disk or for a payload.
+//! The thread that drives the consensus engine and the miner. It never waits for an fsync or for a payload.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use crossbeam_channel::Receiver;
-use nilvara_consensus::{ChainSnapshot, Effect, Engine, EngineSetup, Input, Now};
+use nilvara_consensus::{ChainSnapshot, Conflict, ConsensusStatus, Effect, Finalization, Input, Now};
+use nilvara_core::{Core, Output};
 use nilvara_ledger::BuiltPayload;
-use nilvara_network::Network;
-use nilvara_types::{ConsensusMessage, PeerId, PendingReason};
+use nilvara_network::{Command, Event, Network};
+use nilvara_types::{Block, Certificate, CommittedBatch, ConsensusMessage, PendingReason};
 
 use crate::{
-    EngineFactory, context::Context, ledger_worker::LedgerTask, miner::Miner, storage_worker::halt_finality,
+    context::Context,
+    engine_launcher::EngineLauncher,
+    ledger_worker::LedgerTask,
+    miner::Miner,
+    storage_worker::{BatchOrigin, StorageTask},
     task_timer::time_task,
 };
 
@@ -23,50 +24,55 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(100);
 #[derive(strum::IntoStaticStr)]
 pub enum ConsensusTask {
     Input(Input),
-    Messages(Vec<(PeerId, ConsensusMessage)>),
+    Event(Event),
     PayloadBuilt {
         request_id: u64,
         built: Box<BuiltPayload>,
     },
-    /// Replaces the engine with one that starts at an installed snapshot.
-    Restart(ChainSnapshot),
+    /// The store and the ledger have advanced by `blocks`, the last of which `certificate` proves.
+    BlocksApplied {
+        blocks: Vec<Arc<Block>>,
+        certificate: Certificate,
+    },
+    /// Starts or replaces the engine at a block that the ledger has applied, or at the genesis block. Without an engine
+    /// the node is `syncing`.
+    StartEngine(Option<ChainSnapshot>),
 }
 
 pub struct ConsensusWorker {
     context: Arc<Context>,
     network: Network,
-    create_engine: EngineFactory,
-    /// Holds the latest signing state, for a replacement engine.
-    setup: EngineSetup,
-    engine: Box<dyn Engine>,
+    launcher: EngineLauncher,
+    core: Core,
     miner: Miner,
-    peers: BTreeSet<PeerId>,
     /// By request id. The engine proposes a built payload in its next poll, or has abandoned it.
     built_payloads: BTreeMap<u64, Box<BuiltPayload>>,
+    /// The height up to which the ledger has applied the committed blocks.
+    applied_height: u64,
+    /// The height up to which the engine knows that blocks are stored, or has requested that.
+    engine_height: u64,
     next_status_time: Duration,
-    observed_confirmation_height: u64,
 }
 
 impl ConsensusWorker {
-    pub fn new(
-        context: Arc<Context>,
-        network: Network,
-        create_engine: EngineFactory,
-        setup: EngineSetup,
-    ) -> anyhow::Result<Self> {
+    pub fn new(context: Arc<Context>, network: Network, launcher: EngineLauncher) -> Self {
         let now = context.read_clocks();
-        Ok(Self {
-            engine: create_engine(setup.clone(), now)?,
-            miner: Miner::new(context.miner, context.config.hash_rate, rand::random(), now),
-            setup: EngineSetup { snapshot: None, ..setup },
+        let mut worker = Self {
+            miner: Miner::new(context.miner, context.config.hash_rate, now),
+            applied_height: context.store.get_final_height(),
             context,
             network,
-            create_engine,
-            peers: BTreeSet::new(),
+            launcher,
+            core: Core::default(),
             built_payloads: BTreeMap::new(),
+            engine_height: 0,
             next_status_time: Duration::ZERO,
-            observed_confirmation_height: 0,
-        })
+        };
+        if let Some(conflict) = worker.launcher.conflict.take() {
+            worker.record_conflict(conflict);
+        }
+        worker.publish_status(now);
+        worker
     }
 
     pub fn run_tasks(mut self, tasks: &Receiver<ConsensusTask>) -> anyhow::Result<()> {
@@ -82,11 +88,10 @@ impl ConsensusWorker {
             deadline = self.poll_engine(now)?;
             let votes = self.miner.mine_votes(now);
             if !votes.is_empty() {
-                votes.into_iter().for_each(|vote| self.engine.handle_input(now, Input::VoteMined(vote)));
+                votes.into_iter().for_each(|vote| self.core.handle_input(now, Input::VoteMined(vote)));
                 deadline = self.poll_engine(now)?;
             }
             if now.monotonic >= self.next_status_time {
-                self.engine.handle_input(now, Input::Overloaded(self.network.is_overloaded()));
                 self.publish_status(now);
             }
             deadline = deadline.min(self.miner.get_next_slice_time());
@@ -95,116 +100,148 @@ impl ConsensusWorker {
 
     fn handle_task(&mut self, now: Now, task: ConsensusTask) -> anyhow::Result<()> {
         match task {
-            ConsensusTask::Input(input) => {
-                match &input {
-                    Input::PeerConnected(peer) => drop(self.peers.insert(*peer)),
-                    Input::PeerDisconnected(peer) => drop(self.peers.remove(peer)),
-                    _ => {}
-                }
-                self.engine.handle_input(now, input);
+            ConsensusTask::Input(Input::Conflict(conflict)) if self.core.engine().is_none() => {
+                self.record_conflict(conflict);
             }
-            ConsensusTask::Messages(messages) => {
-                for (source, message) in messages {
-                    self.engine.handle_input(now, Input::Message { source, message });
-                }
-            }
+            ConsensusTask::Input(input) => self.core.handle_input(now, input),
+            ConsensusTask::Event(event) => drop(self.core.handle_event(now, event)),
             ConsensusTask::PayloadBuilt { request_id, built } => {
-                self.engine.handle_input(now, Input::PayloadBuilt { request_id, commitment: built.commitment() });
+                self.core.handle_input(now, Input::PayloadBuilt { request_id, commitment: built.commitment() });
                 self.built_payloads.insert(request_id, built);
             }
-            ConsensusTask::Restart(snapshot) => {
-                self.engine =
-                    (self.create_engine)(EngineSetup { snapshot: Some(snapshot), ..self.setup.clone() }, now)?;
+            ConsensusTask::BlocksApplied { mut blocks, certificate } => {
+                self.applied_height = blocks.last().map_or(self.applied_height, |block| block.height());
+                // What remains comes from sync, or from an engine that has been replaced.
+                blocks.retain(|block| block.height() > self.engine_height);
+                if !blocks.is_empty() {
+                    self.engine_height = self.applied_height;
+                    self.core.handle_input(now, Input::CommittedBlocks { blocks, certificate: Some(certificate) });
+                }
+            }
+            ConsensusTask::StartEngine(snapshot) => {
+                self.applied_height =
+                    self.applied_height.max(snapshot.as_ref().map_or(0, |found| found.block.height()));
+                self.engine_height = self.applied_height;
+                let engine = self.launcher.launch_engine(&self.context, now, snapshot, self.applied_height)?;
+                self.core.start_engine(now, engine);
                 self.built_payloads.clear();
-                self.context.send_to_ledger(LedgerTask::EngineRestarted);
-                self.engine.handle_input(now, Input::Syncing(self.context.is_syncing.load(Relaxed)));
-                self.peers.iter().for_each(|peer| self.engine.handle_input(now, Input::PeerConnected(*peer)));
+                self.miner.job = None;
             }
         }
         Ok(())
     }
 
     fn poll_engine(&mut self, now: Now) -> anyhow::Result<Duration> {
-        let mut effects = Vec::new();
-        let deadline = time_task("Poll", || self.engine.poll_effects(now, &mut effects));
-        effects.into_iter().try_for_each(|effect| self.start_effect(now, effect))?;
+        let mut outputs = Vec::new();
+        let deadline = time_task("Poll", || self.core.poll_outputs(now, &mut outputs));
+        for output in outputs {
+            match output {
+                Output::Effect(effect) => self.start_effect(effect)?,
+                Output::Command(command) => {
+                    if let Command::Broadcast { message: ConsensusMessage::Vote(vote), source: Some(_) } = &command {
+                        self.context.histograms.observe_vote(now, vote);
+                    }
+                    self.network.submit_command(command);
+                }
+            }
+        }
         self.built_payloads.clear();
         Ok(deadline)
     }
 
-    fn start_effect(&mut self, now: Now, effect: Effect) -> anyhow::Result<()> {
-        let (context, network) = (&self.context, &self.network);
+    fn start_effect(&mut self, effect: Effect) -> anyhow::Result<()> {
+        let (context, setup) = (&self.context, &mut self.launcher.setup);
         match effect {
-            Effect::Mine(job) => self.miner.job = Some(job),
-            Effect::Broadcast { message, source } => {
-                if let (ConsensusMessage::Vote(vote), Some(_)) = (&message, source) {
-                    context.histograms.observe_vote(now, vote);
-                }
-                network.broadcast_message(message, source);
-            }
-            Effect::Send { peer, message } => network.send(peer, message),
-            Effect::RequestBlock { hash, peer } => network.request_block(hash, peer),
-            Effect::Penalize { peer, reason } => network.penalize_peer(peer, reason),
+            Effect::Mine(job) => self.miner.job = job,
             Effect::BuildPayload(request) => context.send_to_ledger(LedgerTask::BuildPayload(request)),
             Effect::BlockProposed { request_id, block } => {
                 let built = self
                     .built_payloads
                     .remove(&request_id)
                     .with_context(|| format!("the engine proposed a block for the unknown request {request_id}"))?;
-                network.publish_payload(block.clone(), built.transactions().clone());
+                self.network.publish_payload(block.clone(), built.transactions().clone());
+                context.insert_tentative_block(&block, built.payload());
                 context.send_to_ledger(LedgerTask::BindPayload { built, block });
             }
-            Effect::CheckPayload { block, source } => {
+            Effect::CheckPayload { block, .. } => {
                 tracing::debug!(height = block.height(), hash = %block.hash(), "received block");
-                context.send_to_ledger(LedgerTask::CheckPayload(block.clone()));
-                // The fetch also relays the manifest, so it must not wait for the ledger thread.
-                network.fetch_payload(block, source);
+                context.send_to_ledger(LedgerTask::CheckPayload(block));
             }
-            Effect::DiscardBlocks(hashes) => {
-                network.discard_blocks(hashes.clone());
-                context.send_to_ledger(LedgerTask::DiscardBlocks(hashes));
-            }
-            Effect::Persist { .. } | Effect::Finalize(_) if context.is_halted.load(Relaxed) => {}
+            Effect::DiscardBlocks(hashes) => context.send_to_ledger(LedgerTask::DiscardBlocks(hashes)),
             Effect::Persist { signing_state, blocks, messages } => {
-                self.setup.signing_state = Some(signing_state.clone());
-                self.setup.is_signing_state_current = true;
-                context.send_to_ledger(LedgerTask::Persist { signing_state, blocks, messages });
+                (setup.signing_state, setup.is_disk_trusted) = (Some(signing_state.clone()), true);
+                let blocks = blocks.iter().filter_map(|block| context.find_unstored_block(block).transpose());
+                let blocks = blocks.collect::<anyhow::Result<_>>()?;
+                context.send_to_storage(StorageTask::Persist { signing_state, blocks, messages });
             }
-            Effect::Finalize(finalization) => {
-                context.has_caught_up.store(true, Relaxed);
-                context.send_to_ledger(LedgerTask::Finalize(finalization));
-            }
+            Effect::Finalize(finalization) => self.store_finalization(finalization)?,
             Effect::Snapshot(snapshot) => context.send_to_ledger(LedgerTask::ChainSnapshot(snapshot)),
             Effect::RiskLowered { height, vote_risk } => {
-                context.finality.send_modify(|state| state.lower_risk(height, vote_risk))
+                context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
             }
-            Effect::Halt { evidence } => halt_finality(context, evidence),
+            Effect::CheckOldCertificate(certificate) => context.check_old_certificate(certificate),
+            Effect::Halt(conflict) => self.record_conflict(conflict),
+            Effect::Broadcast { .. } | Effect::Send { .. } | Effect::RequestBlock { .. } | Effect::Penalize { .. } => {
+                unreachable!("the core turns these effects into commands")
+            }
         }
         Ok(())
     }
 
+    fn store_finalization(&mut self, finalization: Finalization) -> anyhow::Result<()> {
+        let Finalization { is_final, blocks, proof, next_table } = finalization;
+        let last_header = &proof.headers[0];
+        self.engine_height = self.engine_height.max(last_header.height);
+        if is_final {
+            self.launcher.setup.final_block = Some((last_header.height, last_header.compute_hash()));
+        }
+        let mut batch = CommittedBatch { blocks: Vec::new(), proof, next_table };
+        for (block, risk) in blocks {
+            batch.blocks.extend(self.context.find_unstored_block(&block)?.map(|executed| (executed, risk)));
+        }
+        self.context.send_to_storage(StorageTask::StoreBatch { batch, origin: BatchOrigin::Engine { is_final } });
+        Ok(())
+    }
+
+    fn record_conflict(&mut self, conflict: Conflict) {
+        if self.launcher.conflict.as_ref().is_none_or(|known| conflict.height < known.height) {
+            let [first, second] = [0, 1].map(|index| conflict.evidence[index].statement.block);
+            tracing::error!(%first, %second, height = conflict.height, "two certificates conflict; finality is halted");
+            self.context.send_to_storage(StorageTask::StoreConflict(conflict.clone()));
+            self.launcher.conflict = Some(conflict);
+            self.next_status_time = Duration::ZERO;
+        }
+    }
+
+    fn build_status_without_engine(&self) -> ConsensusStatus {
+        let finality = self.context.finality.borrow();
+        let conflict_height = self.launcher.conflict.as_ref().map(|conflict| conflict.height);
+        ConsensusStatus {
+            final_height: finality.height,
+            final_hash: finality.hash,
+            committed_height: self.applied_height,
+            tip_height: self.applied_height,
+            withheld_reason: Some(conflict_height.map_or(PendingReason::Syncing, |_| PendingReason::Halted)),
+            conflict_height,
+            ..ConsensusStatus::default()
+        }
+    }
+
     fn publish_status(&mut self, now: Now) {
         self.next_status_time = now.monotonic + STATUS_INTERVAL;
-        let context = &self.context;
-        let mut status = self.engine.get_status(now);
-        if context.is_halted.load(Relaxed) {
-            (status.signing.is_halted, status.signing.is_signing) = (true, false);
-            status.withheld_reason = Some(PendingReason::RivalVotes);
-        } else if context.is_syncing.load(Relaxed) || !context.has_caught_up.load(Relaxed) {
-            status.withheld_reason = Some(PendingReason::Syncing);
-        }
-        for block in &status.blocks {
-            if let Some(age) = block.confirmed_after.filter(|_| block.height > self.observed_confirmation_height) {
-                self.observed_confirmation_height = block.height;
-                context.histograms.confirmation.observe(age.as_secs_f64());
-            }
-        }
+        let status =
+            self.core.engine().map_or_else(|| self.build_status_without_engine(), |engine| engine.get_status(now));
         let (reason, final_height) = (status.withheld_reason, status.final_height);
-        let previous = std::mem::replace(&mut *context.consensus_status.write(), Arc::new(status));
+        let previous = std::mem::replace(&mut *self.context.consensus_status.write(), Arc::new(status));
         match reason {
             _ if reason == previous.withheld_reason => {}
             Some(reason) => tracing::warn!(?reason, final_height, "finality is withheld"),
             None => tracing::info!(final_height, "finality advances"),
+        }
+        if self.context.consensus_status.read().signing.is_key_duplicated && !previous.signing.is_key_duplicated {
+            tracing::error!(
+                "another process runs with this node's key; stop one of them, or the key may sign conflicts"
+            );
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The state and the queues that the node's threads share.
 
 use std::{
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
     time::{Instant, SystemTime},
 };
 
@@ -9,10 +9,11 @@ use crossbeam_channel::Sender;
 use foldhash::HashMap;
 use nilvara_config::NodeConfig;
 use nilvara_consensus::{ConsensusStatus, Input, Now};
+use nilvara_core::sync::SyncInput;
 use nilvara_http::FinalityState;
-use nilvara_ledger::LedgerReader;
+use nilvara_ledger::{ExecutedPayload, LedgerReader};
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, Genesis, Hash, NetworkId, PublicKey};
+use nilvara_types::{Block, Certificate, ExecutedBlock, Genesis, Hash, NetworkId, PublicKey};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
@@ -20,6 +21,9 @@ use crate::{
     consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, storage_worker::StorageTask,
     verifier::VerifierQueue,
 };
+
+/// Old certificates are dropped beyond this many queued sync inputs.
+const MAX_SYNC_INPUTS: usize = 64;
 
 pub struct Context {
     pub config: NodeConfig,
@@ -32,24 +36,15 @@ pub struct Context {
     pub ledger: LedgerReader,
     pub finality: watch::Sender<FinalityState>,
     pub consensus_status: RwLock<Arc<ConsensusStatus>>,
-    /// The executed blocks above the final block.
-    pub tentative_blocks: RwLock<HashMap<Hash, Arc<Block>>>,
+    /// The executed blocks above the stored block.
+    pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
     pub histograms: Histograms,
-
-    /// Set once the node has matched its peers' final height, or has finalized a block by itself. Cleared when
-    /// `is_syncing` is set.
-    pub has_caught_up: AtomicBool,
-    /// Set while the node holds a proof that it is far behind.
-    pub is_syncing: AtomicBool,
-    /// Set until the history contains the configured checkpoint. The node trusts no signer table meanwhile.
-    pub lacks_checkpoint: AtomicBool,
-    /// Set permanently by conflicting commit certificates.
-    pub is_halted: AtomicBool,
 
     pub verifier: VerifierQueue,
     pub consensus_tasks: Sender<ConsensusTask>,
     pub ledger_tasks: Sender<LedgerTask>,
     pub storage_tasks: Sender<StorageTask>,
+    pub sync_inputs: Sender<SyncInput>,
 }
 
 /// A send fails only after its worker has ended, which stops the node, so the senders ignore the failure.
@@ -57,6 +52,21 @@ impl Context {
     pub fn read_clocks(&self) -> Now {
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now { monotonic: self.started_at.elapsed(), wall_ms: wall_time.as_millis() as u64 }
+    }
+
+    pub fn insert_tentative_block(&self, block: &Arc<Block>, payload: &ExecutedPayload) {
+        let (payload, rejections) = (payload.transactions.clone(), (*payload.rejections).clone());
+        self.tentative_blocks.write().insert(block.hash(), ExecutedBlock { block: block.clone(), payload, rejections });
+    }
+
+    /// Returns the validated `block` with its payload, or `None` if the store has reached its height.
+    pub fn find_unstored_block(&self, block: &Block) -> anyhow::Result<Option<ExecutedBlock>> {
+        let (executed, height) = (self.tentative_blocks.read().get(&block.hash()).cloned(), block.height());
+        anyhow::ensure!(
+            executed.is_some() || height <= self.store.get_final_height(),
+            "the engine stores a block at height {height} whose payload has not been executed"
+        );
+        Ok(executed)
     }
 
     pub fn send_input(&self, input: Input) {
@@ -69,6 +79,16 @@ impl Context {
 
     pub fn send_to_ledger(&self, task: LedgerTask) {
         self.ledger_tasks.send(task).ok();
+    }
+
+    pub fn send_to_sync(&self, input: SyncInput) {
+        self.sync_inputs.send(input).ok();
+    }
+
+    pub fn check_old_certificate(&self, certificate: Certificate) {
+        if self.sync_inputs.len() < MAX_SYNC_INPUTS {
+            self.send_to_sync(SyncInput::OldCertificate(certificate));
+        }
     }
 
     /// Blocks while the storage queue is full.

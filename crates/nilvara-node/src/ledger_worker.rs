@@ -5,21 +5,21 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::Context as _;
 use crossbeam_channel::{Receiver, select_biased};
 use foldhash::HashMap;
-use nilvara_consensus::{ChainSnapshot, Finalization, Input, Omission, PayloadContent, PayloadRequest, PayloadVerdict};
+use nilvara_consensus::{ChainSnapshot, Input, PayloadContent, PayloadRequest, PayloadVerdict};
+use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
 use nilvara_http::SubmitError;
-use nilvara_ledger::{Admission, BuiltPayload, Ledger, Origin, Selection};
+use nilvara_ledger::{Admission, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection};
 use nilvara_network::Network;
-use nilvara_types::{Block, ConsensusMessage, ExecutedBlock, Hash, Payload, PendingReason, Transaction};
+use nilvara_types::{Block, CommittedBatch, Hash, Payload, PendingReason, Transaction};
 
 use crate::{
     consensus_worker::ConsensusTask,
     context::Context,
+    engine_launcher::has_current_rules,
     snapshots::SnapshotAssembler,
-    storage_worker::{Completion, StorageTask},
-    sync::{FinalBatch, VerifiedSnapshot},
+    storage_worker::{BatchOrigin, StorageTask},
     task_timer::time_task,
     verifier::{Submission, Submitter},
 };
@@ -46,24 +46,12 @@ pub enum LedgerTask {
         is_valid: bool,
     },
     DiscardBlocks(Vec<Hash>),
-    Persist {
-        signing_state: Vec<u8>,
-        blocks: Vec<Arc<Block>>,
-        messages: Vec<ConsensusMessage>,
-    },
-    Finalize(Finalization),
     ChainSnapshot(ChainSnapshot),
-    /// The store has committed `batch`. `completion` is present if sync fetched it.
     BatchStored {
-        batch: FinalBatch,
-        completion: Option<Completion>,
+        batch: CommittedBatch,
+        origin: BatchOrigin,
     },
-    SnapshotStored {
-        snapshot: Box<VerifiedSnapshot>,
-        completion: Completion,
-    },
-    /// Answers [`ConsensusTask::Restart`]. No task of the replaced engine follows.
-    EngineRestarted,
+    SnapshotStored(Box<VerifiedSnapshot>),
 }
 
 /// A block that waits for its payload or for the execution of its parent.
@@ -78,23 +66,11 @@ pub struct LedgerWorker {
     ledger: Ledger,
     snapshots: SnapshotAssembler,
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
-    /// The installed snapshots at which the engine has not restarted yet.
-    pending_restart_count: usize,
-    /// The final height that the engine has once it has handled its queued tasks.
-    engine_final_height: u64,
 }
 
 impl LedgerWorker {
     pub fn new(context: Arc<Context>, network: Network, ledger: Ledger, snapshots: SnapshotAssembler) -> Self {
-        Self {
-            pending_restart_count: 0,
-            engine_final_height: ledger.final_height(),
-            context,
-            network,
-            ledger,
-            snapshots,
-            unchecked_blocks: HashMap::default(),
-        }
+        Self { context, network, ledger, snapshots, unchecked_blocks: HashMap::default() }
     }
 
     pub fn run_tasks(
@@ -125,11 +101,11 @@ impl LedgerWorker {
     fn handle_task(&mut self, task: LedgerTask) -> anyhow::Result<()> {
         match task {
             LedgerTask::BuildPayload(request) => self.build_payload(&request),
-            LedgerTask::BindPayload { built, block } => match self.ledger.bind_payload(*built, &block, self.get_time())
-            {
-                Ok(_) => drop(self.context.tentative_blocks.write().insert(block.hash(), block)),
-                Err(error) => tracing::debug!(%error, "sync has overtaken a proposed block"),
-            },
+            LedgerTask::BindPayload { built, block } => {
+                if let Err(error) = self.ledger.bind_payload(*built, &block, self.get_time()) {
+                    tracing::debug!(%error, "sync has overtaken a proposed block");
+                }
+            }
             LedgerTask::CheckPayload(block) => self.start_check(block),
             LedgerTask::PayloadVerified { block, is_valid: false, .. } => {
                 self.unchecked_blocks.remove(&block);
@@ -146,26 +122,9 @@ impl LedgerWorker {
                 }
                 self.ledger.discard_blocks(&hashes);
             }
-            LedgerTask::Persist { signing_state, blocks, messages } => {
-                // A block that the ledger lacks is final already, or conflicts with a final block.
-                let blocks = blocks.into_iter().filter_map(|block| self.find_executed(block)).collect();
-                self.context.send_to_storage(StorageTask::Persist { signing_state, blocks, messages });
-            }
-            // The installation has discarded the replaced engine's blocks. The new engine or sync fetches them again.
-            LedgerTask::Finalize(_) if self.pending_restart_count > 0 => {}
-            LedgerTask::Finalize(finalization) => self.store_finalization(finalization)?,
             LedgerTask::ChainSnapshot(snapshot) => self.snapshots.add_chain_half(snapshot),
-            LedgerTask::BatchStored { batch, completion } => self.apply_batch(batch, completion)?,
-            LedgerTask::SnapshotStored { snapshot, completion } => {
-                let VerifiedSnapshot { metadata, importer, .. } = *snapshot;
-                self.ledger.install_snapshot(importer)?;
-                let snapshot = ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state };
-                self.context.send_to_consensus(ConsensusTask::Restart(snapshot));
-                self.pending_restart_count += 1;
-                self.engine_final_height = self.ledger.final_height();
-                self.publish_final_block(Some(completion));
-            }
-            LedgerTask::EngineRestarted => self.pending_restart_count -= 1,
+            LedgerTask::BatchStored { batch, origin } => self.apply_batch(batch, origin)?,
+            LedgerTask::SnapshotStored(snapshot) => self.install_snapshot(*snapshot)?,
         }
         if let Some((metadata, export)) = self.snapshots.take_snapshot() {
             self.context.send_to_storage(StorageTask::WriteSnapshot { metadata, export });
@@ -176,8 +135,8 @@ impl LedgerWorker {
     fn build_payload(&mut self, request: &PayloadRequest) {
         let selection = match &request.content {
             PayloadContent::Given(transactions) => Selection::Given(transactions),
-            PayloadContent::Mempool => Selection::Mempool {
-                arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age),
+            &PayloadContent::Mempool { extra_age, .. } => Selection::Mempool {
+                arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age + extra_age),
             },
         };
         let start_time = Instant::now();
@@ -214,13 +173,11 @@ impl LedgerWorker {
         for (block, payload) in candidates {
             let (hash, start_time) = (block.hash(), Instant::now());
             let context = &self.context;
-            let report_validity = |omits_arrival: &mut dyn FnMut(Duration) -> bool| {
+            let report_validity = |payload: &ExecutedPayload| {
+                context.insert_tentative_block(&block, payload);
+                context.send_input(Input::PayloadChecked { block: hash, verdict: PayloadVerdict::Valid });
                 tracing::debug!(height = block.height(), duration = ?start_time.elapsed(), waiting = context.ledger.get_mempool_usage().waiting_count, "executed payload");
-                let now = context.read_clocks();
-                context.histograms.observe_block(now, &block);
-                context.tentative_blocks.write().insert(hash, block.clone());
-                let omission = Omission::classify_block(&context.genesis.parameters, now.monotonic, omits_arrival);
-                context.send_input(Input::PayloadChecked { block: hash, verdict: PayloadVerdict::Valid { omission } });
+                context.histograms.observe_block(context.read_clocks(), &block);
             };
             match self.ledger.check_and_report_payload(&block, payload, self.get_time(), report_validity) {
                 Ok(_) => {}
@@ -234,58 +191,49 @@ impl LedgerWorker {
         }
     }
 
-    fn find_executed(&self, block: Arc<Block>) -> Option<ExecutedBlock> {
-        let executed = self.ledger.get_executed(&block.hash())?;
-        Some(ExecutedBlock {
-            block,
-            payload: executed.transactions,
-            rejections: Arc::unwrap_or_clone(executed.rejections),
-        })
-    }
-
-    fn store_finalization(&mut self, finalization: Finalization) -> anyhow::Result<()> {
-        let Finalization { blocks, proof, next_table } = finalization;
-        self.engine_final_height =
-            blocks.iter().map(|(block, _)| block.height()).fold(self.engine_final_height, u64::max);
-        let new_blocks = blocks.into_iter().filter(|(block, _)| block.height() > self.ledger.final_height());
-        let blocks: Option<Vec<_>> = new_blocks.map(|(block, risk)| Some((self.find_executed(block)?, risk))).collect();
-        let blocks = blocks.context("the engine finalized a block that does not extend the stored final block")?;
-        self.context.send_to_storage(StorageTask::StoreBatch {
-            batch: FinalBatch { blocks, proof, next_table },
-            completion: None,
-        });
-        Ok(())
-    }
-
-    fn apply_batch(&mut self, batch: FinalBatch, completion: Option<Completion>) -> anyhow::Result<()> {
-        for (executed, _) in &batch.blocks {
-            if executed.block.height() > self.ledger.final_height() {
-                self.snapshots.apply_final_block(&mut self.ledger, executed)?;
-                self.network.release_transactions(executed.payload.clone());
+    fn apply_batch(&mut self, batch: CommittedBatch, origin: BatchOrigin) -> anyhow::Result<()> {
+        let CommittedBatch { mut blocks, proof, .. } = batch;
+        blocks.retain(|(executed, _)| executed.block.height() > self.ledger.final_height());
+        for (executed, _) in &blocks {
+            self.snapshots.apply_final_block(&mut self.ledger, executed)?;
+            self.network.release_transactions(executed.payload.clone());
+        }
+        let (height, hash) = (proof.headers[0].height, proof.headers[0].compute_hash());
+        let blocks = blocks.into_iter().map(|(executed, _)| executed.block).collect();
+        self.context.send_to_consensus(ConsensusTask::BlocksApplied { blocks, certificate: proof.certificate });
+        match origin {
+            BatchOrigin::Engine { is_final: true } if height > self.context.finality.borrow().height => {
+                self.context.finality.send_modify(|state| (state.height, state.hash) = (height, hash));
+                tracing::debug!(height, %hash, "final block");
             }
+            BatchOrigin::Engine { .. } => {}
+            BatchOrigin::Sync => self.context.send_to_sync(SyncInput::Applied),
         }
-        // The engine lacks the batches of sync, and those of an engine that it has replaced.
-        if completion.is_some() || self.ledger.final_height() > self.engine_final_height {
-            self.engine_final_height = self.engine_final_height.max(self.ledger.final_height());
-            let blocks = batch.blocks.into_iter().map(|(executed, _)| executed.block).collect();
-            self.context.send_input(Input::FinalBlocks { blocks, certificate: Some(batch.proof.certificate) });
-        }
-        self.publish_final_block(completion);
+        self.drop_stored_heights();
         Ok(())
     }
 
-    /// Reports the ledger's final block, which is durable, to clients.
-    fn publish_final_block(&mut self, completion: Option<Completion>) {
-        let (height, hash) = (self.ledger.final_height(), self.ledger.final_hash());
-        self.context.finality.send_modify(|state| (state.height, state.hash) = (height, hash));
-        tracing::debug!(height, %hash, "final block");
-        self.context.tentative_blocks.write().retain(|_, block| block.height() > height);
+    fn install_snapshot(
+        &mut self,
+        VerifiedSnapshot { metadata, importer, .. }: VerifiedSnapshot,
+    ) -> anyhow::Result<()> {
+        self.ledger.install_snapshot(importer)?;
+        tracing::info!(height = metadata.block.height(), "installed a snapshot");
+        let snapshot = Some(ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state });
+        if has_current_rules(&self.context.genesis, snapshot.as_ref()) {
+            self.context.send_to_consensus(ConsensusTask::StartEngine(snapshot));
+        }
+        self.context.send_to_sync(SyncInput::Applied);
+        self.drop_stored_heights();
+        Ok(())
+    }
+
+    fn drop_stored_heights(&mut self) {
+        let height = self.ledger.final_height();
+        self.context.tentative_blocks.write().retain(|_, executed| executed.block.height() > height);
         self.unchecked_blocks.retain(|_, unchecked| unchecked.block.height() > height);
         self.network.prune(height);
         self.execute_ready_blocks();
-        if let Some(completion) = completion {
-            completion.send(()).ok();
-        }
     }
 
     fn admit_submission(&mut self, Submission { transactions, submitter }: Submission) {

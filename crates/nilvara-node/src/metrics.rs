@@ -18,24 +18,18 @@ use rustix::time::{ClockId, clock_gettime};
 
 use crate::context::Context;
 
+const MAX_NAMED_SIGNERS: usize = 32;
 const DELAY_BUCKETS: [f64; 19] =
     [0.025, 0.05, 0.1, 0.2, 0.3, 0.4, 0.5, 0.6, 0.7, 0.8, 0.9, 1.0, 1.25, 1.5, 2.0, 3.0, 5.0, 10.0, 30.0];
-const CONFIRMATION_BUCKETS: [f64; 19] =
-    [4.0, 5.0, 6.0, 7.0, 8.0, 9.0, 10.0, 11.0, 12.0, 13.0, 14.0, 15.0, 17.5, 20.0, 25.0, 30.0, 40.0, 60.0, 120.0];
 
 pub struct Histograms {
     vote_delay: Histogram,
     block_delay: Histogram,
-    pub confirmation: Histogram,
 }
 
 impl Default for Histograms {
     fn default() -> Self {
-        Self {
-            vote_delay: Histogram::new(DELAY_BUCKETS),
-            block_delay: Histogram::new(DELAY_BUCKETS),
-            confirmation: Histogram::new(CONFIRMATION_BUCKETS),
-        }
+        Self { vote_delay: Histogram::new(DELAY_BUCKETS), block_delay: Histogram::new(DELAY_BUCKETS) }
     }
 }
 
@@ -71,13 +65,45 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
             memory_stats::memory_stats().map_or(0, |usage| usage.physical_mem) as f64,
         ),
         ("nilvara_final_height", "Height of the durable final block", context.finality.borrow().height as f64),
-        ("nilvara_tip_height", "Height of the best block", status.tip_height as f64),
+        ("nilvara_committed_height", "Height of the highest committed block", status.committed_height as f64),
+        ("nilvara_tip_height", "Height of the highest prepared block", status.tip_height as f64),
         ("nilvara_rival_blocks", "Tentative blocks off the best chain", rival_count as f64),
         ("nilvara_vote_rate", "Measured votes per second", status.measured_vote_rate),
+        ("nilvara_reference_vote_rate", "Votes per second that the vote bound assumes", status.reference_vote_rate),
         ("nilvara_vote_work", "Expected hash attempts per vote", status.vote_work as f64),
         ("nilvara_epoch", "Current epoch", signing.epoch as f64),
         ("nilvara_signing", "1 if this node has weight and signs", f64::from(signing.is_signing)),
-        ("nilvara_halted", "1 if conflicting commit certificates have halted finality", f64::from(signing.is_halted)),
+        (
+            "nilvara_halted",
+            "1 if conflicting certificates have halted finality",
+            f64::from(status.conflict_height.is_some()),
+        ),
+        ("nilvara_backoff", "1 while leaders are drawn from the signer table", f64::from(status.is_in_backoff)),
+        (
+            "nilvara_disk_trusted",
+            "1 if the disk records all that the key has signed",
+            f64::from(signing.is_disk_trusted),
+        ),
+        (
+            "nilvara_key_duplicated",
+            "1 if another process runs with this node's key",
+            f64::from(signing.is_key_duplicated),
+        ),
+        (
+            "nilvara_largest_key_weight_ratio",
+            "Largest share of the weight that one key holds",
+            signing.largest_key_share,
+        ),
+        (
+            "nilvara_missing_signers",
+            "Signers that are absent, late or not signing",
+            signing.missing_signers.len() as f64,
+        ),
+        (
+            "nilvara_missing_weight_ratio",
+            "Share of the weight that is absent, late or not signing",
+            signing.missing_signers.iter().fold(0.0, |sum, (_, share)| sum + share),
+        ),
         ("nilvara_signer_risk", "Bound on the attacker holding a third of the weight", signing.signer_risk),
         ("nilvara_own_weight_ratio", "This node's share of the signer weight", signing.own_weight_share),
         (
@@ -133,11 +159,6 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
             "From a block's newest vote to its full validation",
             &context.histograms.block_delay,
         ),
-        (
-            "nilvara_confirmation_seconds",
-            "From a block's validation to its confirmation",
-            &context.histograms.confirmation,
-        ),
     ];
     let withheld = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
     for &reason in PendingReason::ALL {
@@ -145,8 +166,13 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
             .get_or_create(&[("reason", reason.to_string())])
             .set(f64::from(status.withheld_reason == Some(reason)));
     }
+    let missing_signers = Family::<[(&str, String); 1], Gauge<f64, AtomicU64>>::default();
+    for (key, share) in signing.missing_signers.iter().take(MAX_NAMED_SIGNERS) {
+        missing_signers.get_or_create(&[("signer", key.to_string())]).set(*share);
+    }
 
     let mut registry = Registry::default();
+    registry.register("nilvara_missing_signer_weight_ratio", "Shares of the largest missing signers", missing_signers);
     registry.register("nilvara_finality_withheld", "1 for the reason why finality does not advance", withheld);
     gauges.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value)));
     counters.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstCounter::new(value)));

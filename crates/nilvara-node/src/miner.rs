@@ -16,14 +16,13 @@ pub struct Miner {
     key: PublicKey,
     hash_rate: f64,
     pub job: Option<MiningJob>,
-    nonce: u64,
     attempt_budget: f64,
     last_slice_time: Duration,
 }
 
 impl Miner {
-    pub fn new(key: PublicKey, hash_rate: f64, first_nonce: u64, now: Now) -> Self {
-        Self { key, hash_rate, job: None, nonce: first_nonce, attempt_budget: 0.0, last_slice_time: now.monotonic }
+    pub fn new(key: PublicKey, hash_rate: f64, now: Now) -> Self {
+        Self { key, hash_rate, job: None, attempt_budget: 0.0, last_slice_time: now.monotonic }
     }
 
     /// Makes the attempts that have become due since the last call, and returns the solutions.
@@ -34,15 +33,16 @@ impl Miner {
         self.attempt_budget = max_budget.min(self.attempt_budget + self.hash_rate * elapsed.as_secs_f64());
         let attempt_count = self.attempt_budget.min(MAX_SLICE_ATTEMPTS).floor();
         self.attempt_budget -= attempt_count;
-        let attempts = (0..attempt_count as u64).map(|_| {
-            self.nonce = self.nonce.wrapping_add(1);
-            Vote::new(job.parent, self.key, now.wall_ms, self.nonce)
-        });
+        // A vote is an anchor of the vote bound, so earlier votes must not reveal its nonce.
+        let first_nonce: u64 = rand::random();
+        let attempts = (0..attempt_count as u64)
+            .map(|index| Vote::new(job.parent, self.key, now.wall_ms, first_nonce.wrapping_add(index)));
         attempts.filter(|vote| vote.meets_work(job.work)).collect()
     }
 
     pub fn get_next_slice_time(&self) -> Duration {
-        self.last_slice_time + if self.attempt_budget >= 1.0 { Duration::ZERO } else { SLICE_INTERVAL }
+        self.last_slice_time
+            + if self.job.is_some() && self.attempt_budget >= 1.0 { Duration::ZERO } else { SLICE_INTERVAL }
     }
 }
 
@@ -53,7 +53,7 @@ mod tests {
     use super::*;
 
     fn count_votes(hash_rate: f64, work: u64, times_ms: impl IntoIterator<Item = u64>) -> usize {
-        let mut miner = Miner::new(PublicKey::default(), hash_rate, 0, Now::default());
+        let mut miner = Miner::new(PublicKey::default(), hash_rate, Now::default());
         miner.job = Some(MiningJob { parent: Hash::ZERO, work });
         let slices = times_ms.into_iter().map(|wall_ms| Now { monotonic: Duration::from_millis(wall_ms), wall_ms });
         slices.map(|now| miner.mine_votes(now).len()).sum()
@@ -68,6 +68,15 @@ mod tests {
     #[test]
     fn one_attempt_in_work_is_a_vote() {
         assert!((900..1_100).contains(&count_votes(6_400.0, 64, (0..=10_000).step_by(20))));
+    }
+
+    #[test]
+    fn the_nonces_of_consecutive_slices_are_unrelated() {
+        let mut miner = Miner::new(PublicKey::default(), 1.0, Now::default());
+        miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1 });
+        let [first, second] = [1, 2]
+            .map(|seconds| miner.mine_votes(Now { monotonic: Duration::from_secs(seconds), wall_ms: 0 })[0].nonce());
+        assert!(first.abs_diff(second) > 1 << 20);
     }
 
     #[test]

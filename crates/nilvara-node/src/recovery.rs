@@ -1,10 +1,10 @@
-//! Rebuilds the ledger and the engine's inputs from the data directory.
+//! Rebuilds the ledger from the data directory.
 
 use std::sync::Arc;
 
 use anyhow::Context as _;
 use nilvara_config::{NodeConfig, read_opening_balances};
-use nilvara_consensus::{ChainSnapshot, Input};
+use nilvara_consensus::ChainSnapshot;
 use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
 use nilvara_storage::{Recovered, StoreReader};
 use nilvara_types::Genesis;
@@ -17,8 +17,6 @@ pub struct RecoveredState {
     pub snapshots: SnapshotAssembler,
     /// Where the engine starts.
     pub chain_snapshot: Option<ChainSnapshot>,
-    /// Brings the engine from `chain_snapshot` to the stored tip.
-    pub inputs: Vec<Input>,
 }
 
 fn load_base_state(
@@ -48,8 +46,8 @@ pub fn recover_state(
     recovered: &Recovered,
 ) -> anyhow::Result<RecoveredState> {
     let (mut ledger, chain_snapshot) = load_base_state(config, genesis, store)?;
-    let (mut snapshots, mut blocks, mut inputs) = (SnapshotAssembler::default(), Vec::new(), Vec::new());
-    let heights = ledger.final_height() + 1..=recovered.final_height;
+    let mut snapshots = SnapshotAssembler::default();
+    let heights = ledger.final_height() + 1..=recovered.stored_height;
     // Decoding takes as long as execution, so it runs one block ahead on its own thread.
     std::thread::scope(|scope| {
         let (sender, receiver) = crossbeam_channel::bounded(1);
@@ -59,18 +57,13 @@ pub fn recover_state(
         receiver.into_iter().try_for_each(|(height, lookup)| {
             let (executed, _) =
                 lookup?.into_option().with_context(|| format!("the store lacks the block at height {height}"))?;
-            blocks.push(executed.block.clone());
             snapshots.apply_final_block(&mut ledger, &executed)
         })
     })?;
-    if let Some(proof) = store.read_finality_proof(recovered.final_height)?.into_option() {
-        inputs.push(Input::FinalBlocks { blocks, certificate: Some(proof.certificate) });
-    }
     for executed in &recovered.tentative_blocks {
         ledger
             .check_payload(&executed.block, executed.payload.clone(), std::time::Duration::ZERO)
             .with_context(|| format!("the stored block at height {} does not execute", executed.block.height()))?;
-        inputs.push(Input::StoredBlock(executed.block.clone()));
     }
-    Ok(RecoveredState { ledger, snapshots, chain_snapshot, inputs })
+    Ok(RecoveredState { ledger, snapshots, chain_snapshot })
 }

@@ -1,7 +1,7 @@
 //! Start-up and shutdown of the node's threads.
 
 use std::{
-    sync::{Arc, atomic::Ordering},
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
@@ -9,11 +9,12 @@ use std::{
 use anyhow::Context as _;
 use crossbeam_channel::{bounded, unbounded};
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
-use nilvara_consensus::{ConsensusStatus, EngineOptions, EngineSetup, Input, finality::SigningRecord};
+use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
+use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_http::FinalityState;
 use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
-use nilvara_storage::{Store, StoreOptions};
-use nilvara_types::{PendingReason, SecretKey};
+use nilvara_storage::{Recovered, Store, StoreOptions, get_address_path};
+use nilvara_types::{Genesis, SecretKey};
 use parking_lot::RwLock;
 use tokio::{
     net::TcpListener,
@@ -27,11 +28,13 @@ use crate::{
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
     disk_monitor::monitor_disk_space,
+    engine_launcher::{EngineLauncher, has_current_rules},
     ledger_worker::LedgerWorker,
     recovery::recover_state,
     storage_worker::{StorageTask, StorageWorker},
-    successor::RETIRED_EPOCH,
-    sync::{self, RequestQueue},
+    stored_history::StoredHistory,
+    sync_server::{RequestQueue, serve_requests},
+    sync_worker::SyncWorker,
     verifier::{Submission, Submitter, VerifierQueue, run_verifier},
 };
 
@@ -53,15 +56,16 @@ fn lower_thread_priority() {
 /// Routes a network event. Returns `false` if it was dropped at a full queue.
 fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event) -> bool {
     match event {
-        Event::PeerConnected(peer) => context.send_input(Input::PeerConnected(peer)),
-        Event::PeerDisconnected(peer) => context.send_input(Input::PeerDisconnected(peer)),
-        Event::Messages(messages) => {
-            if context.consensus_tasks.len() >= MAX_CONSENSUS_TASKS || context.lacks_checkpoint.load(Ordering::Relaxed)
-            {
-                return false;
-            }
-            context.send_to_consensus(ConsensusTask::Messages(messages));
+        Event::PeerConnected(peer) => {
+            context.send_to_consensus(ConsensusTask::Event(event));
+            context.send_to_sync(SyncInput::PeerConnected(peer));
         }
+        Event::PeerDisconnected(peer) => {
+            context.send_to_consensus(ConsensusTask::Event(event));
+            context.send_to_sync(SyncInput::PeerDisconnected(peer));
+        }
+        Event::Messages(_) if context.consensus_tasks.len() >= MAX_CONSENSUS_TASKS => return false,
+        Event::Messages(_) => context.send_to_consensus(ConsensusTask::Event(event)),
         Event::Transactions { source, transactions } => {
             return context.verifier.push_submission(Submission { transactions, submitter: Submitter::Peer(source) });
         }
@@ -74,68 +78,92 @@ fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event
     true
 }
 
+fn build_engine_setup(
+    config: &NodeConfig,
+    genesis: Arc<Genesis>,
+    key: SecretKey,
+    recovered: &Recovered,
+) -> EngineSetup {
+    let setup = EngineSetup {
+        final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
+        options: EngineOptions { reference_hash_rate: config.consensus.reference_hash_rate, variant: None },
+        ..EngineSetup::new(genesis, Arc::new(key), rand::random())
+    };
+    if recovered.is_retired {
+        tracing::warn!("the key has retired from this network; the node serves its history and signs no block");
+        // A key without weight sends no heartbeat, so peers count the retired key as absent.
+        return EngineSetup { keyring: Arc::new(SecretKey::generate()), ..setup };
+    }
+    if !recovered.is_disk_trusted {
+        tracing::warn!(
+            "data_directory is new, moved, copied or restored, so it may lack signatures of this key; the node signs \
+             only above the height that signers with trusted disks report"
+        );
+    }
+    EngineSetup { signing_state: recovered.signing_state.clone(), is_disk_trusted: recovered.is_disk_trusted, ..setup }
+}
+
 /// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that
 /// hold no durable state.
 pub fn run_node(
-    config: NodeConfig,
+    mut config: NodeConfig,
     create_engine: EngineFactory,
     action_hook: Option<ActionHook>,
 ) -> anyhow::Result<()> {
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
-    let mut key = read_key_file(&config.key_file)?;
+    let key = read_key_file(&config.key_file)?;
     let store_options = StoreOptions { initialize_thread: lower_thread_priority, ..StoreOptions::default() };
     let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), store_options)?;
-    let signing_record = recovered.signing_state.as_deref().map(SigningRecord::decode).transpose()?;
-    if signing_record.is_some_and(|record| record.state.epoch == RETIRED_EPOCH) {
-        tracing::warn!("the key has retired from this network; the node serves its history and signs no block");
-        // A key without weight sends no heartbeat, so peers count the retired key as absent.
-        key = SecretKey::generate();
-    }
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
-    let (final_height, final_hash) = (state.ledger.final_height(), state.ledger.final_hash());
-    drop(recovered.tentative_blocks);
+    let setup = build_engine_setup(&config, genesis.clone(), key, &recovered);
+    if recovered.is_retired {
+        config.hash_rate = 0.0;
+    }
 
     let (consensus_tasks, consensus_receiver) = unbounded();
     let (ledger_tasks, ledger_receiver) = unbounded();
     let (storage_tasks, storage_receiver) = bounded(MAX_STORAGE_TASKS);
     let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
     let (mut request_queue, request_receiver) = RequestQueue::new();
-    let withheld_reason = Some(PendingReason::Syncing);
-    let status =
-        ConsensusStatus { final_height, final_hash, tip_height: final_height, withheld_reason, ..Default::default() };
+    let (sync_inputs, sync_receiver) = unbounded();
+    let (final_height, final_hash) = recovered.final_block;
     let context = Arc::new(Context {
         network_id: genesis.compute_network_id(),
-        miner: key.public_key(),
+        miner: setup.keyring.public_key(),
         started_at: Instant::now(),
         store: store.create_reader(),
         ledger: state.ledger.reader(),
         finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
-        consensus_status: RwLock::new(Arc::new(status)),
+        consensus_status: RwLock::default(),
         tentative_blocks: RwLock::default(),
         histograms: Default::default(),
-        has_caught_up: false.into(),
-        is_syncing: false.into(),
-        lacks_checkpoint: sync::lacks_checkpoint(&genesis, &store.create_reader(), config.consensus.checkpoint)?.into(),
-        is_halted: recovered.evidence.is_some().into(),
         verifier: VerifierQueue::new(config.ledger.verification_delay),
         consensus_tasks,
         ledger_tasks,
         storage_tasks,
+        sync_inputs,
         genesis: genesis.clone(),
         config,
     });
     let config = &context.config;
-    if context.lacks_checkpoint.load(Ordering::Relaxed) {
+    let sync_setup = SyncSetup {
+        required_boundary: config.consensus.checkpoint,
+        replays_history: config.storage.replay_history,
+        ..SyncSetup::new(genesis.clone(), setup.keyring.clone())
+    };
+    if sync_setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
         tracing::warn!("syncing until a peer has an epoch whose boundary hash equals consensus.checkpoint");
+    } else if has_current_rules(&genesis, state.chain_snapshot.as_ref()) {
+        context.send_to_consensus(ConsensusTask::StartEngine(state.chain_snapshot));
     }
-    state.inputs.into_iter().for_each(|input| context.send_input(input));
+    recovered.tentative_blocks.into_iter().for_each(|executed| context.send_input(Input::StoredBlock(executed.block)));
 
     let network_setup = NetworkSetup {
         config: config.network.clone(),
         network_id: context.network_id,
         max_payload_bytes: genesis.parameters.max_payload_bytes,
-        address_file: Some(config.data_directory.join("peers")),
+        address_file: Some(get_address_path(&config.data_directory)),
     };
     let event_context = context.clone();
     let network =
@@ -145,17 +173,9 @@ pub fn run_node(
         network.set_action_hook(hook);
     }
 
-    let options = EngineOptions {
-        restart_timeout: config.consensus.restart_timeout,
-        sign_without_margin: config.consensus.sign_without_margin,
-        propose_eagerly: config.consensus.propose_eagerly,
-    };
-    let setup = EngineSetup {
-        snapshot: state.chain_snapshot,
-        options,
-        ..EngineSetup::new(genesis, Arc::new(key), recovered.signing_state)
-    };
-    let consensus = ConsensusWorker::new(context.clone(), network.clone(), create_engine, setup)?;
+    let conflict = recovered.conflict.map(|(evidence, height)| Conflict { evidence, height });
+    let launcher = EngineLauncher { create_engine, setup, conflict };
+    let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
     let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);
     let storage = StorageWorker::new(context.clone(), network.clone(), store);
 
@@ -178,7 +198,17 @@ pub fn run_node(
         .on_thread_start(lower_thread_priority)
         .enable_all()
         .build()?;
-    runtime.spawn(sync::serve_requests(context.clone(), network.clone(), request_receiver));
+    let sync = SyncWorker {
+        context: context.clone(),
+        network: network.clone(),
+        synchronizer: Synchronizer::new(sync_setup),
+        runtime: runtime.handle().clone(),
+    };
+    spawn_worker("sync", &failures, move || {
+        lower_thread_priority();
+        sync.run_tasks(&sync_receiver)
+    })?;
+    runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
     runtime.spawn(monitor_disk_space(config.data_directory.clone()));
     let result = runtime.block_on(serve_until_stopped(&context, &network, failure_receiver));
     network.stop();
@@ -229,7 +259,6 @@ async fn serve_until_stopped(
         _ = terminate.recv() => Ok(()),
         _ = interrupt.recv() => Ok(()),
         Some(error) = failures.recv() => Err(error),
-        Err(error) = sync::follow_peers(context, network) => Err(error.context("sync failed")),
     };
     drop(stop_sender);
     tokio::time::timeout(SHUTDOWN_TIMEOUT, server).await.ok();

@@ -1,42 +1,33 @@
 //! The thread that writes the store. Nothing that depends on a write leaves it before the fsync.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
-use nilvara_consensus::LOCAL_PEER;
+use nilvara_consensus::{Conflict, Input, LOCAL_PEER};
+use nilvara_core::sync::{SyncInput, VerifiedSnapshot, find_conflict};
 use nilvara_ledger::SnapshotExport;
-use nilvara_network::Network;
-use nilvara_storage::{SnapshotMetadata, StorageError, Store};
-use nilvara_types::{Certificate, ConsensusMessage, ExecutedBlock};
-use tokio::sync::oneshot;
+use nilvara_network::{Event, Network};
+use nilvara_storage::{Result, SnapshotMetadata, Store};
+use nilvara_types::{CommittedBatch, ConsensusMessage, ExecutedBlock};
 
 use crate::{
-    consensus_worker::ConsensusTask,
-    context::Context,
-    ledger_worker::LedgerTask,
-    sync::{FinalBatch, VerifiedSnapshot},
+    consensus_worker::ConsensusTask, context::Context, ledger_worker::LedgerTask, stored_history::StoredHistory,
     task_timer::time_task,
 };
 
-/// Tells sync that its data is durable and applied.
-pub type Completion = oneshot::Sender<()>;
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum BatchOrigin {
+    Engine { is_final: bool },
+    Sync,
+}
 
 pub enum StorageTask {
     Persist { signing_state: Vec<u8>, blocks: Vec<ExecutedBlock>, messages: Vec<ConsensusMessage> },
-    StoreBatch { batch: FinalBatch, completion: Option<Completion> },
+    StoreBatch { batch: CommittedBatch, origin: BatchOrigin },
     WriteSnapshot { metadata: SnapshotMetadata, export: SnapshotExport },
-    InstallSnapshot { snapshot: Box<VerifiedSnapshot>, completion: Completion },
-    StoreEvidence(Box<[Certificate; 2]>),
+    InstallSnapshot(Box<VerifiedSnapshot>),
+    StoreConflict(Conflict),
     Stop,
-}
-
-/// Stops signing and finalizing permanently, across restarts too.
-pub fn halt_finality(context: &Context, evidence: Box<[Certificate; 2]>) {
-    if !context.is_halted.swap(true, Ordering::Relaxed) {
-        let [first, second] = [0, 1].map(|index| evidence[index].statement.block);
-        tracing::error!(%first, %second, "two commit certificates conflict; finality is halted");
-        context.send_to_storage(StorageTask::StoreEvidence(evidence));
-    }
 }
 
 pub struct StorageWorker {
@@ -46,12 +37,15 @@ pub struct StorageWorker {
     /// The node's signatures that wait for the next commit.
     held_messages: Vec<ConsensusMessage>,
     held_ledger_tasks: Vec<LedgerTask>,
+    /// Whether the engine and sync have delivered different blocks for one height.
+    has_rival_batch: bool,
     is_stopping: bool,
 }
 
 impl StorageWorker {
     pub fn new(context: Arc<Context>, network: Network, store: Store) -> Self {
-        Self { context, network, store, held_messages: Vec::new(), held_ledger_tasks: Vec::new(), is_stopping: false }
+        let (held_messages, held_ledger_tasks) = (Vec::new(), Vec::new());
+        Self { context, network, store, held_messages, held_ledger_tasks, has_rival_batch: false, is_stopping: false }
     }
 
     /// Commits all queued tasks together. Returns at [`StorageTask::Stop`] or at the first failed write.
@@ -69,33 +63,56 @@ impl StorageWorker {
         Ok(())
     }
 
-    fn append_task(&mut self, task: StorageTask) -> Result<(), StorageError> {
+    fn append_task(&mut self, task: StorageTask) -> Result<()> {
         match task {
             StorageTask::Persist { signing_state, blocks, messages } => {
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
                 self.store.append_signing_state(&signing_state)?;
                 self.held_messages.extend(messages);
             }
-            StorageTask::StoreBatch { batch, completion } => {
-                self.store.append_finalization(&batch.blocks, &batch.proof, batch.next_table.as_ref())?;
-                self.held_ledger_tasks.push(LedgerTask::BatchStored { batch, completion });
-            }
+            StorageTask::StoreBatch { .. } if self.has_rival_batch => {}
+            StorageTask::StoreBatch { batch, origin } => self.append_batch(batch, origin)?,
             StorageTask::WriteSnapshot { metadata, export } => {
                 self.store.write_snapshot(metadata, export.into_chunks())?
             }
-            StorageTask::InstallSnapshot { snapshot, completion } => {
-                self.store.commit()?;
-                // The engine may have reached the snapshot's height during the download.
-                if snapshot.metadata.block.height() <= self.context.store.get_final_height() {
-                    return Ok(());
-                }
-                let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs } = &*snapshot;
-                self.store.install_snapshot(metadata, importer.list_chunks().cloned(), *risk, proof, epoch_proofs)?;
-                self.held_ledger_tasks.push(LedgerTask::SnapshotStored { snapshot, completion });
-            }
-            StorageTask::StoreEvidence(evidence) => self.store.append_evidence(&evidence)?,
+            StorageTask::InstallSnapshot(snapshot) => self.install_snapshot(snapshot)?,
+            StorageTask::StoreConflict(conflict) => self.store.append_conflict(&conflict.evidence, conflict.height)?,
             StorageTask::Stop => self.is_stopping = true,
         }
+        Ok(())
+    }
+
+    fn append_batch(&mut self, batch: CommittedBatch, origin: BatchOrigin) -> Result<()> {
+        let CommittedBatch { blocks, proof, next_table } = &batch;
+        let last_header = &proof.headers[0];
+        if blocks.first().is_none_or(|(executed, _)| executed.block.parent() != self.store.get_last_hash()) {
+            self.store.commit()?;
+            let headers = blocks.iter().map(|(executed, _)| executed.block.header()).chain([last_header]);
+            let history = StoredHistory(&self.context.store);
+            if let Some(conflict) = find_conflict(&self.context.genesis, &history, headers, &proof.certificate) {
+                self.has_rival_batch = true;
+                self.context.send_input(Input::Conflict(conflict));
+                return Ok(());
+            }
+        }
+        self.store.append_finalization(blocks, proof, next_table.as_ref())?;
+        if origin == (BatchOrigin::Engine { is_final: true }) {
+            self.store.append_reported_block(last_header.height, last_header.compute_hash())?;
+        }
+        self.held_ledger_tasks.push(LedgerTask::BatchStored { batch, origin });
+        Ok(())
+    }
+
+    fn install_snapshot(&mut self, snapshot: Box<VerifiedSnapshot>) -> Result<()> {
+        self.store.commit()?;
+        let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs } = &*snapshot;
+        // The engine may have reached the snapshot's height during the download.
+        if metadata.block.height() <= self.context.store.get_final_height() {
+            self.context.send_to_sync(SyncInput::Applied);
+            return Ok(());
+        }
+        self.store.install_snapshot(metadata, importer.list_chunks().cloned(), *risk, proof, epoch_proofs)?;
+        self.held_ledger_tasks.push(LedgerTask::SnapshotStored(snapshot));
         Ok(())
     }
 
@@ -103,7 +120,7 @@ impl StorageWorker {
         if !self.held_messages.is_empty() {
             self.held_messages.iter().for_each(|message| self.network.broadcast_message(message.clone(), None));
             let messages = self.held_messages.drain(..).map(|message| (LOCAL_PEER, message)).collect();
-            self.context.send_to_consensus(ConsensusTask::Messages(messages));
+            self.context.send_to_consensus(ConsensusTask::Event(Event::Messages(messages)));
         }
         self.held_ledger_tasks.drain(..).for_each(|task| self.context.send_to_ledger(task));
     }

@@ -9,18 +9,17 @@ use std::{collections::BTreeSet, sync::Arc};
 use anyhow::{Context as _, Result, bail, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
-use nilvara_consensus::finality::SigningRecord;
+use nilvara_consensus::decode_signing_state;
+use nilvara_core::sync::read_checkpoint;
 use nilvara_storage::{Recovered, Store, StoreOptions};
 use nilvara_types::{
     BlockHeader, Certificate, Checkpoint, Domain, ExecutedBlock, Genesis, Hash, NetworkId, OpeningBalance, PublicKey,
     SecretKey, Signature, SignatureClaim, Signer, compute_opening_balances_hash, encode,
 };
 
-use crate::{recovery::recover_state, sync::read_checkpoint};
+use crate::{recovery::recover_state, stored_history::StoredHistory};
 
 const REPORT_VERSION: u8 = 1;
-/// The safety rules refuse every epoch below that of the signing state.
-pub(crate) const RETIRED_EPOCH: u64 = u64::MAX;
 
 /// What one signer knew when it stopped signing permanently.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -103,35 +102,40 @@ impl StoppedNode {
     }
 
     fn read_final_header(&self) -> Result<BlockHeader> {
-        self.read_header(self.recovered.final_height)?.context("the store lacks its final block")
+        self.read_header(self.recovered.stored_height)?.context("the store lacks its final block")
     }
 
     /// Durably ends this key's signing in this data directory, and returns its report. A second call changes nothing.
     pub fn retire_key(&mut self) -> Result<RetirementReport> {
-        let mut record = SigningRecord::decode(self.recovered.signing_state.as_deref().context(
-            "the data directory has no signing state of this key, so it cannot tell what the key has signed",
-        )?)?;
-        record.state.epoch = RETIRED_EPOCH;
-        self.store.append_signing_state(&record.encode())?;
+        let (state, evidence) = decode_signing_state(self.recovered.signing_state.as_deref())?;
+        ensure!(
+            self.recovered.is_disk_trusted && state.is_none_or(|state| state.is_trusted),
+            "the data directory is new, moved, copied or restored, so it has no signing state that tells all that the \
+             key has signed"
+        );
+        self.store.retire_key()?;
         self.store.commit()?;
 
         let find_block = |hash| self.recovered.tentative_blocks.iter().find(|executed| executed.block.hash() == hash);
-        let certified_block = record.certificate.as_ref().and_then(|found| find_block(found.statement.block));
+        let carried = self.recovered.tentative_blocks.iter().flat_map(|executed| &executed.block.body().certificates);
+        let certificates = carried.chain(&evidence).filter(|found| find_block(found.statement.block).is_some());
+        let certificate = certificates.max_by_key(|found| found.statement.height).cloned();
+        let certified_block = certificate.as_ref().and_then(|found| find_block(found.statement.block));
         let mut blocks: Vec<_> =
             std::iter::successors(certified_block, |executed| find_block(executed.block.parent())).cloned().collect();
         blocks.reverse();
         Ok(RetirementReport {
             network_id: self.genesis.compute_network_id(),
             signer: self.key.public_key(),
-            final_height: self.recovered.final_height,
+            final_height: self.recovered.stored_height,
             final_hash: self.read_final_header()?.compute_hash(),
-            certificate: record.certificate.filter(|_| !blocks.is_empty()),
+            certificate: certificate.filter(|_| !blocks.is_empty()),
             blocks,
         })
     }
 
     fn check_final_block(&self, report: &RetirementReport) -> Result<()> {
-        let (height, own_height) = (report.final_height, self.recovered.final_height);
+        let (height, own_height) = (report.final_height, self.recovered.stored_height);
         ensure!(report.network_id == self.genesis.compute_network_id(), "it is of network {}", report.network_id);
         ensure!(
             height <= own_height,
@@ -150,14 +154,15 @@ impl StoppedNode {
             self.check_final_block(report).with_context(|| describe_report(report))?;
         }
         let reported_height = reports.iter().map(|report| report.final_height).max().unwrap_or_default();
-        let checkpoint =
-            read_checkpoint(&self.genesis, &reader, reported_height / self.genesis.parameters.epoch_length)?;
+        let epoch = reported_height / self.genesis.parameters.epoch_length;
+        let checkpoint = read_checkpoint(&self.genesis, &StoredHistory(&reader), epoch)
+            .with_context(|| format!("the store lacks the signer table of epoch {epoch}"))?;
         let branches: Vec<_> = (reports.iter())
             .map(|report| report.verify_branch(&checkpoint).with_context(|| describe_report(report)))
             .collect::<Result<_>>()?;
         let highest_branch = branches.into_iter().max_by_key(|blocks| blocks.last().map(|last| last.block.height()));
         // A certificate has no effect above the end of its epoch.
-        let heights = self.recovered.final_height + 1..=checkpoint.get_end_height();
+        let heights = self.recovered.stored_height + 1..=checkpoint.get_end_height();
         let mut adopted_blocks = highest_branch.unwrap_or_default().to_vec();
         adopted_blocks.retain(|executed| heights.contains(&executed.block.height()));
 

@@ -36,7 +36,7 @@ fn main() -> Result<()> {
         let statement = Statement { epoch: 0, boundary: Hash::ZERO, height, block: parent, phase: Phase::Commit };
         let certificate = Certificate { statement, signatures: Arc::default() };
         let executed = ExecutedBlock { block, payload: payload.clone(), rejections: Rejections::default() };
-        let blocks = [(executed, BlockRisk { vote_risk: 1e-4, signer_risk: 0.0 })];
+        let blocks = [(executed, BlockRisk { vote_risk: Some(1e-4), signer_risk: 0.0 })];
         store.append_finalization(&blocks, &FinalityProof { headers: vec![header], certificate }, Some(&table))?;
         Ok(store.commit()?)
     })?;
@@ -63,6 +63,6 @@ fn main() -> Result<()> {
     let start = Instant::now();
     let (_store, recovered) = open_store()?;
     println!("reopen: {:?}", start.elapsed());
-    assert_eq!(recovered.final_height, workload.block_count);
+    assert_eq!(recovered.stored_height, workload.block_count);
     Ok(())
 }

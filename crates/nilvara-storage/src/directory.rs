@@ -6,29 +6,26 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilvara_types::PublicKey;
-
-use crate::{
-    Result, StorageError,
-    error::PathContext,
-    record::{read_optional_value_file, write_value_file},
-};
+use crate::{Result, StorageError, error::PathContext};
 
 pub const TEMPORARY_EXTENSION: &str = "tmp";
 pub const LOG_DIRECTORY: &str = "log";
 pub const INDEX_DIRECTORY: &str = "index";
 pub const EPOCH_DIRECTORY: &str = "epochs";
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
-const FORMAT_FILE: &str = "format";
+pub const IDENTITY_DIRECTORY: &str = "identity";
+const NETWORK_DIRECTORY: &str = "network";
+pub const FORMAT_FILE: &str = "format";
 const LOCK_FILE: &str = "lock";
-const NEW_KEY_FILE: &str = "new-key";
-const FORMAT: &str = "nilvara-storage 1";
+const ADDRESS_FILE: &str = "peers";
+const FORMAT: &str = "nilvara-storage 2";
+/// Format 2 only adds kinds of records and files, so it reads these directories as they are.
+const LEGACY_FORMAT: &str = "nilvara-storage 1";
 
-/// Records that `key` was just generated, and so has never signed. The first [`Store::open`](crate::Store::open) turns
-/// this into an empty signing state, unless the log already holds a state of `key`.
-pub fn initialize_signing_state(data_directory: &Path, key: &PublicKey) -> Result<()> {
-    let directory = DataDirectory::lock(data_directory)?;
-    write_value_file(&directory.path.join(NEW_KEY_FILE), key)
+/// Returns the path of the network's address file. It is in a subdirectory, because the ctime of `data_directory` is
+/// part of the disk's identity.
+pub fn get_address_path(data_directory: &Path) -> PathBuf {
+    data_directory.join(NETWORK_DIRECTORY).join(ADDRESS_FILE)
 }
 
 /// A data directory that no other process can open while this value exists.
@@ -36,6 +33,7 @@ pub struct DataDirectory {
     pub path: PathBuf,
     /// Whether the format file exists. It is written after the first log segment.
     pub is_initialized: bool,
+    pub has_legacy_format: bool,
     _lock: File,
 }
 
@@ -51,18 +49,22 @@ impl DataDirectory {
         })?;
         let format_path = path.join(FORMAT_FILE);
         let is_initialized = format_path.try_exists().with_path(&format_path)?;
+        let mut has_legacy_format = false;
         if is_initialized {
             let found = fs::read_to_string(&format_path).with_path(&format_path)?.trim().to_owned();
-            if found != FORMAT {
+            has_legacy_format = found == LEGACY_FORMAT;
+            if found != FORMAT && !has_legacy_format {
                 return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
             }
         }
-        Ok(Self { path, is_initialized, _lock: lock })
+        Ok(Self { path, is_initialized, has_legacy_format, _lock: lock })
     }
 
     /// Creates the subdirectories, removes interrupted writes, and makes an earlier process's renames durable.
     pub fn prepare_subdirectories(&self) -> Result<()> {
-        for name in [LOG_DIRECTORY, INDEX_DIRECTORY, EPOCH_DIRECTORY, SNAPSHOT_DIRECTORY] {
+        for name in
+            [LOG_DIRECTORY, INDEX_DIRECTORY, EPOCH_DIRECTORY, SNAPSHOT_DIRECTORY, IDENTITY_DIRECTORY, NETWORK_DIRECTORY]
+        {
             let directory = self.path.join(name);
             fs::create_dir_all(&directory).with_path(&directory)?;
             for path in list_files(&directory, TEMPORARY_EXTENSION)? {
@@ -82,24 +84,22 @@ impl DataDirectory {
         sync_path(&self.path)
     }
 
-    pub fn read_new_key(&self) -> Result<Option<PublicKey>> {
-        read_optional_value_file(&self.path.join(NEW_KEY_FILE))
-    }
-
-    pub fn remove_new_key(&self) -> Result<()> {
-        let path = self.path.join(NEW_KEY_FILE);
-        fs::remove_file(&path).with_path(&path)?;
-        sync_path(&self.path)
+    pub fn upgrade_format(&self) -> Result<()> {
+        let legacy_path = self.path.join(ADDRESS_FILE);
+        if legacy_path.try_exists().with_path(&legacy_path)? {
+            fs::rename(&legacy_path, get_address_path(&self.path)).with_path(&legacy_path)?;
+        }
+        self.write_format_file()
     }
 }
 
-fn create_directory(path: &Path) -> Result<()> {
+pub fn create_directory(path: &Path) -> Result<()> {
     let missing: Vec<_> = path.ancestors().take_while(|ancestor| !ancestor.exists()).collect();
     fs::create_dir_all(path).with_path(path)?;
     missing.into_iter().try_for_each(sync_parent_directory)
 }
 
-fn sync_path(path: &Path) -> Result<()> {
+pub fn sync_path(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).with_path(path)
 }
 

@@ -17,6 +17,7 @@ use crate::{
     Result, StorageError,
     block_record::{StoredBlock, encode_record, encode_record_without_payload},
     history::{HEIGHTS_EXTENSION, HeightEntry, History, HistoryView, write_heights_file},
+    identity::SignerRecord,
     record::{RecordKind, read_optional_value_file, write_value_file},
     segment::{
         FIRST_RECORD_OFFSET, LOG_EXTENSION, Location, ScannedSegment, SegmentId, SegmentWriter, create_segment,
@@ -40,6 +41,16 @@ pub struct FinalizationRecord {
     pub proof: FinalityProof,
 }
 
+/// Which of the committed blocks the node may report final.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReportingState {
+    /// The height and hash of the last reported block, if later blocks are committed.
+    pub lagging_block: Option<(u64, Hash)>,
+    /// The lowest height that the conflict of [`LogState::evidence`] may touch, or 0 if that is unknown.
+    pub conflict_height: u64,
+}
+
+/// The skipped fields are new in storage format 2. They follow in records of their own.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct LogState {
     network_id: NetworkId,
@@ -48,13 +59,27 @@ pub struct LogState {
     pub final_height: u64,
     pub final_hash: Hash,
     installed_height: u64,
-    pub signing_states: BTreeMap<PublicKey, Vec<u8>>,
+    pub legacy_signing_states: BTreeMap<PublicKey, Vec<u8>>,
     pub evidence: Option<Box<[Certificate; 2]>>,
     /// The stored blocks above `final_height`.
     tentative_blocks: BTreeMap<Hash, StoredBlock>,
+    #[borsh(skip)]
+    pub signers: BTreeMap<PublicKey, SignerRecord>,
+    #[borsh(skip)]
+    pub reporting: ReportingState,
 }
 
 impl LogState {
+    fn to_records(&self) -> Vec<(RecordKind, Vec<u8>)> {
+        let mut records = vec![(RecordKind::LogState, encode(self)), (RecordKind::Reporting, encode(&self.reporting))];
+        records.extend(self.signers.iter().map(|entry| (RecordKind::Signer, encode(&entry))));
+        records
+    }
+
+    pub fn get_reported_block(&self) -> (u64, Hash) {
+        self.reporting.lagging_block.unwrap_or((self.final_height, self.final_hash))
+    }
+
     /// Returns the entries of the finalized heights, or `None` if `record` names a block that is not stored.
     fn apply_finalization(&mut self, record: &FinalizationRecord, location: Location) -> Option<Vec<HeightEntry>> {
         let last = self.tentative_blocks.get(&record.blocks.last()?.0)?.layout;
@@ -88,9 +113,11 @@ fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry
                     .apply_finalization(&file.decode_extent(extent)?, location)
                     .ok_or_else(|| file.create_corruption_error(extent.offset, "a finalized block is not stored"))?,
             ),
-            RecordKind::SigningState => {
+            RecordKind::Signer => state.signers.extend([file.decode_extent::<(_, _)>(extent)?]),
+            RecordKind::Reporting => state.reporting = file.decode_extent(extent)?,
+            RecordKind::LegacySigningState => {
                 let (key, signing_state) = file.decode_extent(extent)?;
-                state.signing_states.insert(key, signing_state);
+                state.legacy_signing_states.insert(key, signing_state);
             }
             RecordKind::Evidence => state.evidence = Some(file.decode_extent(extent)?),
             RecordKind::LogState | RecordKind::Commit | RecordKind::Value => {
@@ -112,11 +139,13 @@ pub fn initialize_log(directory: &Path, genesis: &Genesis) -> Result<()> {
         final_height: 0,
         final_hash: genesis.build_block().hash(),
         installed_height: 0,
-        signing_states: BTreeMap::new(),
+        legacy_signing_states: BTreeMap::new(),
         evidence: None,
         tentative_blocks: BTreeMap::new(),
+        signers: BTreeMap::new(),
+        reporting: ReportingState::default(),
     };
-    create_segment(directory, SegmentId::FIRST, &[(RecordKind::LogState, encode(&state))])
+    create_segment(directory, SegmentId::FIRST, &state.to_records())
 }
 
 /// The writing end of the log. The caller validates the arguments, and stops writing after a failure.
@@ -192,14 +221,22 @@ impl Log {
         Ok(())
     }
 
-    pub fn append_signing_state(&mut self, key: PublicKey, signing_state: &[u8]) -> Result<()> {
-        self.segment.append_record(RecordKind::SigningState, &encode(&(key, signing_state)))?;
-        self.state.signing_states.insert(key, signing_state.to_vec());
+    pub fn append_signer(&mut self, key: PublicKey, record: SignerRecord) -> Result<()> {
+        self.segment.append_record(RecordKind::Signer, &encode(&(key, &record)))?;
+        self.state.signers.insert(key, record);
         Ok(())
     }
 
-    pub fn append_evidence(&mut self, evidence: &[Certificate; 2]) -> Result<()> {
-        if self.state.evidence.is_none() {
+    pub fn append_reporting_state(&mut self, reporting: ReportingState) -> Result<()> {
+        if std::mem::replace(&mut self.state.reporting, reporting) != reporting {
+            self.segment.append_record(RecordKind::Reporting, &encode(&reporting))?;
+        }
+        Ok(())
+    }
+
+    pub fn append_conflict(&mut self, evidence: &[Certificate; 2], conflict_height: u64) -> Result<()> {
+        if self.state.evidence.is_none() || conflict_height < self.state.reporting.conflict_height {
+            self.append_reporting_state(ReportingState { conflict_height, ..self.state.reporting })?;
             self.segment.append_record(RecordKind::Evidence, &encode(evidence))?;
             self.state.evidence = Some(Box::new(evidence.clone()));
         }
@@ -223,18 +260,19 @@ impl Log {
 
     /// Continues the committed log in a new segment.
     pub fn rotate_segment(&mut self) -> Result<()> {
-        self.start_segment(self.state.final_height + 1, &[(RecordKind::LogState, encode(&self.state))])
+        self.start_segment(self.state.final_height + 1, &self.state.to_records())
     }
 
     /// Continues the committed log at `block`, with a gap below it. The new segment's rename is the atomic step.
     pub fn skip_to_block(&mut self, block: &Block, risk: BlockRisk, proof: &FinalityProof) -> Result<()> {
-        let state = LogState { installed_height: block.height(), ..self.state.clone() };
+        let reporting = ReportingState { lagging_block: Some(self.state.get_reported_block()), ..self.state.reporting };
+        let state = LogState { installed_height: block.height(), reporting, ..self.state.clone() };
         let finalization = FinalizationRecord { blocks: vec![(block.hash(), risk)], proof: proof.clone() };
-        let records = [
-            (RecordKind::LogState, encode(&state)),
+        let mut records = state.to_records();
+        records.extend([
             (RecordKind::Block, encode_record_without_payload(block)),
             (RecordKind::Finalization, encode(&finalization)),
-        ];
+        ]);
         self.start_segment(block.height(), &records)
     }
 

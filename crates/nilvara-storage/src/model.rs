@@ -1,9 +1,7 @@
 //! The values that the store accepts and returns.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Block, BlockRisk, Certificate, ExecutedBlock, Hash, RejectionReason, Transaction};
+use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, RejectionReason, Transaction};
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -36,13 +34,22 @@ impl Default for StoreOptions {
 /// The durable state that opening a store found.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Recovered {
-    /// Empty for a key that has never signed; `None` if the directory holds no state of this key.
+    /// `None` if the directory holds no signing state of the key.
     pub signing_state: Option<Vec<u8>>,
-    pub final_height: u64,
-    /// The stored blocks that extend the final block, parents first.
+    /// The key's signing state of storage format 1, which is empty if the key never signed.
+    pub legacy_signing_state: Option<Vec<u8>>,
+    /// Whether the key is new, or this directory is the one that stored its last signing state.
+    pub is_disk_trusted: bool,
+    /// Whether [`Store::retire_key`](crate::Store::retire_key) has ended the key's signing.
+    pub is_retired: bool,
+    /// The height of the last committed block.
+    pub stored_height: u64,
+    /// The height and hash of the last block that the node has reported final.
+    pub final_block: (u64, Hash),
+    /// The stored blocks that extend the last committed block, parents first.
     pub tentative_blocks: Vec<ExecutedBlock>,
-    /// Two conflicting commit certificates.
-    pub evidence: Option<Box<[Certificate; 2]>>,
+    /// Two conflicting certificates, and the lowest height that their conflict may touch.
+    pub conflict: Option<(Box<[Certificate; 2]>, u64)>,
 }
 
 /// The result of a read by height.
@@ -84,12 +91,4 @@ pub struct FinalTransaction {
     pub index: u32,
     pub transaction: Transaction,
     pub rejection: Option<RejectionReason>,
-}
-
-/// A snapshot without its chunks.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SnapshotMetadata {
-    pub block: Arc<Block>,
-    pub chain_state: Vec<u8>,
-    pub ledger_manifest: Vec<u8>,
 }

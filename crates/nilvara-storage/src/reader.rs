@@ -146,6 +146,6 @@ impl StoreReader {
     }
 
     pub fn get_snapshot(&self, height: u64) -> Option<Arc<Snapshot>> {
-        self.snapshot_set.snapshots.read().iter().find(|snapshot| snapshot.height() == height).cloned()
+        self.snapshot_set.find_snapshot(height)
     }
 }

@@ -34,11 +34,14 @@ pub enum RecordKind {
     LogState,
     Block,
     Finalization,
-    SigningState,
+    /// Written only in storage format 1.
+    LegacySigningState,
     Evidence,
     Commit,
     /// A record outside the log, whose position in its file determines its type.
     Value,
+    Signer,
+    Reporting,
 }
 
 /// Paged bytes in a file. `length` excludes the checksums.

@@ -1,14 +1,15 @@
 //! Snapshot files: the height, the metadata, the chunks and a closing commit record.
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use crossbeam_channel::Receiver;
 use nilvara_types::encode;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Result, SnapshotMetadata,
@@ -18,6 +19,9 @@ use crate::{
 
 const SNAPSHOT_EXTENSION: &str = "snapshot";
 const KEPT_SNAPSHOT_COUNT: usize = 2;
+/// A download on a slow link outlasts several snapshot intervals, so replaced snapshots stay open while peers read them.
+const MAX_REPLACED_COUNT: usize = 4;
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
 /// All nodes write a snapshot at the same height, so at full speed it would slow the same blocks on every node. The
 /// writer sleeps before each chunk, for `MAX_TOTAL_DELAY` at most. See `journal/snapshot-pacing.md`.
 const MAX_CHUNK_DELAY: Duration = Duration::from_millis(100);
@@ -29,6 +33,7 @@ pub struct Snapshot {
     height: u64,
     metadata: Extent,
     chunks: Vec<Extent>,
+    download_deadline: Mutex<Instant>,
 }
 
 impl Snapshot {
@@ -40,7 +45,13 @@ impl Snapshot {
         while let (RecordKind::Value, chunk) = file.read_header(chunks.last().unwrap_or(&metadata).get_end_offset())? {
             chunks.push(chunk);
         }
-        Ok(Self { height: file.decode_extent(height_extent)?, file, metadata, chunks })
+        Ok(Self {
+            height: file.decode_extent(height_extent)?,
+            file,
+            metadata,
+            chunks,
+            download_deadline: Instant::now().into(),
+        })
     }
 
     pub fn height(&self) -> u64 {
@@ -59,6 +70,16 @@ impl Snapshot {
     pub fn read_chunk(&self, index: usize) -> Result<Option<Vec<u8>>> {
         self.chunks.get(index).map(|chunk| self.file.read_extent(*chunk)).transpose()
     }
+
+    /// Returns the length of a chunk, or of the encoded metadata if `chunk_index` is `None`, and the part of `range` that
+    /// lies within it. The snapshot then stays available for [`DOWNLOAD_TIMEOUT`], even if newer ones replace it.
+    pub fn read_range(&self, chunk_index: Option<u32>, range: Range<u64>) -> Result<Option<(u64, Vec<u8>)>> {
+        *self.download_deadline.lock() = Instant::now() + DOWNLOAD_TIMEOUT;
+        let extent = chunk_index.map_or(Some(&self.metadata), |index| self.chunks.get(index as usize));
+        let Some(&extent) = extent else { return Ok(None) };
+        let range = range.start.min(extent.length)..range.end.min(extent.length);
+        Ok(Some((extent.length, self.file.read_range(extent, range)?)))
+    }
 }
 
 /// The newest snapshots at final heights.
@@ -66,11 +87,13 @@ pub struct SnapshotSet {
     directory: PathBuf,
     /// By ascending height.
     pub snapshots: RwLock<Vec<Arc<Snapshot>>>,
+    /// Unlinked snapshots that peers are downloading.
+    replaced_snapshots: Mutex<Vec<Arc<Snapshot>>>,
 }
 
 impl SnapshotSet {
     pub fn open(directory: PathBuf, final_height: u64) -> Result<Self> {
-        let set = Self { directory, snapshots: RwLock::default() };
+        let set = Self { directory, snapshots: RwLock::default(), replaced_snapshots: Mutex::default() };
         for path in list_files(&set.directory, SNAPSHOT_EXTENSION)? {
             let snapshot = Snapshot::open(&path)?;
             if snapshot.height <= final_height {
@@ -132,11 +155,20 @@ impl SnapshotSet {
         self.remove_oldest(KEPT_SNAPSHOT_COUNT)
     }
 
+    pub fn find_snapshot(&self, height: u64) -> Option<Arc<Snapshot>> {
+        let (snapshots, replaced_snapshots) = (self.snapshots.read(), self.replaced_snapshots.lock());
+        snapshots.iter().chain(&*replaced_snapshots).find(|snapshot| snapshot.height == height).cloned()
+    }
+
     /// Deletes the oldest snapshot if there are more than `kept_count`.
     fn remove_oldest(&self, kept_count: usize) -> Result<()> {
         let mut snapshots = self.snapshots.write();
         let evicted = (snapshots.len() > kept_count).then(|| snapshots.remove(0));
-        drop(snapshots);
+        let mut replaced_snapshots = self.replaced_snapshots.lock();
+        replaced_snapshots.extend(evicted.clone());
+        replaced_snapshots.retain(|snapshot| Instant::now() < *snapshot.download_deadline.lock());
+        replaced_snapshots.truncate(MAX_REPLACED_COUNT);
+        drop((snapshots, replaced_snapshots));
         evicted.map_or(Ok(()), |snapshot| snapshot.file.remove_file())
     }
 }

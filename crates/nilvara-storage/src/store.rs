@@ -4,14 +4,16 @@ use std::{path::Path, sync::Arc};
 
 use crossbeam_channel::Sender;
 use nilvara_types::{
-    Block, BlockRisk, Certificate, EpochProof, ExecutedBlock, FinalityProof, Genesis, Payload, PublicKey, SignerTable,
+    Block, BlockRisk, Certificate, EpochProof, ExecutedBlock, FinalityProof, Genesis, Hash, Payload, PublicKey,
+    SignerTable,
 };
 
 use crate::{
     Lookup, Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
     directory::{DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY},
+    identity::{Marker, SignerRecord},
     index::{Index, IndexWriter},
-    log::{Log, initialize_log},
+    log::{Log, ReportingState, initialize_log},
     record::write_value_file,
     snapshot::SnapshotSet,
     worker::{Worker, WriteFailure},
@@ -27,6 +29,7 @@ pub struct Store {
     log: Log,
     reader: StoreReader,
     key: PublicKey,
+    marker: Marker,
     segment_bytes: u64,
     failure: WriteFailure,
     /// The heights and payloads of the uncommitted finalizations.
@@ -40,7 +43,7 @@ pub struct Store {
     /// Deletes the segments below a number.
     segment_remover: Worker<u64>,
     /// Declared last, so that the lock outlives the background threads.
-    directory: DataDirectory,
+    _directory: DataDirectory,
 }
 
 fn require_valid(is_valid: bool, describe_cause: impl FnOnce() -> String) -> Result<()> {
@@ -69,6 +72,10 @@ impl Store {
             directory.write_format_file()?;
         }
         let log = Log::open(log_directory, genesis.compute_network_id())?;
+        if directory.has_legacy_format {
+            directory.upgrade_format()?;
+        }
+        let marker = Marker::open(&directory.path, *key, log.state.signers.get(key))?;
         let final_height = log.state.final_height;
         let heights = log.history.view.read().get_first_height()..=final_height;
         let index = Arc::new(Index::open(directory.path.join(INDEX_DIRECTORY), log.state.index_key, heights)?);
@@ -89,6 +96,7 @@ impl Store {
         let remove_segments = move |number| history.remove_segments_below(number);
         let mut store = Self {
             key: *key,
+            marker,
             segment_bytes: options.segment_bytes,
             uncommitted_payloads: Vec::new(),
             index_writer: IndexWriter::spawn(index, log.history.clone(), &options, &failure),
@@ -99,15 +107,20 @@ impl Store {
             log,
             reader,
             failure,
-            directory,
+            _directory: directory,
         };
         store.index_unflushed_blocks()?;
-        store.import_new_key()?;
+        store.erase_new_key_mark()?;
+        let (state, signer) = (&store.log.state, store.get_signer());
         let recovered = Recovered {
-            signing_state: store.log.state.signing_states.get(key).cloned(),
-            final_height,
+            signing_state: Some(signer.signing_state).filter(|bytes| !bytes.is_empty()),
+            legacy_signing_state: state.legacy_signing_states.get(key).cloned(),
+            is_disk_trusted: store.marker.is_trusted(),
+            is_retired: signer.is_retired,
+            stored_height: final_height,
+            final_block: state.get_reported_block(),
             tentative_blocks: store.log.read_tentative_blocks()?,
-            evidence: store.log.state.evidence.clone(),
+            conflict: state.evidence.clone().map(|evidence| (evidence, state.reporting.conflict_height.max(1))),
         };
         Ok((store, recovered))
     }
@@ -126,14 +139,23 @@ impl Store {
         Ok(())
     }
 
-    /// Moves the marker of key generation into the log, so that it cannot outlive the key's later signing states.
-    fn import_new_key(&mut self) -> Result<()> {
-        let Some(key) = self.directory.read_new_key()? else { return Ok(()) };
-        if !self.log.state.signing_states.contains_key(&key) {
-            self.log.append_signing_state(key, &[])?;
+    /// Replaces the mark of a new key with an empty signing state, so that the mark cannot outlive a signature.
+    fn erase_new_key_mark(&mut self) -> Result<()> {
+        if self.marker.is_trusted() && !self.log.state.signers.contains_key(&self.key) {
+            self.append_signing_state(&[])?;
             self.commit()?;
         }
-        self.directory.remove_new_key()
+        self.marker.advance_sequence(self.get_signer().sequence)?;
+        self.marker.sync_name()
+    }
+
+    fn get_signer(&self) -> SignerRecord {
+        self.log.state.signers.get(&self.key).cloned().unwrap_or_default()
+    }
+
+    /// Returns the hash of the last block of the last appended finalization.
+    pub fn get_last_hash(&self) -> Hash {
+        self.log.state.final_hash
     }
 
     pub fn create_reader(&self) -> StoreReader {
@@ -149,18 +171,51 @@ impl Store {
         self.guard_write(|store| store.log.append_block(block))
     }
 
-    /// Replaces the signing state of the key that the store was opened with.
+    /// Replaces the signing state of the key that the store was opened with. The disk then passes the next
+    /// identity check, so after a failed check `signing_state` itself must record what may have been forgotten.
     pub fn append_signing_state(&mut self, signing_state: &[u8]) -> Result<()> {
-        self.guard_write(|store| store.log.append_signing_state(store.key, signing_state))
+        match self.get_signer() {
+            SignerRecord { is_retired: true, .. } => Ok(()),
+            record => self.append_signer(SignerRecord { signing_state: signing_state.to_vec(), ..record }),
+        }
     }
 
-    /// Appends two conflicting commit certificates, unless earlier evidence is stored.
-    pub fn append_evidence(&mut self, evidence: &[Certificate; 2]) -> Result<()> {
-        self.guard_write(|store| store.log.append_evidence(evidence))
+    /// Records that the key must never sign on this network again. Its signing state no longer changes.
+    pub fn retire_key(&mut self) -> Result<()> {
+        self.append_signer(SignerRecord { is_retired: true, ..self.get_signer() })
     }
 
-    /// Appends consecutive final blocks of one epoch, skipping heights that are already final. `proof` proves the last
-    /// block, and `next_table` is required if that is an epoch boundary. The caller has verified the certificate.
+    fn append_signer(&mut self, mut record: SignerRecord) -> Result<()> {
+        self.guard_write(|store| {
+            record.sequence += 1;
+            record.identity = store.marker.prepare_identity(record.sequence)?;
+            store.log.append_signer(store.key, record)
+        })
+    }
+
+    /// Appends two conflicting certificates and the lowest height that they may touch, unless a stored conflict is as low.
+    pub fn append_conflict(&mut self, evidence: &[Certificate; 2], conflict_height: u64) -> Result<()> {
+        self.guard_write(|store| store.log.append_conflict(evidence, conflict_height))
+    }
+
+    /// Records that the node reports the committed block `hash` at `height` as final. Ignores a height that is reported.
+    pub fn append_reported_block(&mut self, height: u64, hash: Hash) -> Result<()> {
+        self.guard_write(|store| {
+            let state = &store.log.state;
+            if height <= state.get_reported_block().0 {
+                return Ok(());
+            }
+            let is_committed =
+                height <= state.final_height && store.log.find_final_hash(height)?.is_none_or(|stored| stored == hash);
+            require_valid(is_committed, || format!("the reported block {hash} at height {height} is not committed"))?;
+            let lagging_block = (height < state.final_height).then_some((height, hash));
+            store.log.append_reporting_state(ReportingState { lagging_block, ..state.reporting })
+        })
+    }
+
+    /// Appends consecutive committed blocks of one epoch, skipping stored heights. `proof` proves the last block, and
+    /// `next_table` is required if that is an epoch boundary. The caller has verified the certificate. The reported block
+    /// does not change.
     pub fn append_finalization(
         &mut self,
         blocks: &[(ExecutedBlock, BlockRisk)],
@@ -183,6 +238,8 @@ impl Store {
                 let epoch_proof = EpochProof { finality: proof.clone(), next_table };
                 write_value_file(&store.reader.get_epoch_path(epoch), &epoch_proof)?;
             }
+            let lagging_block = Some(store.log.state.get_reported_block());
+            store.log.append_reporting_state(ReportingState { lagging_block, ..store.log.state.reporting })?;
             store.log.append_finalization(new_blocks, proof)?;
             let payloads = new_blocks.iter().map(|(executed, _)| (executed.block.height(), executed.payload.clone()));
             store.uncommitted_payloads.extend(payloads);
@@ -220,6 +277,9 @@ impl Store {
                 return Ok(());
             }
             store.log.segment.commit_group()?;
+            store
+                .marker
+                .advance_sequence(store.log.state.signers.get(&store.key).map_or(0, |signer| signer.sequence))?;
             for (height, payload) in store.uncommitted_payloads.drain(..) {
                 store.index_writer.add_block(height, payload);
             }

@@ -52,6 +52,6 @@ fn only_a_failed_log_write_stops_all_writes_and_loses_nothing_committed() {
     drop(store);
 
     let (store, recovered) = fixture.open_store().unwrap();
-    assert_eq!((recovered.final_height, recovered.signing_state), (final_height, None));
+    assert_eq!((recovered.stored_height, recovered.signing_state), (final_height, None));
     fixture.assert_held(&store.create_reader(), 1..=final_height);
 }

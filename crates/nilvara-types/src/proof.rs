@@ -66,6 +66,13 @@ impl Checkpoint {
 
     /// Returns the header that `proof` proves final within this epoch.
     pub fn verify_finality<'a>(&self, proof: &'a FinalityProof) -> Result<&'a BlockHeader, ProofError> {
+        let header = self.check_finality_headers(proof)?;
+        proof.certificate.verify(&self.table)?;
+        Ok(header)
+    }
+
+    /// Like [`Self::verify_finality`], but leaves the certificate's signers and signatures to the caller.
+    pub fn check_finality_headers<'a>(&self, proof: &'a FinalityProof) -> Result<&'a BlockHeader, ProofError> {
         let statement = &proof.certificate.statement;
         if (statement.phase, statement.epoch, statement.boundary) != (Phase::Commit, self.epoch, self.boundary) {
             return Err(ProofError::WrongCertificate(self.epoch));
@@ -81,13 +88,19 @@ impl Checkpoint {
         if header.height <= self.epoch.saturating_mul(self.epoch_length) || header.height > self.get_end_height() {
             return Err(ProofError::HeightOutsideEpoch { height: header.height, epoch: self.epoch });
         }
-        proof.certificate.verify(&self.table)?;
         Ok(header)
     }
 
     /// Returns the checkpoint of the next epoch.
     pub fn verify_epoch(&self, proof: &EpochProof) -> Result<Self, ProofError> {
-        let header = self.verify_finality(&proof.finality)?;
+        let next_checkpoint = self.check_epoch_headers(proof)?;
+        proof.finality.certificate.verify(&self.table)?;
+        Ok(next_checkpoint)
+    }
+
+    /// Like [`Self::verify_epoch`], but leaves the certificate's signers and signatures to the caller.
+    pub fn check_epoch_headers(&self, proof: &EpochProof) -> Result<Self, ProofError> {
+        let header = self.check_finality_headers(&proof.finality)?;
         if header.height != self.get_end_height() || header.next_table_hash != Some(proof.next_table.compute_hash()) {
             return Err(ProofError::TableMismatch(header.height));
         }

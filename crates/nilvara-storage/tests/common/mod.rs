@@ -40,7 +40,7 @@ pub fn create_account(number: u64) -> PublicKey {
 }
 
 pub fn create_risk(height: u64) -> BlockRisk {
-    BlockRisk { vote_risk: 1e-4 / height as f64, signer_risk: 1e-9 }
+    BlockRisk { vote_risk: (height % 2 == 1).then_some(1e-4 / height as f64), signer_risk: 1e-9 }
 }
 
 pub fn create_chunks(height: u64) -> Vec<Vec<u8>> {

@@ -181,7 +181,7 @@ fn installed_snapshot_leaves_a_gap_and_keeps_earlier_blocks() {
     fs::remove_dir_all(fixture.path().join("index")).unwrap();
 
     let (store, recovered) = fixture.open_store().unwrap();
-    assert_eq!((recovered.final_height, recovered.signing_state), (50, Some(b"state".into())));
+    assert_eq!((recovered.stored_height, recovered.signing_state), (50, Some(b"state".into())));
     for reader in [reader, store.create_reader()] {
         fixture.assert_held(&reader, 1..=5);
         fixture.assert_held(&reader, 41..=50);
@@ -213,7 +213,7 @@ fn installation_interrupted_at_any_file_leaves_the_previous_state() {
 
         let (mut store, recovered) = fixture.open_store().unwrap();
         let reader = store.create_reader();
-        assert_eq!((recovered.final_height, reader.read_epoch_proof(0).unwrap()), (5, None));
+        assert_eq!((recovered.stored_height, reader.read_epoch_proof(0).unwrap()), (5, None));
         assert!(reader.get_latest_snapshot().is_none());
         fixture.commit_heights(&mut store, 6..=7).unwrap();
         fixture.install_snapshot(&mut store, 45, 2).unwrap();

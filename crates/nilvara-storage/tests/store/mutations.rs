@@ -13,7 +13,7 @@ const ITERATION_DIVISOR: usize = 20;
 
 fn check_store(fixture: &Fixture) -> Result<()> {
     let (store, recovered) = fixture.open_store()?;
-    assert_eq!((recovered.final_height, recovered.signing_state), (FINAL_HEIGHT, Some(b"state".into())));
+    assert_eq!((recovered.stored_height, recovered.signing_state), (FINAL_HEIGHT, Some(b"state".into())));
     let reader = store.create_reader();
     for height in 1..=FINAL_HEIGHT {
         let expected = fixture.get_block(height);

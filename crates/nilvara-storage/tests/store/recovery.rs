@@ -38,7 +38,7 @@ impl CommitImages {
     fn recover_image(&self, image: &[u8], expected_height: u64) -> Store {
         fs::write(&self.path, image).unwrap();
         let (store, recovered) = self.fixture.open_store().unwrap();
-        assert_eq!(recovered.final_height, expected_height);
+        assert_eq!(recovered.stored_height, expected_height);
         assert_eq!(recovered.signing_state, Some(vec![expected_height as u8]));
         assert_eq!(recovered.tentative_blocks, []);
         self.fixture.assert_held(&store.create_reader(), 1..=expected_height);
@@ -124,7 +124,7 @@ fn corruption_in_a_sealed_segment_is_reported_by_the_read() {
     fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
     let segment_path = fixture.list_files("log", "log").remove(0);
     let mut image = fs::read(&segment_path).unwrap();
-    image[FIRST_RECORD_OFFSET + 500] ^= 1;
+    image[FIRST_RECORD_OFFSET + 700] ^= 1;
     fs::write(&segment_path, image).unwrap();
 
     let reader = fixture.open_store().unwrap().0.create_reader();
@@ -166,7 +166,7 @@ fn signing_state_evidence_and_tentative_blocks_survive_rotation() {
     let evidence = [1, 2].map(|height| fixture.create_proof(height).certificate);
     let sibling = create_block(&fixture.get_block(9).block, 1);
     store.append_signing_state(b"state").unwrap();
-    store.append_evidence(&evidence).unwrap();
+    [7, 5, 6].into_iter().try_for_each(|conflict_height| store.append_conflict(&evidence, conflict_height)).unwrap();
     (1..=12).try_for_each(|height| store.append_block(fixture.get_block(height))).unwrap();
     store.append_block(&sibling).unwrap();
     store.append_block(&create_block(&sibling.block, 1)).unwrap();
@@ -176,9 +176,33 @@ fn signing_state_evidence_and_tentative_blocks_survive_rotation() {
 
     let (store, recovered) = fixture.open_store().unwrap();
     assert_eq!(recovered.signing_state, Some(b"state".into()));
-    assert_eq!(recovered.evidence, Some(Box::new(evidence)));
+    assert_eq!(recovered.conflict, Some((Box::new(evidence), 5)));
     assert_eq!(recovered.tentative_blocks, [11, 12].map(|height| fixture.get_block(height).clone()));
     fixture.assert_held(&store.create_reader(), 1..=10);
+}
+
+#[test]
+fn the_reported_block_advances_only_by_its_own_record() {
+    let fixture = Fixture::new(12, 6, SMALL_FILES);
+    let run_store = |expected_height, write: &dyn Fn(&mut Store) -> nilvara_storage::Result<()>| {
+        let (mut store, _) = fixture.open_store().unwrap();
+        write(&mut store).and_then(|()| store.commit()).unwrap();
+        drop(store);
+        let expected_hash = fixture.get_block(expected_height + 1).block.parent();
+        assert_eq!(fixture.open_store().unwrap().1.final_block, (expected_height, expected_hash));
+    };
+    let report_height =
+        |store: &mut Store, height| store.append_reported_block(height, fixture.get_block(height).block.hash());
+    run_store(0, &|store| fixture.commit_heights(store, 1..=3));
+    run_store(2, &|store| report_height(store, 2));
+    run_store(3, &|store| report_height(store, 3).and_then(|()| report_height(store, 1)));
+    run_store(3, &|store| fixture.install_snapshot(store, 5, 0));
+    run_store(3, &|store| fixture.commit_heights(store, 6..=11));
+    run_store(11, &|store| {
+        assert!(report_height(store, 12).is_err());
+        assert!(store.append_reported_block(11, fixture.get_block(10).block.hash()).is_err());
+        report_height(store, 11)
+    });
 }
 
 #[test]
@@ -189,9 +213,9 @@ fn signing_state_belongs_to_one_key_and_is_never_reset() {
     assert_eq!(open_store(key).1.signing_state, None);
 
     initialize_signing_state(&directory, &key).unwrap();
-    assert_eq!(open_store(create_account(1)).1.signing_state, None);
+    assert!(!open_store(create_account(1)).1.is_disk_trusted);
     let (mut store, recovered) = open_store(key);
-    assert_eq!(recovered.signing_state, Some(Vec::new()));
+    assert_eq!((recovered.signing_state, recovered.is_disk_trusted), (None, true));
     store.append_signing_state(b"signed").unwrap();
     store.commit().unwrap();
     drop(store);
@@ -210,6 +234,6 @@ fn directory_is_locked_and_bound_to_one_network_and_format() {
     drop(opened);
     fixture.genesis.name = "other".into();
     assert!(matches!(fixture.open_store(), Err(StorageError::WrongNetwork { .. })));
-    fs::write(fixture.path().join("format"), "nilvara-storage 2\n").unwrap();
+    fs::write(fixture.path().join("format"), "nilvara-storage 3\n").unwrap();
     assert!(matches!(fixture.open_store(), Err(StorageError::UnsupportedFormat { .. })));
 }

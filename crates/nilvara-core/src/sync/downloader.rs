@@ -1,0 +1,295 @@
+//! Fetches items in pieces from untrusted peers, with failover. See `journal/sync-state-machine.md`.
+//!
+//! A caller polls each item that it needs in every pass. A fetch that a pass does not poll is abandoned.
+
+use std::{cmp::Reverse, collections::BTreeMap, task::Poll, time::Duration};
+
+use anyhow::{Result, ensure};
+use nilvara_types::{PeerId, encode};
+
+use super::{
+    SyncEffect,
+    protocol::{Item, MAX_PIECE_BYTES, PeerStatus, Piece, Request},
+};
+
+/// The number of blocks or snapshot chunks that a download fetches at once.
+pub const MAX_CONCURRENT_FETCHES: usize = 16;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Leaves space for a status request below the network's limit of 16.
+const MAX_OPEN_REQUESTS_PER_PEER: u32 = 12;
+const MIN_PIECE_BYTES: u32 = 8 << 10;
+const FIRST_PIECE_BYTES: u32 = 32 << 10;
+/// Each peer's piece size is adjusted until a piece takes this much longer than a round trip. That bounds the queue that
+/// sync builds on a link of any bandwidth.
+const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(500);
+const MAX_PIECE_GROWTH_FACTOR: f64 = 4.0;
+/// An attempt is overdue after this time plus [`OVERDUE_FACTOR`] typical durations per piece.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+const OVERDUE_FACTOR: u32 = 3;
+/// The limit, over all fetches, on attempts that duplicate an overdue one.
+const MAX_HEDGE_COUNT: usize = 4;
+/// How long a peer that sent invalid data is not queried.
+const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+
+/// A connected peer.
+pub struct Source {
+    pub peer: PeerId,
+    /// Claims no block until the peer has reported a history that agrees with this node's.
+    pub status: PeerStatus,
+    /// Whether the peer has claimed a height that the engine does not reach by itself.
+    pub is_ahead: bool,
+    min_duration: Duration,
+    /// The duration of the last response, plus the time lost on the peer since.
+    expected_duration: Duration,
+    piece_bytes: u32,
+    open_request_count: u32,
+    excluded_until: Duration,
+}
+
+impl Source {
+    fn record_piece(&mut self, duration: Duration, byte_count: usize) {
+        (self.min_duration, self.expected_duration) = (self.min_duration.min(duration), duration);
+        let factor = TARGET_TRANSFER_DURATION.div_duration_f64(duration - self.min_duration);
+        let estimate = (byte_count as f64 * factor.min(MAX_PIECE_GROWTH_FACTOR)) as u32;
+        // A short item that arrives in time is no evidence against a larger piece.
+        if factor < 1.0 || estimate > self.piece_bytes {
+            self.piece_bytes = estimate.clamp(MIN_PIECE_BYTES, MAX_PIECE_BYTES);
+        }
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum AttemptState {
+    /// The request for the next piece has not been sent.
+    Idle,
+    Waiting {
+        request_id: u64,
+    },
+    Complete,
+    Failed,
+}
+
+/// The download of one item from one peer, so that invalid data has one sender.
+struct Attempt {
+    peer: PeerId,
+    status: PeerStatus,
+    start_time: Duration,
+    piece_count: u32,
+    bytes: Vec<u8>,
+    state: AttemptState,
+}
+
+#[derive(Default)]
+struct Fetch {
+    /// By start time.
+    attempts: Vec<Attempt>,
+    failed_peers: Vec<PeerId>,
+    is_polled: bool,
+}
+
+/// An item, and the peer if only that peer's version is of interest.
+type FetchKey = (Item, Option<PeerId>);
+
+struct OpenRequest {
+    key: FetchKey,
+    peer: PeerId,
+    send_time: Duration,
+    max_length: u32,
+}
+
+#[derive(Default)]
+pub struct Downloader {
+    pub now: Duration,
+    pub sources: BTreeMap<PeerId, Source>,
+    pub effects: Vec<SyncEffect>,
+    max_payload_bytes: u64,
+    fetches: BTreeMap<FetchKey, Fetch>,
+    open_requests: BTreeMap<u64, OpenRequest>,
+    last_request_id: u64,
+    /// The moving average of the duration of a response other than a status.
+    typical_duration: Duration,
+}
+
+impl Downloader {
+    pub fn new(max_payload_bytes: u64) -> Self {
+        Self { max_payload_bytes, ..Self::default() }
+    }
+
+    pub fn add_source(&mut self, peer: PeerId) {
+        self.sources.entry(peer).or_insert(Source {
+            peer,
+            status: PeerStatus::default(),
+            is_ahead: false,
+            min_duration: REQUEST_TIMEOUT,
+            expected_duration: REQUEST_TIMEOUT,
+            piece_bytes: FIRST_PIECE_BYTES,
+            open_request_count: 0,
+            excluded_until: Duration::ZERO,
+        });
+    }
+
+    pub fn remove_source(&mut self, peer: PeerId) {
+        self.sources.remove(&peer);
+        self.open_requests.retain(|_, request| request.peer != peer);
+        self.fetches.values_mut().for_each(|fetch| fetch.attempts.retain(|attempt| attempt.peer != peer));
+    }
+
+    pub fn handle_response(&mut self, request_id: u64, body: Option<Vec<u8>>) {
+        let Some(request) = self.open_requests.remove(&request_id) else { return };
+        let source = self.sources.get_mut(&request.peer).expect("a request is removed with its source");
+        source.open_request_count -= 1;
+        let duration = self.now - request.send_time;
+        let response = body.map_or(Ok(None), |body| borsh::from_slice::<Option<Piece>>(&body));
+        match (&response, request.key.0) {
+            // A quick status must not restore the rank of a peer that stalls on data.
+            (Ok(Some(_)), Item::Status { .. }) if source.min_duration < REQUEST_TIMEOUT => {
+                source.min_duration = source.min_duration.min(duration);
+            }
+            (Ok(Some(_)), Item::Status { .. }) => source.record_piece(duration, 0),
+            (Ok(Some(piece)), _) => source.record_piece(duration, piece.bytes.len()),
+            _ => source.expected_duration = REQUEST_TIMEOUT,
+        }
+        let mut attempts = self.fetches.get_mut(&request.key).into_iter().flat_map(|fetch| &mut fetch.attempts);
+        let Some(attempt) = attempts.find(|attempt| attempt.state == AttemptState::Waiting { request_id }) else {
+            return;
+        };
+        attempt.state = AttemptState::Failed;
+        let Some(response) = response.transpose() else { return };
+        if !matches!(request.key.0, Item::Status { .. }) {
+            self.typical_duration = (self.typical_duration * 7 + duration) / 8;
+        }
+        let max_total_length = request.key.0.get_max_length(self.max_payload_bytes);
+        let append_piece = |piece| attempt.append_piece(piece, request.max_length, max_total_length);
+        if let Err(error) = response.map_err(Into::into).and_then(append_piece) {
+            self.exclude_source(request.peer, &error);
+        }
+    }
+
+    fn exclude_source(&mut self, peer: PeerId, error: &anyhow::Error) {
+        self.effects.push(SyncEffect::Penalize { peer, reason: format!("invalid sync response: {error}") });
+        self.sources.entry(peer).and_modify(|source| source.excluded_until = self.now + EXCLUSION_DURATION);
+    }
+
+    /// Fetches `item` from one peer after another until `verify_item` accepts it: by descending priority, and then by
+    /// expected duration. Yields `None` once every peer that has a priority has failed.
+    pub fn poll_item<Value, Priority: Ord>(
+        &mut self,
+        item: Item,
+        get_priority: impl Fn(&Source) -> Option<Priority>,
+        verify_item: impl FnMut(&[u8], &PeerStatus) -> Result<Value>,
+    ) -> Poll<Option<Value>> {
+        self.poll_fetch((item, None), get_priority, verify_item)
+    }
+
+    /// Like [`Self::poll_item`], from `peer` alone.
+    pub fn poll_peer_item<Value>(
+        &mut self,
+        peer: PeerId,
+        item: Item,
+        mut verify_item: impl FnMut(&[u8]) -> Result<Value>,
+    ) -> Poll<Option<Value>> {
+        self.poll_fetch((item, Some(peer)), |source| (source.peer == peer).then_some(()), |bytes, _| verify_item(bytes))
+    }
+
+    fn poll_fetch<Value, Priority: Ord>(
+        &mut self,
+        key: FetchKey,
+        get_priority: impl Fn(&Source) -> Option<Priority>,
+        mut verify_item: impl FnMut(&[u8], &PeerStatus) -> Result<Value>,
+    ) -> Poll<Option<Value>> {
+        let mut fetch = self.fetches.remove(&key).unwrap_or_default();
+        let has_ended = |attempt: &mut Attempt| matches!(attempt.state, AttemptState::Complete | AttemptState::Failed);
+        for attempt in Vec::from_iter(fetch.attempts.extract_if(.., has_ended)) {
+            fetch.failed_peers.push(attempt.peer);
+            match (attempt.state == AttemptState::Complete).then(|| verify_item(&attempt.bytes, &attempt.status)) {
+                Some(Ok(value)) => {
+                    for slower in fetch.attempts {
+                        let source = self.sources.entry(slower.peer);
+                        source.and_modify(|source| source.expected_duration += self.now - slower.start_time);
+                    }
+                    return Poll::Ready(Some(value));
+                }
+                Some(Err(error)) => self.exclude_source(attempt.peer, &error),
+                None => {}
+            }
+        }
+        match fetch.attempts.iter().position(|attempt| !self.is_overdue(attempt)) {
+            // The link has turned out to be slow for every peer, so the later attempts only add load.
+            Some(index) => fetch.attempts.truncate(index + 1),
+            None if !self.start_attempt(&mut fetch, key, get_priority) && fetch.attempts.is_empty() => {
+                return Poll::Ready(None);
+            }
+            None => {}
+        }
+        for attempt in fetch.attempts.iter_mut().filter(|attempt| attempt.state == AttemptState::Idle) {
+            self.request_piece(key, attempt);
+        }
+        self.fetches.insert(key, Fetch { is_polled: true, ..fetch });
+        Poll::Pending
+    }
+
+    fn is_overdue(&self, attempt: &Attempt) -> bool {
+        let allowance = HEDGE_DELAY + self.typical_duration * OVERDUE_FACTOR * (attempt.piece_count + 1);
+        self.now >= attempt.start_time + allowance
+    }
+
+    /// Starts an attempt if the limits allow it. Returns whether any untried peer is eligible.
+    fn start_attempt<Priority: Ord>(
+        &self,
+        fetch: &mut Fetch,
+        key: FetchKey,
+        get_priority: impl Fn(&Source) -> Option<Priority>,
+    ) -> bool {
+        let is_eligible = |source: &&Source| {
+            get_priority(source).is_some()
+                && source.excluded_until <= self.now
+                && !fetch.failed_peers.contains(&source.peer)
+                && fetch.attempts.iter().all(|attempt| attempt.peer != source.peer)
+        };
+        let get_rank = |source: &&Source| {
+            (Reverse(get_priority(source)), source.expected_duration * (source.open_request_count + 1))
+        };
+        let eligible: Vec<_> = self.sources.values().filter(is_eligible).collect();
+        let has_capacity = |source: &&Source| key.1.is_some() || source.open_request_count < MAX_OPEN_REQUESTS_PER_PEER;
+        let hedge_count: usize = self.fetches.values().map(|other| other.attempts.len().saturating_sub(1)).sum();
+        if let Some(&Source { peer, status, .. }) = eligible.iter().copied().filter(has_capacity).min_by_key(get_rank)
+            && (fetch.attempts.is_empty() || hedge_count + fetch.attempts.len() <= MAX_HEDGE_COUNT)
+        {
+            let (start_time, state) = (self.now, AttemptState::Idle);
+            fetch.attempts.push(Attempt { peer, status, start_time, piece_count: 0, bytes: Vec::new(), state });
+        }
+        !eligible.is_empty()
+    }
+
+    fn request_piece(&mut self, key: FetchKey, attempt: &mut Attempt) {
+        let source = self.sources.get_mut(&attempt.peer).expect("an attempt is removed with its source");
+        source.open_request_count += 1;
+        self.last_request_id += 1;
+        let (id, peer, max_length) = (self.last_request_id, attempt.peer, source.piece_bytes);
+        let item = if key.1.is_some() { key.0 } else { key.0.limit_heights(attempt.status.stored_height) };
+        let body = encode(&Request { item, offset: attempt.bytes.len() as u64, max_length });
+        attempt.state = AttemptState::Waiting { request_id: id };
+        self.open_requests.insert(id, OpenRequest { key, peer, send_time: self.now, max_length });
+        self.effects.push(SyncEffect::Request { id, peer, body, timeout: REQUEST_TIMEOUT });
+    }
+
+    /// Abandons the fetches that have not been polled since the previous call.
+    pub fn end_pass(&mut self) {
+        self.fetches.retain(|_, fetch| std::mem::take(&mut fetch.is_polled));
+    }
+}
+
+impl Attempt {
+    fn append_piece(&mut self, piece: Piece, max_length: u32, max_total_length: u64) -> Result<()> {
+        let Piece { total_length, bytes } = piece;
+        ensure!(total_length <= max_total_length, "total_length is {total_length}, the limit is {max_total_length}");
+        let remaining_length = total_length.checked_sub(self.bytes.len() as u64);
+        let has_expected_length =
+            remaining_length.is_some_and(|length| length.min(max_length.into()) == bytes.len() as u64);
+        ensure!(has_expected_length, "a piece of {} bytes does not match the requested range", bytes.len());
+        self.bytes.extend(bytes);
+        self.piece_count += 1;
+        self.state = if self.bytes.len() as u64 == total_length { AttemptState::Complete } else { AttemptState::Idle };
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+//! Turns a peer's claim of another history into a verified conflict, however many epochs ago the two diverged.
+
+use std::task::{Poll, ready};
+
+use nilvara_consensus::Conflict;
+use nilvara_types::{Certificate, PeerId, Phase};
+
+use super::{
+    SyncSetup,
+    downloader::Downloader,
+    history::{History, find_conflict, read_checkpoint, read_hash, read_proof},
+    protocol::{Item, PeerStatus},
+    verification::{verify_certificate, verify_proof},
+};
+
+/// A binary search for the first differing height. Only that height's certificates are certain to share a signer table.
+pub struct ForkSearch {
+    /// The histories agree at this height, or one side has pruned it.
+    low_height: u64,
+    differing_height: u64,
+}
+
+impl ForkSearch {
+    pub fn new(differing_height: u64) -> Self {
+        Self { low_height: 0, differing_height }
+    }
+
+    /// Prefers epoch boundaries, because no node prunes their proofs.
+    fn select_probe_height(&self, epoch_length: u64) -> u64 {
+        let (low_epoch, high_epoch) = (self.low_height / epoch_length, self.differing_height.div_ceil(epoch_length));
+        if high_epoch - low_epoch > 1 {
+            low_epoch.midpoint(high_epoch) * epoch_length
+        } else {
+            self.low_height.midpoint(self.differing_height)
+        }
+    }
+
+    /// Yields `None` if `peer` does not prove its claim.
+    pub fn poll_conflict(
+        &mut self,
+        setup: &SyncSetup,
+        history: &dyn History,
+        downloader: &mut Downloader,
+        peer: PeerId,
+    ) -> Poll<Option<Conflict>> {
+        let (genesis, epoch_length) = (&setup.genesis, setup.genesis.parameters.epoch_length);
+        while self.differing_height - self.low_height > 1 {
+            let height = self.select_probe_height(epoch_length);
+            let Some(status) = ready!(poll_status(downloader, peer, height)) else { return Poll::Ready(None) };
+            match status.hash.zip(read_hash(genesis, history, height)) {
+                Some((hash, own_hash)) if hash != own_hash => self.differing_height = height,
+                _ => self.low_height = height,
+            }
+        }
+        let height = self.differing_height;
+        let verify_conflict = |bytes: &[u8]| {
+            let epoch = height.saturating_sub(1) / epoch_length;
+            let Some(checkpoint) = read_checkpoint(genesis, history, epoch) else { return Ok(None) };
+            let proof = verify_proof(&*setup.keyring, &checkpoint, height, bytes)?;
+            Ok(find_conflict(genesis, history, &proof.headers[..1], &proof.certificate))
+        };
+        let item = Item::Proof { first_height: height, last_height: height };
+        downloader.poll_peer_item(peer, item, verify_conflict).map(Option::flatten)
+    }
+}
+
+pub fn poll_status(downloader: &mut Downloader, peer: PeerId, height: u64) -> Poll<Option<PeerStatus>> {
+    downloader.poll_peer_item(peer, Item::Status { height }, |bytes| Ok(borsh::from_slice(bytes)?))
+}
+
+/// Returns the conflict if the unverified `certificate` commits another block than `history` has at its height.
+pub fn check_old_certificate(setup: &SyncSetup, history: &dyn History, certificate: Certificate) -> Option<Conflict> {
+    let (genesis, statement) = (&setup.genesis, certificate.statement);
+    let epoch_length = genesis.parameters.epoch_length;
+    let is_rival = statement.phase == Phase::Commit
+        && statement.epoch == statement.height.checked_sub(1)? / epoch_length
+        && statement.block != read_hash(genesis, history, statement.height)?;
+    let checkpoint = is_rival.then(|| read_checkpoint(genesis, history, statement.epoch))??;
+    (checkpoint.boundary == statement.boundary).then_some(())?;
+    verify_certificate(&*setup.keyring, &checkpoint, &certificate).ok()?;
+    let own_certificate = read_proof(genesis, history, statement.height)?.certificate;
+    Some(Conflict { evidence: Box::new([own_certificate, certificate]), height: statement.epoch * epoch_length + 1 })
+}

@@ -1,0 +1,82 @@
+//! The node's own committed history, as sync reads it.
+
+use std::ops::Range;
+
+use nilvara_consensus::Conflict;
+use nilvara_types::{BlockHeader, Certificate, Checkpoint, EpochProof, FinalityProof, Genesis, Hash};
+
+use super::Piece;
+
+/// The durable committed blocks. A read returns `None` for data that is not held or not readable.
+pub trait History {
+    fn get_stored_height(&self) -> u64;
+    /// Returns the lowest height from which every block is held.
+    fn get_first_height(&self) -> u64;
+    /// Returns the height of the latest snapshot, or 0.
+    fn get_snapshot_height(&self) -> u64;
+    fn read_header(&self, height: u64) -> Option<BlockHeader>;
+    /// Returns a proof whose first header is at `height`.
+    fn read_finality_proof(&self, height: u64) -> Option<FinalityProof>;
+    /// Returns the proof that closes `epoch`. These are never pruned.
+    fn read_epoch_proof(&self, epoch: u64) -> Option<EpochProof>;
+    /// Reads `range` of the encoded `ExecutedBlock`.
+    fn read_block(&self, height: u64, range: Range<u64>) -> Option<Piece>;
+    /// Reads `range` of a chunk, or of the encoded `SnapshotMetadata` if `chunk_index` is `None`.
+    fn read_snapshot(&self, height: u64, chunk_index: Option<u32>, range: Range<u64>) -> Option<Piece>;
+}
+
+/// Returns the checkpoint of `epoch`, if `history` has closed its predecessor.
+pub fn read_checkpoint(genesis: &Genesis, history: &dyn History, epoch: u64) -> Option<Checkpoint> {
+    let first_checkpoint = Checkpoint::from_genesis(genesis);
+    let Some(closed_epoch) = epoch.checked_sub(1) else { return Some(first_checkpoint) };
+    let proof = history.read_epoch_proof(closed_epoch)?;
+    let boundary = proof.finality.headers.first()?.compute_hash();
+    Some(Checkpoint { epoch, boundary, table: proof.next_table, ..first_checkpoint })
+}
+
+fn read_boundary_proof(genesis: &Genesis, history: &dyn History, height: u64) -> Option<FinalityProof> {
+    let parameters = &genesis.parameters;
+    let epoch = parameters.is_epoch_boundary(height).then(|| height / parameters.epoch_length - 1)?;
+    Some(history.read_epoch_proof(epoch)?.finality)
+}
+
+/// Like [`History::read_finality_proof`], but also proves a pruned epoch boundary.
+pub(super) fn read_proof(genesis: &Genesis, history: &dyn History, height: u64) -> Option<FinalityProof> {
+    history.read_finality_proof(height).or_else(|| read_boundary_proof(genesis, history, height))
+}
+
+pub(super) fn read_hash(genesis: &Genesis, history: &dyn History, height: u64) -> Option<Hash> {
+    if height == 0 {
+        return Some(genesis.build_block().hash());
+    }
+    let header = history.read_header(height);
+    Some(header.or_else(|| read_boundary_proof(genesis, history, height)?.headers.into_iter().next())?.compute_hash())
+}
+
+/// Compares `history` with consecutive `headers` of one epoch, which the verified `certificate` commits.
+pub fn find_conflict<'a>(
+    genesis: &Genesis,
+    history: &dyn History,
+    headers: impl IntoIterator<Item = &'a BlockHeader>,
+    certificate: &Certificate,
+) -> Option<Conflict> {
+    let mut headers = headers.into_iter().peekable();
+    let parent = headers.peek().map(|header| (header.height - 1, header.parent));
+    let blocks = parent.into_iter().chain(headers.map(|header| (header.height, header.compute_hash())));
+    let (stored_height, mut common_height) = (history.get_stored_height(), None);
+    for (height, hash) in blocks.take_while(|(height, _)| *height <= stored_height) {
+        match read_hash(genesis, history, height) {
+            Some(own_hash) if own_hash == hash => common_height = Some(height),
+            Some(_) => {
+                let own_certificate = read_proof(genesis, history, height)?.certificate;
+                let statement = own_certificate.statement;
+                let boundary_height = (statement.boundary == certificate.statement.boundary)
+                    .then_some(statement.epoch * genesis.parameters.epoch_length);
+                let height = common_height.or(boundary_height).unwrap_or(0) + 1;
+                return Some(Conflict { evidence: Box::new([own_certificate, certificate.clone()]), height });
+            }
+            None => {}
+        }
+    }
+    None
+}

@@ -1,0 +1,87 @@
+//! Catch-up on committed history, by replay or from a certified snapshot, and the search for long forks.
+//!
+//! Every byte is checked against a commit certificate before it is stored, so a malicious or stalled peer costs only
+//! time, and no rule of a block version is needed. The engine fetches recent blocks by itself.
+
+mod downloader;
+mod fork;
+mod history;
+mod protocol;
+mod replay;
+mod server;
+mod snapshot;
+mod survey;
+mod synchronizer;
+mod verification;
+
+use std::{sync::Arc, time::Duration};
+
+pub use history::{History, find_conflict, read_checkpoint};
+use nilvara_consensus::{Input, Keyring};
+use nilvara_types::{Certificate, CommittedBatch, Genesis, Hash, PeerId};
+pub use protocol::{Item, Piece, Request};
+pub use server::answer_request;
+pub use snapshot::VerifiedSnapshot;
+pub use synchronizer::Synchronizer;
+
+#[derive(Clone)]
+pub struct SyncSetup {
+    pub genesis: Arc<Genesis>,
+    /// Only verifies signatures.
+    pub keyring: Arc<dyn Keyring>,
+    /// The hash of an epoch boundary that the history must contain.
+    pub required_boundary: Option<Hash>,
+    /// Whether an empty node replays every block instead of starting at a snapshot.
+    pub replays_history: bool,
+}
+
+impl SyncSetup {
+    pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>) -> Self {
+        Self { genesis, keyring, required_boundary: None, replays_history: false }
+    }
+
+    /// Returns the height of `required_boundary`, or 0 without one. While `history` lacks it, returns `None`, and the
+    /// node must not start an engine, because it can trust no signer table.
+    pub fn find_checkpoint_height(&self, history: &dyn History) -> Option<u64> {
+        let Some(boundary) = self.required_boundary else { return Some(0) };
+        let epoch_length = self.genesis.parameters.epoch_length;
+        let mut heights = (0..=history.get_stored_height() / epoch_length).map(|epoch| epoch * epoch_length);
+        heights.rfind(|height| history::read_hash(&self.genesis, history, *height) == Some(boundary))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum SyncInput {
+    PeerConnected(PeerId),
+    PeerDisconnected(PeerId),
+    /// Answers each [`SyncEffect::Request`] once. `body` is `None` after a timeout or another failure.
+    Response {
+        id: u64,
+        body: Option<Vec<u8>>,
+    },
+    /// Answers each [`SyncEffect::StoreBatch`] and [`SyncEffect::InstallSnapshot`] once the driver has completed it.
+    Applied,
+    /// The certificate of an `Effect::CheckOldCertificate`.
+    OldCertificate(Certificate),
+}
+
+pub enum SyncEffect {
+    /// The peer passes `body` to [`answer_request`].
+    Request {
+        id: u64,
+        peer: PeerId,
+        body: Vec<u8>,
+        timeout: Duration,
+    },
+    Penalize {
+        peer: PeerId,
+        reason: String,
+    },
+    /// Stores and executes the blocks, and passes them to the engine as `Input::CommittedBlocks`. The engine may have
+    /// stored some of their heights meanwhile, so the driver first calls [`find_conflict`].
+    StoreBatch(CommittedBatch),
+    /// Installs the snapshot and starts a new engine from it, unless the store has reached its height.
+    InstallSnapshot(Box<VerifiedSnapshot>),
+    /// An `Input::Syncing` or an `Input::Conflict`.
+    Engine(Input),
+}

@@ -1,0 +1,199 @@
+//! Downloads consecutive committed blocks, a certified range at a time.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    task::{Poll, ready},
+};
+
+use anyhow::ensure;
+use nilvara_consensus::Conflict;
+use nilvara_types::{
+    BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash, SignerTable,
+};
+
+use super::{
+    SyncSetup,
+    downloader::{Downloader, MAX_CONCURRENT_FETCHES, Source},
+    history::{History, find_conflict, read_checkpoint, read_hash},
+    protocol::{Item, MAX_PROOF_HEIGHTS},
+    verification::{verify_block, verify_epoch, verify_proof},
+};
+
+/// The next range is proven while the blocks of the current one arrive.
+const MAX_RANGE_COUNT: usize = 2;
+/// Bounds the memory of the blocks that are fetched ahead.
+const MAX_PREFETCHED_TRANSACTIONS: u64 = 400_000;
+
+/// Consecutive headers that a verified commit certificate commits.
+struct CertifiedRange {
+    proof: FinalityProof,
+    /// The last height of `proof` that lies within the epoch. Higher headers are not committed.
+    last_height: u64,
+    next_table: Option<SignerTable>,
+    signer_risk: f64,
+}
+
+impl CertifiedRange {
+    fn get_headers_from(&self, height: u64) -> &[BlockHeader] {
+        &self.proof.headers[(height - self.proof.headers[0].height) as usize..]
+    }
+}
+
+pub enum ReplayOutput {
+    Batch(CommittedBatch),
+    Conflict(Conflict),
+    /// No peer delivers the next block.
+    End,
+}
+
+pub struct Replay {
+    /// The last height of `ranges`.
+    pub proven_height: u64,
+    proven_hash: Option<Hash>,
+    /// Of the epoch that contains the height after `proven_height`.
+    checkpoint: Checkpoint,
+    /// A verified proof of the next range. At an epoch boundary it waits here for the next signer table.
+    next_proof: Option<FinalityProof>,
+    /// Whether no peer has proven the range after `ranges`. The request is repeated after each range.
+    is_exhausted: bool,
+    ranges: VecDeque<CertifiedRange>,
+    next_height: u64,
+    blocks: BTreeMap<u64, ExecutedBlock>,
+}
+
+impl Replay {
+    /// Starts above the stored block at `height`.
+    pub fn new(setup: &SyncSetup, history: &dyn History, height: u64) -> Option<Self> {
+        Some(Self {
+            proven_height: height,
+            proven_hash: read_hash(&setup.genesis, history, height),
+            checkpoint: read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?,
+            next_proof: None,
+            is_exhausted: false,
+            ranges: VecDeque::new(),
+            next_height: height + 1,
+            blocks: BTreeMap::new(),
+        })
+    }
+
+    /// Advances the downloads. Yields a batch only if `accepts_batch`.
+    pub fn poll_output(
+        &mut self,
+        setup: &SyncSetup,
+        history: &dyn History,
+        downloader: &mut Downloader,
+        accepts_batch: bool,
+    ) -> Poll<ReplayOutput> {
+        while !self.is_exhausted
+            && self.ranges.len() < MAX_RANGE_COUNT
+            && let Poll::Ready(result) = self.poll_range(setup, history, downloader)
+        {
+            match result {
+                Ok(Some(range)) => self.ranges.push_back(range),
+                Ok(None) => self.is_exhausted = true,
+                Err(conflict) => return Poll::Ready(ReplayOutput::Conflict(conflict)),
+            }
+        }
+        if self.ranges.is_empty() {
+            return if self.is_exhausted { Poll::Ready(ReplayOutput::End) } else { Poll::Pending };
+        }
+        let is_available = self.poll_blocks(setup, downloader);
+        match self.blocks.contains_key(&self.next_height) {
+            true if accepts_batch => Poll::Ready(ReplayOutput::Batch(self.take_batch())),
+            _ if is_available => Poll::Pending,
+            _ => Poll::Ready(ReplayOutput::End),
+        }
+    }
+
+    /// Prefers the highest claim, and requires the proof to back it.
+    fn poll_proof(&self, setup: &SyncSetup, downloader: &mut Downloader) -> Poll<Option<FinalityProof>> {
+        let first_height = self.proven_height + 1;
+        let last_height = self.checkpoint.get_end_height().min(self.proven_height + MAX_PROOF_HEIGHTS);
+        let get_priority = |Source { status, is_ahead, .. }: &Source| {
+            (*is_ahead && status.holds_block(first_height)).then_some(status.stored_height.min(last_height))
+        };
+        downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, status| {
+            let proof = verify_proof(&*setup.keyring, &self.checkpoint, first_height, bytes)?;
+            let (height, claimed_height) = (proof.certificate.statement.height, status.stored_height.min(last_height));
+            ensure!(height >= claimed_height, "the proof ends at height {height}, expected {claimed_height}");
+            Ok(proof)
+        })
+    }
+
+    fn poll_range(
+        &mut self,
+        setup: &SyncSetup,
+        history: &dyn History,
+        downloader: &mut Downloader,
+    ) -> Poll<Result<Option<CertifiedRange>, Conflict>> {
+        if self.next_proof.is_none() {
+            self.next_proof = ready!(self.poll_proof(setup, downloader));
+        }
+        let Some(proof) = self.next_proof.take() else { return Poll::Ready(Ok(None)) };
+        if self.proven_hash.is_some_and(|hash| hash != proof.headers[0].parent) {
+            // If the rival of the parent is not stored yet, the repeated request finds the conflict.
+            let conflict = find_conflict(&setup.genesis, history, &proof.headers[..1], &proof.certificate);
+            return Poll::Ready(conflict.map_or(Ok(None), Err));
+        }
+        let (epoch, end_height) = (self.checkpoint.epoch, self.checkpoint.get_end_height());
+        let last_height = proof.certificate.statement.height.min(end_height);
+        let signer_risk = self.checkpoint.table.compute_reported_risk(&setup.genesis);
+        let mut range = CertifiedRange { proof, last_height, next_table: None, signer_risk };
+        let last_hash = range.get_headers_from(last_height)[0].compute_hash();
+        if last_height == end_height {
+            let get_priority = |source: &Source| (source.status.stored_height >= end_height).then_some(());
+            let polled = downloader.poll_item(Item::EpochProof { epoch }, get_priority, |bytes, _| {
+                let (_, checkpoint) = verify_epoch(&*setup.keyring, &self.checkpoint, bytes)?;
+                ensure!(checkpoint.boundary == last_hash, "the proof of epoch {epoch} names another boundary");
+                Ok(checkpoint)
+            });
+            match polled {
+                Poll::Ready(Some(checkpoint)) => self.checkpoint = checkpoint,
+                Poll::Ready(None) => return Poll::Ready(Ok(None)),
+                Poll::Pending => {
+                    self.next_proof = Some(range.proof);
+                    return Poll::Pending;
+                }
+            }
+            range.next_table = Some(self.checkpoint.table.clone());
+        }
+        (self.proven_height, self.proven_hash) = (last_height, Some(last_hash));
+        Poll::Ready(Ok(Some(range)))
+    }
+
+    /// Fetches the next blocks of the first range. Returns `false` if no peer delivers one of them.
+    fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
+        let (range, mut transaction_count) = (&self.ranges[0], 0);
+        for header in range.get_headers_from(self.next_height).iter().take(MAX_CONCURRENT_FETCHES) {
+            let height = header.height;
+            if height > range.last_height || transaction_count >= MAX_PREFETCHED_TRANSACTIONS {
+                break;
+            }
+            transaction_count += u64::from(header.payload.transaction_count);
+            if self.blocks.contains_key(&height) {
+                continue;
+            }
+            let get_priority = |source: &Source| source.status.holds_block(height).then_some(());
+            let item = Item::Block { height };
+            match downloader.poll_item(item, get_priority, |bytes, _| verify_block(&*setup.keyring, header, bytes)) {
+                Poll::Ready(Some(block)) => drop(self.blocks.insert(height, block)),
+                Poll::Ready(None) => return false,
+                Poll::Pending => {}
+            }
+        }
+        true
+    }
+
+    fn take_batch(&mut self) -> CommittedBatch {
+        let (range, mut blocks) = (&self.ranges[0], Vec::new());
+        while let Some(block) = self.blocks.remove(&self.next_height) {
+            blocks.push((block, BlockRisk { vote_risk: None, signer_risk: range.signer_risk }));
+            self.next_height += 1;
+        }
+        let headers = range.get_headers_from(self.next_height - 1).to_vec();
+        let proof = FinalityProof { headers, certificate: range.proof.certificate.clone() };
+        let completed_range = self.ranges.pop_front_if(|range| range.last_height < self.next_height);
+        self.is_exhausted &= completed_range.is_none();
+        CommittedBatch { blocks, proof, next_table: completed_range.and_then(|range| range.next_table) }
+    }
+}

@@ -1,0 +1,46 @@
+//! Answers sync requests from the history.
+
+use std::io;
+
+use nilvara_types::{FinalityProof, Genesis, encode};
+
+use super::{
+    history::{History, read_hash, read_proof},
+    protocol::{Item, MAX_PIECE_BYTES, MAX_PROOF_HEIGHTS, PeerStatus, Piece, Request},
+};
+
+/// Returns the body of the response, or an error if `body` is not a request.
+pub fn answer_request(genesis: &Genesis, history: &dyn History, body: &[u8]) -> io::Result<Vec<u8>> {
+    let Request { item, offset, max_length } = borsh::from_slice(body)?;
+    let range = offset..offset.saturating_add(max_length.min(MAX_PIECE_BYTES).into());
+    let piece = match item {
+        Item::Status { height } => Some(Piece::from_item(&encode(&read_status(genesis, history, height)), range)),
+        Item::Proof { first_height, last_height } => read_range_proof(genesis, history, first_height, last_height)
+            .map(|proof| Piece::from_item(&encode(&proof), range)),
+        Item::Block { height } => history.read_block(height, range),
+        Item::EpochProof { epoch } => {
+            history.read_epoch_proof(epoch).map(|proof| Piece::from_item(&encode(&proof), range))
+        }
+        Item::SnapshotMetadata { height } => history.read_snapshot(height, None, range),
+        Item::SnapshotChunk { height, index } => history.read_snapshot(height, Some(index), range),
+    };
+    Ok(encode(&piece))
+}
+
+fn read_status(genesis: &Genesis, history: &dyn History, height: u64) -> PeerStatus {
+    let (snapshot_height, stored_height) = (history.get_snapshot_height(), history.get_stored_height());
+    let hash = read_hash(genesis, history, height.min(stored_height));
+    PeerStatus { stored_height, first_height: history.get_first_height(), snapshot_height, hash }
+}
+
+fn read_range_proof(
+    genesis: &Genesis,
+    history: &dyn History,
+    first_height: u64,
+    last_height: u64,
+) -> Option<FinalityProof> {
+    last_height.checked_sub(first_height).filter(|difference| *difference < MAX_PROOF_HEIGHTS)?;
+    let proof = read_proof(genesis, history, last_height)?;
+    let headers = (first_height..last_height).map(|height| history.read_header(height));
+    Some(FinalityProof { headers: headers.chain(proof.headers.into_iter().map(Some)).collect::<Option<_>>()?, ..proof })
+}

@@ -1,0 +1,103 @@
+//! Queries the peers' statuses in turn, and classifies each peer as level, ahead or on another history.
+
+use std::{collections::BTreeMap, task::Poll, time::Duration};
+
+use nilvara_consensus::Conflict;
+use nilvara_types::PeerId;
+
+use super::{
+    SyncSetup,
+    downloader::Downloader,
+    fork::{ForkSearch, poll_status},
+    history::{History, read_hash},
+    protocol::PeerStatus,
+};
+
+/// The engine fetches blocks up to 32 heights behind a peer's tip, which is several heights above its stored height.
+const MAX_ENGINE_LAG: u64 = 24;
+/// How long the engine may take to reach a peer's stored height by itself.
+const ENGINE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+enum Query {
+    #[default]
+    None,
+    Status {
+        height: u64,
+    },
+    Fork(ForkSearch),
+}
+
+#[derive(Default)]
+struct SurveyedPeer {
+    query: Query,
+    query_time: Duration,
+    /// A claimed height that the node lacks, and the time of the claim.
+    claim: Option<(u64, Duration)>,
+}
+
+#[derive(Default)]
+pub struct Survey {
+    peers: BTreeMap<PeerId, SurveyedPeer>,
+}
+
+impl Survey {
+    /// Queries the peer whose status is oldest.
+    pub fn start_query(&mut self, now: Duration, stored_height: u64) {
+        let idle_peers = self.peers.values_mut().filter(|peer| matches!(peer.query, Query::None));
+        if let Some(peer) = idle_peers.min_by_key(|peer| peer.query_time) {
+            (peer.query, peer.query_time) = (Query::Status { height: stored_height }, now);
+        }
+    }
+
+    /// Queries each new peer, and advances the open queries. Returns the conflicts that peers have proven.
+    pub fn poll_queries(
+        &mut self,
+        setup: &SyncSetup,
+        history: &dyn History,
+        downloader: &mut Downloader,
+    ) -> Vec<Conflict> {
+        self.peers.retain(|peer, _| downloader.sources.contains_key(peer));
+        for &peer in downloader.sources.keys() {
+            self.peers.entry(peer).or_insert_with(|| SurveyedPeer {
+                query: Query::Status { height: history.get_stored_height() },
+                query_time: downloader.now,
+                claim: None,
+            });
+        }
+        let mut conflicts = Vec::new();
+        for (&id, peer) in &mut self.peers {
+            if let Query::Status { height } = peer.query
+                && let Poll::Ready(status) = poll_status(downloader, id, height)
+            {
+                let mut status = status.unwrap_or_default();
+                let height = height.min(status.stored_height);
+                let hashes = status.hash.zip(read_hash(&setup.genesis, history, height));
+                peer.query = Query::None;
+                if hashes.is_some_and(|(hash, own_hash)| hash != own_hash) {
+                    (peer.query, status) = (Query::Fork(ForkSearch::new(height)), PeerStatus::default());
+                }
+                downloader.sources.entry(id).and_modify(|source| source.status = status);
+            }
+            if let Query::Fork(search) = &mut peer.query
+                && let Poll::Ready(conflict) = search.poll_conflict(setup, history, downloader, id)
+            {
+                peer.query = Query::None;
+                conflicts.extend(conflict);
+            }
+        }
+        conflicts
+    }
+
+    /// Sets `Source::is_ahead`, which then lasts until `own_height` has reached the claim that caused it.
+    pub fn compare_heights(&mut self, downloader: &mut Downloader, own_height: u64) {
+        let now = downloader.now;
+        for (peer, source) in self.peers.values_mut().zip(downloader.sources.values_mut()) {
+            let lag = source.status.stored_height.saturating_sub(own_height);
+            if peer.claim.is_none_or(|(height, _)| height <= own_height || lag == 0) {
+                (peer.claim, source.is_ahead) = ((lag > 0).then_some((source.status.stored_height, now)), false);
+            }
+            source.is_ahead |= lag > MAX_ENGINE_LAG || peer.claim.is_some_and(|(_, time)| now >= time + ENGINE_TIMEOUT);
+        }
+    }
+}

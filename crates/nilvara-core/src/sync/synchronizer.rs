@@ -1,0 +1,213 @@
+//! Decides when the node is behind, and whether it replays blocks or installs a snapshot.
+
+use std::{
+    task::{Poll, ready},
+    time::Duration,
+};
+
+use nilvara_consensus::{Conflict, Input};
+use nilvara_types::Certificate;
+
+use super::{
+    SyncEffect, SyncInput, SyncSetup,
+    downloader::Downloader,
+    fork::check_old_certificate,
+    history::{History, read_checkpoint},
+    replay::{Replay, ReplayOutput},
+    snapshot::{SnapshotDownload, SnapshotSelection},
+    survey::Survey,
+};
+
+/// The interval between two status queries, and between two checks of the timers.
+const IDLE_TICK_INTERVAL: Duration = Duration::from_millis(500);
+const BUSY_TICK_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A snapshot leaves a gap in the stored history, so a node that has history tries this many replays first.
+const MAX_FAILED_REPLAYS: u32 = 5;
+/// Two batches overlap the download with the write and the execution.
+const MAX_UNAPPLIED_COUNT: usize = 2;
+const MAX_OLD_CERTIFICATES: usize = 16;
+
+enum Job {
+    Idle,
+    Replay(Box<Replay>),
+    SelectSnapshot(Box<SnapshotSelection>),
+    DownloadSnapshot(SnapshotDownload),
+}
+
+/// The sync state machine. A halted node no longer polls it, but keeps answering requests.
+pub struct Synchronizer {
+    setup: SyncSetup,
+    downloader: Downloader,
+    survey: Survey,
+    job: Job,
+    tick_time: Duration,
+    retry_time: Duration,
+    old_certificates: Vec<Certificate>,
+    /// The result of [`SyncSetup::find_checkpoint_height`].
+    checkpoint_height: Option<u64>,
+    /// The lowest epoch whose start has not been compared with `required_boundary`.
+    unsearched_epoch: u64,
+    /// The higher of the stored height and the engine's committed height.
+    own_height: u64,
+    /// The highest height whose commit certificate sync has verified.
+    proven_height: u64,
+    /// The jobs that have ended since `own_height` last advanced.
+    failed_job_count: u32,
+    unapplied_count: usize,
+    is_syncing: bool,
+}
+
+impl Synchronizer {
+    pub fn new(setup: SyncSetup) -> Self {
+        Self {
+            downloader: Downloader::new(setup.genesis.parameters.max_payload_bytes),
+            survey: Survey::default(),
+            job: Job::Idle,
+            tick_time: Duration::ZERO,
+            retry_time: Duration::ZERO,
+            old_certificates: Vec::new(),
+            checkpoint_height: None,
+            unsearched_epoch: 0,
+            own_height: 0,
+            proven_height: 0,
+            failed_job_count: 0,
+            unapplied_count: 0,
+            is_syncing: false,
+            setup,
+        }
+    }
+
+    /// Records one input. `now` is a monotonic time.
+    pub fn handle_input(&mut self, now: Duration, input: SyncInput) {
+        self.downloader.now = now;
+        match input {
+            SyncInput::PeerConnected(peer) => self.downloader.add_source(peer),
+            SyncInput::PeerDisconnected(peer) => self.downloader.remove_source(peer),
+            SyncInput::Response { id, body } => self.downloader.handle_response(id, body),
+            SyncInput::Applied => self.unapplied_count -= 1,
+            SyncInput::OldCertificate(_) if self.old_certificates.len() == MAX_OLD_CERTIFICATES => {}
+            SyncInput::OldCertificate(certificate) => self.old_certificates.push(certificate),
+        }
+    }
+
+    /// Acts on the recorded inputs and on expired timers, and returns the time by which it must be called again.
+    /// `committed_height` is that of the engine's status.
+    pub fn poll_effects(
+        &mut self,
+        now: Duration,
+        history: &dyn History,
+        committed_height: u64,
+        effects: &mut Vec<SyncEffect>,
+    ) -> Duration {
+        self.downloader.now = now;
+        let stored_height = history.get_stored_height();
+        let own_height = stored_height.max(committed_height);
+        if own_height > std::mem::replace(&mut self.own_height, own_height) {
+            self.failed_job_count = 0;
+        }
+        self.search_checkpoint(history, stored_height);
+        if now >= self.tick_time {
+            self.survey.start_query(now, stored_height);
+            self.tick_time = now + if matches!(self.job, Job::Idle) { IDLE_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
+        }
+        let mut conflicts = self.survey.poll_queries(&self.setup, history, &mut self.downloader);
+        let old_certificates = self.old_certificates.drain(..);
+        conflicts.extend(old_certificates.filter_map(|found| check_old_certificate(&self.setup, history, found)));
+        conflicts.into_iter().for_each(|conflict| self.report_conflict(conflict));
+        self.survey.compare_heights(&mut self.downloader, own_height);
+        while self.poll_job(history).is_ready() {}
+        self.downloader.end_pass();
+
+        let is_syncing = self.checkpoint_height.is_none() || own_height < self.proven_height;
+        if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) {
+            effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
+        }
+        effects.append(&mut self.downloader.effects);
+        self.tick_time
+    }
+
+    fn search_checkpoint(&mut self, history: &dyn History, stored_height: u64) {
+        let end_epoch = stored_height / self.setup.genesis.parameters.epoch_length + 1;
+        if std::mem::replace(&mut self.unsearched_epoch, end_epoch) < end_epoch && self.checkpoint_height.is_none() {
+            self.checkpoint_height = self.setup.find_checkpoint_height(history);
+        }
+    }
+
+    /// The operator's checkpoint overrides the keys of earlier epochs, which may have leaked since.
+    fn report_conflict(&mut self, conflict: Conflict) {
+        if conflict.height > self.checkpoint_height.unwrap_or(0) {
+            self.downloader.effects.push(SyncEffect::Engine(Input::Conflict(conflict)));
+        }
+    }
+
+    /// Is ready after each step, and pending once the job waits.
+    fn poll_job(&mut self, history: &dyn History) -> Poll<()> {
+        let (setup, downloader) = (&self.setup, &mut self.downloader);
+        match &mut self.job {
+            Job::Idle => match self.select_job(history) {
+                Some(job) => self.job = job,
+                None => return Poll::Pending,
+            },
+            Job::Replay(replay) => {
+                let polled = replay.poll_output(setup, history, downloader, self.unapplied_count < MAX_UNAPPLIED_COUNT);
+                self.proven_height = self.proven_height.max(replay.proven_height);
+                match ready!(polled) {
+                    ReplayOutput::Batch(batch) => self.request_write(SyncEffect::StoreBatch(batch)),
+                    ReplayOutput::Conflict(conflict) => {
+                        self.report_conflict(conflict);
+                        self.end_job();
+                    }
+                    ReplayOutput::End => drop(self.end_job()),
+                }
+            }
+            Job::SelectSnapshot(selection) => match ready!(selection.poll_snapshot(setup, downloader)) {
+                Some(snapshot) => {
+                    self.proven_height = self.proven_height.max(snapshot.metadata.block.height());
+                    self.job = Job::DownloadSnapshot(SnapshotDownload::new(snapshot));
+                }
+                None => drop(self.end_job()),
+            },
+            Job::DownloadSnapshot(download) => {
+                if let (true, Job::DownloadSnapshot(download)) =
+                    (ready!(download.poll_chunks(downloader)), self.end_job())
+                {
+                    self.request_write(SyncEffect::InstallSnapshot(download.snapshot));
+                }
+            }
+        }
+        Poll::Ready(())
+    }
+
+    fn request_write(&mut self, effect: SyncEffect) {
+        self.unapplied_count += 1;
+        self.downloader.effects.push(effect);
+    }
+
+    fn end_job(&mut self) -> Job {
+        self.failed_job_count += 1;
+        std::mem::replace(&mut self.job, Job::Idle)
+    }
+
+    fn select_job(&mut self, history: &dyn History) -> Option<Job> {
+        let (setup, now) = (&self.setup, self.downloader.now);
+        let ahead_sources = self.downloader.sources.values().filter(|source| source.is_ahead);
+        let snapshot_height = ahead_sources.map(|source| source.status.snapshot_height).max()?;
+        if now < self.retry_time || self.unapplied_count > 0 {
+            return None;
+        }
+        self.retry_time = now + RETRY_INTERVAL;
+        let (parameters, stored_height) = (&setup.genesis.parameters, history.get_stored_height());
+        let is_joining = stored_height == 0 && snapshot_height > parameters.snapshot_interval && !setup.replays_history;
+        // A false claim makes either kind of job fail, so the two alternate.
+        let retry_index = self.failed_job_count.checked_sub(if is_joining { 0 } else { MAX_FAILED_REPLAYS });
+        if self.checkpoint_height.is_some() && retry_index.is_none_or(|index| index % 2 == 1) {
+            return Some(Job::Replay(Replay::new(setup, history, stored_height)?.into()));
+        }
+        let checkpoint = read_checkpoint(&setup.genesis, history, stored_height / parameters.epoch_length)?;
+        let required_boundary = setup.required_boundary.filter(|_| self.checkpoint_height.is_none());
+        Some(Job::SelectSnapshot(
+            SnapshotSelection::new(now, checkpoint, self.own_height + 1, required_boundary).into(),
+        ))
+    }
+}

@@ -1,0 +1,64 @@
+//! Checks downloaded items against commit certificates.
+
+use anyhow::{Result, ensure};
+use nilvara_consensus::Keyring;
+use nilvara_ledger::SnapshotImporter;
+use nilvara_types::{
+    Block, BlockHeader, Certificate, CertificateError, Checkpoint, Domain, EpochProof, ExecutedBlock, FinalityProof,
+    Hash, SnapshotMetadata, compute_transactions_root,
+};
+
+pub fn verify_certificate(keyring: &dyn Keyring, checkpoint: &Checkpoint, certificate: &Certificate) -> Result<()> {
+    ensure!(keyring.verify_claims(&certificate.list_claims(&checkpoint.table)?), CertificateError::InvalidSignature);
+    Ok(())
+}
+
+/// Returns a proof whose first header is at `height`, within the epoch of `checkpoint`.
+pub fn verify_proof(
+    keyring: &dyn Keyring,
+    checkpoint: &Checkpoint,
+    height: u64,
+    bytes: &[u8],
+) -> Result<FinalityProof> {
+    let proof: FinalityProof = borsh::from_slice(bytes)?;
+    let first_height = checkpoint.check_finality_headers(&proof)?.height;
+    ensure!(first_height == height, "the proof starts at height {first_height}, expected {height}");
+    verify_certificate(keyring, checkpoint, &proof.certificate)?;
+    Ok(proof)
+}
+
+/// Returns the proof that closes the epoch of `checkpoint`, and the next checkpoint.
+pub fn verify_epoch(keyring: &dyn Keyring, checkpoint: &Checkpoint, bytes: &[u8]) -> Result<(EpochProof, Checkpoint)> {
+    let proof: EpochProof = borsh::from_slice(bytes)?;
+    let next_checkpoint = checkpoint.check_epoch_headers(&proof)?;
+    verify_certificate(keyring, checkpoint, &proof.finality.certificate)?;
+    Ok((proof, next_checkpoint))
+}
+
+fn matches_header(keyring: &dyn Keyring, block: &Block, header: &BlockHeader) -> bool {
+    block.header() == header && keyring.verify_claims(&[block.to_signature_claim()])
+}
+
+/// Checks every byte against the committed `header`. The signers have verified the transactions' signatures.
+pub fn verify_block(keyring: &dyn Keyring, header: &BlockHeader, bytes: &[u8]) -> Result<ExecutedBlock> {
+    let executed: ExecutedBlock = borsh::from_slice(bytes)?;
+    let is_valid = matches_header(keyring, &executed.block, header)
+        && executed.rejections.compute_hash() == header.payload.rejections_hash
+        && compute_transactions_root(&executed.payload) == header.payload.transactions_root;
+    ensure!(is_valid, "the block at height {} does not match its certified header", header.height);
+    Ok(executed)
+}
+
+/// Returns the metadata of the snapshot at the committed `header`, and an importer without chunks.
+pub fn verify_snapshot_metadata(
+    keyring: &dyn Keyring,
+    header: &BlockHeader,
+    bytes: &[u8],
+) -> Result<(SnapshotMetadata, SnapshotImporter)> {
+    let metadata: SnapshotMetadata = borsh::from_slice(bytes)?;
+    let is_valid = matches_header(keyring, &metadata.block, header)
+        && header.chain_state_hash == Some(Hash::compute_raw(Domain::ChainState, &metadata.chain_state));
+    ensure!(is_valid, "the snapshot at height {} does not match its certified header", header.height);
+    let importer = SnapshotImporter::new(header, borsh::from_slice(&metadata.ledger_manifest)?)?;
+    Ok((metadata, importer))
+}

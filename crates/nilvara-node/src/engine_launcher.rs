@@ -1,0 +1,51 @@
+//! Creates an engine and brings it to the stored block: at start-up, after an installed snapshot, or after an upgrade.
+
+use anyhow::Context as _;
+use nilvara_consensus::{ChainSnapshot, Conflict, Engine, EngineSetup, Input, Now};
+use nilvara_types::{BLOCK_VERSION, Genesis};
+
+use crate::{EngineFactory, context::Context};
+
+/// Returns whether the engine's rules apply from `snapshot` on, or from the genesis block if it is `None`.
+pub fn has_current_rules(genesis: &Genesis, snapshot: Option<&ChainSnapshot>) -> bool {
+    snapshot.map_or(genesis.version1_parameters.is_none(), |snapshot| snapshot.block.header().version == BLOCK_VERSION)
+}
+
+/// What each engine inherits from the previous one, or from the disk.
+pub struct EngineLauncher {
+    pub create_engine: EngineFactory,
+    /// Without a snapshot.
+    pub setup: EngineSetup,
+    pub conflict: Option<Conflict>,
+}
+
+impl EngineLauncher {
+    /// Returns an engine that has replayed the stored blocks from `snapshot` up to `last_height`.
+    pub fn launch_engine(
+        &self,
+        context: &Context,
+        now: Now,
+        snapshot: Option<ChainSnapshot>,
+        last_height: u64,
+    ) -> anyhow::Result<Box<dyn Engine>> {
+        let mut first_height = snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) + 1;
+        let mut engine =
+            (self.create_engine)(EngineSetup { snapshot, seed: rand::random(), ..self.setup.clone() }, now)?;
+        while first_height <= last_height {
+            let end_height = last_height.min(first_height.next_multiple_of(context.genesis.parameters.epoch_length));
+            let read_block = |height| {
+                let block = context.store.read_block(height)?.into_option();
+                block.with_context(|| format!("the store lacks the block at height {height}"))
+            };
+            let blocks = (first_height..=end_height).map(read_block).collect::<anyhow::Result<_>>()?;
+            let certificate =
+                context.store.read_finality_proof(end_height)?.into_option().map(|proof| proof.certificate);
+            engine.handle_input(now, Input::CommittedBlocks { blocks, certificate });
+            first_height = end_height + 1;
+        }
+        if let Some(conflict) = &self.conflict {
+            engine.handle_input(now, Input::Conflict(conflict.clone()));
+        }
+        Ok(engine)
+    }
+}

@@ -1,0 +1,49 @@
+//! The store as sync reads it.
+
+use std::ops::Range;
+
+use nilvara_core::sync::{History, Piece};
+use nilvara_storage::{Result, StoreReader};
+use nilvara_types::{BlockHeader, EpochProof, FinalityProof};
+
+pub struct StoredHistory<'a>(pub &'a StoreReader);
+
+fn log_failure<T>(result: Result<T>) -> Option<T> {
+    result.inspect_err(|error| tracing::warn!(%error, "sync cannot read the store")).ok()
+}
+
+impl History for StoredHistory<'_> {
+    fn get_stored_height(&self) -> u64 {
+        self.0.get_final_height()
+    }
+
+    fn get_first_height(&self) -> u64 {
+        self.0.get_first_contiguous_height()
+    }
+
+    fn get_snapshot_height(&self) -> u64 {
+        self.0.get_latest_snapshot().map_or(0, |snapshot| snapshot.height())
+    }
+
+    fn read_header(&self, height: u64) -> Option<BlockHeader> {
+        log_failure(self.0.read_header(height))?.into_option()
+    }
+
+    fn read_finality_proof(&self, height: u64) -> Option<FinalityProof> {
+        log_failure(self.0.read_finality_proof(height))?.into_option()
+    }
+
+    fn read_epoch_proof(&self, epoch: u64) -> Option<EpochProof> {
+        log_failure(self.0.read_epoch_proof(epoch))?
+    }
+
+    fn read_block(&self, height: u64, range: Range<u64>) -> Option<Piece> {
+        let total_length = log_failure(self.0.read_summary(height))?.into_option()?.encoded_length?;
+        Some(Piece { total_length, bytes: log_failure(self.0.read_block_bytes(height, range))?.into_option()? })
+    }
+
+    fn read_snapshot(&self, height: u64, chunk_index: Option<u32>, range: Range<u64>) -> Option<Piece> {
+        let (total_length, bytes) = log_failure(self.0.get_snapshot(height)?.read_range(chunk_index, range))??;
+        Some(Piece { total_length, bytes })
+    }
+}

@@ -1,0 +1,78 @@
+//! Answers sync requests from the store.
+
+use std::sync::{Arc, Weak};
+
+use futures::StreamExt;
+use nilvara_core::sync::answer_request;
+use nilvara_network::{MAX_OPEN_REQUESTS, Network, RequestId};
+use nilvara_types::PeerId;
+use tokio::sync::mpsc;
+
+use crate::{context::Context, stored_history::StoredHistory};
+
+const MAX_CONCURRENT_READS: usize = 2;
+const MAX_QUEUED_REQUESTS: usize = 256;
+/// A request still counts for a moment after its response has left.
+const MAX_REQUESTS_PER_PEER: usize = MAX_OPEN_REQUESTS + MAX_CONCURRENT_READS;
+
+pub struct IncomingRequest {
+    /// Counts against the peer's limit until it is dropped.
+    peer: Arc<PeerId>,
+    request_id: RequestId,
+    body: Vec<u8>,
+}
+
+/// Limits each peer to its share, so that a flood cannot displace the requests of others.
+pub struct RequestQueue {
+    sender: mpsc::Sender<IncomingRequest>,
+    open_requests: Vec<(PeerId, Weak<PeerId>)>,
+}
+
+impl RequestQueue {
+    pub fn new() -> (Self, mpsc::Receiver<IncomingRequest>) {
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_REQUESTS);
+        (Self { sender, open_requests: Vec::new() }, receiver)
+    }
+
+    /// Returns `false` if the request was dropped.
+    pub fn push_request(&mut self, peer: PeerId, request_id: RequestId, body: Vec<u8>) -> bool {
+        self.open_requests.retain(|(_, request)| request.strong_count() > 0);
+        if self.open_requests.iter().filter(|(other, _)| *other == peer).count() >= MAX_REQUESTS_PER_PEER {
+            return false;
+        }
+        let request = IncomingRequest { peer: Arc::new(peer), request_id, body };
+        self.open_requests.push((peer, Arc::downgrade(&request.peer)));
+        self.sender.try_send(request).is_ok()
+    }
+}
+
+pub async fn serve_requests(context: Arc<Context>, network: Network, mut requests: mpsc::Receiver<IncomingRequest>) {
+    let serve_request = |IncomingRequest { peer, request_id, body }| {
+        let (context, network) = (context.clone(), network.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            match answer_request(&context.genesis, &StoredHistory(&context.store), &body) {
+                Ok(response) => network.send_response(*peer, request_id, response),
+                Err(error) => network.penalize_peer(*peer, format!("malformed sync request: {error}")),
+            }
+        });
+        async { task.await.unwrap_or_default() }
+    };
+    futures::stream::poll_fn(|waker| requests.poll_recv(waker))
+        .for_each_concurrent(MAX_CONCURRENT_READS, serve_request)
+        .await;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_flooding_peer_leaves_room_for_the_requests_of_others() {
+        let (mut queue, mut receiver) = RequestQueue::new();
+        let mut push_request = |peer| queue.push_request(PeerId(peer), 0, Vec::new());
+        assert_eq!((0..MAX_QUEUED_REQUESTS).filter(|_| push_request(0)).count(), MAX_REQUESTS_PER_PEER);
+        assert!(push_request(1));
+        receiver.try_recv().unwrap();
+        assert_eq!([push_request(0), push_request(0)], [true, false]);
+    }
+}

@@ -1,0 +1,56 @@
+//! The thread that drives sync. It verifies downloaded blocks, which must not delay the engine.
+
+use std::{sync::Arc, time::Duration};
+
+use crossbeam_channel::Receiver;
+use nilvara_core::sync::{SyncEffect, SyncInput, Synchronizer};
+use nilvara_network::Network;
+use tokio::runtime::Handle;
+
+use crate::{
+    context::Context,
+    storage_worker::{BatchOrigin, StorageTask},
+    stored_history::StoredHistory,
+};
+
+pub struct SyncWorker {
+    pub context: Arc<Context>,
+    pub network: Network,
+    pub synchronizer: Synchronizer,
+    /// Awaits the responses.
+    pub runtime: Handle,
+}
+
+impl SyncWorker {
+    pub fn run_tasks(mut self, inputs: &Receiver<SyncInput>) -> anyhow::Result<()> {
+        let (context, mut deadline, mut effects) = (self.context.clone(), Duration::ZERO, Vec::new());
+        loop {
+            let first_input = inputs.recv_deadline(context.started_at + deadline).ok();
+            let (queued_count, now) = (inputs.len(), context.started_at.elapsed());
+            for input in first_input.into_iter().chain(inputs.try_iter().take(queued_count)) {
+                self.synchronizer.handle_input(now, input);
+            }
+            let committed_height = context.consensus_status.read().committed_height;
+            deadline =
+                self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
+            effects.drain(..).for_each(|effect| self.start_effect(effect));
+        }
+    }
+
+    fn start_effect(&self, effect: SyncEffect) {
+        let context = self.context.clone();
+        match effect {
+            SyncEffect::Request { id, peer, body, timeout } => {
+                let response = self.network.send_request(peer, body, timeout);
+                self.runtime
+                    .spawn(async move { context.send_to_sync(SyncInput::Response { id, body: response.await.ok() }) });
+            }
+            SyncEffect::Penalize { peer, reason } => self.network.penalize_peer(peer, reason),
+            SyncEffect::StoreBatch(batch) => {
+                context.send_to_storage(StorageTask::StoreBatch { batch, origin: BatchOrigin::Sync });
+            }
+            SyncEffect::InstallSnapshot(snapshot) => context.send_to_storage(StorageTask::InstallSnapshot(snapshot)),
+            SyncEffect::Engine(input) => context.send_input(input),
+        }
+    }
+}
