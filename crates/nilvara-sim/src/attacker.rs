@@ -12,7 +12,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_consensus::{Engine, EngineSetup, Keyring, Now};
-use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase};
+use nilvara_types::{ConsensusMessage, Hash, PeerId, Phase, PublicKey};
 
 /// One honest message on its way to one honest node.
 #[derive(Clone, Copy, Debug)]
@@ -20,6 +20,7 @@ pub struct Delivery<'a> {
     pub message: &'a ConsensusMessage,
     pub sender: PeerId,
     pub recipient: PeerId,
+    pub recipient_key: PublicKey,
     /// The delay of the network model.
     pub ordinary_delay: Duration,
 }

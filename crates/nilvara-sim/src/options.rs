@@ -8,7 +8,7 @@ use nilvara_types::{Parameters, Profile};
 
 use crate::{
     AttackerFactory, Fault, ScheduledFault,
-    attack::{AttackEngine, AttackKind, AttackOptions, check_key_count},
+    attack::{AttackEngine, AttackKind, AttackOptions, check_key_count, create_stolen_keys_factory},
 };
 
 pub const MAX_NODE_COUNT: usize = 5_000;
@@ -81,6 +81,11 @@ impl AttackerOptions {
             Box::new(engine.expect("the genesis and the disk are valid"))
         });
         Self { share, factory }
+    }
+
+    /// Returns an attacker that also holds the key of every signer except node 0.
+    pub fn with_stolen_keys(attack: AttackKind, share: f64) -> Result<Self> {
+        Ok(Self { share, factory: create_stolen_keys_factory(attack)? })
     }
 }
 

@@ -1,6 +1,6 @@
 //! The results of one run, or of several runs together.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fmt, time::Duration};
 
 use nilvara_types::{Domain, Hash};
 use serde::{Serialize, Serializer, ser::SerializeMap};
@@ -34,7 +34,7 @@ impl Serialize for Share {
 }
 
 /// The number of transfers by submit-to-final time. `Duration::MAX` stands for never.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Latencies(BTreeMap<Duration, u64>);
 
 impl Latencies {
@@ -50,6 +50,12 @@ impl Latencies {
             remaining <= 0.0
         });
         entry.map_or(f64::INFINITY, |(latency, _)| to_seconds(*latency))
+    }
+}
+
+impl fmt::Debug for Latencies {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", serde_json::json!(self))
     }
 }
 

@@ -1,19 +1,22 @@
 //! Misbehaving nodes for the simulator and for devnets. `docs/attacks.md` describes each strategy.
 
-#[allow(dead_code)]
 mod chunk_delays;
-#[allow(dead_code)]
+mod delays;
+mod engine;
+mod participant;
 mod payloads;
+mod proposals;
+mod stolen_keys;
+mod strategies;
 
-use std::{fmt, str::FromStr, sync::Arc, time::Duration};
+use std::{fmt, str::FromStr, sync::Arc};
 
 pub use chunk_delays::ChunkDelays;
 pub(crate) use chunk_delays::find_first_chunk_block;
-use nilvara_consensus::{Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, Now, SetupError};
+pub use engine::AttackEngine;
 use nilvara_types::{ParseError, PublicKey, SecretKey};
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
-
-use crate::Attacker;
+pub(crate) use stolen_keys::create_stolen_keys_factory;
 
 /// Leaves room for 5,000 honest founders in a signer table.
 const MAX_KEY_COUNT: usize = 5_000;
@@ -93,40 +96,3 @@ pub struct AttackOptions {
     /// Written by the engine, and read by the driver that serves payloads.
     pub chunk_delays: ChunkDelays,
 }
-
-/// Follows the chain, and publishes nothing.
-pub struct AttackEngine(Consensus);
-
-impl AttackEngine {
-    pub fn new(setup: EngineSetup, now: Now, options: AttackOptions) -> Result<Self, SetupError> {
-        assert!(options.attack == AttackKind::Silent, "the attack {} is not ported yet", options.attack);
-        Consensus::new(setup, now).map(Self)
-    }
-}
-
-impl Engine for AttackEngine {
-    fn handle_input(&mut self, now: Now, input: Input) {
-        self.0.handle_input(now, input);
-    }
-
-    fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
-        let deadline = self.0.poll_effects(now, effects);
-        effects.retain(|effect| {
-            !matches!(
-                effect,
-                Effect::Mine(_)
-                    | Effect::Broadcast { .. }
-                    | Effect::Send { .. }
-                    | Effect::Persist { .. }
-                    | Effect::BuildPayload(_)
-            )
-        });
-        deadline
-    }
-
-    fn get_status(&self, now: Now) -> ConsensusStatus {
-        self.0.get_status(now)
-    }
-}
-
-impl Attacker for AttackEngine {}

@@ -1,7 +1,6 @@
 //! The attacker's own transfers, which no honest node sees before the block that holds them.
 
 use std::{
-    iter,
     sync::{
         Arc, LazyLock,
         atomic::{AtomicU16, Ordering},
@@ -85,14 +84,12 @@ impl PayloadSource {
         Self { account, cold_payloads: None }
     }
 
-    /// Returns `count` payloads that spend one sequence number: a payment, and then transfers back to the sender.
-    pub fn sign_double_spend(&self, count: usize) -> Vec<Payload> {
-        let Some(account) = &self.account else { return vec![build_placeholder(1); count] };
+    /// Returns two payloads that spend one sequence number: a payment, and a transfer back to the sender.
+    pub fn sign_double_spend(&self) -> [Payload; 2] {
+        let Some(account) = &self.account else { return [1, 1].map(build_placeholder) };
         let lane = account.reserve_lane();
-        let recipients = iter::once(account.recipient).chain(iter::repeat(account.key.public_key()));
-        let transfers =
-            recipients.zip(1..).map(|(recipient, amount)| account.sign_transfer(lane, 0, recipient, amount));
-        transfers.take(count).map(|transfer| Arc::new(vec![transfer])).collect()
+        [account.recipient, account.key.public_key()]
+            .map(|recipient| Arc::new(vec![account.sign_transfer(lane, 0, recipient, 1)]))
     }
 
     /// Returns [`COLD_TRANSFER_COUNT`] transfers, or `None` while a background thread signs them.

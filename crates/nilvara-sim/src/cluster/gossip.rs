@@ -134,11 +134,13 @@ impl Cluster {
             DelayMode::Random if is_honest_link => limit.mul_f64(self.random.random()),
             DelayMode::Maximal if is_honest_link => limit,
             DelayMode::Chosen if is_honest_link && self.honest_count < self.nodes.len() => {
+                let recipient_key = self.nodes[recipient].key;
                 let node = &mut self.nodes[self.honest_count];
                 let now = node.read_clocks(self.now);
                 let (sender, recipient) = (PeerId(sender as u64), PeerId(recipient as u64));
                 let attacker = node.get_attacker().expect("the attacker never crashes");
-                let delay = attacker.choose_delay(now, Delivery { message, sender, recipient, ordinary_delay });
+                let delay =
+                    attacker.choose_delay(now, Delivery { message, sender, recipient, recipient_key, ordinary_delay });
                 delay.min(limit.max(ordinary_delay))
             }
             _ => ordinary_delay,

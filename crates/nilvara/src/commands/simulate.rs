@@ -60,6 +60,10 @@ pub struct Arguments {
     /// Divides the attacker's share equally among this many keys.
     #[arg(long, value_name = "N", default_value_t = 1, requires = "attack")]
     attacker_keys: usize,
+    /// Gives the attacker the key of every signer except node 0. equivocate then commits two histories, and private-fork
+    /// feeds node 0 a secret history during a partition.
+    #[arg(long, requires = "attack")]
+    stolen_keys: bool,
     /// The network model.
     #[arg(long, value_enum, default_value = "messages")]
     network: NetworkModel,
@@ -83,7 +87,7 @@ pub struct Arguments {
     /// The resolution of the simulated clock. The default is 25ms, or 5ms with --network links.
     #[arg(long, value_parser = parse_duration)]
     tick: Option<Duration>,
-    /// Changes or removes one rule at every node: table-ranks, early-mining, deferred-commit, no-backoff, no-age-wait
+    /// Changes or removes one rule at every node: ticket-ranks, early-mining, deferred-commit, no-backoff, no-age-wait
     /// or no-vote-bound.
     #[arg(long, value_parser = parse_variant)]
     variant: Option<Variant>,
@@ -111,10 +115,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         relay_count: arguments.relays,
         max_duration: arguments.duration.unwrap_or(Duration::MAX),
         stall_timeout: arguments.stall_timeout,
-        attacker: arguments
-            .attack
-            .zip(arguments.attacker_share)
-            .map(|(attack, share)| AttackerOptions::new(attack, share)),
+        attacker: match arguments.attack.zip(arguments.attacker_share) {
+            Some((attack, share)) if arguments.stolen_keys => Some(AttackerOptions::with_stolen_keys(attack, share)?),
+            attacker => attacker.map(|(attack, share)| AttackerOptions::new(attack, share)),
+        },
         attacker_key_count: arguments.attacker_keys,
         network: arguments.network,
         delay_mode: arguments.delays.unwrap_or(match arguments.network {
