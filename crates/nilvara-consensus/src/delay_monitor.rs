@@ -38,6 +38,8 @@ pub(crate) struct Weights {
     pub present: u128,
     /// Is present, and its latest heartbeat arrived within the delay bound.
     pub timely: u128,
+    /// Is timely, and says that it signs.
+    pub signing: u128,
 }
 
 pub(crate) struct DelayMonitor {
@@ -114,7 +116,7 @@ impl DelayMonitor {
     /// Returns the sample of `key` unless it is overdue. One lost heartbeat is tolerated.
     fn find_present_sample(&self, now: Duration, key: &PublicKey) -> Option<Sample> {
         if *key == self.key {
-            return Some(Sample::default());
+            return Some(Sample { is_signing: true, ..Sample::default() });
         }
         let timeout = 2 * self.timing.heartbeat_interval + self.timing.delay_bound;
         self.samples.get(key).copied().filter(|sample| now <= sample.arrival_time + timeout)
@@ -140,6 +142,7 @@ impl DelayMonitor {
         for (sample, weight) in self.list_present_samples(now, table) {
             weights.present += weight;
             weights.timely += weight * u128::from(self.is_timely(&sample));
+            weights.signing += weight * u128::from(self.is_timely(&sample) && sample.is_signing);
         }
         self.weights = weights;
     }

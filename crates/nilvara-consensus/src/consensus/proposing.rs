@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, Phase, PublicKey};
+use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, Phase, PublicKey, is_quorum};
 
 use super::Consensus;
 use crate::{
@@ -77,7 +77,10 @@ impl Consensus {
         } else if self.find_parent().is_some() {
             let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS;
             let start_time = now + 2 * self.timing.delay_bound * u32::from(is_stalled);
-            let is_expected = |key: &PublicKey| uses_tickets || self.is_signing(key);
+            // While signers resume, their heartbeats lag, and each would find itself the only leader.
+            let weights = self.monitor.weights();
+            let expects_all = uses_tickets || !is_quorum(weights.signing, weights.total);
+            let is_expected = |key: &PublicKey| expects_all || self.is_signing(key);
             self.round = Some(Round::new(self.timing, position, start_time, is_in_backoff, &list_order(), is_expected));
         }
     }
