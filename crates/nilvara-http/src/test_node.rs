@@ -244,7 +244,7 @@ impl TestNode {
 
     /// Finalizes a block of the executable pending transactions.
     pub fn finalize_mempool(&self) -> ExecutedBlock {
-        self.finalize_selection(Selection::Mempool { arrived_by: Duration::ZERO })
+        self.finalize_selection(Selection::Mempool { arrived_by: Duration::MAX, max_bytes: u64::MAX })
     }
 
     /// Finalizes a block of `transactions`, without verifying their signatures.

@@ -154,7 +154,13 @@ fn main() {
     let (mut sequences, mut rng) = (vec![0; lane_count], ChaCha8Rng::seed_from_u64(1));
     let (mut tip, mut tentative_blocks) = (genesis.build_block(), VecDeque::new());
     let create_child = |parent: &Block, payload| {
-        let header = BlockHeader { height: parent.height() + 1, parent: parent.hash(), payload, ..*parent.header() };
+        let header = BlockHeader {
+            version: BLOCK_VERSION,
+            height: parent.height() + 1,
+            parent: parent.hash(),
+            payload,
+            ..*parent.header()
+        };
         Block::new(header, BlockBody::default(), parent.signature()).unwrap()
     };
     for first_index in (0..lane_count).step_by(FILL_BLOCK_LENGTH).take(fill_block_count as usize) {
@@ -180,7 +186,7 @@ fn main() {
             let results =
                 timings.measure_stage("admit", || ledger.admit_transactions(&transactions, Origin::Peer, now));
             assert!(results.iter().all(|result| *result == Ok(Admission::Admitted)));
-            let selection = Selection::Mempool { arrived_by: now };
+            let selection = Selection::Mempool { arrived_by: now, max_bytes: u64::MAX };
             let built = timings.measure_stage("build (leader only)", || {
                 ledger.build_payload(tip.hash(), tip.height() + 1, &[], selection)
             });

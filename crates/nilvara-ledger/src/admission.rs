@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Amount, AssetId, Genesis, NATIVE_ASSET, Operation, Transaction, TransactionBody};
+use nilvara_types::{Amount, AssetId, Genesis, InvalidKey, NATIVE_ASSET, Operation, Transaction, TransactionBody};
 
 use crate::{
-    execution::{compute_minimum_fee, find_unknown_asset, is_noncanonical_exchange, list_credits},
+    execution::{check_signer_order, compute_minimum_fee, find_unknown_asset, is_noncanonical_exchange, list_credits},
     tables::{Field, Tables},
 };
 
@@ -22,11 +22,13 @@ pub struct MempoolLimits {
     pub max_bytes: usize,
     /// How long a transaction may wait behind a sequence gap, or without the funds for its fee.
     pub stale_timeout: Duration,
+    /// How long a transaction waits for the funds of its payments before a leader includes it as rejected.
+    pub funding_timeout: Duration,
 }
 
 impl Default for MempoolLimits {
     fn default() -> Self {
-        Self { max_bytes: 256 << 20, stale_timeout: Duration::from_secs(300) }
+        Self { max_bytes: 256 << 20, stale_timeout: Duration::from_secs(300), funding_timeout: Duration::from_secs(3) }
     }
 }
 
@@ -53,6 +55,8 @@ pub enum AdmissionError {
     NoncanonicalExchange,
     #[error("asset {0} is not defined in this network")]
     UnknownAsset(AssetId),
+    #[error(transparent)]
+    InvalidKey(#[from] InvalidKey),
     /// A final block contains this transaction or a conflicting one. The block store knows which.
     #[error("sequence {sequence} is already final, the lane's next sequence is {next_sequence}")]
     SequenceConsumed { sequence: u64, next_sequence: u64 },
@@ -93,9 +97,13 @@ pub fn estimate_memory(transaction: &Transaction) -> usize {
     ENTRY_OVERHEAD_BYTES + transaction.encoded_length() + transaction.body().operations.len() * size_of::<Operation>()
 }
 
-/// Checks the rules whose violation is permanent: no future block can contain the transaction. Returns the next
+/// Checks the rules whose violation is permanent: no honest leader will include the transaction. Returns the next
 /// sequence of its lane in the final state.
 pub fn check_includable(genesis: &Genesis, tables: &Tables, body: &TransactionBody) -> Result<u64, AdmissionError> {
+    check_signer_order(body)?;
+    if let Some((recipient, ..)) = list_credits(body).find(|(recipient, ..)| recipient.has_small_order()) {
+        return Err(InvalidKey::SmallOrder(*recipient).into());
+    }
     if is_noncanonical_exchange(genesis, body) {
         return Err(AdmissionError::NoncanonicalExchange);
     }

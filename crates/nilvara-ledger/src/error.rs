@@ -1,6 +1,6 @@
 //! One error variant per rule.
 
-use nilvara_types::{Amount, AssetId, Hash};
+use nilvara_types::{Amount, AssetId, Hash, InvalidKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
@@ -21,6 +21,8 @@ pub enum InclusionError {
     NoncanonicalExchange,
     #[error("asset {0} is not defined in the genesis")]
     UnknownAsset(AssetId),
+    #[error(transparent)]
+    InvalidKey(#[from] InvalidKey),
     #[error("sequence {sequence} is already consumed, the lane's next sequence is {next_sequence}")]
     SequenceConsumed { sequence: u64, next_sequence: u64 },
     #[error("sequence {sequence} leaves a gap, the lane's next sequence is {next_sequence}")]

@@ -3,7 +3,8 @@
 use std::borrow::Borrow;
 
 use nilvara_types::{
-    Amount, AssetId, Genesis, Operation, PublicKey, RejectionReason, Rejections, Transaction, TransactionBody,
+    Amount, AssetId, Genesis, InvalidKey, Operation, PublicKey, RejectionReason, Rejections, Transaction,
+    TransactionBody,
 };
 
 use crate::{
@@ -12,6 +13,18 @@ use crate::{
     state::{Delta, DeltaWriter, State},
     tables::{AccountIndex, CellKey, Field},
 };
+
+/// The first block version with the rules that `docs/ledger.md` marks as new in version 3.
+const RULES_VERSION: u8 = 3;
+
+/// Checks that no account which authorizes `body` is one for which anyone can sign.
+pub fn check_signer_order(body: &TransactionBody) -> Result<(), InvalidKey> {
+    let check_key = |key: &PublicKey| if key.has_small_order() { Err(InvalidKey::SmallOrder(*key)) } else { Ok(()) };
+    if let [Operation::Exchange(exchange)] = body.operations.as_slice() {
+        check_key(&exchange.terms.maker)?;
+    }
+    check_key(&body.sender)
+}
 
 pub fn compute_minimum_fee(genesis: &Genesis, body: &TransactionBody) -> u128 {
     u128::from(genesis.operation_fee) * body.operations.len() as u128
@@ -49,10 +62,28 @@ pub fn count_payload_bytes(transactions: &[Transaction]) -> u64 {
     transactions.iter().map(|transaction| transaction.encoded_length() as u64).sum()
 }
 
+/// What to do with a transaction whose payments exceed a balance.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Overdraft {
+    Reject,
+    Defer,
+}
+
+pub enum Execution<'a> {
+    /// The transaction has settled or is rejected.
+    Included,
+    /// The state is unchanged. A credit to `debtor` may let the transaction settle.
+    Deferred { debtor: &'a PublicKey },
+}
+
+/// Why the operations of a transaction do not settle, and the account that is the cause.
+type Failure<'a> = (RejectionReason, &'a PublicKey);
+
 /// Executes one child of the tip.
 pub struct Executor<'a> {
     genesis: &'a Genesis,
     writer: DeltaWriter<'a>,
+    block_version: u8,
     height: u64,
     transaction_count: u32,
     rejections: Rejections,
@@ -60,12 +91,18 @@ pub struct Executor<'a> {
 
 impl<'a> Executor<'a> {
     /// Starts the block by paying its vote rewards.
-    pub fn new(genesis: &'a Genesis, state: &'a mut State, height: u64, rewarded_miners: &[PublicKey]) -> Self {
+    pub fn new(
+        genesis: &'a Genesis,
+        state: &'a mut State,
+        block_version: u8,
+        height: u64,
+        rewarded_miners: &[PublicKey],
+    ) -> Self {
         let mut writer = state.begin_delta();
         for miner in rewarded_miners {
             writer.mint_reward(miner, genesis.vote_reward);
         }
-        Self { genesis, writer, height, transaction_count: 0, rejections: Rejections::default() }
+        Self { genesis, writer, block_version, height, transaction_count: 0, rejections: Rejections::default() }
     }
 
     pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
@@ -78,7 +115,7 @@ impl<'a> Executor<'a> {
             self.prefetch_batch(batch);
             for transaction in batch {
                 let index = self.transaction_count as usize;
-                self.execute_transaction(transaction.body())
+                self.execute_transaction(transaction, Overdraft::Reject)
                     .map_err(|cause| PayloadError::Transaction { index, cause })?;
             }
         }
@@ -86,7 +123,15 @@ impl<'a> Executor<'a> {
     }
 
     /// Appends a transaction, which settles or is rejected. After an error the state is unchanged.
-    pub fn execute_transaction(&mut self, body: &TransactionBody) -> Result<(), InclusionError> {
+    pub fn execute_transaction<'t>(
+        &mut self,
+        transaction: &'t Transaction,
+        overdraft: Overdraft,
+    ) -> Result<Execution<'t>, InclusionError> {
+        let body = transaction.body();
+        if self.block_version >= RULES_VERSION {
+            check_signer_order(body)?;
+        }
         let TransactionBody { sequence, fee, .. } = *body;
         let minimum = compute_minimum_fee(self.genesis, body);
         if u128::from(fee) < minimum {
@@ -107,18 +152,31 @@ impl<'a> Executor<'a> {
         if sequence > next_sequence {
             return Err(InclusionError::SequenceGap { sequence, next_sequence });
         }
+        let before_fee = self.writer.create_savepoint();
         if !self.writer.burn_fee(sender, fee) {
             return Err(InclusionError::CannotPayFee { fee });
         }
         self.writer.increase_value(lane, 1);
 
         let savepoint = self.writer.create_savepoint();
-        if let Err(reason) = self.execute_operations(sender, body) {
+        if let Err((reason, debtor)) = self.execute_operations(sender, body) {
+            if (reason, overdraft) == (RejectionReason::InsufficientFunds, Overdraft::Defer) {
+                self.writer.roll_back(before_fee);
+                return Ok(Execution::Deferred { debtor });
+            }
             self.writer.roll_back(savepoint);
             self.rejections.0.push((self.transaction_count, reason));
         }
         self.transaction_count += 1;
-        Ok(())
+        Ok(Execution::Included)
+    }
+
+    /// Returns whether the sender's balances cover each transfer of `body` by itself.
+    pub fn covers_each_debit(&self, body: &TransactionBody) -> bool {
+        let Some(account) = self.writer.find_account(&body.sender) else { return false };
+        list_credits(body).all(|(_, asset, amount)| {
+            self.writer.get_value(CellKey { account, field: Field::Balance(asset) }) >= amount
+        })
     }
 
     /// Returns the block's results. Its delta remains applied.
@@ -126,20 +184,25 @@ impl<'a> Executor<'a> {
         (self.writer.into_delta(), self.rejections)
     }
 
-    fn execute_operations(&mut self, sender: AccountIndex, body: &TransactionBody) -> Result<(), RejectionReason> {
-        self.check_expiry(body.expiry_height)?;
+    fn execute_operations<'t>(&mut self, sender: AccountIndex, body: &'t TransactionBody) -> Result<(), Failure<'t>> {
+        let blame_sender = |reason| (reason, &body.sender);
+        self.check_expiry(body.expiry_height).map_err(blame_sender)?;
         for operation in &body.operations {
             match operation {
                 Operation::Transfer(transfer) => {
-                    self.debit_account(sender, transfer.asset, transfer.amount)?;
+                    self.debit_account(sender, transfer.asset, transfer.amount).map_err(blame_sender)?;
                     self.writer.credit_account(&transfer.recipient, transfer.asset, transfer.amount);
                 }
                 Operation::Exchange(exchange) => {
                     let terms = &exchange.terms;
-                    let maker = self.writer.find_account(&terms.maker).ok_or(RejectionReason::InsufficientFunds)?;
+                    let maker = self
+                        .writer
+                        .find_account(&terms.maker)
+                        .ok_or((RejectionReason::InsufficientFunds, &terms.maker))?;
                     // Both debits precede both credits, so neither leg funds the other.
-                    self.debit_account(maker, terms.maker_asset, terms.maker_amount)?;
-                    self.debit_account(sender, terms.taker_asset, terms.taker_amount)?;
+                    self.debit_account(maker, terms.maker_asset, terms.maker_amount)
+                        .map_err(|reason| (reason, &terms.maker))?;
+                    self.debit_account(sender, terms.taker_asset, terms.taker_amount).map_err(blame_sender)?;
                     self.writer.credit_account(&terms.taker, terms.maker_asset, terms.maker_amount);
                     self.writer.credit_account(&terms.maker, terms.taker_asset, terms.taker_amount);
                 }

@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use nilvara_types::{
-    Block, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey, Transaction, compute_transactions_root,
+    BLOCK_VERSION, Block, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey, Transaction,
+    compute_transactions_root,
 };
 use parking_lot::RwLock;
 
@@ -14,8 +15,9 @@ use crate::{
     block_tree::{BlockTree, TentativeBlock},
     execution::{Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
+    omission::{compute_target_bytes, omits_candidate},
     prefetch::{prefetch_senders, split_batches},
-    selection::{compute_target_bytes, omits_candidate, select_transactions},
+    selection::{Candidates, SelectionLimits, select_transactions},
     snapshot::ManifestBuilder,
     state::{InitialState, State},
 };
@@ -169,12 +171,13 @@ impl Ledger {
         let parameters = &self.genesis.parameters;
         let target_bytes =
             compute_target_bytes(parameters, self.tree.get_payload_bytes(&parent), rewarded_miners.len());
-        let (candidates, free_bytes) = match selection {
-            Selection::Mempool { arrived_by } => (mempool.list_candidates(&self.tree, arrived_by), target_bytes),
-            Selection::Given(transactions) => (transactions.iter().collect(), parameters.max_payload_bytes),
+        let (candidates, max_payload_bytes) = match selection {
+            Selection::Mempool { arrived_by, .. } => (mempool.list_candidates(&self.tree, arrived_by), target_bytes),
+            Selection::Given(transactions) => (Candidates::from_given(transactions), parameters.max_payload_bytes),
         };
-        let mut executor = Executor::new(&self.genesis, &mut self.state, height, rewarded_miners);
-        let transactions = select_transactions(&mut executor, &candidates, free_bytes);
+        let limits = SelectionLimits::new(selection, &candidates, max_payload_bytes, mempool.limits.funding_timeout);
+        let mut executor = Executor::new(&self.genesis, &mut self.state, BLOCK_VERSION, height, rewarded_miners);
+        let transactions = select_transactions(&mut executor, &candidates, limits);
         let payload_bytes = count_payload_bytes(&transactions);
         let (delta, rejections) = executor.into_results();
         drop(mempool);
@@ -331,7 +334,8 @@ impl Ledger {
         let (parent_bytes, rewarded_miners) =
             (self.tree.get_payload_bytes(&parent), block.body().list_rewarded_miners());
         let target_bytes = compute_target_bytes(&self.genesis.parameters, parent_bytes, rewarded_miners.len());
-        let mut executor = Executor::new(&self.genesis, &mut self.state, height, &rewarded_miners);
+        let mut executor =
+            Executor::new(&self.genesis, &mut self.state, block.header().version, height, &rewarded_miners);
         let result = executor.execute_transactions(&transactions);
         let (delta, rejections) = executor.into_results();
         let manifest = result

@@ -13,6 +13,7 @@ mod execution;
 mod hashed_slab;
 mod ledger;
 mod mempool;
+mod omission;
 mod prefetch;
 mod reader;
 mod rows;

@@ -14,6 +14,7 @@ use crate::{
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, sum_native_payments},
     block_tree::BlockTree,
     hashed_slab::HashedSlab,
+    selection::Candidates,
     sequence_runs::SequenceRuns,
     state::State,
     tables::Field,
@@ -348,13 +349,15 @@ impl Mempool {
     }
 
     /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks.
-    pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Vec<&Transaction> {
+    pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Candidates<'_> {
         let waiting = self.indexes.waiting.range(..=Arrival::last_at(arrived_by));
         let mut candidates: Vec<_> =
             waiting.map(|(&arrival, &index)| (arrival, &self.entries[index].transaction)).collect();
         candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, &entry.transaction)));
         candidates.sort_by_key(|candidate| candidate.0);
-        candidates.into_iter().map(|candidate| candidate.1).collect()
+        let (arrival_times, transactions) =
+            candidates.into_iter().map(|(arrival, transaction)| (arrival.to_time(), transaction)).unzip();
+        Candidates { transactions, arrival_times, backlog_bytes: self.indexes.executable_payload_bytes as u64 }
     }
 
     /// Yields the same transactions in no order, without those that only a block has delivered.

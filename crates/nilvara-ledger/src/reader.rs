@@ -4,13 +4,14 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use foldhash::HashSet;
 use nilvara_types::{
-    Amount, AssetId, Genesis, LaneKey, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, TransactionId,
+    Amount, AssetId, Genesis, InvalidKey, LaneKey, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
     admission::{SenderState, check_includable},
+    execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
     tables::{Field, Tables},
 };
@@ -109,6 +110,7 @@ impl LedgerReader {
             let next_sequence = check_includable(&self.genesis, &tables, transaction.body())?;
             (next_sequence, tables.get_final_value(&transaction.body().sender, Field::Balance(NATIVE_ASSET)))
         };
+        self.check_recipients(transaction)?;
         let mempool = self.mempool.read();
         let (lane_key, sequence) = get_slot(transaction.id());
         let follows_gap =
@@ -132,6 +134,13 @@ impl LedgerReader {
             gapless_slots.insert((lane_key, sequence));
         }
         Ok(if is_pending && mempool.is_local(transaction.id()) { Admission::Duplicate } else { Admission::Admitted })
+    }
+
+    /// A decompression costs more than the execution of a transfer, so only the node that a client submits to checks,
+    /// and only the recipients that have no account.
+    fn check_recipients(&self, transaction: &Transaction) -> Result<(), InvalidKey> {
+        let recipients = list_credits(transaction.body()).map(|(recipient, ..)| recipient);
+        recipients.filter(|key| self.tables.read().find_account(key).is_none()).try_for_each(PublicKey::check_validity)
     }
 
     /// Returns whether [`Self::precheck_transactions`] refuses busy senders.

@@ -1,115 +1,263 @@
-//! How an honest leader fills a block, and the test for a block that an honest leader would have filled further.
+//! How an honest leader fills a block. See `journal/dependent-payments.md`.
+//!
+//! Selection replays the candidates in arrival order. One that follows a sequence gap or lacks funds is deferred until
+//! the transaction that it depends on has executed. Timeouts run on the arrival times of that replay, so a backlog does
+//! not shorten them.
 
-use std::{cell::LazyCell, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use foldhash::HashMap;
-use nilvara_types::{Amount, NATIVE_ASSET, Parameters, PublicKey, Transaction};
+use nilvara_types::{PublicKey, Transaction};
 use smallvec::SmallVec;
 
 use crate::{
-    ExecutedPayload, InclusionError,
-    execution::{Executor, list_credits},
+    InclusionError,
+    execution::{Execution, Executor, Overdraft, list_credits},
     mempool::{Slot, get_slot},
     prefetch::split_batches,
-    state::State,
-    tables::Field,
 };
+
+/// While other senders' transactions do not fit, one sender gets this fraction of a payload.
+const SENDER_SHARE_DIVISOR: u64 = 4;
+/// An unfunded transaction that delays a funded one of its lane waits for this fraction of the funding timeout.
+const BLOCKING_TIMEOUT_DIVISOR: u32 = 6;
+/// How many later sequences are searched for such a funded transaction.
+const SUCCESSOR_SEARCH_LENGTH: u64 = 8;
+/// How often credits to an account cause another execution of one deferred transaction, per block.
+const MAX_RETRY_COUNT: u8 = 4;
 
 /// The candidates for a block. The block contains those that are executable, as far as they fit.
 #[derive(Clone, Copy, Debug)]
 pub enum Selection<'a> {
-    /// The admitted transactions that arrived at or before `arrived_by`, oldest first. A time slightly in the past
-    /// leaves out the transactions that gossip has not yet spread. The transactions of rival blocks count too:
-    /// after a partition, they reach the other side in no other way.
+    /// The admitted transactions, oldest first. The transactions of rival blocks count too: after a partition, they
+    /// reach the other side in no other way.
     Mempool {
+        /// The latest arrival time. A time slightly in the past leaves out what gossip has not yet spread.
         arrived_by: Duration,
+        /// Limits the encoded transactions, as does `max_payload_bytes`. Unless it is 0, a larger transaction gets a
+        /// payload to itself once it is the oldest.
+        max_bytes: u64,
     },
+    /// An unfunded one of these transactions is rejected at once.
     Given(&'a [Transaction]),
 }
 
-/// A payload keeps its parent's size if its block includes this many tenths of `votes_per_block`.
-const STEADY_VOTE_TENTHS: u64 = 25;
-/// Every payload may use this fraction of `max_payload_bytes`, and at least `MIN_TARGET_BYTES`.
-const MIN_TARGET_DIVISOR: u64 = 4;
-const MIN_TARGET_BYTES: u64 = 1 << 20;
-
-/// Returns the size up to which an honest leader fills a block that includes `vote_count` votes.
-///
-/// The votes measure the time since the parent's proposal. So payloads grow while blocks spread quickly, and shrink
-/// when they do not. Otherwise a backlog makes every block too slow to prevent its rivals. See
-/// `journal/fault-suite.md`.
-pub fn compute_target_bytes(parameters: &Parameters, parent_bytes: u64, vote_count: usize) -> u64 {
-    let max_bytes = parameters.max_payload_bytes;
-    let steady_vote_count = u64::from(parameters.votes_per_block) * STEADY_VOTE_TENTHS / 10;
-    let scaled_bytes = (parent_bytes * steady_vote_count).checked_div(vote_count as u64).unwrap_or(max_bytes);
-    scaled_bytes.max(max_bytes / MIN_TARGET_DIVISOR).max(MIN_TARGET_BYTES).min(max_bytes)
+/// Transactions by ascending arrival time.
+pub struct Candidates<'a> {
+    pub transactions: Vec<&'a Transaction>,
+    pub arrival_times: Vec<Duration>,
+    /// The encoded length of the mempool's executable transactions that no block contains.
+    pub backlog_bytes: u64,
 }
 
-/// Executes `candidates` in order, deferring each one that follows a gap until its predecessor has executed. Returns
-/// the executed transactions.
+impl<'a> Candidates<'a> {
+    pub fn from_given(transactions: &'a [Transaction]) -> Self {
+        let arrival_times = vec![Duration::ZERO; transactions.len()];
+        Self { transactions: transactions.iter().collect(), arrival_times, backlog_bytes: 0 }
+    }
+}
+
+pub struct SelectionLimits {
+    max_bytes: u64,
+    max_transaction_bytes: u64,
+    /// `None` if the backlog fits.
+    max_sender_bytes: Option<u64>,
+    funding_timeout: Duration,
+    end_time: Duration,
+}
+
+impl SelectionLimits {
+    pub fn new(
+        selection: Selection,
+        candidates: &Candidates,
+        max_payload_bytes: u64,
+        funding_timeout: Duration,
+    ) -> Self {
+        let (max_bytes, funding_timeout, end_time) = match selection {
+            Selection::Mempool { arrived_by, max_bytes } => {
+                (max_bytes.min(max_payload_bytes), funding_timeout, arrived_by)
+            }
+            Selection::Given(_) => (max_payload_bytes, Duration::ZERO, Duration::ZERO),
+        };
+        let max_sender_bytes = (candidates.backlog_bytes > max_bytes).then_some(max_bytes / SENDER_SHARE_DIVISOR);
+        Self { max_bytes, max_transaction_bytes: max_payload_bytes, max_sender_bytes, funding_timeout, end_time }
+    }
+}
+
+/// An index into [`Candidates`].
+type CandidateIndex = usize;
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    retry_count: u8,
+    has_deadline: bool,
+    is_timed_out: bool,
+    is_selected: bool,
+}
+
+struct Selector<'a, 'b> {
+    executor: &'a mut Executor<'b>,
+    candidates: &'a Candidates<'a>,
+    limits: SelectionLimits,
+    progress: Vec<Progress>,
+    /// The candidates to execute next, last first.
+    ready: Vec<CandidateIndex>,
+    awaiting_predecessor: HashMap<Slot, SmallVec<[CandidateIndex; 2]>>,
+    awaiting_credit: HashMap<PublicKey, SmallVec<[CandidateIndex; 2]>>,
+    /// When to decide again whether an unfunded candidate is rejected.
+    deadlines: BTreeSet<(Duration, CandidateIndex)>,
+    over_sender_share: Vec<CandidateIndex>,
+    /// Set once a candidate has not fitted. It may hold the funds of another, so no timeout expires after it.
+    is_clock_stopped: bool,
+    sender_bytes: HashMap<PublicKey, u64>,
+    free_bytes: u64,
+    selected: Vec<Transaction>,
+}
+
+/// Executes and returns the transactions of a block.
 pub fn select_transactions(
     executor: &mut Executor,
-    candidates: &[&Transaction],
-    mut free_bytes: u64,
+    candidates: &Candidates,
+    limits: SelectionLimits,
 ) -> Vec<Transaction> {
-    let mut deferred: HashMap<Slot, SmallVec<[&Transaction; 2]>> = HashMap::default();
-    let (mut selected, mut ready) = (Vec::new(), Vec::new());
-    for batch in split_batches(candidates) {
-        if batch.iter().all(|transaction| transaction.encoded_length() as u64 > free_bytes) {
-            continue;
+    let mut selector = Selector {
+        executor,
+        candidates,
+        progress: vec![Progress::default(); candidates.transactions.len()],
+        ready: Vec::new(),
+        awaiting_predecessor: HashMap::default(),
+        awaiting_credit: HashMap::default(),
+        deadlines: BTreeSet::new(),
+        over_sender_share: Vec::new(),
+        is_clock_stopped: false,
+        sender_bytes: HashMap::default(),
+        free_bytes: limits.max_bytes,
+        selected: Vec::new(),
+        limits,
+    };
+    selector.replay_arrivals();
+    selector.fill_remaining_bytes();
+    selector.selected
+}
+
+impl Selector<'_, '_> {
+    fn replay_arrivals(&mut self) {
+        let mut first_index = 0;
+        for batch in split_batches(&self.candidates.transactions) {
+            if batch.iter().any(|transaction| self.has_space(transaction)) {
+                self.executor.prefetch_batch(batch);
+            }
+            for index in first_index..first_index + batch.len() {
+                self.expire_deadlines(self.candidates.arrival_times[index]);
+                self.execute_with_dependents(index);
+            }
+            first_index += batch.len();
         }
-        executor.prefetch_batch(batch);
-        ready.extend(batch.iter().rev().copied());
-        while let Some(transaction) = ready.pop() {
-            let Some(remaining_bytes) = free_bytes.checked_sub(transaction.encoded_length() as u64) else { continue };
-            let slot = get_slot(transaction.id());
-            match executor.execute_transaction(transaction.body()) {
-                Ok(()) => {
-                    free_bytes = remaining_bytes;
-                    selected.push(transaction.clone());
-                    ready.extend(deferred.remove(&(slot.0, slot.1 + 1)).into_iter().flatten().rev());
+        self.expire_deadlines(self.limits.end_time);
+    }
+
+    fn fill_remaining_bytes(&mut self) {
+        self.limits.max_sender_bytes = None;
+        for index in std::mem::take(&mut self.over_sender_share) {
+            self.execute_with_dependents(index);
+        }
+    }
+
+    fn has_space(&self, transaction: &Transaction) -> bool {
+        transaction.encoded_length() as u64 <= self.free_bytes || (self.selected.is_empty() && self.free_bytes > 0)
+    }
+
+    fn execute_with_dependents(&mut self, index: CandidateIndex) {
+        self.execute_candidate(index);
+        while let Some(index) = self.ready.pop() {
+            self.execute_candidate(index);
+        }
+    }
+
+    fn execute_candidate(&mut self, index: CandidateIndex) {
+        let (transaction, progress) = (self.candidates.transactions[index], self.progress[index]);
+        let sender = &transaction.body().sender;
+        if progress.is_selected || transaction.encoded_length() as u64 > self.limits.max_transaction_bytes {
+            return;
+        }
+        if !self.has_space(transaction) {
+            self.is_clock_stopped = true;
+            return;
+        }
+        if self.limits.max_sender_bytes.is_some_and(|limit| self.sender_bytes.get(sender) >= Some(&limit)) {
+            self.is_clock_stopped = true;
+            return self.over_sender_share.push(index);
+        }
+        let is_timed_out = progress.is_timed_out || self.limits.funding_timeout.is_zero();
+        let overdraft = if is_timed_out { Overdraft::Reject } else { Overdraft::Defer };
+        match self.executor.execute_transaction(transaction, overdraft) {
+            Ok(Execution::Included) => self.record_inclusion(index),
+            Ok(Execution::Deferred { debtor }) => {
+                self.wait_for_credit(index, debtor);
+                if !std::mem::replace(&mut self.progress[index].has_deadline, true) {
+                    self.schedule_deadline(index, self.candidates.arrival_times[index]);
                 }
-                Err(InclusionError::SequenceGap { .. }) => deferred.entry(slot).or_default().push(transaction),
-                Err(_) => {}
+            }
+            Err(InclusionError::CannotPayFee { .. }) => self.wait_for_credit(index, sender),
+            Err(InclusionError::SequenceGap { .. }) => {
+                self.awaiting_predecessor.entry(get_slot(transaction.id())).or_default().push(index);
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn record_inclusion(&mut self, index: CandidateIndex) {
+        let transaction = self.candidates.transactions[index];
+        let (byte_count, (lane_key, sequence)) = (transaction.encoded_length() as u64, get_slot(transaction.id()));
+        self.progress[index].is_selected = true;
+        self.selected.push(transaction.clone());
+        self.free_bytes = self.free_bytes.saturating_sub(byte_count);
+        if self.limits.max_sender_bytes.is_some() {
+            *self.sender_bytes.entry(transaction.body().sender).or_default() += byte_count;
+        }
+        self.ready.extend(self.awaiting_predecessor.remove(&(lane_key, sequence + 1)).into_iter().flatten().rev());
+        if !self.awaiting_credit.is_empty() {
+            for (recipient, ..) in list_credits(transaction.body()) {
+                self.ready.extend(self.awaiting_credit.remove(recipient).into_iter().flatten().rev());
             }
         }
     }
-    selected
-}
 
-/// Returns whether [`select_transactions`] would have added one of `candidates` to `payload`, the tip's transactions,
-/// wherever that candidate stood in the leader's arrival order.
-pub fn omits_candidate<'a>(
-    state: &State,
-    payload: &ExecutedPayload,
-    mut candidates: impl Iterator<Item = &'a Transaction>,
-    free_bytes: u64,
-) -> bool {
-    let tables = state.tables.read();
-    let native_credits = LazyCell::new(|| sum_native_credits(payload));
-    candidates.any(|candidate| {
-        let body = candidate.body();
-        let get_value = |field| tables.get_tip_value(&state.tip, &body.sender, field);
-        // The balance after the block, less its credits, is a lower bound on the balance at every position.
-        let get_lowest_balance = || {
-            let credits = native_credits.get(&body.sender).copied().unwrap_or(0);
-            get_value(Field::Balance(NATIVE_ASSET)).saturating_sub(credits)
-        };
-        candidate.encoded_length() as u64 <= free_bytes
-            && get_value(Field::Sequence(body.lane)) == body.sequence
-            && get_lowest_balance() >= body.fee.max(1)
-    })
-}
-
-fn sum_native_credits(payload: &ExecutedPayload) -> HashMap<&PublicKey, Amount> {
-    let mut sums: HashMap<&PublicKey, Amount> = HashMap::default();
-    let settled =
-        payload.transactions.iter().zip(0..).filter(|&(_, index)| payload.rejections.find_reason(index).is_none());
-    for (recipient, asset, amount) in settled.flat_map(|(transaction, _)| list_credits(transaction.body())) {
-        if asset == NATIVE_ASSET {
-            let sum = sums.entry(recipient).or_default();
-            *sum = sum.saturating_add(amount);
+    fn wait_for_credit(&mut self, index: CandidateIndex, debtor: &PublicKey) {
+        if self.progress[index].retry_count < MAX_RETRY_COUNT {
+            self.progress[index].retry_count += 1;
+            self.awaiting_credit.entry(*debtor).or_default().push(index);
         }
     }
-    sums
+
+    fn compute_last_deadline(&self, index: CandidateIndex) -> Duration {
+        self.candidates.arrival_times[index].saturating_add(self.limits.funding_timeout)
+    }
+
+    fn schedule_deadline(&mut self, index: CandidateIndex, previous_time: Duration) {
+        let interval = (self.limits.funding_timeout / BLOCKING_TIMEOUT_DIVISOR).max(Duration::from_nanos(1));
+        self.deadlines.insert((previous_time.saturating_add(interval).min(self.compute_last_deadline(index)), index));
+    }
+
+    fn expire_deadlines(&mut self, time: Duration) {
+        while let Some(&(deadline, index)) = self.deadlines.first()
+            && deadline <= time
+            && !self.is_clock_stopped
+        {
+            self.deadlines.pop_first();
+            if deadline == self.compute_last_deadline(index) || self.blocks_funded_successor(index) {
+                self.progress[index].is_timed_out = true;
+                self.execute_with_dependents(index);
+            } else if !self.progress[index].is_selected {
+                self.schedule_deadline(index, deadline);
+            }
+        }
+    }
+
+    fn blocks_funded_successor(&self, index: CandidateIndex) -> bool {
+        let (lane_key, sequence) = get_slot(self.candidates.transactions[index].id());
+        let slots = (1..=SUCCESSOR_SEARCH_LENGTH).map(|offset| (lane_key, sequence + offset));
+        let mut successors = slots.map_while(|slot| self.awaiting_predecessor.get(&slot)).flatten();
+        successors.any(|&successor| self.executor.covers_each_debit(self.candidates.transactions[successor].body()))
+    }
 }

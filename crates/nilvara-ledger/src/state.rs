@@ -162,6 +162,7 @@ impl State {
 pub struct Savepoint {
     counts: RowCounts,
     difference_count: usize,
+    native_supply: Amount,
 }
 
 /// Changes the tip's state and records the changes. Excludes readers only while it appends or removes rows.
@@ -233,13 +234,18 @@ impl DeltaWriter<'_> {
     }
 
     pub fn create_savepoint(&self) -> Savepoint {
-        Savepoint { counts: self.tables.count_rows(), difference_count: self.differences.len() }
+        Savepoint {
+            counts: self.tables.count_rows(),
+            difference_count: self.differences.len(),
+            native_supply: *self.native_supply,
+        }
     }
 
-    /// Undoes the credits and debits since `savepoint`, and removes the rows that they created.
+    /// Undoes the changes since `savepoint`, and removes the rows that they created.
     pub fn roll_back(&mut self, savepoint: Savepoint) {
         self.tip.add_differences(&self.tables.cells, &self.differences[savepoint.difference_count..], -1);
         self.differences.truncate(savepoint.difference_count);
+        *self.native_supply = savepoint.native_supply;
         if self.tables.count_rows() != savepoint.counts {
             self.tables.with_upgraded(|tables| tables.truncate_rows(savepoint.counts));
         }

@@ -178,6 +178,7 @@ impl LedgerWorker {
             PayloadContent::Given(transactions) => Selection::Given(transactions),
             PayloadContent::Mempool => Selection::Mempool {
                 arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age),
+                max_bytes: u64::MAX,
             },
         };
         let start_time = Instant::now();

@@ -40,7 +40,10 @@ fn mutated_transactions_never_verify_and_execute_without_panic() {
         // The ledger verifies no signature, so this is what a sender can do with its own key.
         let (mut ledger, transactions) = (create_ledger(genesis.clone(), &samples), [transaction]);
         ledger.admit_transactions(&transactions, Origin::Local, Default::default());
-        let selections = [Selection::Given(&transactions), Selection::Mempool { arrived_by: Default::default() }];
+        let selections = [
+            Selection::Given(&transactions),
+            Selection::Mempool { arrived_by: Default::default(), max_bytes: u64::MAX },
+        ];
         for selection in selections {
             ledger.build_payload(ledger.final_hash(), 1, &[], selection).unwrap();
         }

@@ -11,7 +11,7 @@ pub const FEE: Amount = 10;
 pub const REWARD: Amount = 25;
 pub const SNAPSHOT_INTERVAL: u64 = 4;
 pub const START: Duration = Duration::ZERO;
-pub const WHOLE_MEMPOOL: Selection = Selection::Mempool { arrived_by: Duration::MAX };
+pub const WHOLE_MEMPOOL: Selection = Selection::Mempool { arrived_by: Duration::MAX, max_bytes: u64::MAX };
 
 pub fn derive_key(account: u32) -> PublicKey {
     PublicKey(Hash::compute(Domain::KeyDerivation, &account).0)
@@ -60,7 +60,14 @@ pub fn create_child(parent: &Block, miners: &[PublicKey], payload: PayloadCommit
     let votes = miners.iter().map(|&miner| Vote::new(parent.hash(), miner, 0, 0)).collect();
     let body = BlockBody { votes, ..BlockBody::default() };
     let (height, body_hash) = (parent.height() + 1, body.compute_hash());
-    let header = BlockHeader { height, parent: parent.hash(), body_hash, payload, ..BlockHeader::default() };
+    let header = BlockHeader {
+        version: BLOCK_VERSION,
+        height,
+        parent: parent.hash(),
+        body_hash,
+        payload,
+        ..BlockHeader::default()
+    };
     Block::new(header, body, Signature([0; 64])).unwrap()
 }
 
@@ -139,6 +146,18 @@ impl Chain {
         let executed = self.append_final(&[], Selection::Given(transactions));
         assert_eq!(*executed.transactions, transactions);
         executed.rejections.0.clone()
+    }
+
+    /// Checks a child of the final block with `version`, whose header states that all of `transactions` settle.
+    pub fn check_settlement(&mut self, version: u8, transactions: &[Transaction]) -> Result<(), PayloadError> {
+        let commitment = PayloadCommitment {
+            transaction_count: transactions.len() as u32,
+            transactions_root: compute_transactions_root(transactions),
+            rejections_hash: Rejections::default().compute_hash(),
+            state_root: None,
+        };
+        let header = BlockHeader { version, ..*create_child(&self.final_block, &[], commitment).header() };
+        self.ledger.check_payload(&Block::from_header(header), transactions.to_vec().into(), START).map(drop)
     }
 
     pub fn get_account(&self, account: u32) -> AccountState {

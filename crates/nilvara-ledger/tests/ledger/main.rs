@@ -3,6 +3,8 @@
 mod blocks;
 mod execution;
 mod fixture;
+mod invalid_keys;
 mod mempool;
 mod model;
+mod selection;
 mod snapshots;

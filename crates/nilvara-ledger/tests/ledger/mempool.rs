@@ -147,7 +147,10 @@ fn selection_is_oldest_first_within_the_age_and_size_limits() {
     for (batch, seconds) in transactions.chunks(1).zip(0..) {
         chain.ledger.admit_transactions(batch, Origin::Peer, SECOND * seconds);
     }
-    assert_eq!(*chain.propose_block(Selection::Mempool { arrived_by: SECOND }).1.transactions, transactions[..2]);
+    assert_eq!(
+        *chain.propose_block(Selection::Mempool { arrived_by: SECOND, max_bytes: u64::MAX }).1.transactions,
+        transactions[..2]
+    );
     assert_eq!(*chain.propose_block(WHOLE_MEMPOOL).1.transactions, transactions[..3]);
 }
 

@@ -1,0 +1,103 @@
+use std::time::Duration;
+
+use nilvara_ledger::*;
+use nilvara_types::{RejectionReason::*, *};
+use rand::{SeedableRng, seq::SliceRandom};
+
+use crate::fixture::*;
+
+fn admit_at(chain: &mut Chain, time_ms: u64, transactions: &[Transaction]) {
+    let results = chain.ledger.admit_transactions(transactions, Origin::Peer, Duration::from_millis(time_ms));
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
+fn append_block(chain: &mut Chain, time_ms: u64, max_bytes: u64) -> ExecutedPayload {
+    chain.append_final(&[], Selection::Mempool { arrived_by: Duration::from_millis(time_ms), max_bytes })
+}
+
+fn create_payment(sender: u32, sequence: u64, recipient: u32, amount: Amount) -> Transaction {
+    create_transaction(sender, 0, sequence, &[create_transfer(recipient, USD, amount)])
+}
+
+/// Accounts 0 to 8 can pay fees, and account 0 has 100 USD.
+fn create_setup() -> Setup {
+    Setup::new(&Vec::from_iter((0..9).map(|account| (account, NATIVE_ASSET, 1_000_000)).chain([(0, USD, 100)])))
+}
+
+#[test]
+fn chain_of_eight_in_any_order_has_settled_in_the_first_block_after_its_last_arrival() {
+    let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    // With two or three accounts, the funds return to a lane that has later payments pending.
+    for account_count in [2, 3, 9].repeat(40) {
+        let create_link = |index: u32| {
+            create_payment(index % account_count, (index / account_count).into(), (index + 1) % account_count, 100)
+        };
+        let (mut chain, mut payments) = (create_setup().create_chain(), Vec::from_iter((0..8).map(create_link)));
+        let (mut validator, mut settled_count) = (create_setup().create_ledger().unwrap(), 0);
+        payments.shuffle(&mut rng);
+        for (payment, time_ms) in payments.chunks(1).zip((0..).step_by(200)) {
+            admit_at(&mut chain, time_ms, payment);
+            let executed = append_block(&mut chain, time_ms, u64::MAX);
+            assert_eq!(executed.rejections.0, []);
+            settled_count += executed.transactions.len();
+            validator.apply_final(&chain.final_block, executed.transactions).unwrap();
+        }
+        assert_eq!(settled_count, 8);
+    }
+}
+
+#[test]
+fn overdraft_is_rejected_after_the_funding_timeout_and_pays_one_fee() {
+    let mut chain = create_setup().create_chain();
+    admit_at(&mut chain, 1_000, &[create_payment(0, 0, 1, 101)]);
+    assert_eq!(*append_block(&mut chain, 3_999, u64::MAX).transactions, []);
+    assert_eq!(append_block(&mut chain, 4_000, u64::MAX).rejections.0, [(0, InsufficientFunds)]);
+    assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 1_000_000 - FEE), (USD, 100)]);
+}
+
+#[test]
+fn overdraft_delays_a_funded_payment_of_its_lane_for_half_a_second() {
+    let mut chain = create_setup().create_chain();
+    let payments = [create_payment(0, 0, 1, 101), create_payment(0, 1, 1, 102), create_payment(0, 2, 1, 100)];
+    admit_at(&mut chain, 0, &payments);
+    assert_eq!(*append_block(&mut chain, 499, u64::MAX).transactions, []);
+    let executed = append_block(&mut chain, 500, u64::MAX);
+    assert_eq!(*executed.transactions, payments);
+    assert_eq!(executed.rejections.0, [(0, InsufficientFunds), (1, InsufficientFunds)]);
+}
+
+#[test]
+fn backlog_neither_expires_a_dependent_payment_nor_starves_a_rejection() {
+    let mut chain = create_setup().create_chain();
+    let (dependent, overdraft) = (create_payment(1, 0, 2, 100), create_payment(3, 0, 2, 1));
+    admit_at(&mut chain, 0, &[dependent, overdraft.clone()]);
+    admit_at(&mut chain, 2_000, &[create_transaction(0, 0, 0, &vec![create_transfer(1, USD, 10); 10])]);
+    (0..100).for_each(|sequence| admit_at(&mut chain, sequence * 100, &[create_noop(4, sequence)]));
+    let mut rejected = Vec::new();
+    while chain.ledger.reader().get_mempool_usage().pending_count > 50 {
+        let executed = append_block(&mut chain, 60_000, 700);
+        rejected.extend(executed.rejections.0.iter().map(|entry| executed.transactions[entry.0 as usize].clone()));
+    }
+    assert_eq!(rejected, [overdraft]);
+    assert_eq!(chain.get_account(2).balances[1], (USD, 100));
+}
+
+#[test]
+fn busy_sender_gets_a_quarter_of_a_full_block_and_any_remaining_bytes() {
+    let mut chain = create_setup().create_chain();
+    admit_at(&mut chain, 0, &Vec::from_iter((0..100).map(|sequence| create_noop(0, sequence))));
+    admit_at(&mut chain, 1, &Vec::from_iter((1..9).map(|sender| create_noop(sender, 0))));
+    for expected in [[0, 0, 1, 2, 3, 4, 5, 6], [0, 0, 7, 8, 0, 0, 0, 0]] {
+        let executed = append_block(&mut chain, 1, 8 * create_noop(0, 0).encoded_length() as u64);
+        assert!(executed.transactions.iter().map(|entry| entry.body().sender).eq(expected.map(derive_key)));
+    }
+}
+
+#[test]
+fn transaction_above_max_bytes_gets_a_payload_to_itself() {
+    let mut chain = create_setup().create_chain();
+    let transactions = [create_noop(0, 0), create_noop(1, 0)];
+    admit_at(&mut chain, 0, &transactions);
+    assert_eq!(*append_block(&mut chain, 0, 0).transactions, []);
+    assert_eq!(*append_block(&mut chain, 0, 1).transactions, transactions[..1]);
+}
