@@ -67,7 +67,7 @@ fn parse_row(row: &TableRow, environment: &Environment) -> Result<Row, String> {
         other => return Err(format!("kind is {other:?}, expected normal, retry_same, conflict_pair or overdraft")),
     };
     let (sender_nodes, recipient_nodes) = (environment.get_node_group(sender), environment.get_node_group(recipient));
-    let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes };
+    let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes, chain_start_time: None };
     Ok(Row { number: row.number, sender_offset, transfer, delivery })
 }
 

@@ -156,7 +156,7 @@ impl GeneratedWorkload {
         let mut build_plan = |kind| {
             let (operations, recipient_nodes) = self.draw_transfers(account_offset, kind);
             let body = self.environment.build_body(account_offset, sender_nodes.preferred_offset, sequence, operations);
-            let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes };
+            let delivery = Delivery { kind, send_time, sender_nodes, recipient_nodes, chain_start_time: None };
             Plan { body, sender_offset: account_offset, delivery }
         };
         let plan = build_plan(if kind == Kind::RetrySame { Kind::Normal } else { kind });

@@ -9,6 +9,7 @@ use super::{
 };
 
 const CPU_SECONDS: &str = "process_cpu_seconds_total";
+const SENT_BYTES: &str = "nilvara_sent_bytes_total";
 const RESIDENT_BYTES: &str = "process_resident_memory_bytes";
 
 /// Values by series: a metric's name with its labels.
@@ -77,13 +78,19 @@ impl MetricsCollector {
         self.report.resident_bytes_timeline.extend(resident_bytes.into_iter().flatten().max());
     }
 
-    /// Fixes the CPU rates, so that the idle wait for the last outcomes does not lower them.
+    /// Fixes the rates, so that the idle wait for the last outcomes does not lower them.
     pub fn end_sending_phase(&mut self) {
-        let get_cores =
-            |node: &NodeMetrics| Some(node.sum_increases(CPU_SECONDS)? / node.covered_duration.as_secs_f64());
-        let cores: Vec<_> = self.nodes.iter().filter_map(get_cores).collect();
-        self.report.mean_cpu_cores = compute_mean(&cores);
-        self.report.max_cpu_cores = cores.into_iter().reduce(f64::max);
+        (self.report.mean_cpu_cores, self.report.max_cpu_cores) = self.summarize_rates(CPU_SECONDS, 1.0);
+        (self.report.mean_sent_mbit_per_second, self.report.max_sent_mbit_per_second) =
+            self.summarize_rates(SENT_BYTES, 8e-6);
+    }
+
+    /// Returns the mean and the maximum over the nodes of a counter's increase per second, times `factor`.
+    fn summarize_rates(&self, name: &str, factor: f64) -> (Option<f64>, Option<f64>) {
+        let get_rate =
+            |node: &NodeMetrics| Some(factor * node.sum_increases(name)? / node.covered_duration.as_secs_f64());
+        let rates: Vec<_> = self.nodes.iter().filter_map(get_rate).collect();
+        (compute_mean(&rates), rates.into_iter().reduce(f64::max))
     }
 
     pub fn build_report(&self, outcome_count: u64) -> NodeReport {
@@ -134,6 +141,7 @@ mod tests {
         let mut collector = MetricsCollector::new(1);
         for (seconds, cpu_seconds, counts) in [(0, 50, [0, 0, 500]), (10, 53, [60, 89, 590]), (20, 1, [10, 10, 10])] {
             let mut text = format!("# TYPE process_cpu_seconds counter\n{CPU_SECONDS} {cpu_seconds}\n");
+            text += &format!("{SENT_BYTES} {}\n", cpu_seconds * 5_000_000);
             for (bound, count) in ["0.1", "1.0", "+Inf"].iter().zip(counts) {
                 text += &format!("nilvara_vote_delay_seconds_bucket{{le=\"{bound}\"}} {count}\n");
             }
@@ -142,6 +150,7 @@ mod tests {
         collector.end_sending_phase();
         let report = collector.build_report(1_000_000);
         assert_eq!((report.mean_cpu_cores, report.cpu_microseconds_per_transfer), (Some(0.2), Some(4.0)));
+        assert_eq!(report.max_sent_mbit_per_second, Some(8.0));
         assert_eq!(report.vote_delay, Latency { p50_seconds: Some(0.1), p99_seconds: Some(1.0), max_seconds: None });
         assert_eq!((report.transaction_copies, report.block_delay), (None, Latency::default()));
     }

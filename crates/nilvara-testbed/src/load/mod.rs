@@ -4,6 +4,7 @@
 //! final block once, and joins the two. So its work grows with transfers plus nodes, not with their product.
 
 mod blocks;
+mod chain_workload;
 mod file_workload;
 mod generated_workload;
 mod history;
@@ -123,6 +124,7 @@ pub async fn run_load(options: &LoadOptions, interruption: impl Future<Output = 
         () = drive_workload(&run, workload, &mut metrics) => {}
         () = interruption => {}
     }
+    run.tracker.lock().statistics.end_stall(run.get_elapsed_time());
     sampling_tasks.shutdown().await;
     metrics.scrape_nodes(&run).await;
     if run.history.is_enabled() {

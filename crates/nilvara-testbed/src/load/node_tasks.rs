@@ -14,9 +14,10 @@ use super::{
     Run, blocks::record_conflicting_block, history::StatusAnswer, statistics::increase_count, tracker::SubmitResult,
 };
 
-const STATUS_INTERVAL: Duration = Duration::from_secs(1);
-/// A node that does not answer a status request within this time counts as unreachable.
-pub(super) const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+/// A node that does not answer a status request within this time counts as unreachable. With
+/// `STATUS_INTERVAL`, clients leave a silent node within 2 s.
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_millis(1_500);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 const SUBMIT_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -86,22 +87,19 @@ async fn submit_batch(
 }
 
 async fn watch_node(run: &Run, node_index: usize, mut reported_height: u64, outage_signal: &Notify) {
-    let (mut last_answer_time, mut is_reachable) = (Duration::ZERO, true);
+    let mut is_reachable = true;
     loop {
         let Err(error): Result<(Infallible, Infallible)> = async {
-            let status = sample_status(run, node_index, &mut last_answer_time).await?;
+            let status = sample_status(run, node_index).await?;
             if !std::mem::replace(&mut is_reachable, true) {
                 reread_block(run, node_index).await;
             }
             // A node that joined from a snapshot cannot stream the heights below it.
             reported_height = reported_height.max(status.first_stored_height.saturating_sub(1));
-            tokio::try_join!(
-                poll_status(run, node_index, &mut last_answer_time),
-                follow_final_blocks(run, node_index, &mut reported_height)
-            )
+            tokio::try_join!(poll_status(run, node_index), follow_final_blocks(run, node_index, &mut reported_height))
         }
         .await;
-        run.tracker.lock().mark_unavailable(node_index, last_answer_time, run.get_elapsed_time());
+        run.tracker.lock().mark_unavailable(node_index, run.get_elapsed_time());
         outage_signal.notify_waiters();
         if std::mem::replace(&mut is_reachable, false) {
             run.tracker.lock().statistics.counts.outage_count += 1;
@@ -111,14 +109,14 @@ async fn watch_node(run: &Run, node_index: usize, mut reported_height: u64, outa
     }
 }
 
-async fn poll_status(run: &Run, node_index: usize, last_answer_time: &mut Duration) -> Result<Infallible> {
+async fn poll_status(run: &Run, node_index: usize) -> Result<Infallible> {
     loop {
         sleep(STATUS_INTERVAL).await;
-        sample_status(run, node_index, last_answer_time).await?;
+        sample_status(run, node_index).await?;
     }
 }
 
-async fn sample_status(run: &Run, node_index: usize, last_answer_time: &mut Duration) -> Result<NodeStatus> {
+async fn sample_status(run: &Run, node_index: usize) -> Result<NodeStatus> {
     let request = run.history.start_request(node_index);
     let status = run.clients[node_index].clone().with_request_timeout(STATUS_TIMEOUT).get_status().await?;
     run.history.record_answer("node_status", request, || &status);
@@ -128,10 +126,9 @@ async fn sample_status(run: &Run, node_index: usize, last_answer_time: &mut Dura
             increase_count(&mut tracker.statistics.counts.withheld_reasons, reason, 1);
         }
         match status.withheld_reason {
-            Some(Reason::Syncing) => tracker.mark_unavailable(node_index, now, now),
+            Some(Reason::Syncing) => tracker.mark_unavailable(node_index, now),
             _ => tracker.mark_available(node_index, now),
         }
-        *last_answer_time = now;
         tracker.record_final_hash(status.final_height, status.final_hash)
     };
     if is_conflicting {
@@ -153,7 +150,10 @@ async fn follow_final_blocks(run: &Run, node_index: usize, reported_height: &mut
             tracker.record_final_height(node_index, height, now);
             tracker.record_final_hash(height, block.hash)
         };
-        run.highest_final_height.send_if_modified(|highest| std::mem::replace(highest, height.max(*highest)) < height);
+        let raise_height = |highest: &mut u64| std::mem::replace(highest, height.max(*highest)) < height;
+        if run.highest_final_height.send_if_modified(raise_height) {
+            run.tracker.lock().statistics.end_stall(now);
+        }
         if is_conflicting {
             record_conflicting_block(run, node_index, height).await;
         }

@@ -11,13 +11,18 @@ use clap::Parser;
 use humantime::parse_duration;
 use nilvara_types::MAX_OPERATIONS;
 
+use super::chain_workload::{CHAIN_INTERVAL, CHAIN_LENGTH};
+
+/// The workloads to which the options of `--rate` do not apply.
+const FIXED_WORKLOADS: [&str; 2] = ["transfers_file", "payment_chain_count"];
+const MAX_CHAIN_SPACING: Duration = Duration::from_secs(60);
 const MAX_RATE: f64 = 1e7;
 const MAX_SKEW: f64 = 10.0;
 const MAX_DURATION: Duration = Duration::from_secs(7 * 86_400);
 const MAX_INTERVAL_COUNT: u32 = 10_000;
 
 #[derive(Clone, Debug, Parser)]
-#[command(group = clap::ArgGroup::new("workload").required(true).args(["rate", "transfers_file"]))]
+#[command(group = clap::ArgGroup::new("workload").required(true).args(["rate", "transfers_file", "payment_chain_count"]))]
 pub struct LoadOptions {
     /// The data directory of the devnet.
     #[arg(long = "devnet", value_name = "DIR")]
@@ -26,11 +31,17 @@ pub struct LoadOptions {
     #[arg(long, requires = "duration")]
     pub rate: Option<f64>,
     /// How long to send, such as `60s`.
-    #[arg(long, value_parser = parse_duration, conflicts_with = "transfers_file")]
+    #[arg(long, value_parser = parse_duration, conflicts_with_all = FIXED_WORKLOADS)]
     pub duration: Option<Duration>,
     /// A CSV file with the columns time_ms, sender_index, recipient_index, asset, amount, reference and kind.
     #[arg(long = "transfers", value_name = "FILE")]
     pub transfers_file: Option<PathBuf>,
+    /// Sends N chains of eight payments, about one a second. Each payment spends the previous one, through another node.
+    #[arg(long = "payment-chains", value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    pub payment_chain_count: Option<u32>,
+    /// The time between two payments of a chain.
+    #[arg(long, value_parser = parse_duration, default_value = "50ms", conflicts_with_all = ["rate", "transfers_file"])]
+    pub chain_spacing: Duration,
     /// Transfers under one signature. In a file, only a sender's normal rows with equal time_ms are combined.
     #[arg(long, value_name = "N", default_value_t = 1)]
     pub transfers_per_transaction: usize,
@@ -38,16 +49,16 @@ pub struct LoadOptions {
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
     /// Limits each broker to its N richest accounts as senders. Default: all that hold a currency.
-    #[arg(long, value_name = "N", conflicts_with = "transfers_file")]
+    #[arg(long, value_name = "N", conflicts_with_all = FIXED_WORKLOADS)]
     pub senders_per_broker: Option<usize>,
     /// The Zipf exponent over the brokers. 0 is uniform; at 1.2, five of 300 send half.
-    #[arg(long, value_name = "EXPONENT", default_value_t = 1.2, conflicts_with = "transfers_file")]
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.2, conflicts_with_all = FIXED_WORKLOADS)]
     pub broker_skew: f64,
     /// The Zipf exponent over a broker's senders. 0 is uniform; at 1, 43 of 3,333 send half.
-    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0, conflicts_with = "transfers_file")]
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0, conflicts_with_all = FIXED_WORKLOADS)]
     pub sender_skew: f64,
     /// Transfers per second during a burst.
-    #[arg(long, conflicts_with = "transfers_file")]
+    #[arg(long, conflicts_with_all = FIXED_WORKLOADS)]
     pub burst_rate: Option<f64>,
     /// The length of a burst.
     #[arg(long, value_parser = parse_duration, default_value = "5s", requires = "burst_rate")]
@@ -56,13 +67,13 @@ pub struct LoadOptions {
     #[arg(long, value_parser = parse_duration, default_value = "60s", requires = "burst_rate")]
     pub burst_interval: Duration,
     /// The share of transactions that also get a double spend, which goes to a distant node.
-    #[arg(long, default_value_t = 0.0, conflicts_with = "transfers_file")]
+    #[arg(long, default_value_t = 0.0, conflicts_with_all = FIXED_WORKLOADS)]
     pub conflict_share: f64,
     /// The share of transactions that are sent again to another node.
-    #[arg(long, default_value_t = 0.0, conflicts_with = "transfers_file")]
+    #[arg(long, default_value_t = 0.0, conflicts_with_all = FIXED_WORKLOADS)]
     pub retry_share: f64,
     /// The share of transactions that exceed the sender's balance.
-    #[arg(long, default_value_t = 0.0, conflicts_with = "transfers_file")]
+    #[arg(long, default_value_t = 0.0, conflicts_with_all = FIXED_WORKLOADS)]
     pub overdraft_share: f64,
     /// Additional status queries per second.
     #[arg(long)]
@@ -129,6 +140,12 @@ impl LoadOptions {
             ensure!((0.0..=MAX_SKEW).contains(&skew), "--{name} is {skew}, expected 0 to {MAX_SKEW}");
         }
         ensure!(self.senders_per_broker != Some(0), "--senders-per-broker is 0, expected at least 1");
+        if let Some(chain_count) = self.payment_chain_count {
+            let spacing = self.chain_spacing;
+            ensure!(spacing <= MAX_CHAIN_SPACING, "--chain-spacing is {spacing:?}, the limit is {MAX_CHAIN_SPACING:?}");
+            ensure!(count == 1, "--transfers-per-transaction is {count}, but --payment-chains needs 1");
+            self.check_send_time(CHAIN_INTERVAL * chain_count + spacing * CHAIN_LENGTH)?;
+        }
         self.check_send_time(self.duration.unwrap_or_default())
     }
 

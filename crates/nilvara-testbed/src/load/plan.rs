@@ -39,6 +39,8 @@ pub(super) struct Delivery {
     pub sender_nodes: NodeGroup,
     /// The nodes of the first transfer's recipient.
     pub recipient_nodes: NodeGroup,
+    /// For the last payment of a chain, the send time of the first.
+    pub chain_start_time: Option<Duration>,
 }
 
 /// The consecutive nodes of one broker, and the one that it currently prefers. Indexes wrap at the node count.
@@ -69,7 +71,7 @@ impl NodeGroup {
     }
 }
 
-/// The inputs that both kinds of workload share.
+/// The inputs that all kinds of workload share.
 pub(super) struct Environment {
     pub options: LoadOptions,
     pub genesis: Genesis,

@@ -27,6 +27,10 @@ pub struct LoadReport {
     #[serde(flatten)]
     pub sender: Latency,
     pub recipient: Latency,
+    /// With `--payment-chains`: from a chain's first submission until its last payment is final at the recipient's node.
+    pub payment_chain: Option<Latency>,
+    /// The longest time in which no node reported a new highest final block.
+    pub longest_stall_seconds: f64,
     /// Rejected although the workload did not intend it.
     pub unexpected_rejection_count: u64,
     /// Pending because the backlog limit kept them from being sent.
@@ -78,6 +82,9 @@ pub struct NodeReport {
     /// Per node, while the load was being sent.
     pub mean_cpu_cores: Option<f64>,
     pub max_cpu_cores: Option<f64>,
+    /// Per node, to its peers and without TCP/IP headers, while the load was being sent.
+    pub mean_sent_mbit_per_second: Option<f64>,
+    pub max_sent_mbit_per_second: Option<f64>,
     /// A node's mean CPU time over the whole run, consensus and mining included, per transfer with an outcome.
     pub cpu_microseconds_per_transfer: Option<f64>,
     pub max_resident_bytes: Option<u64>,
@@ -113,6 +120,8 @@ impl fmt::Display for LoadReport {
         write_line("transfers", &self.describe_outcomes())?;
         write_line("final at sender", &self.sender)?;
         write_line("final at recipient", &self.recipient)?;
+        self.payment_chain.iter().try_for_each(|latency| write_line("payment chain", latency))?;
+        write_line("longest stall", &format!("{:.3} s", self.longest_stall_seconds))?;
         write_line("largest risk", &format!("{:.1e}", self.max_risk))?;
         write_line("schedule lag", &format!("{:.3} s", self.max_schedule_lag_seconds))?;
         let counts = [
@@ -146,6 +155,8 @@ impl fmt::Display for LoadReport {
         let figures = [
             ("mean node CPU", nodes.mean_cpu_cores, " cores"),
             ("largest node CPU", nodes.max_cpu_cores, " cores"),
+            ("mean node upload", nodes.mean_sent_mbit_per_second, " Mbit/s"),
+            ("largest node upload", nodes.max_sent_mbit_per_second, " Mbit/s"),
             ("CPU per transfer", nodes.cpu_microseconds_per_transfer, " µs per node"),
             ("largest node memory", nodes.max_resident_bytes.map(|bytes| bytes as f64 / 1e6), " MB"),
             ("transaction copies", nodes.transaction_copies, ""),

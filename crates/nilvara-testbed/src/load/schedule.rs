@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::{
     Run,
+    chain_workload::plan_chains,
     file_workload::read_workload,
     generated_workload::GeneratedWorkload,
     plan::{Delivery, Environment, Kind, Plan},
@@ -23,28 +24,31 @@ const SIGNED_BATCH_COUNT: usize = 50;
 
 pub(super) enum Workload {
     Generated(Box<GeneratedWorkload>),
-    File(std::vec::IntoIter<Plan>),
+    Planned(std::vec::IntoIter<Plan>),
 }
 
 impl Workload {
     pub fn new(environment: &Arc<Environment>) -> Result<Self> {
         let options = &environment.options;
+        if let Some(chain_count) = options.payment_chain_count {
+            return Ok(Self::Planned(plan_chains(environment, chain_count)?.into_iter()));
+        }
         match (&options.transfers_file, options.rate.zip(options.duration)) {
-            (Some(path), _) => Ok(Self::File(read_workload(path, environment)?.into_iter())),
+            (Some(path), _) => Ok(Self::Planned(read_workload(path, environment)?.into_iter())),
             (None, Some((rate, duration))) => {
                 Ok(Self::Generated(Box::new(GeneratedWorkload::new(environment.clone(), rate, duration)?)))
             }
-            (None, None) => bail!("a load needs --rate and --duration, or --transfers"),
+            (None, None) => bail!("a load needs --rate and --duration, --transfers or --payment-chains"),
         }
     }
 
-    /// Returns the next send time, with no plan if the transaction is skipped. A file is in memory anyway, so none of
-    /// its rows is skipped.
+    /// Returns the next send time, with no plan if the transaction is skipped. A planned workload is in memory
+    /// anyway, so it skips none.
     fn take_next(&mut self, is_backlog_full: bool) -> Option<(Duration, Option<Plan>)> {
         let plan = match self {
             Self::Generated(workload) if is_backlog_full => return Some((workload.skip_transaction()?, None)),
             Self::Generated(workload) => workload.next()?,
-            Self::File(plans) => plans.next()?,
+            Self::Planned(plans) => plans.next()?,
         };
         Some((plan.delivery.send_time, Some(plan)))
     }

@@ -45,6 +45,8 @@ impl Distribution {
 pub(super) enum Observation {
     FinalAtSender,
     FinalAtRecipient,
+    /// The last payment of a chain is final at its recipient.
+    ChainFinal,
     /// The workload meant the transaction to be rejected, so it has no latency.
     ExpectedRejection,
     /// Counts as an infinite latency.
@@ -62,6 +64,9 @@ pub(super) struct Statistics {
     /// Holds the counters. [`Self::build_report`] adds the derived fields.
     pub counts: LoadReport,
     pub query_latency: Distribution,
+    pub chain_latency: Distribution,
+    /// When the highest final height last increased.
+    last_progress_time: Duration,
     sender_latency: Distribution,
     recipient_latency: Distribution,
     interval_duration: Duration,
@@ -88,6 +93,12 @@ impl Statistics {
         self.record_submission(send_time, skipped_transfer_count);
     }
 
+    /// Ends an interval in which no node reported a new final height.
+    pub fn end_stall(&mut self, now: Duration) {
+        let duration = now.saturating_sub(std::mem::replace(&mut self.last_progress_time, now));
+        self.counts.longest_stall_seconds = self.counts.longest_stall_seconds.max(duration.as_secs_f64());
+    }
+
     pub fn record_submission(&mut self, send_time: Duration, transfer_count: u64) {
         self.counts.submitted_count += transfer_count;
         self.counts.pending_count += transfer_count;
@@ -102,6 +113,7 @@ impl Statistics {
         let latency = time.saturating_sub(send_time);
         match observation {
             Observation::FinalAtRecipient => return self.recipient_latency.record_latency(latency, count),
+            Observation::ChainFinal => return self.chain_latency.record_latency(latency, 1),
             Observation::FinalAtSender => {
                 self.counts.final_count += count;
                 self.sender_latency.record_latency(latency, count);
@@ -137,6 +149,7 @@ impl Statistics {
         LoadReport {
             sender: self.sender_latency.summarize_latency(),
             recipient: self.recipient_latency.summarize_latency(),
+            payment_chain: (self.chain_latency.expected_count > 0).then(|| self.chain_latency.summarize_latency()),
             query_count: self.query_latency.count_samples(),
             query_failure_count: self.query_latency.expected_count - self.query_latency.count_samples(),
             query: self.query_latency.summarize_latency(),

@@ -18,8 +18,6 @@ use super::{
 /// An overloaded node gets this many attempts before the broker's next node is tried. Moving at once would reorder the
 /// lane, and nodes accept few transactions beyond a gap.
 const REFUSALS_PER_FAILOVER: u8 = 16;
-/// A node that fails may not have relayed what it accepted this long before its last answer.
-const RELAY_DURATION: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT_EXPONENT: u8 = 3;
 
 #[derive(Clone, Copy, Debug)]
@@ -151,6 +149,7 @@ impl Tracker {
         }
         let transfer_count = transaction.body().operations.len() as u64;
         self.statistics.record_submission(delivery.send_time, transfer_count);
+        self.statistics.chain_latency.expected_count += u64::from(delivery.chain_start_time.is_some());
         self.backlog_count += transfer_count;
         let state = SendState::Sending;
         let entry =
@@ -169,7 +168,11 @@ impl Tracker {
     }
 
     /// Removes as many of the node's oldest transactions as fit in one request, with their serial numbers.
+    /// While no node is available, the transactions stay queued.
     pub fn take_batch(&mut self, node_index: usize) -> (Vec<u64>, Vec<Transaction>) {
+        if !self.is_available(node_index) {
+            return Default::default();
+        }
         let (queue, mut byte_count) = (&mut self.nodes[node_index].queue, 0);
         let take_oldest = || {
             let oldest = queue.first_entry()?;
@@ -237,25 +240,25 @@ impl Tracker {
         let was_total_outage = !self.is_available(node_index) && self.nodes.iter().all(|node| !node.is_available);
         self.nodes[node_index].is_available = true;
         if was_total_outage {
-            (0..self.nodes.len()).for_each(|index| self.move_waiters(index, now));
+            (0..self.nodes.len()).for_each(|index| self.move_clients(index, now));
             self.resend_selected(|_, _| true);
         }
     }
 
-    /// Moves the clients of a node that has stopped answering, or is syncing, to other nodes.
-    pub fn mark_unavailable(&mut self, node_index: usize, last_answer_time: Duration, now: Duration) {
+    /// Moves the clients of a node that has stopped answering, or is syncing, to other nodes. They resend all that it
+    /// accepted, because a node with a full link relays late.
+    pub fn mark_unavailable(&mut self, node_index: usize, now: Duration) {
         if std::mem::replace(&mut self.nodes[node_index].is_available, false) {
-            for (serial_number, transaction) in std::mem::take(&mut self.nodes[node_index].queue) {
-                self.handle_submit_result(serial_number, transaction.id(), SubmitResult::Failed, now);
-            }
-            self.resend_selected(|entry, time| {
-                entry.node_index == node_index && time + RELAY_DURATION >= last_answer_time
-            });
-            self.move_waiters(node_index, now);
+            self.move_clients(node_index, now);
+            self.resend_selected(|entry, _| entry.node_index == node_index);
         }
     }
 
-    fn move_waiters(&mut self, node_index: usize, now: Duration) {
+    /// Chooses a node again for the node's queued transactions and its waiters.
+    fn move_clients(&mut self, node_index: usize, now: Duration) {
+        for (serial_number, transaction) in std::mem::take(&mut self.nodes[node_index].queue) {
+            self.handle_submit_result(serial_number, transaction.id(), SubmitResult::Failed, now);
+        }
         for (height, waiters) in std::mem::take(&mut self.nodes[node_index].waiters) {
             for waiter in waiters {
                 self.backlog_count -= 1;
@@ -329,7 +332,7 @@ impl Tracker {
     }
 
     fn settle_entry(&mut self, entry: &Entry, rejection: Option<RejectionReason>, height: u64, now: Duration) {
-        let Delivery { kind, send_time, sender_nodes, recipient_nodes } = entry.delivery;
+        let Delivery { kind, send_time, sender_nodes, recipient_nodes, chain_start_time } = entry.delivery;
         let transfer_count = entry.transaction.body().operations.len() as u16;
         self.backlog_count -= u64::from(transfer_count);
         self.nodes[entry.node_index].queue.remove(&entry.serial_number);
@@ -346,7 +349,12 @@ impl Tracker {
             }
             None => {
                 let waiter = Waiter { observation: Observation::FinalAtRecipient, nodes: recipient_nodes, ..waiter };
-                self.add_waiter(self.choose_node(recipient_nodes), height, waiter, send_time);
+                let node_index = self.choose_node(recipient_nodes);
+                if let Some(start_time) = chain_start_time {
+                    let waiter = Waiter { observation: Observation::ChainFinal, send_time: start_time, ..waiter };
+                    self.add_waiter(node_index, height, waiter, send_time);
+                }
+                self.add_waiter(node_index, height, waiter, send_time);
             }
         }
         if self.is_available(entry.node_index) {
@@ -395,7 +403,8 @@ mod tests {
         let id = body.compute_id();
         let [sender_nodes, recipient_nodes] =
             [0, 2].map(|first_index| NodeGroup { first_index, size: 2, preferred_offset: 0 });
-        let delivery = Delivery { kind, send_time: Duration::ZERO, sender_nodes, recipient_nodes };
+        let delivery =
+            Delivery { kind, send_time: Duration::ZERO, sender_nodes, recipient_nodes, chain_start_time: None };
         tracker.add_transaction(Transaction::new(body, Signature([0; 64])).unwrap(), delivery);
         assert_eq!(answer_batch(tracker, 0, SubmitResult::Accepted, Duration::ZERO), [id]);
         id
@@ -452,16 +461,26 @@ mod tests {
     }
 
     #[test]
-    fn outage_moves_recent_transactions_and_waiters() {
+    fn outage_moves_transactions_and_waiters() {
         let mut tracker = create_tracker();
         let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
-        tracker.mark_unavailable(0, SECOND, 3 * SECOND);
+        tracker.mark_unavailable(0, 3 * SECOND);
         assert_eq!(answer_batch(&mut tracker, 1, SubmitResult::Accepted, 3 * SECOND), [id]);
         tracker.record_final_height(1, 1, 10 * SECOND);
         tracker.record_final_height(3, 1, 10 * SECOND);
         tracker.settle_slot(&id, None, 1, 10 * SECOND);
-        tracker.mark_unavailable(2, 9 * SECOND, 12 * SECOND);
+        tracker.mark_unavailable(2, 12 * SECOND);
         assert_eq!(get_max_latencies(&tracker), [Some(10.0), Some(12.0)]);
+    }
+
+    #[test]
+    fn total_outage_queues_transactions_for_the_first_node_that_returns() {
+        let mut tracker = create_tracker();
+        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        (0..4).for_each(|index| tracker.mark_unavailable(index, SECOND));
+        assert!((0..4).all(|index| tracker.take_batch(index).1.is_empty()));
+        tracker.mark_available(2, 2 * SECOND);
+        assert_eq!(answer_batch(&mut tracker, 2, SubmitResult::Accepted, 2 * SECOND), [id]);
     }
 
     #[test]

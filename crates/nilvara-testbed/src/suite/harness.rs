@@ -6,6 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::join_all;
 use nilvara_api::{NodeStatus, Reason};
 use nilvara_client::NodeClient;
+use nilvara_config::NodeConfig;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::{process::Command, time::sleep};
@@ -26,6 +27,8 @@ pub(super) struct Harness {
     /// For each heal or restart, the time until every node had finalized a new block.
     pub recovery_seconds: Vec<f64>,
     pub replaced_disks: Vec<usize>,
+    /// The failures after which the scenario continued.
+    pub invariant_failures: Vec<anyhow::Error>,
     clients: Vec<NodeClient>,
     start_time: Instant,
 }
@@ -51,6 +54,7 @@ impl Harness {
             random: ChaCha8Rng::seed_from_u64(seed),
             recovery_seconds: Vec::new(),
             replaced_disks: Vec::new(),
+            invariant_failures: Vec::new(),
             start_time: Instant::now(),
         })
     }
@@ -105,7 +109,7 @@ impl Harness {
         read_log_tail(&self.devnet.manifest().nodes[node].log_file)
     }
 
-    async fn read_statuses(&self, nodes: &[usize]) -> Result<Vec<NodeStatus>> {
+    pub async fn read_statuses(&self, nodes: &[usize]) -> Result<Vec<NodeStatus>> {
         let read_status = async |&node: &usize| {
             self.clients[node].get_status().await.with_context(|| format!("node {node} does not answer"))
         };
@@ -170,6 +174,27 @@ impl Harness {
         }
     }
 
+    /// Expects `predicate` in every poll for `duration`. A violation fails the scenario but does not end it, so that
+    /// the history shows its consequences.
+    pub async fn monitor_invariant(
+        &mut self,
+        nodes: &[usize],
+        duration: Duration,
+        description: &str,
+        predicate: impl Fn(&NodeStatus) -> bool,
+    ) -> Result<()> {
+        let (start_time, mut result) = (Instant::now(), Ok(()));
+        while start_time.elapsed() < duration {
+            self.check_exits()?;
+            let describe_failure =
+                || format!("expected after {:.1?} that the nodes {description}", start_time.elapsed());
+            result = result.and(self.check_statuses(nodes, &predicate).await.with_context(describe_failure));
+            sleep(POLL_INTERVAL).await;
+        }
+        self.invariant_failures.extend(result.err());
+        Ok(())
+    }
+
     pub async fn expect_signing(&mut self) -> Result<()> {
         let is_healthy =
             |status: &NodeStatus| status.final_height > 0 && status.is_signing && status.withheld_reason.is_none();
@@ -177,11 +202,17 @@ impl Harness {
         result.with_context(|| format!("not every node signs within {RECOVERY_TIMEOUT:?}"))
     }
 
-    /// Expects every node to finalize and sign again after the fault that ended at `end_time`.
-    pub async fn expect_recovery(&mut self, end_time: Instant) -> Result<()> {
-        self.expect_new_final_block(&self.list_nodes(), end_time).await.context("finality does not resume")?;
+    /// Expects `nodes` to finalize again after the fault that ended at `end_time`, and records how long that took.
+    pub async fn expect_resumption(&mut self, nodes: &[usize], end_time: Instant) -> Result<()> {
+        self.expect_new_final_block(nodes, end_time).await.context("finality does not resume")?;
         self.recovery_seconds.push(end_time.elapsed().as_secs_f64());
         self.log_step(&format!("Recovered after {:.1?}", end_time.elapsed()));
+        Ok(())
+    }
+
+    /// Expects every node to finalize and sign again after the fault that ended at `end_time`.
+    pub async fn expect_recovery(&mut self, end_time: Instant) -> Result<()> {
+        self.expect_resumption(&self.list_nodes(), end_time).await?;
         self.expect_signing().await
     }
 
@@ -190,10 +221,22 @@ impl Harness {
         self.expect_recovery(Instant::now()).await
     }
 
-    pub async fn recover_nodes(&mut self, nodes: &[usize], wrapper: &[&str]) -> Result<()> {
+    /// The change takes effect at the node's next start.
+    pub fn edit_config(&self, node: usize, edit: impl FnOnce(&mut NodeConfig)) -> Result<()> {
+        let path = &self.devnet.manifest().nodes[node].config_file;
+        let mut config = NodeConfig::read(path)?;
+        edit(&mut config);
+        Ok(config.write(path)?)
+    }
+
+    pub async fn restart_nodes(&mut self, nodes: &[usize], wrapper: &[&str]) -> Result<()> {
         self.log_step(&format!("Restart {nodes:?}"));
+        self.devnet.restart_nodes(nodes, wrapper).await
+    }
+
+    pub async fn recover_nodes(&mut self, nodes: &[usize], wrapper: &[&str]) -> Result<()> {
         let restart_time = Instant::now();
-        self.devnet.restart_nodes(nodes, wrapper).await?;
+        self.restart_nodes(nodes, wrapper).await?;
         self.expect_recovery(restart_time).await
     }
 

@@ -1,6 +1,7 @@
 //! The fault suite. Each scenario runs on a new devnet under load, and its client history is then checked.
 
 mod clock;
+mod disks;
 mod harness;
 mod scenarios;
 
@@ -34,7 +35,7 @@ const REQUIRED_EVIDENCE: [&str; 5] =
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct SuiteOptions {
-    /// The number of node processes, at least 4.
+    /// The number of node processes, at least 4. Three scenarios raise it to the 6 or 13 that they need.
     #[arg(long = "nodes", value_name = "N", default_value_t = 8)]
     node_count: usize,
     /// Transfers per second, at least 100.
@@ -49,6 +50,9 @@ pub struct SuiteOptions {
     /// Holds one subdirectory per scenario, which is kept only if the scenario fails.
     #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
     data_directory: PathBuf,
+    /// Runs the nodes with another build of `nilvara`, which must have the same formats.
+    #[arg(long, value_name = "FILE")]
+    node_binary: Option<PathBuf>,
 }
 
 #[derive(Debug, Serialize)]
@@ -71,7 +75,7 @@ pub async fn run_fault_suite(
     mut handle_report: impl FnMut(ScenarioReport),
 ) -> Result<()> {
     ensure!(options.node_count >= 4, "--nodes is {}, expected at least 4", options.node_count);
-    let parent = &options.data_directory;
+    let (parent, binary) = (&options.data_directory, options.node_binary.as_deref().unwrap_or(binary));
     for &scenario in if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios } {
         let directory = fs::create_dir_all(parent)
             .and_then(|()| tempfile::TempDir::with_prefix_in(format!("nilvara-{scenario}-"), parent))
@@ -86,7 +90,8 @@ pub async fn run_fault_suite(
 
 fn build_devnet_options(options: &SuiteOptions, scenario: Scenario, directory: &Path) -> DevnetOptions {
     let parse_assignment = |text: &str| text.parse::<Assignment>().expect("the text is NAME=VALUE");
-    let mut devnet = DevnetOptions { seed: options.seed, ..DevnetOptions::new(directory, options.node_count) };
+    let node_count = options.node_count.max(scenario.get_min_node_count());
+    let mut devnet = DevnetOptions { seed: options.seed, ..DevnetOptions::new(directory, node_count) };
     if scenario.has_short_epochs() {
         devnet.parameter_overrides.extend(SHORT_EPOCH_PARAMETERS.map(parse_assignment));
     }
@@ -158,7 +163,7 @@ async fn run_scenario(
     let load_result = load.and_then(|load| check_outcomes(report.load.insert(load)));
     let history_result = history.and_then(|history| check_evidence(scenario, report.history.insert(history)));
     let errors = [fault_result, exit_result, load_result, history_result].into_iter().filter_map(Result::err);
-    report.failures.extend(errors.map(|error| format!("{error:#}")));
+    report.failures.extend(harness.invariant_failures.into_iter().chain(errors).map(|error| format!("{error:#}")));
     Ok(report)
 }
 
@@ -186,6 +191,7 @@ impl fmt::Display for ScenarioReport {
         write!(formatter, "{result:6} {:18} recovery {:.1?} s", self.scenario, self.recovery_seconds)?;
         if let Some(load) = &self.load {
             let latency = load.sender.p99_seconds.unwrap_or(f64::INFINITY);
+            write!(formatter, ", longest stall {:.1} s", load.longest_stall_seconds)?;
             write!(formatter, ", {} transfers, p99 {latency:.1} s", load.submitted_count)?;
         }
         if let Some(history) = &self.history {

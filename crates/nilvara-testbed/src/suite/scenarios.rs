@@ -10,11 +10,11 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use nilvara_api::Reason;
 use serde::Serialize;
-use tokio::process::Command;
 
 use super::{
     clock::ClockShim,
-    harness::{Harness, RECOVERY_TIMEOUT, run_command},
+    disks,
+    harness::{Harness, RECOVERY_TIMEOUT},
 };
 use crate::Fault;
 
@@ -40,6 +40,12 @@ pub enum Scenario {
     ClockStep,
     CatchUp,
     Pruning,
+    OldDisksThird,
+    OldDisksMost,
+    IsolatedPair,
+    EmptyDisksThird,
+    ClockAhead,
+    StrongMiner,
 }
 
 impl fmt::Display for Scenario {
@@ -54,6 +60,15 @@ impl Scenario {
         matches!(self, Kill | KillAll | PartitionMinority | PartitionFlapping | OldDisk | EmptyDisk | Pruning)
     }
 
+    /// Returns the smallest network that can be divided as the scenario requires.
+    pub(super) fn get_min_node_count(self) -> usize {
+        match self {
+            Self::OldDisksThird => 13,
+            Self::IsolatedPair | Self::EmptyDisksThird => 6,
+            _ => 4,
+        }
+    }
+
     /// Returns the kind of history evidence which shows that clients observed the fault.
     pub(super) fn get_required_evidence(self) -> Option<&'static str> {
         use Scenario::*;
@@ -61,7 +76,8 @@ impl Scenario {
             PartitionHalf | PartitionMinority | PartitionOneNode | PartitionOneWay | PartitionFlapping | Delay => {
                 Some("pending_answers")
             }
-            Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning => Some("returns_after_outage"),
+            Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
+            | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner => Some("returns_after_outage"),
             ClockStep => None,
         }
     }
@@ -89,8 +105,8 @@ impl Scenario {
                 harness.apply_fault(Fault::Delay { duration: Duration::from_secs(5) })?;
                 expect_stall_then_heal(harness, Reason::DelayExceeded).await
             }
-            Self::OldDisk => restore_old_disk(harness).await,
-            Self::EmptyDisk => erase_disk(harness).await,
+            Self::OldDisk => disks::restore_one_disk(harness).await,
+            Self::EmptyDisk => disks::erase_one_disk(harness).await,
             Self::FullDisk => fill_disk(harness, rate).await,
             Self::ClockStep => step_clock(harness).await,
             Self::CatchUp => {
@@ -100,6 +116,12 @@ impl Scenario {
                 harness.recover_nodes(&killed, &[]).await
             }
             Self::Pruning => restart_below_pruned_height(harness, rate).await,
+            Self::OldDisksThird => disks::restore_third_in_partition(harness, node_count).await,
+            Self::OldDisksMost => disks::restore_three_quarters(harness, node_count).await,
+            Self::IsolatedPair => disks::isolate_replaced_pair(harness).await,
+            Self::EmptyDisksThird => disks::restart_all_with_third_empty(harness, node_count).await,
+            Self::ClockAhead => restart_with_clocks_ahead(harness, node_count).await,
+            Self::StrongMiner => add_and_remove_miner(harness, node_count).await,
         }
     }
 }
@@ -157,30 +179,6 @@ async fn flap_partitions(harness: &mut Harness, node_count: usize) -> Result<()>
     harness.heal_network().await
 }
 
-async fn restore_old_disk(harness: &mut Harness) -> Result<()> {
-    let (node, _) = harness.split_nodes(1);
-    let directory = harness.devnet.manifest().nodes[node[0]].data_directory.clone();
-    let backup = directory.with_extension("backup");
-    harness.kill_nodes(&node)?;
-    run_command(Command::new("cp").arg("-a").args([&directory, &backup])).await?;
-    harness.recover_nodes(&node, &[]).await?;
-    harness.expect_progress(&node, Duration::ZERO).await?;
-    harness.kill_nodes(&node)?;
-    fs::remove_dir_all(&directory)?;
-    fs::rename(backup, directory)?;
-    harness.replaced_disks.extend(&node);
-    harness.recover_nodes(&node, &[]).await
-}
-
-async fn erase_disk(harness: &mut Harness) -> Result<()> {
-    let (node, _) = harness.split_nodes(1);
-    harness.expect_progress(&node, Duration::from_secs(30)).await?;
-    harness.kill_nodes(&node)?;
-    fs::remove_dir_all(&harness.devnet.manifest().nodes[node[0]].data_directory)?;
-    harness.replaced_disks.extend(&node);
-    harness.recover_nodes(&node, &[]).await
-}
-
 fn measure_last_segment(data_directory: &Path) -> Result<u64> {
     let entries = fs::read_dir(data_directory.join("log"))?.collect::<Result<Vec<_>, _>>()?;
     let segments = entries.iter().map(fs::DirEntry::path).filter(|path| path.extension() == Some("log".as_ref()));
@@ -191,7 +189,7 @@ fn measure_last_segment(data_directory: &Path) -> Result<u64> {
 async fn fill_disk(harness: &mut Harness, rate: f64) -> Result<()> {
     let (node, others) = harness.split_nodes(1);
     harness.kill_nodes(&node)?;
-    let used_bytes = measure_last_segment(&harness.devnet.manifest().nodes[node[0]].data_directory)?;
+    let used_bytes = measure_last_segment(&harness.get_data_directory(node[0]))?;
     let limit_bytes = (used_bytes as f64 + 15.0 * rate * TRANSFER_BYTES).min(0.9 * SEGMENT_BYTES);
     // With SIGXFSZ ignored, a write is cut at the limit and the next one fails, as on a full disk.
     let script = format!("trap '' XFSZ; ulimit -f {}; exec \"$@\"", limit_bytes as u64 / 512);
@@ -225,6 +223,47 @@ async fn step_clock(harness: &mut Harness) -> Result<()> {
     harness.kill_nodes(killed)?;
     harness.expect_progress(running, Duration::from_secs(15)).await?;
     harness.recover_nodes(killed, &[]).await
+}
+
+/// While one more node is down, finality needs the nodes whose clocks are ahead, so their `is_signing` must be true.
+async fn restart_with_clocks_ahead(harness: &mut Harness, node_count: usize) -> Result<()> {
+    let (skewed, others) = harness.split_nodes((node_count - 1) / 3);
+    let clock = ClockShim::compile_library(harness.devnet.directory()).await?;
+    harness.kill_nodes(&skewed)?;
+    harness.recover_nodes(&skewed, &["env", &clock.environment[0], &clock.environment[1]]).await?;
+    harness.log_step(&format!("Clock offset 3 s on {skewed:?}"));
+    clock.set_offset(3)?;
+    harness.expect_progress(&others, Duration::from_secs(20)).await?;
+    clock.check_applied_offset()?;
+    if harness.read_statuses(&skewed).await?.iter().all(|status| !status.is_signing) {
+        // The documented rolling restart waits here until the operator has corrected the clocks.
+        harness.log_step("The nodes report that they do not sign; clock offset 0 s");
+        clock.set_offset(0)?;
+    }
+    harness.expect_signing().await?;
+    for index in 0..3 {
+        let mut running = others.clone();
+        let node = [running.remove(index)];
+        harness.kill_nodes(&node)?;
+        harness.expect_progress(&running, Duration::ZERO).await?;
+        harness.recover_nodes(&node, &[]).await?;
+    }
+    Ok(())
+}
+
+/// One node adds ten times the network's hash rate for three minutes, and is then killed.
+async fn add_and_remove_miner(harness: &mut Harness, node_count: usize) -> Result<()> {
+    let (miner, others) = harness.split_nodes(1);
+    let factor = (10 * node_count + 1) as f64;
+    harness.kill_nodes(&miner)?;
+    harness.edit_config(miner[0], |config| config.hash_rate *= factor)?;
+    harness.restart_nodes(&miner, &[]).await?;
+    harness.expect_progress(&others, Duration::from_secs(180)).await?;
+    harness.kill_nodes(&miner)?;
+    harness.expect_resumption(&others, Instant::now()).await?;
+    harness.expect_progress(&others, Duration::from_secs(60)).await?;
+    harness.edit_config(miner[0], |config| config.hash_rate /= factor)?;
+    harness.recover_nodes(&miner, &[]).await
 }
 
 async fn restart_below_pruned_height(harness: &mut Harness, rate: f64) -> Result<()> {
