@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Manifest, manifest::LOCK_FILE};
+use crate::{BitRate, Manifest, manifest::LOCK_FILE};
 
 pub(crate) const CONTROL_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_DELAY: Duration = Duration::from_secs(3_600);
@@ -35,8 +35,27 @@ pub enum Fault {
         #[arg(value_parser = humantime::parse_duration)]
         duration: Duration,
     },
-    /// Removes the partition and the delay.
+    /// Caps the total peer traffic of each node, in each direction. Other nodes keep their caps.
+    Bandwidth {
+        /// Per second, such as `25Mbit` or `500kbit`.
+        rate: BitRate,
+        /// Node indexes, such as `0-3` or `0,2`. The default is all nodes.
+        nodes: Vec<NodeSet>,
+    },
+    /// Drops a random share of the datagrams in each direction of every link, replacing any earlier loss.
+    Loss {
+        /// Such as `1%` or `0.5%`.
+        #[arg(value_parser = parse_percentage)]
+        share: f64,
+    },
+    /// Removes all faults.
     Heal,
+}
+
+fn parse_percentage(text: &str) -> Result<f64, &'static str> {
+    let percentage = text.strip_suffix('%').and_then(|number| number.parse::<f64>().ok());
+    let share = percentage.map(|percentage| percentage / 100.0).filter(|share| (0.0..=1.0).contains(share));
+    share.ok_or("expected a percentage from 0% to 100%, such as 1%")
 }
 
 /// Node indexes, written as comma-separated indexes and inclusive ranges.
@@ -66,6 +85,11 @@ pub struct NetworkState {
     pub sides: Vec<Vec<usize>>,
     pub one_way: bool,
     pub delay_ms: u64,
+    #[serde(default)]
+    pub loss_share: f64,
+    /// The cap of each node, by index. Empty if no node has one.
+    #[serde(default)]
+    pub bits_per_second: Vec<Option<BitRate>>,
 }
 
 /// One line of the fault log.
@@ -79,16 +103,31 @@ pub(crate) struct FaultEvent {
 impl NetworkState {
     /// Returns the state after `fault`, in a devnet whose first `honest_count` nodes are honest.
     pub(crate) fn apply_fault(&self, fault: &Fault, node_count: usize, honest_count: usize) -> Result<Self> {
+        if let Fault::Partition { sides: sets, .. } | Fault::Bandwidth { nodes: sets, .. } = fault {
+            for &index in sets.iter().flat_map(|set| &set.0) {
+                ensure!(index < node_count, "node {index} does not exist; the nodes are 0 to {}", node_count - 1);
+            }
+        }
         match fault {
             Fault::Heal => Ok(Self::default()),
             Fault::Delay { duration } => {
                 ensure!(*duration <= MAX_DELAY, "the delay is {duration:?}, the limit is {MAX_DELAY:?}");
                 Ok(Self { delay_ms: duration.as_millis() as u64, ..self.clone() })
             }
+            Fault::Loss { share } => {
+                ensure!((0.0..=1.0).contains(share), "the loss share is {share}, expected 0 to 1");
+                Ok(Self { loss_share: *share, ..self.clone() })
+            }
+            Fault::Bandwidth { rate, nodes } => {
+                let get_cap = |index| match nodes.is_empty() || nodes.iter().any(|set| set.0.contains(&index)) {
+                    true => Some(*rate),
+                    false => self.bits_per_second.get(index).copied().flatten(),
+                };
+                Ok(Self { bits_per_second: (0..node_count).map(get_cap).collect(), ..self.clone() })
+            }
             Fault::Partition { sides, one_way } => {
                 let mut is_listed = vec![false; node_count];
                 for &index in sides.iter().flat_map(|side| &side.0) {
-                    ensure!(index < node_count, "node {index} does not exist; the nodes are 0 to {}", node_count - 1);
                     ensure!(!std::mem::replace(&mut is_listed[index], true), "node {index} is on more than one side");
                 }
                 let mut sides: Vec<_> = sides.iter().map(|side| side.0.clone()).collect();
@@ -96,7 +135,7 @@ impl NetworkState {
                 sides.iter_mut().for_each(|side| side.retain(|&index| index < honest_count));
                 sides.retain(|side| !side.is_empty());
                 ensure!(sides.len() > 1, "all honest nodes are on one side, so the partition would block nothing");
-                Ok(Self { sides, one_way: *one_way, delay_ms: self.delay_ms })
+                Ok(Self { sides, one_way: *one_way, ..self.clone() })
             }
         }
     }
@@ -136,6 +175,16 @@ pub(crate) mod tests {
         assert_eq!(state.sides, [vec![0, 2], vec![4, 5, 6], vec![1, 3]]);
         assert_eq!(state.delay_ms, 7);
         assert_eq!(state.apply_fault(&Fault::Heal, 8, 7).unwrap(), NetworkState::default());
+    }
+
+    #[test]
+    fn bandwidth_caps_accumulate_and_survive_a_partition() {
+        let [slow, fast] = ["5Mbit", "25Mbit"].map(|text| text.parse().unwrap());
+        let limit_node = |index| Fault::Bandwidth { rate: slow, nodes: vec![NodeSet(vec![index])] };
+        let faults = [Fault::Bandwidth { rate: fast, nodes: Vec::new() }, limit_node(1), create_partition("0", false)];
+        let state = faults.iter().fold(NetworkState::default(), |state, fault| state.apply_fault(fault, 3, 3).unwrap());
+        assert_eq!(state.bits_per_second, [fast, slow, fast].map(Some));
+        assert!(state.apply_fault(&limit_node(3), 3, 3).unwrap_err().to_string().contains("node 3 does not"));
     }
 
     #[test]

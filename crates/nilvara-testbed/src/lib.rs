@@ -1,6 +1,7 @@
 //! Devnet, load generator and fault injection.
 
 mod accounts;
+mod bandwidth;
 mod demo;
 mod devnet;
 mod fault;
@@ -11,6 +12,7 @@ mod suite;
 mod system;
 
 pub use accounts::{AccountSet, DevnetAccount};
+pub use bandwidth::BitRate;
 pub use demo::run_demo;
 pub use devnet::{Assignment, Devnet, DevnetOptions, apply_assignments, override_parameters};
 pub use fault::{Fault, NetworkState, NodeSet, send_fault};

@@ -4,7 +4,7 @@
 //! whole life, which reserves all three against other devnets, also while the node is down. The ports lie below the
 //! ephemeral range, so no outgoing connection takes one.
 
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 
 use anyhow::{Context, Result};
 
@@ -52,6 +52,7 @@ pub(super) fn assign_addresses(
             addresses[options.list_local_nodes()].iter().flat_map(|node| [node.peer_listener, node.api_listener])
         {
             TcpListener::bind(address)
+                .and_then(|_| UdpSocket::bind(address))
                 .with_context(|| format!("cannot listen on {address}; free it or change --base-port"))?;
         }
         return Ok((addresses, Vec::new()));
@@ -76,7 +77,9 @@ fn find_previous_slot(previous: Option<&Manifest>, index: usize) -> Option<u16> 
 fn reserve_slot(slot: u16) -> Option<Route> {
     let bind_port = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, FIRST_PORT + slot * PORTS_PER_NODE + offset)).ok();
     let (listener, peer_listener, _) = (bind_port(0)?, bind_port(1)?, bind_port(2)?);
-    Some(Route { listener, node_address: peer_listener.local_addr().ok()? })
+    let bind_socket = |listener: &TcpListener| UdpSocket::bind(listener.local_addr().ok()?).ok();
+    let (socket, _) = (bind_socket(&listener)?, bind_socket(&peer_listener)?);
+    Some(Route { listener, socket, node_address: peer_listener.local_addr().ok()? })
 }
 
 #[cfg(test)]
