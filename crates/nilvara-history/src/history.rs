@@ -3,7 +3,7 @@
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 
-use crate::record::{Fault, Header, LoadCounts, Request};
+use crate::record::{Fault, Header, LoadCounts, Request, RiskFigures};
 
 /// An interned address, hash, asset, reason or error code.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
@@ -41,8 +41,9 @@ pub struct History {
     pub claims: Vec<FinalClaim>,
     pub height_reads: Vec<HeightRead>,
     pub balance_reads: Vec<BalanceRead>,
-    /// The line and the value of every field that must state a risk.
-    pub risks: Vec<(u64, Option<f64>)>,
+    /// The line and the figures of every answer that must state a risk.
+    pub risks: Vec<(u64, RiskFigures)>,
+    pub halts: Vec<Halt>,
     /// The node and the time of every `unreachable` record.
     pub outages: Vec<(usize, u64)>,
     /// In time order.
@@ -167,6 +168,14 @@ pub struct FinalClaim {
     pub hash: Symbol,
 }
 
+/// An answer with the reason `halted`.
+pub struct Halt {
+    pub line: u64,
+    pub request: Request,
+    /// The lowest height that the node has withdrawn. Only a `node_status` record states it.
+    pub conflict_height: Option<u64>,
+}
+
 /// An answer that bounds a node's final height from above.
 pub struct HeightRead {
     pub line: u64,
@@ -179,7 +188,7 @@ pub struct HeightRead {
 
 pub struct BalanceRead {
     pub line: u64,
-    pub node: usize,
+    pub request: Request,
     pub height: u64,
     pub account: AccountBalances,
 }

@@ -6,6 +6,7 @@
 mod checks {
     pub mod answers;
     pub mod chain;
+    pub mod halting;
     pub mod ledger;
     pub mod monotonicity;
     pub mod withholding;
@@ -19,7 +20,7 @@ use std::io::BufRead;
 
 use anyhow::Result;
 
-use crate::checks::{answers, chain, ledger, monotonicity, withholding};
+use crate::checks::{answers, chain, halting, ledger, monotonicity, withholding};
 pub use crate::report::{Check, Report, Verdict};
 
 /// Facts about the run that a client history does not record.
@@ -46,6 +47,8 @@ pub fn check_history(input: impl BufRead, options: &CheckOptions) -> Result<Repo
     checks.extend(monotonicity::check_monotonicity(&history, &chain, options));
     checks.extend([
         withholding,
+        halting::check_halts(&history),
+        halting::check_withdrawals(&history),
         answers::check_reasons(&history),
         answers::check_risk(&history),
         answers::check_agreement(&history),

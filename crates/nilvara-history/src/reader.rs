@@ -5,8 +5,8 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::history::{
-    AccountBalances, Answer, BalanceRead, Block, ExecutionResult, FinalClaim, HeightRead, History, Outcome, Position,
-    Slot, State, Transaction, TransactionIndex, Transfer,
+    AccountBalances, Answer, BalanceRead, Block, ExecutionResult, FinalClaim, Halt, HeightRead, History, Outcome,
+    Position, Slot, State, Transaction, TransactionIndex, Transfer,
 };
 use crate::record::{Balances, BlockStatus, Record, Request, StatusAnswer, TransactionRecord};
 
@@ -99,7 +99,12 @@ impl History {
                 let (hash, parent_hash) = (self.symbols.intern_text(hash), self.symbols.intern_text(parent_hash));
                 self.blocks.push(Block { line, height, hash, parent_hash, entries });
             }
-            Record::NodeStatus { request, final_height, final_hash, withheld_reason } => {
+            Record::NodeStatus { request, final_height, final_hash, withheld_reason, conflict_height } => {
+                self.halts.extend((withheld_reason == Some("halted")).then_some(Halt {
+                    line,
+                    request,
+                    conflict_height,
+                }));
                 self.add_claim(request.node, request.time_us, final_height, final_hash);
                 let may_be_syncing = withheld_reason == Some("syncing");
                 self.height_reads.push(HeightRead { line, request, max_final_height: final_height, may_be_syncing });
@@ -107,7 +112,7 @@ impl History {
             Record::Unreachable { time_us, node } => self.outages.push((node, time_us)),
             Record::Balance { request, address, height, balances } => {
                 let account = self.parse_balances(address, balances)?;
-                self.balance_reads.push(BalanceRead { line, node: request.node, height, account });
+                self.balance_reads.push(BalanceRead { line, request, height, account });
                 self.height_reads.push(HeightRead { line, request, max_final_height: height, may_be_syncing: false });
             }
             Record::Fault(fault) => self.faults.push(fault),
@@ -175,6 +180,7 @@ impl History {
         let (line, transaction) = (self.line_count, self.find_index(answer.id)?);
         let [reason, refusal] =
             [answer.reason, answer.refusal].map(|text| text.map(|text| self.symbols.intern_text(text)));
+        self.halts.extend((answer.reason == Some("halted")).then_some(Halt { line, request, conflict_height: None }));
         let state = match answer.status {
             "unknown" => State::Unknown(reason),
             "pending" => State::Pending(reason),

@@ -33,7 +33,8 @@ pub enum Record<'a> {
         node: usize,
         height: u64,
         hash: &'a str,
-        risk: Option<f64>,
+        #[serde(flatten)]
+        risk: RiskFigures,
     },
     Reread {
         #[serde(flatten)]
@@ -41,7 +42,8 @@ pub enum Record<'a> {
         height: u64,
         status: BlockStatus,
         hash: Option<&'a str>,
-        risk: Option<f64>,
+        #[serde(flatten)]
+        risk: RiskFigures,
     },
     Block {
         time_us: u64,
@@ -57,6 +59,7 @@ pub enum Record<'a> {
         final_height: u64,
         final_hash: &'a str,
         withheld_reason: Option<&'a str>,
+        conflict_height: Option<u64>,
     },
     Unreachable {
         time_us: u64,
@@ -130,8 +133,17 @@ pub struct StatusAnswer<'a> {
     pub status: &'a str,
     pub reason: Option<&'a str>,
     pub position: Option<PositionRecord<'a>>,
-    pub risk: Option<f64>,
+    #[serde(flatten)]
+    pub risk: RiskFigures,
     pub refusal: Option<&'a str>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct RiskFigures {
+    pub risk: Option<f64>,
+    /// `None` if the node has not established it.
+    pub vote_risk: Option<f64>,
+    pub largest_key_share: Option<f64>,
 }
 
 #[derive(Deserialize)]

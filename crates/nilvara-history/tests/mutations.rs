@@ -111,7 +111,7 @@ fn mutate_record(label: &str, fields: Value) -> Fixture {
 fn valid_history_passes_with_evidence_for_every_check() {
     let report = Fixture::new().run_checks(None);
     assert_eq!((report.verdict, report.warning_count), (Verdict::Passed, 0), "{report}");
-    for check in &report.checks {
+    for check in report.checks.iter().filter(|check| check.name != "halt_is_reported") {
         assert!(check.has_evidence() && check.evidence.values().all(|&count| count > 0), "{report}");
     }
 }
@@ -269,6 +269,36 @@ fn missing_or_excess_risk_fails() {
             mutate_record(label, json!({"risk": risk})).assert_failures(&["risk_within_bound"]);
         }
     }
+}
+
+#[test]
+fn vote_risk_may_be_null_but_not_above_the_risk() {
+    for label in ["final", "sender", "reread"] {
+        mutate_record(label, json!({"vote_risk": null})).assert_failures(&[]);
+        mutate_record(label, json!({"risk": 1e-6, "vote_risk": 1e-6})).assert_failures(&[]);
+        mutate_record(label, json!({"risk": 1e-6, "vote_risk": 1e-5})).assert_failures(&["risk_within_bound"]);
+    }
+}
+
+#[test]
+fn risk_of_one_needs_a_key_with_a_third_of_the_weight() {
+    mutate_record("sender", json!({"risk": 1, "largest_key_share": 0.34})).assert_failures(&[]);
+    mutate_record("sender", json!({"risk": 1, "largest_key_share": 0.33})).assert_failures(&["risk_within_bound"]);
+}
+
+#[test]
+fn halt_fails_and_must_withdraw_the_heights_from_the_conflict_on() {
+    let halt_node = |conflict_height: u64| {
+        let fields = json!({"node": 0, "withheld_reason": "halted", "conflict_height": conflict_height});
+        mutate_record("restarted", fields)
+    };
+    halt_node(4).assert_failures(&["no_halt"]);
+    halt_node(3).assert_failures(&["no_halt", "halt_is_reported"]);
+    let fixture = halt_node(1).remove_record("balance");
+    fixture.assert_failures(&["no_halt"]);
+    let fixture = fixture.set_fields("sender", json!({"request_time_us": 80, "time_us": 81}));
+    fixture.assert_failures(&["no_halt", "halt_is_reported"]);
+    fixture.set_fields("sender", json!({"status": "pending", "reason": "halted"})).assert_failures(&["no_halt"]);
 }
 
 #[test]

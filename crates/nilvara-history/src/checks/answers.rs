@@ -6,7 +6,7 @@ use crate::checks::chain::Chain;
 use crate::history::{ExecutionResult, History, State};
 use crate::report::Check;
 
-const UNKNOWN_REASONS: &[&str] = &["not_seen", "history_unavailable", "syncing"];
+const UNKNOWN_REASONS: &[&str] = &["not_seen", "history_unavailable", "syncing", "halted"];
 const PENDING_REASONS: &[&str] = &[
     "awaiting_block",
     "awaiting_votes",
@@ -14,10 +14,12 @@ const PENDING_REASONS: &[&str] = &[
     "rival_votes",
     "delay_exceeded",
     "insufficient_signers",
+    "low_hash_rate",
     "syncing",
+    "halted",
 ];
 /// Refusals that ask for the same bytes again, later or at another node, and so do not report a failure.
-const RETRYABLE_REFUSALS: &[&str] = &["overloaded", "syncing", "sequence_in_use", "history_unavailable"];
+const RETRYABLE_REFUSALS: &[&str] = &["overloaded", "syncing", "halted", "sequence_in_use", "history_unavailable"];
 
 /// Every reported outcome has the result, height and index that the final blocks give it.
 pub fn check_positions(history: &History, chain: &Chain) -> Check {
@@ -54,13 +56,17 @@ pub fn check_reasons(history: &History) -> Check {
     check
 }
 
-/// Everything that is reported final states a risk within the bound.
+/// Everything that is reported final states a risk within the bound, or 1 while one key has a third of the weight.
 pub fn check_risk(history: &History) -> Check {
     let mut check = Check::new("risk_within_bound");
     let bound = history.header.risk_bound;
     check.add_evidence("risk_figures", history.risks.len());
-    for &(line, risk) in &history.risks {
-        match risk {
+    for &(line, figures) in &history.risks {
+        match figures.risk {
+            Some(risk) if figures.vote_risk.is_some_and(|vote_risk| !(0.0..=risk.min(bound)).contains(&vote_risk)) => {
+                check.add_violation(format!("line {line}: vote_risk is outside 0 to {:e}", risk.min(bound)))
+            }
+            Some(1.0) if figures.largest_key_share >= Some(1.0 / 3.0) => check.add_evidence("dominant_key_answers", 1),
             Some(risk) if (0.0..=bound).contains(&risk) => {}
             Some(risk) => check.add_violation(format!("line {line}: risk {risk:e} is outside 0 to {bound:e}")),
             None => check.add_violation(format!("line {line}: a final answer states no risk")),

@@ -4,6 +4,7 @@ use foldhash::HashMap;
 
 use crate::checks::chain::Chain;
 use crate::history::{BalanceRead, ExecutionResult, History, Slot, Symbol, Transaction, Transfer};
+use crate::record::Request;
 use crate::report::Check;
 
 /// Each lane's sequence numbers are consumed in order, each by one transaction, in blocks and in answers.
@@ -78,7 +79,7 @@ pub fn check_balances(history: &History, chain: &Chain) -> Check {
 
 fn compare_account(history: &History, ledger: &Ledger, read: &BalanceRead, check: &mut Check) {
     check.add_evidence("compared_accounts", 1);
-    let BalanceRead { line, node, height, account } = read;
+    let BalanceRead { line, request: Request { node, .. }, height, account } = read;
     let normalize_amounts = |amounts: &mut dyn Iterator<Item = (Symbol, i128)>| {
         let amounts = amounts.filter(|&(_, amount)| amount != 0);
         let mut amounts: Vec<_> = amounts.map(|(asset, amount)| (history.symbols.get_text(asset), amount)).collect();

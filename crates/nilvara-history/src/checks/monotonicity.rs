@@ -36,7 +36,7 @@ impl FinalHeights {
 fn infer_height_read(history: &History, chain: &Chain, answer: &Answer) -> Option<HeightRead> {
     let (State::Unknown(reason) | State::Pending(reason)) = answer.state else { return None };
     let reason = history.symbols.get_text(reason?);
-    if answer.refusal.is_some() || reason == "history_unavailable" {
+    if answer.refusal.is_some() || matches!(reason, "history_unavailable" | "halted") {
         return None;
     }
     let max_final_height = chain.find_outcome(history, answer.transaction)?.position.height - 1;
