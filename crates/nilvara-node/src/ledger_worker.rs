@@ -135,8 +135,9 @@ impl LedgerWorker {
     fn build_payload(&mut self, request: &PayloadRequest) {
         let selection = match &request.content {
             PayloadContent::Given(transactions) => Selection::Given(transactions),
-            &PayloadContent::Mempool { extra_age, .. } => Selection::Mempool {
+            &PayloadContent::Mempool { max_bytes, extra_age } => Selection::Mempool {
                 arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age + extra_age),
+                max_bytes,
             },
         };
         let start_time = Instant::now();
