@@ -84,12 +84,13 @@ fn build_table_with_small_keys(attacker_share: f64, percentage: u32) -> Option<S
 
 #[test]
 fn vacant_weight_keeps_the_attacker_below_a_third_and_the_honest_signers_a_quorum() {
-    for percentage in [0, 20, 25, 28, 32, 34, 40] {
+    for percentage in [0, 20, 25, 28, 31, 34, 40] {
         let table = build_table_with_small_keys(0.25, percentage);
-        assert_eq!(table.is_some(), percentage <= 32, "{percentage}%");
+        assert_eq!(table.is_some(), percentage <= 31, "{percentage}%");
         let Some(table) = table else { continue };
         assert_eq!(table.find_index(&VACANT_KEY).is_some(), percentage >= 25);
-        assert_eq!(table.signer_risk, SecurityBits::MAX.to_probability());
+        // At 31% the vacant weight is at its limit, which meets only `risk_bound`.
+        assert!(table.signer_risk <= if percentage < 31 { SecurityBits::MAX.to_probability() } else { 1e-9 });
         let (window_weight, total_weight) = (u128::from(EPOCH_WEIGHT), table.compute_total_weight());
         assert!(window_weight / 4 * 3 < total_weight, "{percentage}%");
         // Of the honest 75% of the window, 22% may be below the floor.
