@@ -153,7 +153,7 @@ impl DelayMonitor {
 
     /// Returns why the node may neither sign nor finalize, if it may not.
     pub fn find_suspension_reason(&self) -> Option<PendingReason> {
-        let Weights { total, present, timely } = self.weights;
+        let Weights { total, present, timely, .. } = self.weights;
         match (is_quorum(timely, total), is_quorum(present, total)) {
             (true, _) => None,
             (false, true) => Some(PendingReason::DelayExceeded),
