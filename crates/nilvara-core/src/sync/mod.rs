@@ -12,6 +12,10 @@ mod server;
 mod snapshot;
 mod survey;
 mod synchronizer;
+#[cfg(any(test, feature = "test-history"))]
+pub mod test_history;
+#[cfg(test)]
+mod tests;
 mod verification;
 
 use std::{sync::Arc, time::Duration};

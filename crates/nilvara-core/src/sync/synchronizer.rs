@@ -35,7 +35,7 @@ enum Job {
     DownloadSnapshot(SnapshotDownload),
 }
 
-/// The sync state machine. A halted node no longer polls it, but keeps answering requests.
+/// The sync state machine.
 pub struct Synchronizer {
     setup: SyncSetup,
     downloader: Downloader,

@@ -1,0 +1,126 @@
+//! Drives a synchronizer on a virtual clock, against scripted peers behind one link.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use nilvara_consensus::{Conflict, Input};
+use nilvara_types::{EpochProof, FinalityProof, PeerId};
+
+use crate::sync::{
+    test_history::{TestHistory, create_key},
+    *,
+};
+
+pub const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+/// Returns the delay and the body of the response.
+pub type Peer<'a> = Box<dyn Fn(Request) -> (Duration, Vec<u8>) + 'a>;
+
+pub fn read_response(history: &TestHistory, request: Request) -> Vec<u8> {
+    answer_request(&history.genesis, history, &nilvara_types::encode(&request)).unwrap()
+}
+
+pub fn create_honest_peer(history: &TestHistory) -> Peer<'_> {
+    Box::new(|request| (ROUND_TRIP, read_response(history, request)))
+}
+
+pub struct Driver<'a> {
+    pub history: TestHistory,
+    pub committed_height: u64,
+    pub bytes_per_second: f64,
+    pub now: Duration,
+    pub received_bytes: usize,
+    pub penalized_peers: Vec<PeerId>,
+    pub syncing_changes: Vec<bool>,
+    pub conflicts: Vec<Conflict>,
+    synchronizer: Synchronizer,
+    peers: Vec<Peer<'a>>,
+    /// By arrival time and request id.
+    responses: BTreeMap<(Duration, u64), Option<Vec<u8>>>,
+    link_idle_time: Duration,
+}
+
+impl<'a> Driver<'a> {
+    pub fn new(history: TestHistory, peers: Vec<Peer<'a>>, change_setup: impl FnOnce(&mut SyncSetup)) -> Self {
+        let mut setup = SyncSetup::new(history.genesis.clone(), Arc::new(create_key()));
+        change_setup(&mut setup);
+        let (mut synchronizer, now) = (Synchronizer::new(setup), Duration::ZERO);
+        (0..peers.len() as u64).for_each(|index| synchronizer.handle_input(now, SyncInput::PeerConnected(PeerId(index))));
+        Self {
+            history,
+            committed_height: 0,
+            bytes_per_second: f64::INFINITY,
+            now,
+            received_bytes: 0,
+            penalized_peers: Vec::new(),
+            syncing_changes: Vec::new(),
+            conflicts: Vec::new(),
+            synchronizer,
+            peers,
+            responses: BTreeMap::new(),
+            link_idle_time: now,
+        }
+    }
+
+    /// Returns whether `is_met` holds before the clock passes `end_seconds`.
+    pub fn run_until(&mut self, end_seconds: u64, is_met: impl Fn(&Self) -> bool) -> bool {
+        while self.now <= Duration::from_secs(end_seconds) {
+            while let Some(entry) = self.responses.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                let ((_, id), body) = entry.remove_entry();
+                self.synchronizer.handle_input(self.now, SyncInput::Response { id, body });
+            }
+            let mut effects = Vec::new();
+            let deadline = self.synchronizer.poll_effects(self.now, &self.history, self.committed_height, &mut effects);
+            if effects.is_empty() {
+                if is_met(self) {
+                    return true;
+                }
+                self.now = self.responses.keys().next().map_or(deadline, |(time, _)| deadline.min(*time));
+            }
+            effects.into_iter().for_each(|effect| self.apply_effect(effect));
+        }
+        false
+    }
+
+    pub fn reach_height(&mut self, height: u64, end_seconds: u64) {
+        let is_reached = self.run_until(end_seconds, |driver| driver.history.get_stored_height() == height);
+        assert!(is_reached, "the stored height is {}, expected {height}", self.history.get_stored_height());
+    }
+
+    fn apply_effect(&mut self, effect: SyncEffect) {
+        let history = &mut self.history;
+        match effect {
+            SyncEffect::Request { id, peer, body, timeout } => {
+                let (delay, body) = self.peers[peer.0 as usize](borsh::from_slice(&body).unwrap());
+                self.received_bytes += body.len();
+                let transfer_duration = Duration::from_secs_f64(body.len() as f64 / self.bytes_per_second);
+                self.link_idle_time = self.link_idle_time.max(self.now) + transfer_duration;
+                let (arrival_time, deadline) = (self.link_idle_time + delay, self.now + timeout);
+                self.responses.insert((arrival_time.min(deadline), id), (arrival_time < deadline).then_some(body));
+            }
+            SyncEffect::Penalize { peer, .. } => self.penalized_peers.push(peer),
+            SyncEffect::StoreBatch(batch) => {
+                let mut headers = batch.proof.headers[1..].to_vec();
+                for (executed, risk) in batch.blocks.into_iter().rev() {
+                    assert_eq!(risk.vote_risk, None);
+                    headers.insert(0, executed.block.header().clone());
+                    let proof = FinalityProof { headers: headers.clone(), certificate: batch.proof.certificate.clone() };
+                    history.proofs.insert(executed.block.height(), proof);
+                    assert!(history.blocks.insert(executed.block.height(), executed).is_none());
+                }
+                history.epoch_proofs.extend(batch.next_table.map(|next_table| EpochProof { finality: batch.proof, next_table }));
+                self.synchronizer.handle_input(self.now, SyncInput::Applied);
+            }
+            SyncEffect::InstallSnapshot(snapshot) => {
+                let height = snapshot.metadata.block.height();
+                history.proofs.insert(height, snapshot.proof);
+                history.epoch_proofs.extend(snapshot.epoch_proofs);
+                history.epoch_proofs.truncate((height / history.genesis.parameters.epoch_length) as usize);
+                history.snapshot = Some((snapshot.metadata, snapshot.importer.list_chunks().cloned().collect()));
+                self.synchronizer.handle_input(self.now, SyncInput::Applied);
+            }
+            SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),
+            SyncEffect::Engine(Input::Conflict(conflict)) => self.conflicts.push(conflict),
+            SyncEffect::Engine(input) => panic!("unexpected {input:?}"),
+        }
+    }
+}

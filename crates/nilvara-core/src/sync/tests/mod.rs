@@ -1,0 +1,222 @@
+//! Sync against peers that serve a signed history, some of which send invalid data, stall or have another history.
+
+mod driver;
+
+use std::time::Duration;
+
+use driver::*;
+use nilvara_fuzz::{Format, fuzz_decoder};
+use nilvara_types::{Hash, PeerId, encode};
+
+use super::{
+    fork::check_old_certificate,
+    protocol::PeerStatus,
+    test_history::{TestHistory, create_key},
+    *,
+};
+
+const NEVER: Duration = Duration::from_secs(1_000);
+
+/// Epochs have 3 heights, and every fourth height has a snapshot.
+fn build_history(last_height: u64) -> TestHistory {
+    TestHistory::new(3, 4, 1).with_blocks(last_height, None)
+}
+
+/// Runs `check_result` with a timeout of each item, and with an alteration of each byte of its response. The faulty peer is
+/// faster, so it is queried first.
+fn check_every_fault(source: &TestHistory, items: &[Item], check_result: impl Fn(&TestHistory)) {
+    for &item in items {
+        let response_length = read_response(source, Request { item, offset: 0, max_length: u32::MAX }).len();
+        for altered_offset in (0..response_length).map(Some).chain([None]) {
+            let faulty_peer: Peer = Box::new(|request| {
+                let mut response = read_response(source, request);
+                match altered_offset {
+                    Some(offset) if request.item == item => response[offset] ^= 2,
+                    None if request.item == item => return (NEVER, response),
+                    _ => {}
+                }
+                (Duration::ZERO, response)
+            });
+            let mut driver = Driver::new(build_history(0), vec![faulty_peer, create_honest_peer(source)], |_| ());
+            driver.reach_height(source.get_stored_height(), 8);
+            check_result(&driver.history);
+            let expected = Vec::from_iter(altered_offset.map(|_| PeerId(0)));
+            assert_eq!(driver.penalized_peers, expected, "{item:?} at offset {altered_offset:?}");
+        }
+    }
+}
+
+#[test]
+fn replay_survives_any_altered_byte_or_timeout() {
+    let source = build_history(4);
+    let items = [Item::Proof { first_height: 1, last_height: 3 }, Item::EpochProof { epoch: 0 }, Item::Block { height: 3 }];
+    check_every_fault(&source, &items, |history| assert_eq!(history.blocks, source.blocks));
+}
+
+#[test]
+fn snapshot_download_survives_any_altered_byte_or_timeout() {
+    let (source, height) = (build_history(8), 8);
+    let proof = Item::Proof { first_height: height, last_height: height };
+    let items = [proof, Item::SnapshotMetadata { height }, Item::SnapshotChunk { height, index: 2 }];
+    check_every_fault(&source, &items, |history| {
+        assert_eq!((&history.snapshot, &history.epoch_proofs), (&source.snapshot, &source.epoch_proofs));
+    });
+}
+
+/// Claims `height` at once, and answers other requests from `history` after `delay`.
+fn create_misleading_peer(history: &TestHistory, height: u64, delay: Duration) -> Peer<'_> {
+    let status = PeerStatus { stored_height: height, first_height: 1, snapshot_height: height, hash: None };
+    Box::new(move |request| match request.item {
+        Item::Status { .. } => (Duration::ZERO, encode(&Some(Piece::from_item(&encode(&status), 0..u64::MAX)))),
+        _ => (delay, read_response(history, request)),
+    })
+}
+
+#[test]
+fn a_peer_that_answers_just_before_the_timeout_delays_replay_by_seconds() {
+    let empty = TestHistory::new(1_000, 1_000, 1);
+    let source = empty.clone().with_blocks(300, None);
+    let peers = vec![create_misleading_peer(&source, u64::MAX, Duration::from_secs(14)), create_honest_peer(&source)];
+    Driver::new(empty, peers, |_| ()).reach_height(300, 10);
+}
+
+#[test]
+fn the_fastest_peer_cannot_impose_an_old_snapshot() {
+    let (old, new) = (build_history(28), build_history(40));
+    for claimed_height in [28, 40, u64::MAX] {
+        let peers = vec![create_misleading_peer(&old, claimed_height, Duration::ZERO), create_honest_peer(&new)];
+        let mut driver = Driver::new(build_history(0), peers, |_| ());
+        driver.reach_height(40, 10);
+        assert_eq!(driver.history.snapshot, new.snapshot, "claimed_height is {claimed_height}");
+    }
+}
+
+#[test]
+fn a_false_claim_does_not_make_the_node_syncing() {
+    let (own, source) = (build_history(10), build_history(11));
+    let mut driver = Driver::new(own, vec![create_misleading_peer(&source, u64::MAX, Duration::ZERO)], |_| ());
+    driver.committed_height = 11;
+    assert!(!driver.run_until(300, |driver| !driver.syncing_changes.is_empty()));
+    assert_eq!(driver.history.get_stored_height(), 10);
+}
+
+#[test]
+fn a_small_lag_is_left_to_the_engine_for_three_seconds() {
+    let source = build_history(20);
+    let mut driver = Driver::new(build_history(18), vec![create_honest_peer(&source)], |_| ());
+    assert!(!driver.run_until(3, |driver| !driver.syncing_changes.is_empty()));
+    driver.reach_height(20, 4);
+    assert_eq!(driver.syncing_changes, [true, false]);
+}
+
+#[test]
+fn a_node_with_proof_of_its_lag_stays_syncing_while_no_peer_delivers() {
+    let source = build_history(40);
+    let peer: Peer = Box::new(|request| {
+        let is_withheld = matches!(request.item, Item::Block { .. } | Item::SnapshotChunk { .. });
+        (ROUND_TRIP, if is_withheld { vec![0] } else { read_response(&source, request) })
+    });
+    let mut driver = Driver::new(build_history(2), vec![peer], |_| ());
+    driver.run_until(120, |_| false);
+    assert_eq!(driver.syncing_changes, [true]);
+}
+
+#[test]
+fn a_snapshot_of_26_mb_arrives_at_the_rate_of_any_link() {
+    let empty = TestHistory::new(3, 1, 542_000);
+    let source = empty.clone().with_blocks(2, None);
+    for bytes_per_second in [2e4, 2e5, 1e7] {
+        let mut driver = Driver::new(empty.clone(), (0..8).map(|_| create_honest_peer(&source)).collect(), |_| ());
+        driver.bytes_per_second = bytes_per_second;
+        driver.reach_height(2, 6 + (1.1 * 26e6 / bytes_per_second) as u64);
+        assert!(driver.history.snapshot == source.snapshot);
+        println!("{bytes_per_second} bytes/s: {} bytes in {:?}", driver.received_bytes, driver.now);
+    }
+}
+
+#[test]
+fn a_history_without_the_configured_checkpoint_is_refused() {
+    let source = build_history(5);
+    for (boundary, is_in_history) in [(source.blocks[&3].block.hash(), true), (Hash([9; 32]), false)] {
+        let peers = vec![create_honest_peer(&source)];
+        let mut driver = Driver::new(build_history(0), peers, |setup| setup.required_boundary = Some(boundary));
+        assert_eq!(driver.run_until(60, |driver| driver.history.get_stored_height() > 0), is_in_history);
+        assert_eq!(driver.syncing_changes.last(), Some(&!is_in_history));
+    }
+}
+
+#[test]
+fn both_sides_of_a_fork_find_its_first_height_across_epochs() {
+    for (fork_height, last_height) in [(1, 1), (4, 40), (5, 7), (6, 30), (20, 20)] {
+        let sides = [build_history(20), build_history(0).with_blocks(last_height, Some(fork_height))];
+        for (own, other) in sides.iter().zip(sides.iter().rev()) {
+            let mut driver = Driver::new(own.clone(), vec![create_honest_peer(other)], |_| ());
+            assert!(driver.run_until(2, |driver| !driver.conflicts.is_empty()));
+            let expected = [own, other].map(|side| side.proofs[&fork_height].certificate.clone());
+            assert_eq!((driver.conflicts[0].height, &*driver.conflicts[0].evidence), (fork_height, &expected));
+            assert_eq!((driver.history.blocks, driver.penalized_peers), (own.blocks.clone(), Vec::new()));
+        }
+    }
+}
+
+#[test]
+fn a_fork_in_pruned_history_is_dated_to_the_start_of_its_epoch() {
+    let mut sides = [build_history(20), build_history(0).with_blocks(22, Some(5))];
+    sides.iter_mut().for_each(|side| side.prune_below(17));
+    let mut driver = Driver::new(sides[0].clone(), vec![create_honest_peer(&sides[1])], |_| ());
+    assert!(driver.run_until(2, |driver| !driver.conflicts.is_empty()));
+    assert_eq!(driver.conflicts[0].height, 4);
+}
+
+#[test]
+fn a_range_that_does_not_extend_the_stored_block_is_a_conflict() {
+    let rival = build_history(0).with_blocks(6, Some(4));
+    let mut driver = Driver::new(build_history(5), vec![create_misleading_peer(&rival, 6, ROUND_TRIP)], |_| ());
+    assert!(driver.run_until(5, |driver| !driver.conflicts.is_empty()));
+    assert_eq!((driver.conflicts[0].height, driver.history.get_stored_height()), (4, 5));
+}
+
+#[test]
+fn a_fork_below_the_configured_checkpoint_is_ignored() {
+    let (own, rival) = (build_history(20), build_history(0).with_blocks(22, Some(5)));
+    let boundary = Some(own.blocks[&6].block.hash());
+    let mut driver = Driver::new(own, vec![create_honest_peer(&rival)], |setup| setup.required_boundary = boundary);
+    assert!(!driver.run_until(30, |driver| !driver.conflicts.is_empty() || !driver.syncing_changes.is_empty()));
+}
+
+#[test]
+fn an_old_certificate_is_a_conflict_only_if_it_is_valid_and_names_a_rival() {
+    let (own, rival) = (build_history(9), build_history(0).with_blocks(9, Some(5)));
+    let setup = SyncSetup::new(own.genesis.clone(), std::sync::Arc::new(create_key()));
+    let get_certificate = |history: &TestHistory, height| history.proofs[&height].certificate.clone();
+    let forged = Certificate { signatures: get_certificate(&own, 5).signatures, ..get_certificate(&rival, 5) };
+    let certificates = [get_certificate(&rival, 5), get_certificate(&own, 5), get_certificate(&rival, 8), forged];
+    let heights = certificates.map(|certificate| Some(check_old_certificate(&setup, &own, certificate)?.height));
+    assert_eq!(heights, [Some(4), None, None, None]);
+}
+
+fn list_items(height: u64) -> [Item; 5] {
+    [
+        Item::Proof { first_height: height, last_height: height },
+        Item::Block { height },
+        Item::EpochProof { epoch: height.max(1) },
+        Item::SnapshotMetadata { height },
+        Item::SnapshotChunk { height, index: 1 },
+    ]
+}
+
+#[test]
+fn requests_outside_the_history_are_answered_with_none() {
+    let history = build_history(4);
+    for item in [0, 5, u64::MAX].into_iter().flat_map(list_items) {
+        assert_eq!(read_response(&history, Request { item, offset: u64::MAX, max_length: u32::MAX }), [0], "{item:?}");
+    }
+}
+
+#[test]
+fn every_decodable_request_gets_a_response() {
+    let history = build_history(4);
+    let items = list_items(4).into_iter().chain([Item::Status { height: 3 }]);
+    let samples = Vec::from_iter(items.map(|item| encode(&Request { item, offset: 9, max_length: 100 })));
+    fuzz_decoder("sync request", Format::Binary, &samples, |bytes| answer_request(&history.genesis, &history, bytes).is_ok());
+}
