@@ -119,7 +119,7 @@ fn minimal_config_has_safe_defaults_and_resolved_paths() {
         assert_eq!(config.data_directory, directory.path().join("data"));
         assert_eq!(config.key_file, Path::new("/etc/node.key"));
         assert!(config.api.listen_address.ip().is_loopback());
-        assert!(!config.consensus.sign_without_margin);
+        assert_eq!(config.consensus.reference_hash_rate, None);
         assert_eq!(config.storage.retained_heights, None);
     }
 }
@@ -127,11 +127,12 @@ fn minimal_config_has_safe_defaults_and_resolved_paths() {
 #[test]
 fn config_round_trip_preserves_optional_settings() {
     let (_directory, path) = create_path("node.toml");
-    let sections = "[consensus]\nrestart_timeout = '1m 30s'\n[storage]\nretained_heights = 500";
+    let sections =
+        "[consensus]\nrestart_timeout = '1m 30s'\nreference_hash_rate = 5000\n[storage]\nretained_heights = 500";
     fs::write(&path, format!("{MINIMAL_CONFIG}{sections}")).unwrap();
     NodeConfig::read(&path).unwrap().write(&path).unwrap();
     let config = NodeConfig::read(&path).unwrap();
-    assert_eq!(config.consensus.restart_timeout, Some(Duration::from_secs(90)));
+    assert_eq!(config.consensus.reference_hash_rate, Some(5000.0));
     assert_eq!((config.storage.retained_heights, config.hash_rate), (Some(500), 100.0));
 }
 

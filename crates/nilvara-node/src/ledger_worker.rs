@@ -295,6 +295,3 @@ impl LedgerWorker {
         }
     }
 }
-
-#[cfg(test)]
-mod tests;

@@ -14,18 +14,21 @@ use nilvara_core::sync::read_checkpoint;
 use nilvara_storage::{Recovered, Store, StoreOptions};
 use nilvara_types::{
     BlockHeader, Certificate, Checkpoint, Domain, ExecutedBlock, Genesis, Hash, NetworkId, OpeningBalance, PublicKey,
-    SecretKey, Signature, SignatureClaim, Signer, compute_opening_balances_hash, encode,
+    SecretKey, Signature, SignatureClaim, Signer, Work, compute_opening_balances_hash, encode,
 };
 
 use crate::{recovery::recover_state, stored_history::StoredHistory};
 
-const REPORT_VERSION: u8 = 1;
+const REPORT_VERSION: u8 = 2;
 
 /// What one signer knew when it stopped signing permanently.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct RetirementReport {
     pub network_id: NetworkId,
     pub signer: PublicKey,
+    /// Otherwise the report may lack blocks that the key has signed.
+    pub is_disk_trusted: bool,
+    /// Of the last committed block in the store.
     pub final_height: u64,
     pub final_hash: Hash,
     /// The highest certificate that the signer relied on, if its block is a strict descendant of the final block.
@@ -73,6 +76,8 @@ pub struct Successor {
     pub adopted_blocks: Vec<ExecutedBlock>,
     /// The founders' share of the old network's signer weight.
     pub weight_share: f64,
+    /// The part of `weight_share` whose reports come from trusted disks.
+    pub trusted_weight_share: f64,
 }
 
 /// The files of a node that is not running. Holds the lock of its data directory.
@@ -108,11 +113,6 @@ impl StoppedNode {
     /// Durably ends this key's signing in this data directory, and returns its report. A second call changes nothing.
     pub fn retire_key(&mut self) -> Result<RetirementReport> {
         let (state, evidence) = decode_signing_state(self.recovered.signing_state.as_deref())?;
-        ensure!(
-            self.recovered.is_disk_trusted && state.is_none_or(|state| state.is_trusted),
-            "the data directory is new, moved, copied or restored, so it has no signing state that tells all that the \
-             key has signed"
-        );
         self.store.retire_key()?;
         self.store.commit()?;
 
@@ -127,6 +127,7 @@ impl StoppedNode {
         Ok(RetirementReport {
             network_id: self.genesis.compute_network_id(),
             signer: self.key.public_key(),
+            is_disk_trusted: self.recovered.is_disk_trusted && state.is_none_or(|state| state.is_trusted),
             final_height: self.recovered.stored_height,
             final_hash: self.read_final_header()?.compute_hash(),
             certificate: certificate.filter(|_| !blocks.is_empty()),
@@ -176,13 +177,32 @@ impl StoppedNode {
         }
         let balances = ledger.reader().list_balances();
 
-        let reporters: BTreeSet<_> = reports.iter().map(|report| report.signer).collect();
-        let mut founders = checkpoint.table.clone();
-        founders.signers.retain(|signer| reporters.contains(&signer.key));
-        let weight_share = founders.compute_total_weight() as f64 / checkpoint.table.compute_total_weight() as f64;
-        let genesis = build_genesis(&self.genesis, &last_header, founders.signers, weight_share, &balances);
+        let select_founders = |requires_trust: bool| {
+            let reports = reports.iter().filter(|report| report.is_disk_trusted || !requires_trust);
+            let reporters: BTreeSet<_> = reports.map(|report| report.signer).collect();
+            let mut table = checkpoint.table.clone();
+            table.signers.retain(|signer| reporters.contains(&signer.key));
+            (table.compute_total_weight() as f64 / checkpoint.table.compute_total_weight() as f64, table.signers)
+        };
+        let ((weight_share, founders), (trusted_weight_share, _)) = (select_founders(false), select_founders(true));
+        // The founders then reach the target vote rate with unchanged hash rates.
+        let vote_work = (self.read_median_work(epoch)? as f64 * weight_share).ceil() as Work;
+        let genesis = build_genesis(&self.genesis, &last_header, founders, vote_work, &balances);
         nilvara_risk::check_genesis(&genesis)?;
-        Ok(Successor { genesis, balances, last_header, adopted_blocks, weight_share })
+        Ok(Successor { genesis, balances, last_header, adopted_blocks, weight_share, trusted_weight_share })
+    }
+
+    /// Returns the median `vote_work` at the starts of the signer window's epochs up to `last_epoch`. That of the last block
+    /// may reflect a strong miner that has left.
+    fn read_median_work(&self, last_epoch: u64) -> Result<Work> {
+        let (parameters, reader) = (&self.genesis.parameters, self.store.create_reader());
+        let mut works = Vec::new();
+        for age in 1..=parameters.window_epochs {
+            let proof = last_epoch.checked_sub(age).map(|epoch| reader.read_epoch_proof(epoch)).transpose()?.flatten();
+            works.push(proof.map_or(parameters.initial_vote_work, |proof| proof.finality.headers[0].vote_work));
+        }
+        works.sort_unstable();
+        Ok(works[(works.len() - 1) / 2])
     }
 }
 
@@ -191,60 +211,81 @@ fn build_genesis(
     predecessor: &Genesis,
     last_header: &BlockHeader,
     founders: Vec<Signer>,
-    weight_share: f64,
+    initial_vote_work: Work,
     balances: &[OpeningBalance],
 ) -> Genesis {
     let mut genesis = Genesis {
         name: predecessor.format_successor_name(&last_header.compute_hash()),
         timestamp_ms: last_header.timestamp_ms,
+        version1_parameters: None,
         founders,
         opening_balances_hash: compute_opening_balances_hash(balances),
         ..predecessor.clone()
     };
-    // The founders then reach the target vote rate with unchanged hash rates.
-    genesis.parameters.initial_vote_work = (last_header.vote_work as f64 * weight_share).ceil() as u64;
+    genesis.parameters.initial_vote_work = initial_vote_work;
     genesis
 }
 
 #[cfg(test)]
 mod tests {
     use nilvara_config::{write_genesis, write_key_file};
+    use nilvara_core::sync::test_history::{TestHistory, create_key};
     use nilvara_fuzz::{Format, fuzz_decoder};
     use nilvara_types::{Phase, Statement};
 
     use super::*;
-    use crate::sync::tests::{Fixture, create_fixture};
+
+    fn create_fixture() -> TestHistory {
+        TestHistory::new(3, 4, 1).with_blocks(4, None)
+    }
 
     /// Opens an empty node with the key of the fixture's only signer.
-    fn open_empty_node(fixture: &Fixture, directory: &std::path::Path) -> StoppedNode {
+    fn open_empty_node(fixture: &TestHistory, directory: &std::path::Path) -> StoppedNode {
         let (genesis_file, key_file) = (directory.join("genesis.json"), directory.join("node.key"));
-        let key = SecretKey::derive_insecure("sync", 0);
-        let balances = [OpeningBalance { account: key.public_key(), asset: 0, amount: 1_000 }];
-        write_genesis(&genesis_file, &fixture.genesis, &balances).unwrap();
-        write_key_file(&key_file, &key).unwrap();
+        write_genesis(&genesis_file, &fixture.genesis, &fixture.balances).unwrap();
+        write_key_file(&key_file, &create_key()).unwrap();
         let config = NodeConfig { genesis_file, key_file, data_directory: directory.into(), ..NodeConfig::default() };
         StoppedNode::open(config).unwrap()
     }
 
-    fn create_report(fixture: &Fixture, key: &SecretKey, height: u64) -> RetirementReport {
+    fn create_report(fixture: &TestHistory, key: &SecretKey, height: u64) -> RetirementReport {
         let Checkpoint { network_id, boundary, .. } = Checkpoint::from_genesis(&fixture.genesis);
-        let blocks = fixture.blocks[..height as usize].to_vec();
+        let blocks = Vec::from_iter(fixture.blocks.values().take(height as usize).cloned());
         let block = blocks.last().unwrap().block.hash();
         let statement = Statement { epoch: 0, boundary, height, block, phase: Phase::Prepare };
         let signatures = vec![(0, key.sign(&statement.compute_signing_hash()))].into();
         let (signer, certificate) = (key.public_key(), Some(Certificate { statement, signatures }));
-        RetirementReport { network_id, signer, final_height: 0, final_hash: boundary, certificate, blocks }
+        RetirementReport {
+            network_id,
+            signer,
+            is_disk_trusted: true,
+            final_height: 0,
+            final_hash: boundary,
+            certificate,
+            blocks,
+        }
     }
 
     #[test]
     fn the_highest_certificate_applies_up_to_the_end_of_its_epoch() {
         let (fixture, directory) = (create_fixture(), tempfile::tempdir().unwrap());
-        let mut node = open_empty_node(&fixture, directory.path());
+        let node = open_empty_node(&fixture, directory.path());
         for (heights, expected_height) in [([1, 2], 2), ([2, 1], 2), ([1, 4], 3)] {
             let reports = heights.map(|height| create_report(&fixture, &node.key, height));
-            assert_eq!(node.derive_successor(&reports).unwrap().adopted_blocks, fixture.blocks[..expected_height]);
+            let expected = fixture.blocks.values().take(expected_height);
+            assert!(node.derive_successor(&reports).unwrap().adopted_blocks.iter().eq(expected));
         }
-        assert!(node.retire_key().unwrap_err().to_string().contains("no signing state"));
+    }
+
+    #[test]
+    fn the_report_of_an_untrusted_disk_makes_a_founder_and_adds_no_trusted_weight() {
+        let (fixture, directory) = (create_fixture(), tempfile::tempdir().unwrap());
+        let config = open_empty_node(&fixture, directory.path()).config;
+        for _ in 0..2 {
+            let mut node = StoppedNode::open(config.clone()).unwrap();
+            let successor = node.retire_key().and_then(|report| node.derive_successor(&[report])).unwrap();
+            assert_eq!((successor.weight_share, successor.trusted_weight_share), (1.0, 0.0));
+        }
     }
 
     #[test]

@@ -182,7 +182,11 @@ impl Store {
 
     /// Records that the key must never sign on this network again. Its signing state no longer changes.
     pub fn retire_key(&mut self) -> Result<()> {
-        self.append_signer(SignerRecord { is_retired: true, ..self.get_signer() })
+        let record = SignerRecord { is_retired: true, ..self.get_signer() };
+        if self.marker.is_trusted() {
+            return self.append_signer(record);
+        }
+        self.guard_write(|store| store.log.append_signer(store.key, record))
     }
 
     fn append_signer(&mut self, mut record: SignerRecord) -> Result<()> {

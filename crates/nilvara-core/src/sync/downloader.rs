@@ -18,7 +18,6 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Leaves space for a status request below the network's limit of 16.
 const MAX_OPEN_REQUESTS_PER_PEER: u32 = 12;
 const MIN_PIECE_BYTES: u32 = 8 << 10;
-const FIRST_PIECE_BYTES: u32 = 32 << 10;
 /// Each peer's piece size is adjusted until a piece takes this much longer than a round trip. That bounds the queue that
 /// sync builds on a link of any bandwidth.
 const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(500);
@@ -122,7 +121,7 @@ impl Downloader {
             is_ahead: false,
             min_duration: REQUEST_TIMEOUT,
             expected_duration: REQUEST_TIMEOUT,
-            piece_bytes: FIRST_PIECE_BYTES,
+            piece_bytes: MIN_PIECE_BYTES,
             open_request_count: 0,
             excluded_until: Duration::ZERO,
         });

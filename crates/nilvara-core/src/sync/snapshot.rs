@@ -16,8 +16,9 @@ use super::{
     verification::{verify_epoch, verify_proof, verify_snapshot_metadata},
 };
 
-/// How long the selection may go without a verified response.
-const SELECTION_TIMEOUT: Duration = Duration::from_secs(120);
+/// How long the selection may go without a verified response: while all claims are unproven, and afterwards.
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
+const METADATA_TIMEOUT: Duration = Duration::from_secs(300);
 /// Once a snapshot is proven, a newer claim has this long, plus the time that the proven one took.
 const NEWER_CLAIM_TIMEOUT: Duration = Duration::from_secs(4);
 /// The time for the statuses of the other peers to arrive, so that the fastest peer cannot impose an old snapshot.
@@ -69,7 +70,7 @@ impl SnapshotSelection {
             newest: None,
             start_time: now,
             progress_time: now,
-            timeout: SELECTION_TIMEOUT,
+            timeout: CLAIM_TIMEOUT,
         }
     }
 
@@ -144,6 +145,10 @@ impl SnapshotSelection {
             }));
             // No engine can start from the consensus state of an earlier version.
             let proof = proof.filter(|proof| proof.headers[0].version == BLOCK_VERSION);
+            if self.newest.is_none() && proof.as_ref().is_some_and(|proof| proof.headers[0].chain_state_hash.is_some())
+            {
+                self.timeout = METADATA_TIMEOUT;
+            }
             self.candidates.insert(height, proof.map_or(Candidate::Failed, Candidate::Proven));
         }
         let Candidate::Proven(proof) = &self.candidates[&height] else { return Poll::Ready(()) };

@@ -70,10 +70,10 @@ impl Survey {
             if let Query::Status { height } = peer.query
                 && let Poll::Ready(status) = poll_status(downloader, id, height)
             {
-                let mut status = status.unwrap_or_default();
+                peer.query = Query::None;
+                let Some(mut status) = status else { continue };
                 let height = height.min(status.stored_height);
                 let hashes = status.hash.zip(read_hash(&setup.genesis, history, height));
-                peer.query = Query::None;
                 if hashes.is_some_and(|(hash, own_hash)| hash != own_hash) {
                     (peer.query, status) = (Query::Fork(ForkSearch::new(height)), PeerStatus::default());
                 }

@@ -28,9 +28,13 @@ impl TestHistory {
     pub fn new(epoch_length: u64, snapshot_interval: u64, account_count: u32) -> Self {
         let key = create_key().public_key();
         let accounts = (1..account_count).map(|index| PublicKey(Hash::compute(Domain::KeyDerivation, &index).0));
-        let balances: Arc<[_]> =
-            [key].into_iter().chain(accounts).map(|account| OpeningBalance { account, asset: 0, amount: 1 << 32 }).collect();
-        let parameters = Parameters { epoch_length, window_epochs: 40, snapshot_interval, ..Profile::Fast.to_parameters() };
+        let balances: Arc<[_]> = [key]
+            .into_iter()
+            .chain(accounts)
+            .map(|account| OpeningBalance { account, asset: 0, amount: 1 << 32 })
+            .collect();
+        let parameters =
+            Parameters { epoch_length, window_epochs: 100, snapshot_interval, ..Profile::Fast.to_parameters() };
         let genesis = Genesis::new("sync", 0, parameters, &[], vec![Signer { key, weight: 1 }], &balances).into();
         Self { genesis, balances, blocks: [].into(), proofs: [].into(), epoch_proofs: Vec::new(), snapshot: None }
     }
@@ -43,9 +47,11 @@ impl TestHistory {
         let (sender, table, mut boundary) = (key.public_key(), genesis.build_signer_table(), ledger.final_hash());
         for height in 1..=last_height {
             let (sequence, operations) = (height - 1, vec![Operation::Noop]);
-            let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 2, fee: 1_000, operations, nonce: None };
+            let body =
+                TransactionBody { sender, lane: 0, sequence, expiry_height: 2, fee: 1_000, operations, nonce: None };
             let transactions = [body.sign(&genesis.compute_network_id(), &key).unwrap()];
-            let built = ledger.build_payload(ledger.final_hash(), height, &[], Selection::Given(&transactions)).unwrap();
+            let built =
+                ledger.build_payload(ledger.final_hash(), height, &[], Selection::Given(&transactions)).unwrap();
             let header = BlockHeader {
                 version: BLOCK_VERSION,
                 height,
@@ -55,7 +61,10 @@ impl TestHistory {
                 leader: sender,
                 body_hash: BlockBody::default().compute_hash(),
                 payload: built.commitment(),
-                chain_state_hash: built.commitment().state_root.map(|_| Hash::compute_raw(Domain::ChainState, b"state")),
+                chain_state_hash: built
+                    .commitment()
+                    .state_root
+                    .map(|_| Hash::compute_raw(Domain::ChainState, b"state")),
                 next_table_hash: genesis.parameters.is_epoch_boundary(height).then(|| table.compute_hash()),
             };
             let signature = key.sign(&header.compute_signing_hash());

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_client::Receipt;
-use nilvara_consensus::finality::SigningRecord;
+use nilvara_consensus::{SIGNING_STATE_VERSION, decode_signing_state, signing::DurableState};
 use nilvara_fuzz::{Format, decode_canonical, fuzz_decoder};
 use nilvara_ledger::{Ledger, MempoolLimits, Origin, Selection, SnapshotImporter, SnapshotManifest};
 use nilvara_network::{Preamble, parse_preamble};
@@ -71,10 +71,12 @@ fn executed_blocks_have_one_encoding() {
 
 #[test]
 fn signing_records_and_preambles_have_one_encoding() {
-    let certificate = Some(read_vector::<Receipt>("/receipts/0").proof.finality.0.certificate);
-    let sample = SigningRecord { certificate, ..SigningRecord::default() }.encode();
-    fuzz_decoder("signing record", Format::Binary, &[sample], |bytes| {
-        SigningRecord::decode(bytes).map(|record| assert!(bytes.is_empty() || record.encode() == bytes)).is_ok()
+    let evidence = vec![read_vector::<Receipt>("/receipts/0").proof.finality.0.certificate];
+    let sample = encode(&(SIGNING_STATE_VERSION, DurableState::default(), evidence));
+    fuzz_decoder("signing state", Format::Binary, &[sample], |bytes| {
+        let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
+        assert_eq!(encode(&(SIGNING_STATE_VERSION, state, evidence)), bytes);
+        true
     });
     let sample = Preamble { network_id: Hash::ZERO, advertised_address: Some("peer.invalid:7421".into()) }.to_bytes();
     fuzz_decoder("preamble", Format::Binary, &[sample], |bytes| {

@@ -39,7 +39,7 @@ impl MutatingSigner {
             0 => body.votes = self.mutate_value(&body.votes)?,
             1 => body.late_votes = self.mutate_value(&body.late_votes)?,
             2 => body.certificates = self.mutate_value(&body.certificates)?,
-            3 => body.uncle_headers.push(self.mutate_value(&self.consensus.tree().root().block().header().clone())?),
+            3 => body.uncle_headers.push(self.mutate_value(&self.consensus.tree().stored().block.header().clone())?),
             _ => header = self.mutate_value(&header)?,
         }
         header.body_hash = body.compute_hash();
@@ -49,18 +49,20 @@ impl MutatingSigner {
 
     fn mutate_message(&mut self, sample: &ConsensusMessage) -> Option<ConsensusMessage> {
         let (mut message, keyring) = (self.mutate_value(sample)?, &self.setup.keyring);
-        let checkpoint = self.consensus.checkpoint();
+        let checkpoint = self.consensus.pool().checkpoint();
         match &mut message {
             ConsensusMessage::Attestation(attestation) => {
                 attestation.signer_index = checkpoint.table.find_index(&keyring.public_key())?;
                 attestation.signature = keyring.sign(&attestation.statement.compute_signing_hash());
             }
             ConsensusMessage::Heartbeat(heartbeat) => {
+                let heartbeat = Arc::make_mut(heartbeat);
                 heartbeat.key = keyring.public_key();
                 heartbeat.signature = keyring.sign(&heartbeat.compute_signing_hash(&checkpoint.network_id));
             }
-            ConsensusMessage::TieBreak(tie_break) => {
-                tie_break.signature = keyring.sign(&tie_break.compute_signing_hash())
+            ConsensusMessage::ReportRequest(request) => {
+                request.key = keyring.public_key();
+                request.signature = keyring.sign(&request.compute_signing_hash(&checkpoint.network_id));
             }
             _ => {}
         }
@@ -70,11 +72,16 @@ impl MutatingSigner {
 
     /// Adds the kinds of message that a healthy network does not send.
     fn add_rare_samples(&mut self, block: &Block) {
-        let (boundary, signature) = (self.consensus.checkpoint().boundary, block.signature());
+        let (key, signature, tip_height) = (block.header().leader, block.signature(), block.height().saturating_sub(1));
         self.samples.extend(block.body().certificates.iter().cloned().map(ConsensusMessage::Certificate));
         self.samples.extend([
-            ConsensusMessage::TieBreak(TieBreak { boundary, height: block.height(), block: block.hash(), signature }),
-            ConsensusMessage::BranchRequest(BranchRequest { target: block.hash(), known: vec![block.parent()] }),
+            ConsensusMessage::ReportRequest(ReportRequest {
+                key,
+                timestamp_ms: tip_height,
+                nonce: tip_height,
+                signature,
+            }),
+            ConsensusMessage::Progress(Progress { tip_height, tip_hash: block.parent(), ..Progress::default() }.into()),
         ]);
     }
 }
@@ -112,7 +119,7 @@ impl Engine for MutatingSigner {
         }
         self.mutation_count += messages.len() as u64;
         effects.extend(messages.into_iter().map(|message| match message {
-            ConsensusMessage::BranchRequest(_) => Effect::Send { peer: PeerId(0), message },
+            ConsensusMessage::Progress(_) => Effect::Send { peer: PeerId(0), message },
             _ => Effect::Broadcast { message, source: None },
         }));
         deadline
@@ -145,7 +152,7 @@ fn simulate_mutations(seed: u64, snapshot: SnapshotSample) -> Report {
 /// Returns whether the engine accepts its setup. It then also handles one vote.
 pub fn start_engine(genesis: Genesis, snapshot: Option<ChainSnapshot>) -> bool {
     let (keyring, now, options) = (Arc::new(InsecureKeyring::from_index(0)), Now::default(), EngineOptions::default());
-    let setup = EngineSetup { snapshot, options, ..EngineSetup::new(genesis.into(), keyring, Some(Vec::new())) };
+    let setup = EngineSetup { snapshot, options, ..EngineSetup::new(genesis.into(), keyring, [0; 32]) };
     let Ok(mut engine) = Consensus::new(setup, now) else { return false };
     engine.handle_input(now, Input::VoteMined(Vote::new(engine.tree().tip().hash(), PublicKey::default(), 0, 0)));
     engine.poll_effects(now, &mut Vec::new());

@@ -124,11 +124,13 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         .collect::<Result<_>>()?;
     let node = StoppedNode::open(NodeConfig::read(&arguments.config)?)?;
     let successor = node.derive_successor(&reports)?;
-    let Successor { genesis, last_header, weight_share, .. } = &successor;
+    let Successor { genesis, last_header, weight_share, trusted_weight_share, .. } = &successor;
     let share_text = format!("{:.1}% of the signer weight", weight_share * 100.0);
     ensure!(
-        weight_share * 3.0 >= 1.0 || arguments.allow_lost_finality,
-        "the reports have {share_text}, expected at least a third; add reports, or see --allow-lost-finality"
+        trusted_weight_share * 3.0 >= 1.0 || arguments.allow_lost_finality,
+        "the reports have {share_text}, and those from trusted disks {:.1}%, expected at least a third; add reports, or \
+         see --allow-lost-finality",
+        trusted_weight_share * 100.0
     );
     let directory = &arguments.output_directory;
     write_successor(directory, &node, &successor, reports[0].network_id)

@@ -22,7 +22,6 @@ async fn start_node(directory: &Path, change: impl FnOnce(&mut NodeConfig)) -> (
     config.api.listen_address.set_port(0);
     config.network.listen_address.set_port(0);
     config.network.advertised_address = None;
-    config.consensus.restart_timeout = Some(Duration::from_secs(2));
     change(&mut config);
     config.write(&directory.join("node.toml")).unwrap();
     let mut command = build_command(directory, "node --config node.toml");

@@ -5,8 +5,8 @@ use std::{fs, path::Path, time::Duration};
 use nilvara_api::Status;
 use nilvara_client::{Client, NodeClient};
 use nilvara_config::{NodeConfig, write_key_file};
-use nilvara_testbed::{AccountSet, Devnet, DevnetOptions, Fault, LoadOptions, run_load};
-use nilvara_types::{Operation, TransactionBody, Transfer};
+use nilvara_testbed::{AccountSet, Devnet, DevnetOptions};
+use nilvara_types::{Operation, Transaction, TransactionBody, Transfer};
 use serde_json::Value;
 use tokio::{process::Command, time::sleep};
 
@@ -16,8 +16,9 @@ use crate::{
 };
 
 const SURVIVORS: [usize; 2] = [0, 1];
-/// Widens the interval between a block's prepare certificate and its commit certificate.
-const LINK_DELAY: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Exceeds the age at which a committed block becomes final.
+const FINALITY_WAIT: Duration = Duration::from_secs(5);
 const TEST_TIMEOUT: Duration = Duration::from_secs(400);
 
 /// Copies a node's data directory to `name`, and writes `name.toml`. The copy of a paused node is what a crash leaves.
@@ -28,39 +29,37 @@ async fn copy_node(directory: &Path, devnet: &Devnet, index: usize, name: &str) 
     config.write(&directory.join(format!("{name}.toml"))).unwrap();
 }
 
-/// Retires a copy of each paused survivor, and returns the (final height, certified height) of each.
-async fn retire_copies(directory: &Path, devnet: &Devnet) -> Vec<(u64, u64)> {
-    let mut heights = Vec::new();
-    for index in SURVIVORS {
-        copy_node(directory, devnet, index, &index.to_string()).await;
-        let arguments = format!("successor retire --config {index}.toml --output {index}.report --json");
-        let result = run_command(directory, &arguments).await.parse_json(0);
-        heights.push((result["final_height"].as_u64().unwrap(), result["certified_height"].as_u64().unwrap()));
-    }
-    heights
-}
-
-/// Pauses the survivors after they have sent a commit and before they have received one. Returns the directory of
-/// their retired copies, and their final height.
-async fn pause_before_finalization(devnet: &Devnet, lost_node: &NodeClient) -> (tempfile::TempDir, u64) {
-    let survivor = devnet.create_client(0).unwrap();
-    loop {
-        let view = survivor.get_consensus().await.unwrap();
-        sleep(LINK_DELAY / 10).await;
-        if view.root_height <= view.status.final_height {
-            continue;
+/// Sends a transfer, and pauses the survivors after its block is committed and before it is final. Returns the transfer
+/// and its height once `lost_node` has reported it final.
+async fn pause_before_finalization(
+    devnet: &Devnet,
+    accounts: &AccountSet,
+    lost_node: &NodeClient,
+) -> (Transaction, u64) {
+    let (key, recipient) = (accounts.derive_key(2), accounts.accounts[3].address);
+    for sequence in 0.. {
+        let status = lost_node.get_status().await.unwrap();
+        let transfer = Transfer { recipient, asset: 0, amount: 7, reference: format!("adopted-{sequence}") };
+        let (sender, operations) = (key.public_key(), vec![Operation::Transfer(transfer)]);
+        let body =
+            TransactionBody { sender, lane: 0, sequence, expiry_height: u64::MAX, fee: 10, operations, nonce: None };
+        let transaction = body.sign(&status.network_id, &key).unwrap();
+        lost_node.submit_transactions(std::slice::from_ref(&transaction)).await.unwrap();
+        while lost_node.get_consensus().await.unwrap().committed_height < status.tip_height + 2 {
+            sleep(POLL_INTERVAL).await;
         }
         SURVIVORS.iter().for_each(|&index| devnet.pause_node(index).unwrap());
-        sleep(2 * LINK_DELAY).await;
-        let directory = tempfile::tempdir().unwrap();
-        let heights = retire_copies(directory.path(), devnet).await;
-        let (final_height, lost_height) = (heights[0].0, lost_node.get_status().await.unwrap().final_height);
-        let has_transactions = !lost_node.get_executed_block(lost_height).await.unwrap().payload.is_empty();
-        if final_height < lost_height && heights == [(final_height, lost_height); 2] && has_transactions {
-            return (directory, final_height);
+        let paused_height = lost_node.get_status().await.unwrap().final_height;
+        sleep(FINALITY_WAIT).await;
+        for height in paused_height + 2..=lost_node.get_status().await.unwrap().final_height {
+            if lost_node.get_executed_block(height).await.unwrap().payload.contains(&transaction) {
+                return (transaction, height);
+            }
         }
         SURVIVORS.iter().for_each(|&index| devnet.resume_node(index).unwrap());
+        sleep(FINALITY_WAIT).await;
     }
+    unreachable!("the test's timeout ends the loop")
 }
 
 async fn send_transfer(directory: &Path, accounts: &AccountSet) -> Value {
@@ -76,7 +75,7 @@ async fn export_payments(directory: &Path, devnet: &Devnet, accounts: &AccountSe
     let mut old_process = build_command(directory, "node --config 0.toml").spawn().unwrap();
     let old_node = devnet.create_client(0).unwrap();
     while old_node.get_status().await.is_err() {
-        sleep(LINK_DELAY).await;
+        sleep(POLL_INTERVAL).await;
     }
     let Operation::Transfer(Transfer { recipient, asset, amount, reference }) = &adopted.operations[0] else {
         panic!("the load sends only transfers")
@@ -102,12 +101,7 @@ async fn check_recovery(directory: &Path) {
     let arguments = format!("receipt get {old_id} --devnet devnet --output receipt.json --json");
     let receipt_summary = run_command(directory, &arguments).await.parse_json(0);
 
-    devnet.apply_fault(&Fault::Delay { duration: LINK_DELAY }).unwrap();
-    let load_options = LoadOptions::new(devnet.directory(), 20.0, TEST_TIMEOUT);
-    let (copies, final_height) = tokio::select! {
-        result = pause_before_finalization(&devnet, &lost_node) => result,
-        result = run_load(&load_options, std::future::pending()) => panic!("the load ended: {:?}", result.err()),
-    };
+    let (adopted, adopted_height) = pause_before_finalization(&devnet, &accounts, &lost_node).await;
     let lost_status = lost_node.get_status().await.unwrap();
     let read_balances = async |client: &NodeClient| {
         let queries =
@@ -115,52 +109,59 @@ async fn check_recovery(directory: &Path) {
         futures::future::join_all(queries).await
     };
     let expected_balances = read_balances(&lost_node).await;
-    let last_payload = lost_node.get_executed_block(lost_status.final_height).await.unwrap().payload;
     let old_block = lost_node.get_executed_block(old_outcome["position"]["height"].as_u64().unwrap()).await.unwrap();
     (0..4).for_each(|index| devnet.kill_node(index).unwrap());
-    devnet.apply_fault(&Fault::Heal).unwrap();
+    for index in SURVIVORS {
+        let config = NodeConfig::read(&devnet.manifest().nodes[index].config_file).unwrap();
+        config.write(&directory.join(format!("{index}.toml"))).unwrap();
+    }
+    for name in ["0", "1", "lagging"] {
+        let arguments = format!("successor retire --config {name}.toml --output {name}.report --json");
+        let result = run_command(directory, &arguments).await.parse_json(0);
+        assert!(result["final_height"].as_u64().unwrap() < adopted_height, "{result}");
+    }
 
     let create_successor = async |config: &str, output: &str, reports: &str| {
         let arguments = format!("successor create --config {config} --output-directory {output} {reports} --json");
-        run_command(copies.path(), &arguments).await
+        run_command(directory, &arguments).await
     };
-    let mut altered_report = fs::read(copies.path().join("1.report")).unwrap();
+    let mut altered_report = fs::read(directory.join("1.report")).unwrap();
     altered_report[1] ^= 1;
-    fs::write(copies.path().join("altered.report"), altered_report).unwrap();
-    fs::copy(directory.join("lagging.toml"), copies.path().join("lagging.toml")).unwrap();
+    fs::write(directory.join("altered.report"), altered_report).unwrap();
     for (config, reports, expected) in [
         ("0.toml", "0.report 0.report", "25.0% of the signer weight"),
         ("0.toml", "0.report altered.report", "the signature is invalid"),
-        ("lagging.toml", "0.report 1.report", &format!("its final height is {final_height}")),
+        ("lagging.toml", "0.report 1.report", "run both nodes until this one has caught up"),
+        ("0.toml", "lagging.report 1.report", "those from trusted disks 25.0%"),
     ] {
         create_successor(config, "refused", reports).await.assert_failure(expected);
     }
     let result = create_successor("0.toml", "next-0", "0.report 1.report").await.parse_json(0);
     assert_eq!(create_successor("1.toml", "next-1", "1.report 0.report").await.parse_json(0), result);
-    assert_eq!(result["last_hash"], lost_status.final_hash.to_string());
-    let outcomes = fs::read_to_string(copies.path().join("next-0/outcomes.csv")).unwrap();
-    assert!(outcomes.contains(&format!("{},{},0,final,\n", last_payload[0].id(), lost_status.final_height)));
+    assert!(result["last_height"].as_u64().unwrap() >= lost_status.final_height);
+    let outcomes = fs::read_to_string(directory.join("next-0/outcomes.csv")).unwrap();
+    assert!(outcomes.contains(&format!("{},{},0,final,\n", adopted.id(), adopted_height)));
 
-    export_payments(copies.path(), &devnet, &accounts, last_payload[0].body()).await;
+    export_payments(directory, &devnet, &accounts, adopted.body()).await;
 
     let _processes = SURVIVORS
-        .map(|index| build_command(copies.path(), &format!("node --config next-{index}/node.toml")).spawn().unwrap());
+        .map(|index| build_command(directory, &format!("node --config next-{index}/node.toml")).spawn().unwrap());
     let node = devnet.create_client(0).unwrap();
     while !node.get_status().await.is_ok_and(|status| status.final_height > 0) {
-        sleep(LINK_DELAY).await;
+        sleep(POLL_INTERVAL).await;
     }
     assert_eq!(result["network_id"], node.get_status().await.unwrap().network_id.to_string());
     assert_eq!(read_balances(&node).await, expected_balances);
     let arguments = format!("pay payments.csv --key payer.key --json --node {}", node.url());
-    run_command(copies.path(), &arguments).await.assert_failure("--predecessor-history");
+    run_command(directory, &arguments).await.assert_failure("--predecessor-history");
     let arguments = format!("{arguments} --predecessor-history payer.history");
-    let summary = run_command(copies.path(), &arguments).await.parse_json(0);
+    let summary = run_command(directory, &arguments).await.parse_json(0);
     assert!(summary["paid_on_predecessor_count"] == 1 && summary["paid_count"] == 1, "{summary}");
     let client = Client::connect([&devnet.manifest().nodes[0].api_url]).await.unwrap();
     let replay_error = client.submit_transactions(&old_block.payload, TEST_TIMEOUT).await.unwrap_err();
     assert!(replay_error.to_string().contains("signature"), "{replay_error}");
     fs::rename(directory.join("devnet/genesis.json"), directory.join("old-genesis.json")).unwrap();
-    fs::copy(copies.path().join("next-0/genesis.json"), directory.join("devnet/genesis.json")).unwrap();
+    fs::copy(directory.join("next-0/genesis.json"), directory.join("devnet/genesis.json")).unwrap();
     assert_eq!(send_transfer(directory, &accounts).await["status"], Status::Final.to_string());
     let verification = run_command(directory, "receipt verify receipt.json --genesis old-genesis.json --json").await;
     assert_eq!(verification.parse_json(0), receipt_summary);

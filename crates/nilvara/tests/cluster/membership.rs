@@ -19,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(240);
 async fn start_used_devnet(directory: &Path) -> Devnet {
     let mut options = DevnetOptions::new(directory, 4);
     options.parameter_overrides =
-        ["epoch_length=8", "window_epochs=2", "snapshot_interval=6"].map(|text| text.parse().unwrap()).into();
+        ["epoch_length=20", "window_epochs=6", "snapshot_interval=6"].map(|text| text.parse().unwrap()).into();
     let devnet = start_devnet(&options).await;
     let report =
         run_load(&LoadOptions::new(directory, 100.0, Duration::from_secs(20)), std::future::pending()).await.unwrap();

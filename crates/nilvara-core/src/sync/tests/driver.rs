@@ -44,7 +44,8 @@ impl<'a> Driver<'a> {
         let mut setup = SyncSetup::new(history.genesis.clone(), Arc::new(create_key()));
         change_setup(&mut setup);
         let (mut synchronizer, now) = (Synchronizer::new(setup), Duration::ZERO);
-        (0..peers.len() as u64).for_each(|index| synchronizer.handle_input(now, SyncInput::PeerConnected(PeerId(index))));
+        (0..peers.len() as u64)
+            .for_each(|index| synchronizer.handle_input(now, SyncInput::PeerConnected(PeerId(index))));
         Self {
             history,
             committed_height: 0,
@@ -103,11 +104,14 @@ impl<'a> Driver<'a> {
                 for (executed, risk) in batch.blocks.into_iter().rev() {
                     assert_eq!(risk.vote_risk, None);
                     headers.insert(0, executed.block.header().clone());
-                    let proof = FinalityProof { headers: headers.clone(), certificate: batch.proof.certificate.clone() };
+                    let proof =
+                        FinalityProof { headers: headers.clone(), certificate: batch.proof.certificate.clone() };
                     history.proofs.insert(executed.block.height(), proof);
                     assert!(history.blocks.insert(executed.block.height(), executed).is_none());
                 }
-                history.epoch_proofs.extend(batch.next_table.map(|next_table| EpochProof { finality: batch.proof, next_table }));
+                history
+                    .epoch_proofs
+                    .extend(batch.next_table.map(|next_table| EpochProof { finality: batch.proof, next_table }));
                 self.synchronizer.handle_input(self.now, SyncInput::Applied);
             }
             SyncEffect::InstallSnapshot(snapshot) => {

@@ -49,7 +49,8 @@ fn check_every_fault(source: &TestHistory, items: &[Item], check_result: impl Fn
 #[test]
 fn replay_survives_any_altered_byte_or_timeout() {
     let source = build_history(4);
-    let items = [Item::Proof { first_height: 1, last_height: 3 }, Item::EpochProof { epoch: 0 }, Item::Block { height: 3 }];
+    let items =
+        [Item::Proof { first_height: 1, last_height: 3 }, Item::EpochProof { epoch: 0 }, Item::Block { height: 3 }];
     check_every_fault(&source, &items, |history| assert_eq!(history.blocks, source.blocks));
 }
 
@@ -76,8 +77,13 @@ fn create_misleading_peer(history: &TestHistory, height: u64, delay: Duration) -
 fn a_peer_that_answers_just_before_the_timeout_delays_replay_by_seconds() {
     let empty = TestHistory::new(1_000, 1_000, 1);
     let source = empty.clone().with_blocks(300, None);
-    let peers = vec![create_misleading_peer(&source, u64::MAX, Duration::from_secs(14)), create_honest_peer(&source)];
-    Driver::new(empty, peers, |_| ()).reach_height(300, 10);
+    // Its claim of a snapshot costs a joining node one more timeout.
+    for (replays_history, end_seconds) in [(true, 10), (false, 25)] {
+        let peers =
+            vec![create_misleading_peer(&source, u64::MAX, Duration::from_secs(14)), create_honest_peer(&source)];
+        Driver::new(empty.clone(), peers, |setup| setup.replays_history = replays_history)
+            .reach_height(300, end_seconds);
+    }
 }
 
 #[test]
@@ -218,5 +224,7 @@ fn every_decodable_request_gets_a_response() {
     let history = build_history(4);
     let items = list_items(4).into_iter().chain([Item::Status { height: 3 }]);
     let samples = Vec::from_iter(items.map(|item| encode(&Request { item, offset: 9, max_length: 100 })));
-    fuzz_decoder("sync request", Format::Binary, &samples, |bytes| answer_request(&history.genesis, &history, bytes).is_ok());
+    fuzz_decoder("sync request", Format::Binary, &samples, |bytes| {
+        answer_request(&history.genesis, &history, bytes).is_ok()
+    });
 }
