@@ -5,7 +5,6 @@ use std::{
     fs::{self, Permissions},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use nilvara_config::*;
@@ -86,7 +85,7 @@ fn invalid_genesis_names_the_cause() {
     write_genesis(&path, &genesis, &balances).unwrap();
     let text = fs::read_to_string(&path).unwrap();
     for (content, expected_cause) in [
-        (text.replace("\"version\": 1", "\"version\": 9"), "version is 9"),
+        (text.replace("\"version\": 2", "\"version\": 9"), "version is 9"),
         (text.replace("vote_reward", "vote_rewards"), "unknown field `vote_rewards`"),
         (text.replace("\"nv1", "\"nv1q"), "invalid address"),
         (String::new(), "EOF"),

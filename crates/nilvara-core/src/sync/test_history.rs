@@ -34,7 +34,7 @@ impl TestHistory {
             .map(|account| OpeningBalance { account, asset: 0, amount: 1 << 32 })
             .collect();
         let parameters =
-            Parameters { epoch_length, window_epochs: 100, snapshot_interval, ..Profile::Fast.to_parameters() };
+            Parameters { epoch_length, attacker_share: 0.05, snapshot_interval, ..Profile::Fast.to_parameters() };
         let genesis = Genesis::new("sync", 0, parameters, &[], vec![Signer { key, weight: 1 }], &balances).into();
         Self { genesis, balances, blocks: [].into(), proofs: [].into(), epoch_proofs: Vec::new(), snapshot: None }
     }

@@ -68,7 +68,8 @@ fn mutated_csv_files_cause_no_panic() {
 #[test]
 fn mutated_node_files_cause_no_panic() {
     fuzz_file("genesis", Format::Json, &[read_vector::<Value>("/genesis").to_string()], |path| {
-        read_genesis(path).is_ok_and(|genesis| start_engine(genesis, None))
+        read_genesis(path)
+            .is_ok_and(|genesis| nilvara_risk::check_genesis(&genesis).is_ok() && start_engine(genesis, None))
     });
     let sample = capture_file(|path| NodeConfig::default().write(path));
     fuzz_file("configuration", Format::Text, &[sample], |path| NodeConfig::read(path).is_ok());
