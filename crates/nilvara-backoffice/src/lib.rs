@@ -1,6 +1,8 @@
 //! Bulk payments from CSV, and account statements.
 
+mod encoding_damage;
 mod payment_file;
+mod payment_matching;
 mod payment_run;
 mod pending_transfers;
 mod predecessor;

@@ -5,13 +5,19 @@ use std::{io::Write, path::Path};
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use nilvara_api::Reason;
-use nilvara_config::{parse_written_amount, read_table};
-use nilvara_types::{Genesis, PublicKey, TransactionFormatError, TransactionId, Transfer};
+use nilvara_client::{IdempotencyKey, PaymentKey};
+use nilvara_config::{TableFormat, TableRow, TextEncoding, parse_written_amount};
+use nilvara_types::{Amount, AssetId, Genesis, PublicKey, TransactionFormatError, TransactionId, Transfer};
 use serde::Serialize;
 
-use crate::reference::{PaymentKey, ReferenceFormat, check_reference};
+use crate::{
+    encoding_damage::DamageIndex,
+    reference::{ReferenceFormat, check_reference},
+};
 
 const MAX_PAYMENT_COUNT: usize = 2_000_000;
+const COLUMN_ALIASES: [(&str, &str); 4] =
+    [("recipient", "address"), ("recipient", "recipient_address"), ("asset", "currency"), ("reference", "memo")];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -55,12 +61,20 @@ pub struct Payment {
     pub transfer: Transfer,
     pub result: PaymentResult,
     pub(crate) lane: u16,
+    /// Of the row's idempotency key.
+    pub(crate) nonce: Option<u64>,
 }
 
 /// Valid payments with distinct identities, in the order of their file.
+#[derive(Default)]
 pub struct PaymentFile {
     pub(crate) payments: Vec<Payment>,
-    pub(crate) indexes: HashMap<PaymentKey, usize>,
+    /// One payment per asset.
+    pub(crate) indexes: HashMap<PaymentKey, Vec<usize>>,
+    pub(crate) key_indexes: HashMap<IdempotencyKey, usize>,
+    pub(crate) damage_index: DamageIndex,
+    /// Indexed by asset.
+    pub(crate) decimals: Vec<u8>,
 }
 
 #[derive(Serialize)]
@@ -81,40 +95,63 @@ impl PaymentFile {
     /// The first bytes of every results file, after any byte order mark.
     pub const RESULTS_PREFIX: &str = r#""row","status","reason","#;
 
-    /// Reads the columns `recipient`, `asset`, `amount` (in major units) and `reference`.
-    pub fn read(path: &Path, genesis: &Genesis) -> Result<Self> {
-        let (mut payments, mut indexes) = (Vec::<Payment>::new(), HashMap::<_, usize>::default());
-        let rows = read_table(path, &["recipient", "asset", "amount", "reference"], &[], |row| {
-            if payments.len() == MAX_PAYMENT_COUNT {
-                return Ok(());
-            }
-            let reference = row.get_text("reference");
-            let funds = match parse_written_amount(genesis, row.get_text("asset"), row.get_text("amount")) {
-                Ok((_, 0)) => Err(TransactionFormatError::ZeroAmount.to_string()),
-                result => result.map_err(|error| error.to_string()),
-            };
-            let (recipient, (asset, amount)) = match (row.parse_cell("recipient"), funds, check_reference(reference)) {
-                (Ok(recipient), Ok(funds), Ok(())) => (recipient, funds),
-                (recipient, funds, reference) => {
-                    let causes = [recipient.err(), funds.err(), reference.err()];
-                    return Err(causes.into_iter().flatten().collect::<Vec<_>>().join("; "));
-                }
-            };
-            let key = PaymentKey::new(recipient, reference);
-            let lane = key.compute_lane();
-            if let Some(earlier) = payments.get(*indexes.entry(key).or_insert(payments.len())) {
-                return Err(format!("row {} has the same recipient and reference {reference:?}", earlier.row_number));
-            }
-            let transfer = Transfer { recipient, asset, amount, reference: reference.into() };
-            payments.push(Payment { row_number: row.number, transfer, result: PaymentResult::UNPAID, lane });
-            Ok(())
+    /// Reads the columns `recipient`, `asset`, `amount` (in major units), `reference` and, optionally, `idempotency_key`.
+    pub fn read(path: &Path, encoding: TextEncoding, genesis: &Genesis) -> Result<Self> {
+        let format = TableFormat {
+            required_columns: &["recipient", "asset", "amount", "reference"],
+            optional_columns: &["idempotency_key"],
+            aliases: &COLUMN_ALIASES,
+            encoding,
+        };
+        let decimals = genesis.currencies.iter().map(|currency| currency.decimals).collect();
+        let mut file = Self { decimals, ..Self::default() };
+        let rows = format.read_file(path, |row| {
+            if file.payments.len() == MAX_PAYMENT_COUNT { Ok(()) } else { file.add_row(row, genesis) }
         })?;
         let (path, row_count) = (path.display(), rows.len());
         ensure!(
             (1..=MAX_PAYMENT_COUNT).contains(&row_count),
             "{path}: the file has {row_count} payments, expected 1 to {MAX_PAYMENT_COUNT}"
         );
-        Ok(Self { payments, indexes })
+        Ok(file)
+    }
+
+    fn add_row(&mut self, row: &TableRow, genesis: &Genesis) -> Result<(), String> {
+        let reference = row.get_text("reference");
+        let transfer = match (row.parse_address("recipient"), parse_funds(row, genesis), check_reference(reference)) {
+            (Ok(recipient), Ok((asset, amount)), Ok(())) => {
+                Transfer { recipient, asset, amount, reference: reference.into() }
+            }
+            (recipient, funds, reference) => {
+                let causes = [recipient.err(), funds.err(), reference.err()];
+                return Err(causes.into_iter().flatten().collect::<Vec<_>>().join("; "));
+            }
+        };
+        let (key, index) = (PaymentKey::from_transfer(&transfer), self.payments.len());
+        let mut same_reference = self.indexes.get(&key).into_iter().flatten().map(|&index| &self.payments[index]);
+        if let Some(earlier) = same_reference.find(|payment| payment.transfer.asset == transfer.asset) {
+            return Err(format!(
+                "row {} has the same recipient, asset and reference {reference:?}",
+                earlier.row_number
+            ));
+        }
+        if let Some(&earlier_index) = self.damage_index.find_payments(&transfer).first() {
+            let row_number = self.payments[earlier_index].row_number;
+            return Err(format!("row {row_number} differs only in the text encoding of reference {reference:?}"));
+        }
+        let (lane, nonce) = if row.get_text("idempotency_key").is_empty() {
+            (key.compute_lane(), None)
+        } else {
+            let idempotency_key: IdempotencyKey = row.parse_cell("idempotency_key")?;
+            if let Some(earlier) = self.payments.get(*self.key_indexes.entry(idempotency_key).or_insert(index)) {
+                return Err(format!("row {} has the same idempotency_key", earlier.row_number));
+            }
+            (idempotency_key.lane, Some(idempotency_key.nonce))
+        };
+        self.indexes.entry(key).or_default().push(index);
+        self.damage_index.insert_payment(&transfer, index);
+        self.payments.push(Payment { row_number: row.number, transfer, result: PaymentResult::UNPAID, lane, nonce });
+        Ok(())
     }
 
     pub fn payments(&self) -> &[Payment] {
@@ -153,6 +190,21 @@ impl PaymentFile {
         }
         Ok(writer.flush()?)
     }
+}
+
+fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(AssetId, Amount), String> {
+    let text = row.get_text("amount");
+    let (asset, amount) =
+        parse_written_amount(genesis, row.get_text("asset"), text).map_err(|error| error.to_string())?;
+    let decimals = usize::from(genesis.currencies[usize::from(asset)].decimals);
+    let has_all_decimals =
+        text.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| decimals > 0 && fraction.len() >= decimals);
+    if row.may_be_truncated("amount") && !has_all_decimals {
+        return Err(format!(
+            "the file ends inside the amount {text:?}, so it may be truncated; if it is complete, add a line break"
+        ));
+    }
+    if amount == 0 { Err(TransactionFormatError::ZeroAmount.to_string()) } else { Ok((asset, amount)) }
 }
 
 /// Quotes all text, so that a spreadsheet that also splits at semicolons or tabs keeps a reference in one cell.

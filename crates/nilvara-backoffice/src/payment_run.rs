@@ -9,16 +9,14 @@ use std::{collections::BTreeMap, time::Duration};
 use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
-use nilvara_client::{Client, FIRST_BULK_LANE, WaitOptions};
+use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{MAX_OPERATIONS, NATIVE_ASSET, Operation, SecretKey, Transaction, TransactionBody};
 use tokio::time::Instant;
 
 use crate::{
-    Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors,
-    pending_transfers::AccountPoller,
-    reference::PaymentKey,
-    sent_history::{SettledTransaction, scan_settled_transactions},
+    Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors, payment_matching::RowErrors,
+    pending_transfers::AccountPoller, sent_history::scan_settled_transactions,
 };
 
 /// How long a transaction of an interrupted run can still settle.
@@ -48,9 +46,6 @@ impl Default for HistoryScope {
     }
 }
 
-/// By row number, the payments that resemble a settled transfer without being equal to it.
-type RowErrors = BTreeMap<usize, String>;
-
 pub struct PaymentRun {
     client: Client,
     key: SecretKey,
@@ -77,7 +72,7 @@ impl PaymentRun {
         let mut run = Self { client, key, file, scope, next_sequences: HashMap::default() };
         let mut errors = RowErrors::new();
         for transaction in predecessors.histories.iter().flat_map(|history| &history.transactions) {
-            run.record_transaction(transaction, PaymentStatus::PaidOnPredecessor, None, &mut errors);
+            run.file.record_transaction(transaction, PaymentStatus::PaidOnPredecessor, None, &mut errors);
         }
         run.read_history(&account, errors).await?;
         if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
@@ -140,77 +135,54 @@ impl PaymentRun {
         }
         let (sender, mut transactions) = (self.key.public_key(), Vec::new());
         for (&lane, indexes) in &mut batches {
+            // A transaction has one nonce, so a row with an idempotency key is alone in it.
+            let nonce = self.file.payments[indexes[0]].nonce;
+            indexes.retain(|&index| self.file.payments[index].nonce == nonce);
             indexes.truncate(MAX_OPERATIONS);
             let sequence = self.next_sequences.get(&lane).copied().unwrap_or_default();
             let transfers = indexes.iter().map(|&index| self.file.payments[index].transfer.clone());
             let operations = transfers.map(Operation::Transfer).collect();
             let fee = self.client.genesis().operation_fee.saturating_mul(indexes.len() as u64);
-            let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce: None };
+            let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce };
             transactions.push(body.sign(self.client.network_id(), &self.key)?);
         }
         Ok((transactions, batches.into_values().collect()))
     }
 
-    /// Reads the unread transactions of each lane that can hold an unpaid payment. Fails if any of `errors` remains.
+    /// Reads the unread transactions of each lane in scope. Fails if any of `errors` remains.
+    ///
+    /// Every bulk lane is in scope: a damaged reference selects another lane, and so did a reference with invisible
+    /// characters or in a decomposed form before those were normalized.
     async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<()> {
-        let unpaid = self.file.payments.iter().filter(|payment| payment.result.status == PaymentStatus::Unpaid);
-        let (lanes, mut ranges): (HashSet<_>, _) = (unpaid.map(|payment| payment.lane).collect(), Vec::new());
-        let (client, scope) = (self.client.clone(), self.scope);
-        let is_in_scope = |lane| lanes.contains(&lane) || (scope.includes_other_lanes && lane < FIRST_BULK_LANE);
-        for view in account.lanes.iter().filter(|view| is_in_scope(view.lane)) {
+        let (client, scope, mut ranges) = (self.client.clone(), self.scope, Vec::new());
+        let lanes = if scope.includes_other_lanes { 0 } else { FIRST_BULK_LANE }..FIRST_EXCHANGE_LANE;
+        for view in account.lanes.iter().filter(|view| lanes.contains(&view.lane)) {
             let first_sequence = self.next_sequences.get(&view.lane).copied().unwrap_or_default();
             ranges.push((view.lane, first_sequence..view.next_sequence.max(first_sequence)));
         }
-        scan_settled_transactions(&client, &account.address, ranges.clone(), scope.from_height, |transaction, risk| {
-            self.record_transaction(&transaction, PaymentStatus::AlreadyPaid, Some(risk), &mut errors);
-        })
+        scan_settled_transactions(
+            &client,
+            &account.address,
+            ranges.clone(),
+            scope.from_height,
+            |transaction, event| {
+                self.file.record_transaction(
+                    &transaction,
+                    PaymentStatus::AlreadyPaid,
+                    Some(event.risk.risk),
+                    &mut errors,
+                );
+                if let Some(nonce) = event.nonce {
+                    self.file.check_key(IdempotencyKey { lane: event.lane, nonce }, &transaction, &mut errors);
+                }
+            },
+        )
         .await?;
         self.next_sequences.extend(ranges.into_iter().map(|(lane, sequences)| (lane, sequences.end)));
         let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
         let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
         ensure!(errors.is_empty(), "earlier payments contradict {} of the rows:{lines}", errors.len());
         Ok(())
-    }
-
-    /// Gives `status` and `risk` to each payment that `transaction` has settled.
-    fn record_transaction(
-        &mut self,
-        transaction: &SettledTransaction,
-        status: PaymentStatus,
-        risk: Option<f64>,
-        errors: &mut RowErrors,
-    ) {
-        let height = transaction.height;
-        let network = if status == PaymentStatus::PaidOnPredecessor { " of a predecessor" } else { "" };
-        for transfer in &transaction.transfers {
-            let (reference, key) = (&transfer.reference, PaymentKey::new(transfer.recipient, &transfer.reference));
-            if let Some(&index) = self.file.indexes.get(&key) {
-                let payment = &mut self.file.payments[index];
-                if payment.result.status.is_settled() {
-                    continue;
-                }
-                if (transfer.asset, transfer.amount) == (payment.transfer.asset, payment.transfer.amount) {
-                    errors.remove(&payment.row_number);
-                    let transaction_id = Some(transaction.id);
-                    payment.result = PaymentResult { status, reason: None, transaction_id, height: Some(height), risk };
-                } else {
-                    let cause = format!(
-                        "reference {reference:?} was paid to this recipient at height {height}{network} with another \
-                         amount or asset; restore the row, or use a new reference for an additional payment"
-                    );
-                    errors.insert(payment.row_number, cause);
-                }
-            } else if let Some(&index) = key.truncate_digits().and_then(|key| self.file.indexes.get(&key)) {
-                let payment = &self.file.payments[index];
-                if !payment.result.status.is_settled() && payment.transfer.amount == transfer.amount {
-                    let cause = format!(
-                        "the reference looks like {reference:?}, paid at height {height}{network}, after a spreadsheet \
-                         dropped its last digits; restore them, or add a prefix for an additional payment"
-                    );
-                    errors.insert(payment.row_number, cause);
-                }
-            }
-        }
     }
 
     fn check_balances(&self, account: &Account) -> Result<()> {

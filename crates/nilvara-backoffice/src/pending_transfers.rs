@@ -1,9 +1,9 @@
-//! Waits for the transactions of an account's wallet lanes that a node lacks or holds pending. Any may pay a row.
+//! Waits for the transactions of an account's payment lanes that a node lacks or holds pending. Any may pay a row.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use nilvara_api::Account;
-use nilvara_client::{Client, FIRST_BULK_LANE};
+use nilvara_client::{Client, FIRST_EXCHANGE_LANE};
 use nilvara_types::PublicKey;
 use tokio::time::{Instant, sleep};
 
@@ -47,12 +47,12 @@ impl<'a> AccountPoller<'a> {
         Ok(())
     }
 
-    /// Returns the account at a height at which every wallet transaction that a reachable node holds now has an
+    /// Returns the account at a height at which every payment that a reachable node holds now has an
     /// outcome. Later transactions do not extend the wait.
     pub async fn wait_for_pending_transfers(&self) -> Result<Account, PendingTransferError> {
         let mut accounts = self.poll_current_views().await?;
         let mut last_sequences = BTreeMap::<u16, u64>::new();
-        for view in accounts.iter().flat_map(|account| &account.lanes).filter(|view| view.lane < FIRST_BULK_LANE) {
+        for view in accounts.iter().flat_map(|account| &account.lanes).filter(|view| view.lane < FIRST_EXCHANGE_LANE) {
             if let Some(range) = view.pending_sequences.last() {
                 let last_sequence = last_sequences.entry(view.lane).or_default();
                 *last_sequence = range.last.max(*last_sequence);

@@ -2,50 +2,16 @@
 
 use std::borrow::Cow;
 
-use nilvara_client::{BULK_LANE_COUNT, FIRST_BULK_LANE};
-use nilvara_types::{Domain, Hash, MAX_REFERENCE_BYTES, PublicKey};
+use nilvara_client::normalize_reference;
+use nilvara_types::MAX_REFERENCE_BYTES;
 
-/// A spreadsheet replaces the later digits of a number with zeros.
-const SPREADSHEET_DIGIT_COUNT: usize = 15;
+use crate::encoding_damage::is_encoding_damaged;
+
 const MONTH_NAMES: &str = "january february march april may june july august september october november december";
-
-/// The identity of a payment among those of one sender.
-///
-/// The normalization and the lane are a stored format: versions that differ in them can pay one row twice.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct PaymentKey {
-    recipient: PublicKey,
-    reference: String,
-}
-
-impl PaymentKey {
-    /// Ignores letter case, repeated whitespace, leading apostrophes and the leading zeros of a number.
-    pub fn new(recipient: PublicKey, reference: &str) -> Self {
-        let words: Vec<_> = reference.trim_start_matches(['\'', ' ']).split_whitespace().collect();
-        let reference = words.join(" ").to_lowercase();
-        let reference = if is_digits(&reference) { reference.trim_start_matches('0').into() } else { reference };
-        Self { recipient, reference }
-    }
-
-    /// Returns the key after a spreadsheet has dropped digits of the reference, if that differs from `self`.
-    pub fn truncate_digits(&self) -> Option<Self> {
-        let kept_digits = self.reference.get(..SPREADSHEET_DIGIT_COUNT).filter(|_| is_digits(&self.reference))?;
-        let reference = format!("{kept_digits:0<width$}", width = self.reference.len());
-        (reference != self.reference).then_some(Self { recipient: self.recipient, reference })
-    }
-
-    /// Returns the only lane in which this payment is ever signed.
-    pub fn compute_lane(&self) -> u16 {
-        let truncated = self.truncate_digits();
-        let Self { recipient, reference } = truncated.as_ref().unwrap_or(self);
-        let hash = Hash::compute(Domain::BulkPaymentLane, &(recipient, reference));
-        FIRST_BULK_LANE + (hash.get_prefix() % u64::from(BULK_LANE_COUNT)) as u16
-    }
-}
 
 /// Refuses a reference that cannot identify a payment once a spreadsheet has saved it.
 pub(crate) fn check_reference(reference: &str) -> Result<(), String> {
-    let cause = if reference.is_empty() {
+    let cause = if normalize_reference(reference).is_empty() && !reference.contains(char::is_numeric) {
         "is empty; each payment needs a reference that is unique for its recipient".into()
     } else if reference.len() > MAX_REFERENCE_BYTES {
         format!("has {} bytes, the limit is {MAX_REFERENCE_BYTES}", reference.len())
@@ -80,14 +46,6 @@ impl ReferenceFormat {
     }
 }
 
-/// Matches replaced characters, and UTF-8 that was decoded as Windows-1252.
-fn is_encoding_damaged(text: &str) -> bool {
-    let (bytes, _, is_unmappable) = encoding_rs::WINDOWS_1252.encode(text);
-    // A final `à` becomes `Ã` and a no-break space, which the table reader trims.
-    let is_utf8 = str::from_utf8(bytes.strip_suffix(b"\xc3").unwrap_or(&bytes)).is_ok();
-    text.contains(['?', char::REPLACEMENT_CHARACTER]) || (!text.is_ascii() && !is_unmappable && is_utf8)
-}
-
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
@@ -116,34 +74,21 @@ fn starts_with_ignoring_case(text: &str, prefix: &str) -> bool {
 mod tests {
     use super::*;
 
-    fn create_key(reference: &str) -> PaymentKey {
-        PaymentKey::new(PublicKey::default(), reference)
-    }
-
-    #[test]
-    fn spreadsheet_spellings_keep_the_key_or_the_lane() {
-        for (original, saved) in [("00123", "123"), ("00123", "'00123"), ("true", "TRUE"), ("a  b", "a\u{a0}b")] {
-            assert_eq!(create_key(original), create_key(saved));
-        }
-        assert_ne!(create_key("INV-01"), create_key("INV-1"));
-        let (original, saved) = (create_key("12345678901234567890"), create_key("12345678901234500000"));
-        assert_eq!(original.compute_lane(), saved.compute_lane());
-        assert_eq!(original.truncate_digits(), Some(saved));
-    }
-
-    #[test]
-    fn lane_assignment_is_stable() {
-        assert_eq!(create_key("Invoice 7").compute_lane(), 32_055);
-    }
-
     #[test]
     fn references_that_a_spreadsheet_rewrites_are_refused() {
-        for reference in ["", "1.23457E+19", "1,2E+11", "2027-01-05", "1/5", "May-27", "12345.10", "10:30", "a\nb"] {
+        for reference in
+            ["", "\u{200b}", "1.23457E+19", "1,2E+11", "2027-01-05", "1/5", "May-27", "12345.10", "10:30", "a\nb"]
+        {
             assert!(check_reference(reference).is_err(), "{reference}");
         }
-        for (original, saved) in
-            [("Zürich", "ZÃ¼rich"), ("città", "cittÃ"), ("счёт 7", "???? 7"), ("café", "caf\u{fffd}")]
-        {
+        for (original, saved) in [
+            ("Zürich", "ZÃ¼rich"),
+            ("l’école", "l‚Äô√©cole"),
+            ("März", "M√§rz"),
+            ("città", "cittÃ"),
+            ("счёт 7", "???? 7"),
+            ("café", "caf\u{fffd}"),
+        ] {
             assert!(check_reference(original).is_ok() && check_reference(saved).is_err(), "{original}");
         }
         for reference in ["007", "12345678901234567890", "INV-2027-01", "2027-0001", "May", "rent May 2027", "nan"] {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt, TryStreamExt, stream};
-use nilvara_api::{Event, Status, TransferKind, TransferView};
+use nilvara_api::{Event, Status};
 use nilvara_client::Client;
-use nilvara_types::{AssetId, PublicKey, TransactionId, Transfer};
+use nilvara_types::{PublicKey, TransactionId, Transfer};
 use parking_lot::Mutex;
 
 const CONCURRENT_LANE_COUNT: usize = 8;
@@ -20,27 +20,20 @@ pub(crate) struct SettledTransaction {
     pub transfers: Vec<Transfer>,
 }
 
-/// Passes each executed transaction in the sequence `ranges` of `sender`'s lanes to `visit_transaction`, with its risk.
+/// Passes each executed transaction in the sequence `ranges` of `sender`'s lanes to `visit_transaction`, with its event.
 pub(crate) async fn scan_settled_transactions(
     client: &Client,
     sender: &PublicKey,
     ranges: Vec<(u16, Range<u64>)>,
     from_height: u64,
-    visit_transaction: impl FnMut(SettledTransaction, f64),
+    visit_transaction: impl FnMut(SettledTransaction, &Event),
 ) -> Result<()> {
     let visit_transaction = Mutex::new(visit_transaction);
-    let convert_transfer = |TransferView { recipient, asset, amount, reference, .. }| Transfer {
-        recipient,
-        asset: client.genesis().find_asset(&asset).unwrap_or(AssetId::MAX),
-        amount,
-        reference,
-    };
     let visit_event = |event: Event| {
         if event.status == Status::Final {
-            let views = event.transfers.into_iter().filter(|view| view.kind == TransferKind::Transfer);
-            let transfers = views.map(convert_transfer).collect();
+            let transfers = client.list_transfers(&event).collect();
             let transaction = SettledTransaction { id: event.id, height: event.position.height, transfers };
-            visit_transaction.lock()(transaction, event.risk.risk);
+            visit_transaction.lock()(transaction, &event);
         }
     };
     let scan_lane = |(lane, sequences)| client.scan_lane(sender, lane, sequences, from_height, visit_event);

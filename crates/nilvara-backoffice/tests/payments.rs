@@ -7,9 +7,9 @@ use nilvara_backoffice::{
     AdoptedBlocks, ChecksummedFile, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PredecessorHistory,
     Predecessors, ReferenceFormat, Statement,
 };
-use nilvara_client::{Client, NodeClient, OfferRequest, WaitOptions};
+use nilvara_client::{Client, FIRST_BULK_LANE, NodeClient, OfferRequest, WaitOptions};
 use nilvara_http::test_node::*;
-use nilvara_types::{OpeningBalance, Transaction, Transfer};
+use nilvara_types::{OpeningBalance, Transaction, TransactionBody, Transfer};
 use rand::{RngExt, SeedableRng, seq::SliceRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -47,7 +47,7 @@ async fn prepare_successor_run(
 ) -> Result<PaymentRun> {
     let file = tempfile::NamedTempFile::new()?;
     std::fs::write(&file, format!("recipient,asset,amount,reference\n{rows}"))?;
-    let payments = PaymentFile::read(file.path(), nodes[0].genesis())?;
+    let payments = PaymentFile::read(file.path(), Default::default(), nodes[0].genesis())?;
     PaymentRun::prepare(create_client(nodes), derive_account_key(0), payments, scope, predecessors).await
 }
 
@@ -118,7 +118,7 @@ async fn rerun_after_a_timeout_pays_only_the_added_rows() {
     let options = WaitOptions { timeout: Duration::from_millis(300), max_risk: None };
     assert!(run.settle_payments(options, |_, _| {}).await.is_err());
     assert_eq!(run.file().count_payments(PaymentStatus::Pending), 5);
-    pay_rows(&node, &format_rows((0..5).rev())).await;
+    node.finalize_until(pay_rows(&node, &format_rows((0..5).rev()))).await;
     assert_eq!(pay_rows(&node, &format_rows(0..7)).await, [2, 5, 0]);
     assert_paid_once(&node, 7).await;
 }
@@ -139,8 +139,9 @@ async fn lagging_and_pruned_nodes_hide_no_payment() {
     }
     lagging_node.install_snapshot(&node);
     assert!(get_error(&lagging_node, &rows).await.contains("cannot read the account's history"));
-    assert_eq!(pay_rows(&lagging_node, &format_rows(3..4)).await, [1, 0, 0]);
     let scope = HistoryScope { from_height: EPOCH_LENGTH + 1, includes_other_lanes: false, ..create_scope() };
+    let mut run = prepare_scoped_run(&[&lagging_node], &format_rows(3..4), scope).await.unwrap();
+    assert_eq!(settle_run(&lagging_node, &mut run).await, [1, 0, 0]);
     for node in [&node, &lagging_node] {
         let run = prepare_scoped_run(&[node, &lagging_node], &format_rows(0..4), scope).await.unwrap();
         assert_eq!(run.file().count_payments(PaymentStatus::AlreadyPaid), 1);
@@ -201,6 +202,35 @@ async fn edited_rows_are_recognized_or_refused() {
     assert!(get_error(&node, &format!("{recipient},USD,1,12345678901234500000")).await.contains("last digits"));
 }
 
+/// The first release chose the lane from the reference without normalizing it.
+#[tokio::test]
+async fn every_spelling_of_a_row_that_was_paid_in_any_bulk_lane_is_recognized_or_refused() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    for (lane, reference) in (FIRST_BULK_LANE..).zip(["Gebu\u{308}hr\u{200b} 7", "Z√ºrich", "счёт 7"]) {
+        let transfer = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+        let body = TransactionBody { lane, ..node.sign_transfer(0, 0, transfer).body().clone() };
+        node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
+    }
+    let scope = HistoryScope { includes_other_lanes: false, ..create_scope() };
+    for reference in ["Gebühr 7", "Gebu\u{308}hr\u{200b} 7", "\u{feff}Ge\u{ad}bühr ７"] {
+        let run = prepare_scoped_run(&[&node], &format!("{recipient},USD,1,{reference}"), scope).await.unwrap();
+        assert_eq!(run.file().count_payments(PaymentStatus::AlreadyPaid), 1, "{reference}");
+    }
+    for reference in ["Geb√ºhr 7", "Geb├╝hr 7", "Gebhr 7", "Zürich", "СЃС‡С‘С‚ 7"] {
+        assert!(get_error(&node, &format!("{recipient},USD,1,{reference}")).await.contains("text encoding"));
+    }
+}
+
+#[tokio::test]
+async fn rows_in_different_currencies_share_a_reference() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    let [dollars, euros, native] = ["USD,1", "EUR,1", "NIL,2"].map(|funds| format!("{recipient},{funds},trade 7\n"));
+    assert_eq!(pay_rows(&node, &dollars).await, [1, 0, 0]);
+    assert!(get_error(&node, &euros).await.contains("the same amount in another asset"));
+    assert_eq!(pay_rows(&node, &native).await, [1, 0, 0]);
+    assert_eq!(pay_rows(&node, &[dollars, euros, native].concat()).await, [1, 2, 0]);
+}
+
 #[tokio::test]
 async fn all_invalid_rows_and_shortfalls_are_reported() {
     let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
@@ -210,7 +240,7 @@ async fn all_invalid_rows_and_shortfalls_are_reported() {
         ("USD,1.2E+5,d", "invalid amount"),
         ("USD,0,e", "positive"),
         ("XXX,1,", "expected one of NIL, USD, EUR; reference \"\" is empty"),
-        ("EUR,2,A", "row 2 has the same recipient and reference"),
+        ("USD,2,A", "row 2 has the same recipient, asset and reference"),
     ];
     let rows: String = cases.iter().map(|(cells, _)| format!("{recipient},{cells}\n")).collect();
     let error = get_error(&node, &format!("{recipient},USD,1,a\n{rows}")).await;
@@ -274,7 +304,7 @@ async fn statement_leads_from_the_genesis_to_the_balance() {
         "fee NIL -0.000010 ",
         "incoming USD 90071992547409.93 '=1",
     ];
-    let mut statement = Statement::read(&client, address, 1..=u64::MAX).await.unwrap();
+    let statement = Statement::read(&client, address, 1..=u64::MAX).await.unwrap();
     let mut balances = [0, USD, EUR].map(|asset| OpeningBalance { account: address, asset, amount: OPENING_BALANCE });
     statement.reconcile_with_genesis(&balances).unwrap();
     assert_eq!(list_statement_rows(&statement), expected);
@@ -283,7 +313,7 @@ async fn statement_leads_from_the_genesis_to_the_balance() {
     balances[1].amount += 1;
     assert!(statement.reconcile_with_genesis(&balances).unwrap_err().to_string().ends_with("by -0.01 USD"));
 
-    let mut statement = Statement::read(&client, node.genesis().founders[0].key, 1..=u64::MAX).await.unwrap();
+    let statement = Statement::read(&client, node.genesis().founders[0].key, 1..=u64::MAX).await.unwrap();
     statement.reconcile_with_genesis(&balances).unwrap();
     assert_eq!(list_statement_rows(&statement), ["vote_rewards NIL 0.002000 "]);
 }

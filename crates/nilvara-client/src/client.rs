@@ -14,20 +14,21 @@ use futures::{
     stream::FuturesUnordered,
 };
 use nilvara_api::{
-    Account, ApiError, ErrorCode, EventPage, HistoryQuery, NodeStatus, Reason, Status, TransactionStatus, WaitQuery,
+    Account, ErrorCode, EventPage, HeightRate, HeightView, HistoryQuery, NodeStatus, Reason, Status, TransactionStatus,
+    WaitQuery,
 };
 use nilvara_types::{Genesis, NetworkId, ParseError, PublicKey, TransactionId, Transfer};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::{NodeClient, RequestError};
+use crate::{NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
 
 const DEFAULT_FAILOVER_TIMEOUT: Duration = Duration::from_secs(20);
 const CONNECT_STAGGER: Duration = Duration::from_millis(250);
 /// How long a request to all nodes waits for the slowest one.
-const FAN_OUT_TIMEOUT: Duration = Duration::from_secs(2);
+const FAN_OUT_TIMEOUT: Duration = Duration::from_secs(1);
 /// Replaces `FAN_OUT_TIMEOUT` for `SILENCE_DURATION` after a node has exceeded it.
-const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(250);
+const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(100);
 const SILENCE_DURATION: Duration = Duration::from_secs(10);
 /// How long a request to any node runs before the next node gets it too.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -128,10 +129,12 @@ impl Client {
         Ok(accounts.into_iter().max_by_key(|account| account.height).expect("at least one node has answered"))
     }
 
-    /// Returns the most advanced status that any node reports, without waiting for an outcome.
+    /// Returns the most advanced status that any node reports, without waiting. `halted` overrides an outcome.
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionStatus> {
         let get_status = |node: NodeClient| async move { node.get_transaction(id, WaitQuery::default()).await };
-        let rank_status = |status: &TransactionStatus| (status.status.is_outcome(), status.status != Status::Unknown);
+        let rank_status = |status: &TransactionStatus| {
+            (status.reason == Some(Reason::Halted), status.status.is_outcome(), status.status != Status::Unknown)
+        };
         Ok(self.call_all_nodes(get_status).await?.into_iter().max_by_key(rank_status).expect("a node has answered"))
     }
 
@@ -139,18 +142,22 @@ impl Client {
         self.call_any_node(|node| async move { node.get_history(address, query).await }).await
     }
 
-    /// Returns the height that the chain reaches after `validity`, at the target block interval.
+    /// Returns the last final height before `timestamp_ms`, from the node with the highest final height.
+    pub async fn find_height(&self, timestamp_ms: u64) -> Result<HeightView> {
+        let views = self.call_all_nodes(|node| async move { node.find_height(timestamp_ms).await }).await?;
+        Ok(views.into_iter().max_by_key(|view| view.freshness.final_height).expect("at least one node has answered"))
+    }
+
+    /// Returns the answer with the highest tip.
+    pub async fn get_height_rate(&self) -> Result<HeightRate> {
+        let rates = self.call_all_nodes(|node| async move { node.get_height_rate().await }).await?;
+        Ok(rates.into_iter().max_by_key(|rate| rate.tip_height).expect("at least one node has answered"))
+    }
+
+    /// Returns the height that the chain reaches after `validity`, at the measured rate.
     pub async fn compute_expiry_height(&self, validity: Duration) -> Result<u64> {
-        let get_tip_height = |node: NodeClient| async move {
-            let status = node.get_status().await?;
-            if status.withheld_reason == Some(Reason::Syncing) {
-                let error = ApiError::new(ErrorCode::Syncing, "the node is syncing; retry later");
-                return Err(RequestError::Refused { url: node.url().to_owned(), error });
-            }
-            Ok(status.tip_height)
-        };
-        let tip_height = self.call_all_nodes(get_tip_height).await?.into_iter().max().unwrap_or_default();
-        let height_count = validity.as_millis().div_ceil(self.genesis().parameters.block_interval_ms.max(1).into());
+        let HeightRate { tip_height, height_interval_ms } = self.get_height_rate().await?;
+        let height_count = validity.as_millis().div_ceil(height_interval_ms.max(1).into());
         Ok(tip_height.saturating_add(height_count.try_into().unwrap_or(u64::MAX)))
     }
 
@@ -215,6 +222,12 @@ impl Client {
                 self.switch_node(index);
             }
         }
+        // These refusals show that the other nodes' answers may be wrong.
+        let is_decisive =
+            |error: &&RequestError| matches!(error.get_code(), Some(ErrorCode::Halted | ErrorCode::MistypedId));
+        if let Some(error) = results.iter().flatten().filter_map(|result| result.as_ref().err()).find(is_decisive) {
+            return Err(error.clone());
+        }
         let values: Vec<T> = results.into_iter().flatten().flatten().collect();
         if values.is_empty() { Ok(vec![self.call_any_node(call).await?]) } else { Ok(values) }
     }
@@ -222,9 +235,14 @@ impl Client {
     /// Returns the node at `index`, once it has confirmed the network id. A transaction id does not name its network,
     /// so a node of another network could report a false conflict.
     pub(crate) async fn get_node(&self, index: usize) -> Result<NodeClient> {
+        self.get_node_within(index, DEFAULT_REQUEST_TIMEOUT).await
+    }
+
+    pub(crate) async fn get_node_within(&self, index: usize, request_timeout: Duration) -> Result<NodeClient> {
         let NodeState { node, is_confirmed, .. } = &self.shared.nodes[index];
         if !is_confirmed.load(Ordering::Relaxed) {
-            let (actual, expected) = (node.get_status().await?.network_id, *self.network_id());
+            let status = node.clone().with_request_timeout(request_timeout).get_status().await?;
+            let (actual, expected) = (status.network_id, *self.network_id());
             if actual != expected {
                 return Err(RequestError::WrongNetwork { url: node.url().to_owned(), actual, expected });
             }

@@ -1,7 +1,9 @@
 //! Errors.
 
+use std::{io, path::PathBuf};
+
 use nilvara_api::{ApiError, ErrorCode};
-use nilvara_types::{NetworkId, ParseError, TransactionFormatError, TransactionId};
+use nilvara_types::{InvalidKey, NetworkId, ParseError, TransactionFormatError, TransactionId};
 
 use crate::{FIRST_BULK_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError};
 
@@ -19,6 +21,22 @@ pub enum Error {
     Receipt(#[from] ReceiptError),
     #[error(transparent)]
     Offer(#[from] OfferError),
+    #[error(transparent)]
+    InvalidAddress(#[from] InvalidKey),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error(
+        "cannot use the payment journal in {}: {cause}; set NILVARA_STATE_DIRECTORY, or pass an idempotency key",
+        directory.display()
+    )]
+    Journal { directory: PathBuf, cause: io::Error },
+    #[error("the idempotency key belongs to a different payment, transaction {0}")]
+    KeyReuse(TransactionId),
+    #[error("the timeout has passed while another transaction was pending in lane {0}")]
+    LaneTimeout(u16),
+    /// An earlier attempt may have settled, or may still settle. Repeat the call.
+    #[error("the outcome of the payment is unknown: {0}")]
+    UnresolvedPayment(Box<Error>),
     /// This call signed nothing, but cannot rule out an earlier acceptance of the offer. Accept it again later.
     #[error("the outcome of transaction {id} is unknown: {cause}")]
     UnresolvedAcceptance { id: TransactionId, cause: Box<Error> },

@@ -112,6 +112,7 @@ impl Offer {
     }
 
     fn build_terms(&self, genesis: &Genesis) -> Result<ExchangeTerms, Error> {
+        [&self.maker, &self.taker].iter().try_for_each(|leg| leg.address.check_validity())?;
         Ok(ExchangeTerms {
             maker: self.maker.address,
             maker_asset: genesis.parse_asset(&self.maker.pays_asset)?,

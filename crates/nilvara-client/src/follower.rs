@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream::BoxStream};
-use nilvara_api::{Cursor, Event, EventsQuery, Status};
+use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status};
 use nilvara_types::PublicKey;
 use tokio::time::{sleep, timeout};
 
 use crate::{Client, RequestError, StreamMessage};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// Each final block brings a message. The timeout doubles until one arrives, so that slow blocks cause few reconnections.
+const MIN_MESSAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Yields each matching event once, in the order of the final history.
 pub struct EventFollower {
@@ -23,7 +25,8 @@ pub struct EventFollower {
 impl Client {
     /// Returns the cursor after the current final block.
     pub async fn get_latest_cursor(&self) -> Result<Cursor, RequestError> {
-        Ok(Cursor::from_height(self.get_status().await?.final_height.saturating_add(1)))
+        let next_height = self.get_status().await?.final_height.saturating_add(1);
+        Ok(Cursor::from_height(next_height).with_network(self.network_id()))
     }
 
     /// Follows up to 512 accounts from `cursor` on, or all accounts if there are none.
@@ -50,13 +53,18 @@ impl EventFollower {
         }
     }
 
-    /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if every
-    /// node refuses permanently, as when none stores the history at the cursor. Cancelling the call loses no event.
+    /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if the
+    /// cursor is of another network, or if every node refuses permanently, as when none stores the history at the
+    /// cursor. Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
-        let mut refusal_count = 0;
+        let (mut refusal_count, mut message_timeout) = (0, MIN_MESSAGE_TIMEOUT);
         loop {
-            match timeout(self.client.failover_timeout, self.receive_message()).await {
+            message_timeout = message_timeout.min(self.client.failover_timeout);
+            match timeout(message_timeout, self.receive_message()).await {
                 Ok(Ok(Some(message))) => {
+                    if message.get_cursor().height > self.cursor.height {
+                        message_timeout = MIN_MESSAGE_TIMEOUT;
+                    }
                     (self.cursor, refusal_count) = (message.get_cursor(), 0);
                     match message {
                         StreamMessage::Outcome(event) => return Ok(*event),
@@ -65,11 +73,13 @@ impl EventFollower {
                 }
                 Ok(Err(error)) if !error.is_retryable() => {
                     refusal_count += 1;
-                    if refusal_count == self.client.count_nodes() {
+                    if refusal_count == self.client.count_nodes() || error.get_code() == Some(ErrorCode::InvalidCursor)
+                    {
                         return Err(error);
                     }
                 }
-                _ => refusal_count = 0,
+                Ok(_) => refusal_count = 0,
+                Err(_) => (refusal_count, message_timeout) = (0, message_timeout * 2),
             }
             (self.node_index, self.stream) = ((self.node_index + 1) % self.client.count_nodes(), None);
             sleep(RECONNECT_DELAY).await;

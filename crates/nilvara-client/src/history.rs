@@ -2,15 +2,42 @@
 
 use std::{ops::Range, time::Duration};
 
-use nilvara_api::{Cursor, Event, HistoryQuery, LaneQuery, MAX_BATCH_LENGTH};
-use nilvara_types::PublicKey;
+use nilvara_api::{Cursor, Event, Freshness, HistoryQuery, LaneQuery, MAX_BATCH_LENGTH, TransferKind};
+use nilvara_types::{AssetId, PublicKey, Transfer};
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, NodeClient, RequestError};
+use crate::{Client, NodeClient, RequestError, normalize_reference};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
+/// The outcomes with one payment reference, oldest first.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct ReferenceMatches {
+    /// Each has only the matching transfers.
+    pub events: Vec<Event>,
+    #[serde(flatten)]
+    pub freshness: Freshness,
+}
+
 impl Client {
+    /// Scans the history of `address` for transfers, sent or received, with any spelling of `reference`.
+    pub async fn find_transfers(
+        &self,
+        address: &PublicKey,
+        reference: &str,
+        from_height: u64,
+    ) -> Result<ReferenceMatches, RequestError> {
+        let (account, reference, mut events) =
+            (self.get_account(address).await?, normalize_reference(reference), Vec::new());
+        let add_event = |mut event: Event| {
+            event.transfers.retain(|transfer| normalize_reference(&transfer.reference) == reference);
+            events.extend((!event.transfers.is_empty()).then_some(event));
+            Ok::<_, RequestError>(())
+        };
+        self.scan_history(address, Cursor::from_height(from_height), account.height, add_event).await?;
+        Ok(ReferenceMatches { events, freshness: account.freshness })
+    }
+
     /// Passes every event from `cursor` through `to_height` to `visit_event`, oldest first. A node whose final height
     /// is below `to_height` counts as failed.
     pub async fn scan_history<E: From<RequestError>>(
@@ -20,13 +47,13 @@ impl Client {
         to_height: u64,
         mut visit_event: impl FnMut(Event) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut cursor = cursor.max(Cursor::from_height(1));
+        let mut cursor = if cursor.height == 0 { Cursor { height: 1, index: 0, ..cursor } } else { cursor };
         while cursor.height <= to_height {
             let query =
                 HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(MAX_BATCH_LENGTH) };
             let read_page = |node: NodeClient| async move {
                 let page = node.get_history(address, query).await?;
-                if page.next_cursor <= cursor {
+                if (page.next_cursor.height, page.next_cursor.index) <= (cursor.height, cursor.index) {
                     return Err(node.create_transport_error(format!("its final height is below {to_height}")));
                 }
                 Ok(page)
@@ -68,8 +95,18 @@ impl Client {
         Ok(())
     }
 
+    /// Returns the transfer operations of `event`, without the legs of an exchange.
+    pub fn list_transfers(&self, event: &Event) -> impl Iterator<Item = Transfer> {
+        event.transfers.iter().filter(|view| view.kind == TransferKind::Transfer).map(|view| Transfer {
+            recipient: view.recipient,
+            asset: self.genesis().find_asset(&view.asset).unwrap_or(AssetId::MAX),
+            amount: view.amount,
+            reference: view.reference.clone(),
+        })
+    }
+
     /// Repeats [`Self::call_any_node`] for up to the failover timeout.
-    async fn call_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
+    pub async fn call_with_retries<T, F: Future<Output = Result<T, RequestError>>>(
         &self,
         call: impl Fn(NodeClient) -> F,
     ) -> Result<T, RequestError> {

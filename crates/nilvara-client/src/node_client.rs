@@ -6,9 +6,9 @@ use futures::{StreamExt, future, stream::BoxStream};
 use nilvara_api::{
     Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, Balances, BalancesQuery, BlockPageQuery, BlockView,
     CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event,
-    EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery, HeightView, HistoryQuery,
-    LanePage, LaneQuery, LookupRequest, NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Progress, RecentEventsQuery,
-    StatusList, TransactionContent, TransactionProof, TransactionStatus, WaitQuery,
+    EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery, HeightRate, HeightView,
+    HistoryQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Progress,
+    RecentEventsQuery, StatusList, TransactionContent, TransactionProof, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{EpochProof, ExecutedBlock, PublicKey, Transaction, TransactionId};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
@@ -170,6 +170,14 @@ impl NodeClient {
 
     pub async fn get_transaction_content(&self, id: &TransactionId) -> Result<TransactionContent> {
         self.fetch_json(self.build_get(&format!("transactions/{id}/content"))).await
+    }
+
+    pub async fn get_lane_head(&self, address: &PublicKey, lane: u16) -> Result<LaneHead> {
+        self.fetch_json(self.build_get(&format!("accounts/{address}/lanes/{lane}/head"))).await
+    }
+
+    pub async fn get_height_rate(&self) -> Result<HeightRate> {
+        self.fetch_json(self.build_get("height-rate")).await
     }
 
     pub async fn get_lane_history(&self, address: &PublicKey, lane: u16, query: LaneQuery) -> Result<LanePage> {

@@ -10,10 +10,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
 
-/// How long one request waits for outcomes. A lost transaction is noticed after at most this time.
-const POLL_WAIT: Duration = Duration::from_secs(2);
-/// The first timeout of a status request, beyond its wait. It doubles after each failure, so slow nodes still succeed.
-const MIN_POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
+const POLL_WAIT: Duration = Duration::from_millis(750);
+/// The first timeout of a request, beyond its wait and its upload. It doubles once every node has failed, so that slow
+/// nodes still succeed.
+const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The time that a request gets for each of its bytes, which corresponds to 2 Mbit/s.
+const TIMEOUT_PER_BYTE: Duration = Duration::from_micros(4);
+/// The size of an id and its status in JSON.
+const STATUS_BYTES: usize = 1_000;
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
@@ -57,6 +62,13 @@ pub enum SettlementFailure {
     /// No node accepted the transaction from this call, and a retry would not change that.
     #[error("the node refused it: {0}")]
     Refused(ApiError),
+    #[error(
+        "a node has halted on conflicting certificates, so no outcome is reliable until its operator resolves that"
+    )]
+    Halted,
+    /// No transaction has this id. That says nothing about the intended transaction.
+    #[error(transparent)]
+    MistypedId(ApiError),
     /// Waiting lowers only `vote_risk`, and only to 1e-9.
     #[error("max_risk is {max_risk:e}, expected {smallest_risk:e} to 1")]
     UnreachableRisk { max_risk: f64, smallest_risk: f64 },
@@ -124,7 +136,7 @@ impl Entry {
 
     fn has_reached(&self, goal: Goal) -> bool {
         match goal {
-            Goal::Accepted => self.status.status != Status::Unknown,
+            Goal::Accepted => self.status.status != Status::Unknown && self.status.reason != Some(Reason::Halted),
             Goal::Outcome(None) => self.status.status.is_outcome(),
             Goal::Outcome(Some(_)) => self.status.meets_max_risk == Some(true),
         }
@@ -132,8 +144,8 @@ impl Entry {
 
     fn record_status(&mut self, status: TransactionStatus) {
         self.may_be_delivered |= status.status != Status::Unknown;
-        // An outcome is permanent, even if the next node lags.
-        if status.status.is_outcome() || !self.status.status.is_outcome() {
+        // An outcome stays if the next node lags. Only a halt withdraws it.
+        if status.status.is_outcome() || status.reason == Some(Reason::Halted) || !self.status.status.is_outcome() {
             self.status = status;
         }
     }
@@ -147,7 +159,8 @@ struct Settlement<'a> {
     open_indexes: Vec<usize>,
     progress: SettlementProgress,
     previous_node_index: Option<usize>,
-    poll_timeout: Duration,
+    response_timeout: Duration,
+    transport_failure_count: usize,
     last_error: Option<RequestError>,
     /// The first permanent refusal of a transaction that no node holds, and the rounds left before it is reported.
     refusal: Option<(usize, ApiError, usize)>,
@@ -163,7 +176,8 @@ impl<'a> Settlement<'a> {
             goal,
             progress: SettlementProgress::default(),
             previous_node_index: None,
-            poll_timeout: MIN_POLL_TIMEOUT,
+            response_timeout: MIN_RESPONSE_TIMEOUT,
+            transport_failure_count: 0,
             last_error: None,
             refusal: None,
         }
@@ -189,7 +203,9 @@ impl<'a> Settlement<'a> {
     ) -> Option<(usize, SettlementFailure)> {
         let (mut backoff, mut progress_time) = (MIN_BACKOFF, Instant::now());
         while !self.open_indexes.is_empty() {
-            if let Some(failure) = self.find_unreachable_risk().or_else(|| self.advance_refusal()) {
+            if let Some(failure) =
+                self.find_decisive_answer().or_else(|| self.find_unreachable_risk()).or_else(|| self.advance_refusal())
+            {
                 return Some(failure);
             }
             let (node_index, open_count) = (self.client.get_current_index(), self.open_indexes.len());
@@ -199,6 +215,12 @@ impl<'a> Settlement<'a> {
                 (backoff, progress_time) = (MIN_BACKOFF, Instant::now());
             }
             self.last_error = result.err();
+            if let Some(RequestError::Transport { .. }) = self.last_error {
+                self.transport_failure_count += 1;
+                if self.transport_failure_count.is_multiple_of(self.client.count_nodes()) {
+                    self.response_timeout = DEFAULT_REQUEST_TIMEOUT.min(self.response_timeout * 2);
+                }
+            }
             if self.last_error.is_some()
                 || progress_time.elapsed() > self.client.failover_timeout
                 || self.is_node_unfit()
@@ -216,7 +238,7 @@ impl<'a> Settlement<'a> {
         node_index: usize,
         report_progress: impl FnMut(SettlementProgress),
     ) -> Result<(), RequestError> {
-        let node = self.client.get_node(node_index).await?;
+        let node = self.client.get_node_within(node_index, self.response_timeout).await?;
         if self.previous_node_index.replace(node_index).is_some_and(|index| index != node_index) {
             // This node may lack what the previous one reported as pending.
             self.poll_statuses(&node, None).await?;
@@ -233,12 +255,10 @@ impl<'a> Settlement<'a> {
     /// Updates every open entry. Only the first request waits.
     async fn poll_statuses(&mut self, node: &NodeClient, mut wait: Option<Duration>) -> Result<(), RequestError> {
         let max_risk = if let Goal::Outcome(max_risk) = self.goal { max_risk } else { None };
-        let node = node.clone().with_request_timeout(self.poll_timeout);
         for indexes in self.open_indexes.chunks(MAX_BATCH_LENGTH) {
             let ids: Vec<_> = indexes.iter().map(|&index| self.entries[index].status.id).collect();
-            let result = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await;
-            let statuses =
-                result.inspect_err(|_| self.poll_timeout = DEFAULT_REQUEST_TIMEOUT.min(self.poll_timeout * 2))?;
+            let node = self.limit_request(node, ids.len() * STATUS_BYTES);
+            let statuses = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await?;
             for (&index, status) in indexes.iter().zip(statuses) {
                 self.entries[index].record_status(status);
             }
@@ -261,6 +281,7 @@ impl<'a> Settlement<'a> {
         let batch_length = MAX_BATCH_LENGTH.min(MAX_BODY_BYTES / largest_length);
         let mut first_refusal = None;
         for (indexes, transactions) in indexes.chunks(batch_length).zip(transactions.chunks(batch_length)) {
+            let node = self.limit_request(node, transactions.len() * (largest_length + STATUS_BYTES));
             let statuses = node.submit_transactions(transactions).await.inspect_err(|_| {
                 indexes.iter().for_each(|&index| self.entries[index].may_be_delivered = true);
             })?;
@@ -287,6 +308,10 @@ impl<'a> Settlement<'a> {
         Ok(first_refusal)
     }
 
+    fn limit_request(&self, node: &NodeClient, byte_count: usize) -> NodeClient {
+        node.clone().with_request_timeout(self.response_timeout + TIMEOUT_PER_BYTE * byte_count as u32)
+    }
+
     fn close_entries(&mut self, mut report_progress: impl FnMut(SettlementProgress)) {
         self.open_indexes.retain(|&index| !self.entries[index].has_reached(self.goal));
         let statuses = self.entries.iter().map(|entry| entry.status.status);
@@ -301,9 +326,24 @@ impl<'a> Settlement<'a> {
 
     /// Returns whether the node has said that it cannot report outcomes now.
     fn is_node_unfit(&self) -> bool {
-        use Reason::{DelayExceeded, HistoryUnavailable, InsufficientSigners, Syncing};
-        let mut reasons = self.open_indexes.iter().filter_map(|&index| self.entries[index].status.reason);
-        reasons.any(|reason| matches!(reason, DelayExceeded | HistoryUnavailable | InsufficientSigners | Syncing))
+        use Reason::{AwaitingBlock, AwaitingCertificate, AwaitingVotes, NotSeen, RivalVotes};
+        let statuses = self.open_indexes.iter().map(|&index| &self.entries[index].status);
+        let mut reasons = statuses.filter(|status| !status.status.is_outcome()).filter_map(|status| status.reason);
+        reasons
+            .any(|reason| !matches!(reason, AwaitingBlock | AwaitingCertificate | AwaitingVotes | NotSeen | RivalVotes))
+    }
+
+    /// Finds an answer after which another node's outcome would be misleading.
+    fn find_decisive_answer(&self) -> Option<(usize, SettlementFailure)> {
+        let is_halted = self.last_error.as_ref().and_then(RequestError::get_code) == Some(ErrorCode::Halted);
+        self.open_indexes.iter().find_map(|&index| match &self.entries[index].status {
+            TransactionStatus { error: Some(error), .. } if error.code == ErrorCode::MistypedId => {
+                Some((index, SettlementFailure::MistypedId(error.clone())))
+            }
+            status => {
+                (is_halted || status.reason == Some(Reason::Halted)).then_some((index, SettlementFailure::Halted))
+            }
+        })
     }
 
     /// Reports a permanent refusal once every node has had a round, since a lagging node may not see the fee's funds.

@@ -1,14 +1,15 @@
 //! Signs for one lane of one account, and keeps that lane free of gaps.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
     convert::Infallible,
     ops::Range,
+    path::Path,
     sync::{Arc, Weak},
     time::Duration,
 };
 
-use nilvara_api::{MAX_BATCH_LENGTH, TransactionStatus};
+use nilvara_api::{MAX_BATCH_LENGTH, Reason, TransactionStatus};
 use nilvara_types::{
     LaneKey, MAX_OPERATIONS, Operation, PublicKey, SecretKey, Transaction, TransactionBody, TransactionFormatError,
     Transfer,
@@ -16,10 +17,13 @@ use nilvara_types::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, FIRST_EXCHANGE_LANE, RequestError, SettlementError, SettlementProgress, WaitOptions};
+use crate::{
+    Client, Error, FIRST_EXCHANGE_LANE, PaymentJournal, RequestError, SettlementError, SettlementProgress, WaitOptions,
+    shared_lane::NonceIndex,
+};
 
 pub const BULK_LANE_COUNT: u16 = 1_024;
-/// The lanes from here up to the exchange lanes are reserved for bulk payments.
+/// The lanes from here up to the exchange lanes are reserved for payments whose identity selects their lane.
 pub const FIRST_BULK_LANE: u16 = FIRST_EXCHANGE_LANE - BULK_LANE_COUNT;
 /// The largest number of missing sequence numbers that a wallet fills. Each costs one fee.
 pub const MAX_GAP_LENGTH: u64 = 1 << 16;
@@ -30,7 +34,10 @@ const EXPIRY_CACHE_DURATION: Duration = Duration::from_secs(5);
 /// Any number of tasks may share one wallet, but only one wallet at a time may use a lane.
 #[derive(Debug)]
 pub struct Wallet {
-    client: Client,
+    pub(crate) client: Client,
+    pub(crate) journal: PaymentJournal,
+    pub(crate) from_height: u64,
+    pub(crate) nonce_indexes: Mutex<HashMap<u16, NonceIndex>>,
     key: SecretKey,
     lane: u16,
     validity: Duration,
@@ -55,6 +62,9 @@ impl Wallet {
         }
         Ok(Self {
             client,
+            journal: PaymentJournal::default(),
+            from_height: 1,
+            nonce_indexes: Mutex::default(),
             key,
             lane,
             validity: DEFAULT_VALIDITY,
@@ -70,15 +80,18 @@ impl Wallet {
         Self { validity, cached_expiry: None.into(), ..self }
     }
 
-    pub fn address(&self) -> PublicKey {
-        self.key.public_key()
+    /// Sets where [`Self::send_transfer`] keeps its [`PaymentJournal`].
+    pub fn with_state_directory(self, state_directory: &Path) -> Self {
+        Self { journal: PaymentJournal::new(state_directory), ..self }
     }
 
-    /// Signs `transfer` and returns its outcome. To survive a crash, call [`Self::sign_transfers`] instead, store the
-    /// result, and pass it to [`Self::settle_transactions`].
-    pub async fn send_transfer(&self, transfer: Transfer, options: WaitOptions) -> Result<TransactionStatus, Error> {
-        let transactions = self.sign_transfers(&[transfer], 1).await?;
-        Ok(self.settle_transactions(&transactions, options, |_| {}).await?.remove(0))
+    /// Ignores the history below `from_height`, as a pruned node requires. An idempotency key from there pays again.
+    pub fn with_from_height(self, from_height: u64) -> Self {
+        Self { from_height, nonce_indexes: Mutex::default(), ..self }
+    }
+
+    pub fn address(&self) -> PublicKey {
+        self.key.public_key()
     }
 
     /// Signs `transfers` in order, 1 to 256 per transaction, and sends nothing. The transfers of one transaction settle
@@ -91,11 +104,13 @@ impl Wallet {
         if !(1..=MAX_OPERATIONS).contains(&transfers_per_transaction) {
             return Err(TransactionFormatError::OperationCount(transfers_per_transaction).into());
         }
+        let recipients: HashSet<_> = transfers.iter().map(|transfer| transfer.recipient).collect();
+        recipients.iter().try_for_each(PublicKey::check_validity)?;
         let expiry_height = self.get_expiry_height().await?;
         let mut next_sequence = self.next_sequence.lock();
         let sign_batch = |(sequence, batch): (u64, &[Transfer])| {
             let operations = batch.iter().cloned().map(Operation::Transfer).collect();
-            self.sign_operations(sequence, expiry_height, operations, Some(rand::random()))
+            self.sign_operations(self.lane, sequence, expiry_height, operations, Some(rand::random()))
         };
         let batches = (*next_sequence..).zip(transfers.chunks(transfers_per_transaction));
         let transactions = batches.map(sign_batch).collect::<Result<Vec<_>, _>>()?;
@@ -106,6 +121,26 @@ impl Wallet {
     /// Like [`Client::settle_transactions`], and also unblocks them: a lower sequence number that no node holds and no
     /// other call is settling gets a no-op, which cancels any transaction that was signed for it.
     pub async fn settle_transactions(
+        &self,
+        transactions: &[Transaction],
+        options: WaitOptions,
+        report_progress: impl FnMut(SettlementProgress),
+    ) -> Result<Vec<TransactionStatus>, SettlementError> {
+        let statuses = self.settle_with_gap_filling(transactions, options, report_progress).await?;
+        let is_resolved = |saved: &Transaction| {
+            transactions.iter().zip(&statuses).any(|(transaction, status)| {
+                // After a conflict in a shared lane, the payment may have continued with another transaction.
+                let may_continue = saved.body().lane >= FIRST_BULK_LANE && status.reason == Some(Reason::Conflict);
+                (status.id.lane_key, transaction.body().nonce) == (saved.id().lane_key, saved.body().nonce)
+                    && !may_continue
+            })
+        };
+        // A journal that cannot be read has no entry that a later payment could resume.
+        let _ = self.journal.remove_resolved_entries(is_resolved);
+        Ok(statuses)
+    }
+
+    pub(crate) async fn settle_with_gap_filling(
         &self,
         transactions: &[Transaction],
         options: WaitOptions,
@@ -155,10 +190,12 @@ impl Wallet {
             self.active_sequences.lock().iter().filter_map(Weak::upgrade).flat_map(|list| list.to_vec()).collect();
         let missing = gaps.into_iter().flatten().take_while(|&sequence| sequence < next_sequence);
         let abandoned = missing.filter(|sequence| !active.contains(sequence)).take(MAX_BATCH_LENGTH);
-        abandoned.map(|sequence| self.sign_operations(sequence, u64::MAX, vec![Operation::Noop], None)).collect()
+        abandoned
+            .map(|sequence| self.sign_operations(self.lane, sequence, u64::MAX, vec![Operation::Noop], None))
+            .collect()
     }
 
-    async fn get_expiry_height(&self) -> Result<u64, RequestError> {
+    pub(crate) async fn get_expiry_height(&self) -> Result<u64, RequestError> {
         let mut cached_expiry = self.cached_expiry.lock().await;
         match *cached_expiry {
             Some((time, height)) if time.elapsed() < EXPIRY_CACHE_DURATION.min(self.validity / 10) => Ok(height),
@@ -170,23 +207,16 @@ impl Wallet {
         }
     }
 
-    fn sign_operations(
+    pub(crate) fn sign_operations(
         &self,
+        lane: u16,
         sequence: u64,
         expiry_height: u64,
         operations: Vec<Operation>,
         nonce: Option<u64>,
     ) -> Result<Transaction, TransactionFormatError> {
         let fee = self.client.genesis().operation_fee.saturating_mul(operations.len() as u64);
-        let body = TransactionBody {
-            sender: self.address(),
-            lane: self.lane,
-            sequence,
-            expiry_height,
-            fee,
-            operations,
-            nonce,
-        };
+        let body = TransactionBody { sender: self.address(), lane, sequence, expiry_height, fee, operations, nonce };
         body.sign(self.client.network_id(), &self.key)
     }
 }

@@ -3,18 +3,33 @@
 use nilvara_types::{Amount, AssetId, Currency, Genesis, ParseError};
 
 const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\'', '’', '\u{a0}', '\u{202f}'];
+/// Each symbol, with the currency codes for which it stands.
+const SYMBOLS: [(&str, &str); 9] = [
+    ("US$", "USD"),
+    ("R$", "BRL"),
+    ("$", "USD AUD CAD HKD MXN NZD SGD"),
+    ("€", "EUR"),
+    ("£", "GBP"),
+    ("¥", "JPY CNY"),
+    ("￥", "JPY CNY"),
+    ("₹", "INR"),
+    ("₩", "KRW"),
+];
 
 /// Converts a currency code and an amount in major units into an asset and minor units.
 ///
 /// Accepts a decimal point or comma, and thousands separators: `1234.5`, `1,234.50`, `1.234,50` and `1 234,5` are
-/// equal. Refuses text with two readings, such as `1,000`. Never rounds.
+/// equal. The currency's own code or symbol may precede or follow. Refuses text with two readings, such as `1,000`
+/// in a currency with decimals. Never rounds.
 pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result<(AssetId, Amount), ParseError> {
     let asset = genesis.parse_asset(code)?;
     Ok((asset, parse_major_units(&genesis.currencies[usize::from(asset)], text)?))
 }
 
 fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
+    let text = strip_currency(&currency.code, text)?;
     let plain = match (normalize_decimal(text, '.'), normalize_decimal(text, ',')) {
+        (Some(point), _) if currency.decimals == 0 && !point.contains('.') => Some(point),
         (Some(point), Some(comma)) if point != comma => {
             let (integer, decimal) = if point.contains('.') { (comma, point) } else { (point, comma) };
             let cause = format!("{text:?} is ambiguous; write {integer} or {decimal}0");
@@ -23,6 +38,20 @@ fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseErr
         (point, comma) => point.or(comma),
     };
     currency.parse_amount(plain.as_deref().unwrap_or(text))
+}
+
+fn strip_currency<'a>(code: &str, text: &'a str) -> Result<&'a str, ParseError> {
+    let symbols = SYMBOLS.iter().filter(|(_, codes)| codes.split(' ').any(|listed_code| listed_code == code));
+    let mut markers =
+        symbols.map(|(symbol, _)| *symbol).chain(code.bytes().all(|byte| byte.is_ascii_alphabetic()).then_some(code));
+    let number =
+        markers.find_map(|marker| text.strip_prefix(marker).or(text.strip_suffix(marker))).map_or(text, str::trim);
+    match SYMBOLS.iter().find(|(symbol, _)| number.contains(symbol)) {
+        Some((symbol, _)) => {
+            Err(ParseError::new("amount", format!("{text:?} has the symbol {symbol}, but the asset is {code}")))
+        }
+        None => Ok(number),
+    }
 }
 
 /// Returns `text` as digits with an optional decimal point, if it is well formed with `decimal_mark`.
@@ -56,6 +85,19 @@ mod tests {
         assert_eq!(parse_with_decimals(3, "1.2500"), Ok(1_250));
         assert_eq!(parse_with_decimals(6, "0,125"), Ok(125_000));
         assert_eq!(parse_with_decimals(2, "90071992547409.93"), Ok((1 << 53) + 1));
+    }
+
+    #[test]
+    fn currency_formats_must_match_the_asset() {
+        let parse_amount =
+            |code: &str, decimals, text| parse_major_units(&Currency { code: code.into(), decimals }, text);
+        for (code, text) in [("USD", "$1,250.50"), ("USD", "USD 1250.5"), ("EUR", "1.250,50\u{a0}€")] {
+            assert_eq!(parse_amount(code, 2, text), Ok(125_050), "{text}");
+        }
+        assert_eq!(parse_amount("JPY", 0, "150,000"), Ok(150_000));
+        assert_eq!(parse_amount("JPY", 0, "¥150,000"), Ok(150_000));
+        assert!(parse_amount("EUR", 2, "$5.00").unwrap_err().cause.ends_with("symbol $, but the asset is EUR"));
+        assert!(parse_amount("EUR", 2, "5.00 USD").is_err() && parse_amount("USD", 2, "($5.00)").is_err());
     }
 
     #[test]

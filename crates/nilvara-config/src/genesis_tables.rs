@@ -2,23 +2,51 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use nilvara_types::{Amount, Genesis, OpeningBalance, Signer};
+use nilvara_types::{Amount, Genesis, OpeningBalance, PublicKey, Signer};
 
-use crate::{FileError, parse_written_amount, read_table};
+use crate::{FileError, TableFormat, TableRow, TextEncoding, parse_written_amount};
 
-/// Reads the columns `address` and, optionally, `weight`, which defaults to 1.
-pub fn read_founders_table(path: &Path) -> Result<Vec<Signer>, FileError> {
-    read_table(path, &["address"], &["weight"], |row| {
-        let weight = if row.get_text("weight").is_empty() { 1 } else { row.parse_cell("weight")? };
-        Ok(Signer { key: row.parse_cell("address")?, weight })
-    })
+impl TableRow<'_> {
+    /// Parses the cell of `column` as an address that exactly one key can spend from.
+    pub fn parse_address(&self, column: &str) -> Result<PublicKey, String> {
+        let address: PublicKey = self.parse_cell(column)?;
+        address.check_validity().map(|()| address).map_err(|error| error.to_string())
+    }
+}
+
+/// Reads the columns `address` and `weight`. Without that column and any other numeric one, each weight is 1.
+pub fn read_founders_table(path: &Path, encoding: TextEncoding) -> Result<Vec<Signer>, FileError> {
+    let format = TableFormat { required_columns: &["address"], optional_columns: &["weight"], aliases: &[], encoding };
+    format.read_file(path, |row| Ok(Signer { key: row.parse_address("address")?, weight: parse_weight(row)? }))
+}
+
+fn parse_weight(row: &TableRow) -> Result<u64, String> {
+    if row.has_column("weight") {
+        return row.parse_cell("weight");
+    }
+    let is_number = |cell: &str| cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic);
+    let is_balances_table = row.list_ignored_cells().any(|(name, _)| name.eq_ignore_ascii_case("asset"));
+    let is_balance = |name: &str| is_balances_table && name.eq_ignore_ascii_case("amount");
+    match row.list_ignored_cells().find(|(name, cell)| is_number(cell) && !is_balance(name)) {
+        Some((name, cell)) => {
+            Err(format!("unknown column {name:?} has the number {cell}; rename it to weight, or remove it"))
+        }
+        None => Ok(1),
+    }
 }
 
 /// Reads the columns `address`, `asset` and `amount` (in major units). The result does not depend on the row order.
-pub fn read_balances_table(path: &Path, genesis: &Genesis) -> Result<Vec<OpeningBalance>, FileError> {
+pub fn read_balances_table(
+    path: &Path,
+    encoding: TextEncoding,
+    genesis: &Genesis,
+) -> Result<Vec<OpeningBalance>, FileError> {
     let (mut row_numbers, mut supplies) = (BTreeMap::new(), vec![0 as Amount; genesis.currencies.len()]);
-    let mut balances = read_table(path, &["address", "asset", "amount"], &[], |row| {
-        let (account, code) = (row.parse_cell("address")?, row.get_text("asset"));
+    let (required_columns, aliases) =
+        (&["address", "asset", "amount"], &[("asset", "currency"), ("amount", "balance")]);
+    let format = TableFormat { required_columns, optional_columns: &[], aliases, encoding };
+    let mut balances = format.read_file(path, |row| {
+        let (account, code) = (row.parse_address("address")?, row.get_text("asset"));
         let (asset, amount) =
             parse_written_amount(genesis, code, row.get_text("amount")).map_err(|error| error.to_string())?;
         if let Some(earlier_number) = row_numbers.insert((account, asset), row.number) {

@@ -7,6 +7,7 @@ mod key_file;
 mod network_config;
 mod node_config;
 mod table_file;
+mod table_syntax;
 
 use std::path::{Path, PathBuf};
 

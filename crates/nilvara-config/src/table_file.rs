@@ -3,8 +3,9 @@
 use std::{fmt::Display, fs::File, io::Read, path::Path, str::FromStr};
 
 use csv::StringRecord;
+use encoding_rs::Encoding;
 
-use crate::{FileError, access_file};
+use crate::{FileError, access_file, strip_byte_order_mark, table_syntax::RowReader};
 
 const MAX_FILE_BYTES: u64 = 1 << 30;
 const SEPARATORS: [u8; 3] = *b",;\t";
@@ -12,20 +13,71 @@ const SEPARATORS: [u8; 3] = *b",;\t";
 const HEADER_SEARCH_ROW_COUNT: usize = 20;
 /// An error lists at most this many invalid rows, and counts the others.
 pub const MAX_REPORTED_ERROR_COUNT: usize = 1_000;
+/// The column in which an unquoted comma must not be taken for a separator.
+const AMOUNT_COLUMN: &str = "amount";
+
+/// The encoding of a file without a byte order mark. Default UTF-8.
+#[derive(Clone, Copy, Debug)]
+pub struct TextEncoding(&'static Encoding);
+
+impl Default for TextEncoding {
+    fn default() -> Self {
+        Self(encoding_rs::UTF_8)
+    }
+}
+
+impl FromStr for TextEncoding {
+    type Err = &'static str;
+
+    fn from_str(label: &str) -> Result<Self, Self::Err> {
+        let encoding = Encoding::for_label_no_replacement(label.as_bytes());
+        encoding.map(Self).ok_or("expected an encoding such as utf-8, windows-1252, macintosh or shift_jis")
+    }
+}
+
+/// The columns and the encoding of a table.
+#[derive(Clone, Copy, Default)]
+pub struct TableFormat<'a> {
+    pub required_columns: &'a [&'a str],
+    pub optional_columns: &'a [&'a str],
+    /// Pairs of a column and another name for it, which counts only if the header lacks the column's own name.
+    pub aliases: &'a [(&'a str, &'a str)],
+    pub encoding: TextEncoding,
+}
 
 /// One data row of a table.
 pub struct TableRow<'a> {
     /// The line on which the row starts, counted from 1.
     pub number: usize,
-    record: &'a StringRecord,
-    columns: &'a [(&'a str, usize)],
+    reader: &'a RowReader<'a>,
+    header: &'a Header<'a>,
+}
+
+struct Header<'a> {
+    separator: u8,
+    number: usize,
+    record: StringRecord,
+    columns: Vec<(&'a str, usize)>,
+}
+
+impl Header<'_> {
+    fn find_index(&self, column: &str) -> Option<usize> {
+        self.columns.iter().find(|(name, _)| *name == column).map(|(_, index)| *index)
+    }
+
+    fn is_ignored(&self, index: usize) -> bool {
+        self.columns.iter().all(|(_, column_index)| *column_index != index)
+    }
 }
 
 impl TableRow<'_> {
+    pub fn has_column(&self, column: &str) -> bool {
+        self.header.find_index(column).is_some()
+    }
+
     /// Returns the cell of `column` without surrounding whitespace. An absent cell or column is empty.
     pub fn get_text(&self, column: &str) -> &str {
-        let index = self.columns.iter().find(|(name, _)| *name == column).map(|(_, index)| *index);
-        index.and_then(|index| self.record.get(index)).unwrap_or_default().trim()
+        self.header.find_index(column).and_then(|index| self.reader.record.get(index)).unwrap_or_default().trim()
     }
 
     /// Parses the cell of `column`. The error names the column and the value.
@@ -33,131 +85,174 @@ impl TableRow<'_> {
         let text = self.get_text(column);
         text.parse().map_err(|error| format!("{column} is {text:?}: {error}"))
     }
+
+    /// Returns whether the file ends in the cell of `column`, without a closing quotation mark or a line break.
+    pub fn may_be_truncated(&self, column: &str) -> bool {
+        self.reader.is_unterminated() && self.header.find_index(column) == Some(self.reader.record.len() - 1)
+    }
+
+    /// Yields the name and the cell of each column that the format does not list.
+    pub fn list_ignored_cells(&self) -> impl Iterator<Item = (&str, &str)> {
+        let cells = self.header.record.iter().zip(&self.reader.record).enumerate();
+        cells.filter(|(index, _)| self.header.is_ignored(*index)).map(|(_, (name, cell))| (name.trim(), cell.trim()))
+    }
 }
 
-/// Reads the table at `path`, and converts each data row with `parse_row`.
-///
-/// The file is UTF-8, or UTF-16 with a byte order mark, separated by commas, semicolons or tabs. The header is the
-/// first row that names all `required_columns`, ignoring order, case, spaces and punctuation. Rows above it, empty rows
-/// and other columns are ignored. If any row is invalid, the error lists the invalid rows by number.
+/// [`TableFormat::read_file`] without aliases, in the default encoding.
 pub fn read_table<T>(
     path: &Path,
     required_columns: &[&str],
     optional_columns: &[&str],
     parse_row: impl FnMut(&TableRow) -> Result<T, String>,
 ) -> Result<Vec<T>, FileError> {
-    access_file(path, || {
-        let mut bytes = Vec::new();
-        if File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
-            return Err(format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes").into());
-        }
-        let (text, encoding, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
-        if is_malformed {
-            return Err(format!("the file is not valid {} text; save it as CSV in UTF-8", encoding.name()).into());
-        }
-        let text = text.replace("\r\n", "\n").replace('\r', "\n");
-        Ok(parse_table(&text, required_columns, optional_columns, parse_row)?)
-    })
+    TableFormat { required_columns, optional_columns, ..TableFormat::default() }.read_file(path, parse_row)
 }
 
-fn parse_table<T>(
-    text: &str,
-    required_columns: &[&str],
-    optional_columns: &[&str],
-    mut parse_row: impl FnMut(&TableRow) -> Result<T, String>,
-) -> Result<Vec<T>, String> {
-    let (mut reader, header) = find_header(text, required_columns)?;
-    let mut columns = Vec::new();
-    for &column in required_columns.iter().chain(optional_columns) {
-        let mut indexes = find_column_indexes(&header, column);
-        columns.extend(indexes.next().map(|index| (column, index)));
-        if indexes.next().is_some() {
-            return Err(format!("the header names the column {column} more than once"));
-        }
+impl<'a> TableFormat<'a> {
+    /// Reads the table at `path`, and converts each data row with `parse_row`.
+    ///
+    /// Cells are separated by commas, semicolons or tabs. The header is the first row that names all
+    /// `required_columns`, ignoring order, case, spaces and punctuation. Title rows above it, empty rows and other
+    /// columns are ignored. If any row is invalid, the error lists the invalid rows by number.
+    pub fn read_file<T>(
+        self,
+        path: &Path,
+        parse_row: impl FnMut(&TableRow) -> Result<T, String>,
+    ) -> Result<Vec<T>, FileError> {
+        access_file(path, || {
+            let mut bytes = Vec::new();
+            if File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)? as u64 > MAX_FILE_BYTES {
+                return Err(format!("the file exceeds the limit of {MAX_FILE_BYTES} bytes").into());
+            }
+            let (text, encoding, is_malformed) = self.encoding.0.decode(&bytes);
+            if is_malformed || text.contains('\0') {
+                let advice = "save it as CSV in UTF-8, or name its encoding, as in --encoding windows-1252";
+                return Err(format!("the file is not valid {} text; {advice}", encoding.name()).into());
+            }
+            let text = strip_byte_order_mark(&text).replace("\r\n", "\n").replace('\r', "\n");
+            Ok(self.parse_rows(&text, &self.find_header(&text)?, parse_row)?)
+        })
     }
 
-    let (mut values, mut errors, mut error_count) = (Vec::new(), Vec::new(), 0);
-    let (mut record, mut number, mut counted_offset) = (StringRecord::new(), 1, 0);
-    let mut offset = reader.position().byte() as usize;
-    while reader.read_record(&mut record).map_err(|error| error.to_string())? {
-        // The reader's own line number points at the empty lines before a record.
-        let end_offset = reader.position().byte() as usize;
-        let row_text = text[offset..end_offset].trim_start_matches('\n');
-        let start_offset = end_offset - row_text.len();
-        number += text[counted_offset..start_offset].matches('\n').count();
-        (counted_offset, offset) = (start_offset, end_offset);
-        if count_cells(&record) == 0 {
-            continue;
+    fn parse_rows<T>(
+        self,
+        text: &str,
+        header: &Header,
+        mut parse_row: impl FnMut(&TableRow) -> Result<T, String>,
+    ) -> Result<Vec<T>, String> {
+        let min_cell_count = header.columns.iter().map(|(_, index)| index + 1).max().unwrap_or_default();
+        let amount_index = header.find_index(AMOUNT_COLUMN).filter(|index| header.is_ignored(index + 1));
+        let (mut reader, mut values, mut errors) =
+            (RowReader::new(text, header.separator), Vec::new(), RowErrors::default());
+        // These are errors unless the column after the amount has a number in every row, and an unambiguous one in some.
+        let (mut split_amounts, mut number_count) = (RowErrors::default(), 0);
+        while reader.read_row()? {
+            let row = TableRow { number: reader.number, reader: &reader, header };
+            let mut read_row = || {
+                let are_quoted = reader.check_quotes(min_cell_count)?;
+                if row.number <= header.number {
+                    let is_data = row.number < header.number && parse_row(&row).is_ok();
+                    return if is_data {
+                        Err(format!("data precedes the header in row {}", header.number))
+                    } else {
+                        Ok(())
+                    };
+                }
+                reader.check_cell_count(&header.record)?;
+                if let Some(index) = amount_index {
+                    let next_cell = reader.record.get(index + 1).unwrap_or_default();
+                    if reader.is_split_number(index, &are_quoted) {
+                        let cells = format!("{},{next_cell}", row.get_text(AMOUNT_COLUMN));
+                        split_amounts
+                            .add_error(row.number, format!("{cells} may be one amount or two cells; quote the amount"));
+                    } else {
+                        number_count += usize::from(next_cell.parse::<f64>().is_ok());
+                    }
+                }
+                parse_row(&row).map(|value| values.push(value))
+            };
+            read_row().unwrap_or_else(|cause| errors.add_error(reader.number, cause));
         }
-        let row = TableRow { number, record: &record, columns: &columns };
-        match check_row_shape(row_text, &record, &header).and_then(|()| parse_row(&row)) {
-            Ok(value) => values.push(value),
-            Err(cause) => {
-                error_count += 1;
-                if error_count <= MAX_REPORTED_ERROR_COUNT {
-                    errors.push(format!("row {number}: {cause}"));
+        errors.into_result()?;
+        let is_next_column_numeric = number_count > 0 && number_count + split_amounts.count == values.len();
+        if is_next_column_numeric { Ok(values) } else { split_amounts.into_result().map(|()| values) }
+    }
+
+    fn find_header(self, text: &str) -> Result<Header<'a>, String> {
+        let mut fewest_missing = self.required_columns.to_vec();
+        for separator in SEPARATORS {
+            let mut reader = RowReader::new(text, separator);
+            for _ in 0..HEADER_SEARCH_ROW_COUNT {
+                if !reader.read_row()? {
+                    break;
+                }
+                let mut missing = self.required_columns.to_vec();
+                missing.retain(|column| self.find_column_indexes(&reader.record, column).is_empty());
+                if missing.is_empty() {
+                    let columns = self.locate_columns(&reader.record)?;
+                    return Ok(Header { separator, number: reader.number, record: reader.record, columns });
+                }
+                if missing.len() < fewest_missing.len() {
+                    fewest_missing = missing;
                 }
             }
         }
+        Err(format!(
+            "no header row has the column {}; expected {}, separated by commas, semicolons or tabs",
+            fewest_missing.join(" or "),
+            self.required_columns.join(", ")
+        ))
     }
-    if error_count > MAX_REPORTED_ERROR_COUNT {
-        errors.push(format!("and {} more invalid rows", error_count - MAX_REPORTED_ERROR_COUNT));
-    }
-    if errors.is_empty() { Ok(values) } else { Err(errors.join("\n")) }
-}
 
-/// Returns the header, and a reader positioned after it.
-fn find_header<'a>(text: &'a str, required_columns: &[&str]) -> Result<(csv::Reader<&'a [u8]>, StringRecord), String> {
-    let mut fewest_missing = required_columns.to_vec();
-    for separator in SEPARATORS {
-        let mut reader = csv::ReaderBuilder::new()
-            .delimiter(separator)
-            .has_headers(false)
-            .flexible(true)
-            .from_reader(text.as_bytes());
-        for _ in 0..HEADER_SEARCH_ROW_COUNT {
-            let Some(Ok(record)) = reader.records().next() else { break };
-            let mut missing = required_columns.to_vec();
-            missing.retain(|column| find_column_indexes(&record, column).next().is_none());
-            if missing.is_empty() {
-                return Ok((reader, record));
-            }
-            if missing.len() < fewest_missing.len() {
-                fewest_missing = missing;
+    fn locate_columns(self, header: &StringRecord) -> Result<Vec<(&'a str, usize)>, String> {
+        let mut columns = Vec::new();
+        for &column in self.required_columns.iter().chain(self.optional_columns) {
+            match self.find_column_indexes(header, column)[..] {
+                [] => {}
+                [index] => columns.push((column, index)),
+                [first, second, ..] => {
+                    let (first, second) = (&header[first], &header[second]);
+                    return Err(format!(
+                        "the header names the column {column} more than once: {first:?} and {second:?}"
+                    ));
+                }
             }
         }
+        Ok(columns)
     }
-    Err(format!(
-        "no header row has the column {}; expected {}, separated by commas, semicolons or tabs",
-        fewest_missing.join(" or "),
-        required_columns.join(", ")
-    ))
+
+    fn find_column_indexes(self, header: &StringRecord, column: &str) -> Vec<usize> {
+        fn normalize_name(name: &str) -> impl Iterator<Item = char> {
+            name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
+        }
+        let find_name =
+            |name| (0..header.len()).filter(move |&index| normalize_name(&header[index]).eq(normalize_name(name)));
+        let indexes: Vec<_> = find_name(column).collect();
+        let aliases = self.aliases.iter().filter(|(name, _)| *name == column);
+        if indexes.is_empty() { aliases.flat_map(|(_, alias)| find_name(alias)).collect() } else { indexes }
+    }
 }
 
-fn find_column_indexes(header: &StringRecord, column: &str) -> impl Iterator<Item = usize> {
-    fn normalize_name(name: &str) -> impl Iterator<Item = char> {
-        name.chars().filter(|character| character.is_alphanumeric()).flat_map(char::to_lowercase)
-    }
-    (0..header.len()).filter(move |&index| normalize_name(&header[index]).eq(normalize_name(column)))
+#[derive(Default)]
+struct RowErrors {
+    lines: Vec<String>,
+    count: usize,
 }
 
-/// Counts the cells up to the last one that is not blank.
-fn count_cells(record: &StringRecord) -> usize {
-    record.len() - record.iter().rev().take_while(|cell| cell.trim().is_empty()).count()
-}
+impl RowErrors {
+    fn add_error(&mut self, row_number: usize, cause: String) {
+        self.count += 1;
+        if self.count <= MAX_REPORTED_ERROR_COUNT {
+            self.lines.push(format!("row {row_number}: {cause}"));
+        }
+    }
 
-/// Refuses the two shapes that would otherwise be misread silently.
-fn check_row_shape(row_text: &str, record: &StringRecord, header: &StringRecord) -> Result<(), String> {
-    if row_text.trim_end().contains('\n') && row_text.matches('"').count() % 2 == 1 {
-        return Err("a quotation mark is not closed".into());
+    fn into_result(mut self) -> Result<(), String> {
+        if self.count > MAX_REPORTED_ERROR_COUNT {
+            self.lines.push(format!("and {} more invalid rows", self.count - MAX_REPORTED_ERROR_COUNT));
+        }
+        if self.lines.is_empty() { Ok(()) } else { Err(self.lines.join("\n")) }
     }
-    let (cell_count, column_count) = (count_cells(record), count_cells(header));
-    if cell_count > column_count {
-        return Err(format!(
-            "{cell_count} cells, but the header has {column_count}; quote a value that contains the separator"
-        ));
-    }
-    Ok(())
 }
 
 #[cfg(test)]
@@ -190,6 +285,12 @@ mod tests {
     }
 
     #[test]
+    fn numeric_columns_and_multiline_notes_are_ignored() {
+        let content = "account_index,amount,branch,note\n1,20,250,\"a \"\"b\"\"\nc\" \n2,3000,250,\n";
+        assert_eq!(read_payments(content), Ok(vec![(1, 20, String::new()), (2, 3000, String::new())]));
+    }
+
+    #[test]
     fn errors_name_every_invalid_row() {
         let error =
             read_payments("Title\r\naccount_index,amount\r\n\r\n1,x\r\n2,5\r\n\r\n\r\n3,1,000\r\n").unwrap_err();
@@ -201,7 +302,17 @@ mod tests {
 
     #[test]
     fn ambiguous_files_are_refused() {
-        let cases: [(&[u8], &str); 5] = [
+        let cases: [(&[u8], &str); 15] = [
+            (b"account_index,amount,note\n1,1,250.00,\n", "row 2: 4 cells, but the header has 3"),
+            (b"account_index,amount,note\n1,1,250.00\n", "row 2: 1,250.00 may be one amount"),
+            (b"account_index,amount,note\n1,5,2027\n1,5,\n1,12,50\n", "row 4: 12,50 may be one amount"),
+            (b"account_index,amount\n1,\"12", "row 2: a quotation mark is not closed"),
+            (b"account_index,amount\n1,\"12\n", "row 2: a quotation mark is not closed"),
+            (b"account_index,amount\n1,\"12\"50\n", "row 2: text follows a closing quotation mark"),
+            (b"account_index,amount,note\n1,2,\"\n3,4,\n5,6,\"\n", "row 2: a quotation mark is not closed on its line"),
+            (b"account_index,amount,note\n1,2,\"a\n3,4,\"b\n", "row 2: text follows"),
+            (b"account_index,amount,\"note\n1,2,a\"\n3,4,\n", "row 1: a quotation mark"),
+            (b"1,2\naccount_index,amount\n3,4\n", "row 1: data precedes the header in row 2"),
             (b"", "no header row"),
             (b"account_index;value\n1;2\n", "has the column amount;"),
             (b"account_index,amount,Amount\n1,2,3\n", "more than once"),

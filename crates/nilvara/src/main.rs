@@ -10,6 +10,7 @@ mod commands {
     pub mod exchange;
     pub mod fault;
     pub mod fault_suite;
+    pub mod find;
     pub mod genesis;
     pub mod key;
     pub mod load;
@@ -73,6 +74,8 @@ enum Command {
     Pay(commands::pay::Arguments),
     /// Exports an account's history as CSV.
     Statement(commands::statement::Arguments),
+    /// Finds an account's transfers by payment reference.
+    Find(commands::find::Arguments),
     /// Prints the status of a node or of a transaction.
     Status(commands::status::Arguments),
     /// Prints the final balances of an account.
@@ -109,6 +112,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Transfer(arguments) => commands::transfer::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),
+        Command::Find(arguments) => commands::find::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Balance(arguments) => commands::balance::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::Result;
-use nilvara_api::TransactionStatus;
+use nilvara_api::{Freshness, TransactionStatus};
 use nilvara_types::{Amount, Genesis};
 use serde::Serialize;
 
@@ -36,6 +36,7 @@ pub fn format_fields(fields: &[(&str, String)]) -> String {
 
 pub fn list_status_fields(status: &TransactionStatus) -> Vec<(&'static str, String)> {
     let mut fields = vec![("Transaction", status.id.to_string()), ("Status", status.describe_state())];
+    fields.extend(status.conflicting_id.map(|id| ("Replaced by", id.to_string())));
     if let (Some(position), Some(risk)) = (&status.position, &status.risk) {
         let share = risk.assumptions.attacker_share;
         let vote_risk = risk.vote_risk.map(|vote_risk| format!("{vote_risk:.1e} if attacker share <= {share}"));
@@ -44,7 +45,17 @@ pub fn list_status_fields(status: &TransactionStatus) -> Vec<(&'static str, Stri
             ("Risk", format!("{:.1e} for this block, {:.1e} for a day of such blocks", risk.risk, risk.risk_per_day)),
             ("Vote risk", vote_risk.unwrap_or_else(|| "not established".into())),
             ("Signer risk", format!("{:.1e} if attacker share <= {share} and no key is stolen", risk.signer_risk)),
+            ("Largest key", format!("{:.1}% of the signer weight", risk.largest_key_share * 100.0)),
         ]);
     }
     fields
+}
+
+pub fn list_freshness_fields(freshness: &Freshness) -> Vec<(&'static str, String)> {
+    let describe_reason = |reason| format!("withheld ({reason}); other nodes may have later final blocks");
+    vec![
+        ("Final height", freshness.final_height.to_string()),
+        ("Age", format!("{:.1} s", freshness.age_seconds)),
+        ("Finality", freshness.withheld_reason.map_or("advancing".into(), describe_reason)),
+    ]
 }

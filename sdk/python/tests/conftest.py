@@ -1,5 +1,6 @@
 import json
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -22,3 +23,8 @@ def vectors() -> Any:
 @pytest.fixture
 def genesis(vectors: Any) -> Genesis:
     return Genesis(vectors["genesis"])
+
+
+@pytest.fixture(autouse=True)
+def set_state_directory(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("NILVARA_STATE_DIRECTORY", str(tmp_path))

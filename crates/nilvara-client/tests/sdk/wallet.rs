@@ -8,11 +8,7 @@ use nilvara_client::{
 };
 use nilvara_http::{SubmitError, test_node::*};
 
-use crate::{WAIT, create_client, get_balance_change};
-
-async fn open_wallet(client: &Client) -> Wallet {
-    Wallet::open(client.clone(), derive_account_key(0), 0).await.unwrap()
-}
+use crate::{TestWallet, WAIT, create_client, get_balance_change, open_wallet};
 
 #[tokio::test]
 async fn lost_transaction_of_a_burst_is_resent() {
@@ -45,7 +41,8 @@ async fn gap_left_by_a_crash_is_filled_and_its_transaction_cancelled() {
     client.submit_transactions(&signed, WAIT.timeout).await.unwrap();
 
     let wallet = open_wallet(&client).await;
-    let outcome = node.finalize_until(wallet.send_transfer(create_transfer(1, 8), WAIT)).await.unwrap();
+    let transfer = Transfer { reference: String::new(), ..create_transfer(1, 8) };
+    let outcome = node.finalize_until(wallet.send_transfer(transfer, WAIT)).await.unwrap();
     assert_eq!((outcome.status, outcome.id.sequence), (Status::Final, 3));
     let outcomes = wallet.settle_transactions(&[lost], WAIT, |_| {}).await.unwrap();
     assert_eq!(outcomes[0].reason, Some(Reason::Conflict));
@@ -127,7 +124,7 @@ async fn invalid_input_fails_without_using_a_sequence_number() {
     assert!(wallet.sign_transfers(&[create_transfer(1, 1)], 0).await.is_err());
     assert_eq!(wallet.sign_transfers(&[create_transfer(1, 1)], 1).await.unwrap()[0].id().sequence, 0);
 
-    let unfunded = Wallet::open(client.clone(), derive_account_key(9), 0).await.unwrap();
+    let unfunded = TestWallet::open(&client, 9, tempfile::tempdir().unwrap()).await;
     let Err(Error::Settlement(error)) = unfunded.send_transfer(create_transfer(1, 1), WAIT).await else { panic!() };
     assert!(matches!(error.cause, SettlementFailure::Refused(refusal) if refusal.code == ErrorCode::UnfundedFee));
 

@@ -60,9 +60,13 @@ fn mutated_csv_files_cause_no_panic() {
     let exported_text = format!("\u{feff}Payments\n\n{}", text.replace(',', ";"));
     let samples =
         [exported_text.encode_utf16().flat_map(u16::to_le_bytes).collect(), exported_text.into_bytes(), text.into()];
-    fuzz_file("founders table", Format::Text, &samples, |path| read_founders_table(path).is_ok());
-    fuzz_file("balances table", Format::Text, &samples, |path| read_balances_table(path, &genesis).is_ok());
-    fuzz_file("payment table", Format::Text, &samples, |path| PaymentFile::read(path, &genesis).is_ok());
+    fuzz_file("founders table", Format::Text, &samples, |path| read_founders_table(path, Default::default()).is_ok());
+    fuzz_file("balances table", Format::Text, &samples, |path| {
+        read_balances_table(path, Default::default(), &genesis).is_ok()
+    });
+    fuzz_file("payment table", Format::Text, &samples, |path| {
+        PaymentFile::read(path, Default::default(), &genesis).is_ok()
+    });
 }
 
 #[test]

@@ -103,7 +103,7 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
 fn is_offer_unusable(error: &anyhow::Error) -> bool {
     match error.downcast_ref() {
         Some(Error::Offer(error)) => !matches!(error, OfferError::WrongNetwork { .. }),
-        Some(Error::Parse(_) | Error::Format(_)) => true,
+        Some(Error::Parse(_) | Error::Format(_) | Error::InvalidAddress(_)) => true,
         _ => false,
     }
 }
@@ -127,8 +127,9 @@ async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
 async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<()> {
     let genesis = client.genesis();
     let status = client.get_transaction(&offer.verify(genesis)?.compute_id()).await?;
-    let remaining_heights = offer.expiry_height.saturating_sub(client.get_status().await?.tip_height);
-    let remaining_seconds = remaining_heights.saturating_mul(genesis.parameters.block_interval_ms).div_ceil(1000);
+    let rate = client.get_height_rate().await?;
+    let remaining_heights = offer.expiry_height.saturating_sub(rate.tip_height);
+    let remaining_seconds = remaining_heights.saturating_mul(rate.height_interval_ms).div_ceil(1000);
     let expiry = match remaining_seconds {
         0 => "expired".into(),
         seconds => format!("in about {}", humantime::format_duration(Duration::from_secs(seconds))),

@@ -1,17 +1,18 @@
 //! `nilvara genesis`.
 
 use std::{
-    collections::HashSet,
+    collections::{BTreeMap, HashSet},
     path::PathBuf,
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result, ensure};
-use nilvara_config::{get_balances_path, read_balances_table, read_founders_table, write_genesis};
+use nilvara_config::{TextEncoding, get_balances_path, read_balances_table, read_founders_table, write_genesis};
 use nilvara_risk::check_genesis;
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::{
-    Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Profile, Signer, Vote, compute_opening_balances_hash,
+    Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Profile, PublicKey, Signer, Vote,
+    compute_opening_balances_hash,
 };
 use serde_json::json;
 
@@ -44,6 +45,9 @@ pub struct Arguments {
     /// A CSV file with the columns address, asset and amount (in major units).
     #[arg(long = "balances", value_name = "FILE")]
     balances_file: Option<PathBuf>,
+    /// The encoding of the CSV files, such as windows-1252.
+    #[arg(long, default_value = "utf-8")]
+    encoding: TextEncoding,
     /// The minimum fee per transfer, in minor units of NIL. Default 10.
     #[arg(long)]
     operation_fee: Option<Amount>,
@@ -81,16 +85,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
              --parameter initial_vote_work"
         );
     }
+    let mut supplies = vec![0 as Amount; genesis.currencies.len()];
+    balances.iter().for_each(|balance| supplies[usize::from(balance.asset)] += balance.amount);
+    let supplies = genesis.currencies.iter().zip(supplies);
     let result = json!({
         "network_id": network_id,
         "genesis_file": genesis_path.to_string_lossy(),
         "balances_file": balances_path.to_string_lossy(),
         "founder_count": genesis.founders.len(),
+        "founders": genesis.founders,
+        "supplies": BTreeMap::from_iter(supplies.clone().map(|(currency, supply)| (&currency.code, supply.to_string()))),
         "balance_count": balances.len(),
         "total_hash_rate": total_hash_rate,
         "outmining_core_count": outmining_core_count,
     });
-    let text = format_fields(&[
+    let mut fields = vec![
         ("Network id", network_id.to_string()),
         ("Files for every node", format!("{} and {}", genesis_path.display(), balances_path.display())),
         ("Founders", genesis.founders.len().to_string()),
@@ -100,8 +109,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "CPU cores that outmine it",
             format!("{outmining_core_count:.2}, at {core_hash_rate:.0} attempts per second each"),
         ),
-    ]);
-    arguments.output.print_result(&result, &text)
+    ];
+    let total_weight: f64 = genesis.founders.iter().map(|founder| founder.weight as f64).sum();
+    for Signer { key, weight } in &genesis.founders {
+        fields.push(("Founder", format!("{key} weight {weight} ({:.2}%)", *weight as f64 * 100.0 / total_weight)));
+    }
+    for (currency, supply) in supplies {
+        fields.push(("Supply", format!("{} {}", currency.format_amount(supply), currency.code)));
+    }
+    arguments.output.print_result(&result, &format_fields(&fields))
 }
 
 /// Returns the puzzle attempts per second of one core of this machine.
@@ -120,7 +136,7 @@ fn measure_core_hash_rate() -> f64 {
 fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)> {
     let mut founders = arguments.founders.clone();
     if let Some(path) = &arguments.founders_file {
-        founders.extend(read_founders_table(path)?);
+        founders.extend(read_founders_table(path, arguments.encoding)?);
     }
     founders.sort_unstable_by_key(|founder| founder.key);
     let timestamp_ms = arguments.timestamp.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH)?.as_millis();
@@ -130,7 +146,7 @@ fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)
     genesis.operation_fee = arguments.operation_fee.unwrap_or(genesis.operation_fee);
     genesis.vote_reward = arguments.vote_reward.unwrap_or(genesis.vote_reward);
     check_genesis(&genesis)?;
-    let balances = arguments.balances_file.as_ref().map(|path| read_balances_table(path, &genesis));
+    let balances = arguments.balances_file.as_ref().map(|path| read_balances_table(path, arguments.encoding, &genesis));
     let balances = balances.transpose()?.unwrap_or_default();
     genesis.opening_balances_hash = compute_opening_balances_hash(&balances);
     Ok((genesis, balances))
@@ -148,5 +164,7 @@ fn parse_currency(text: &str) -> Result<Currency> {
 
 fn parse_founder(text: &str) -> Result<Signer> {
     let (address, weight) = text.split_once(':').unwrap_or((text, "1"));
-    Ok(Signer { key: address.parse()?, weight: weight.parse()? })
+    let key: PublicKey = address.parse()?;
+    key.check_validity()?;
+    Ok(Signer { key, weight: weight.parse()? })
 }

@@ -8,7 +8,7 @@ use nilvara_backoffice::{
     ChecksummedFile, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PendingTransferError, PredecessorHistory,
     Predecessors,
 };
-use nilvara_config::read_key_file;
+use nilvara_config::{TextEncoding, read_key_file};
 use nilvara_types::Genesis;
 use serde_json::json;
 
@@ -21,15 +21,19 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-#[command(after_help = "A recipient and a reference identify a payment. Repeating the command pays only the rows \
-    that the ledger lacks.\nExit codes: 0 all rows are paid, 1 invalid input or rejected rows, 3 outcome unknown.")]
+#[command(after_help = "A recipient, an asset and a reference identify a payment. Repeating the command pays \
+    only the rows that the ledger lacks.\n\
+    Exit codes: 0 all rows are paid, 1 invalid input or rejected rows, 3 outcome unknown.")]
 pub struct Arguments {
-    /// A CSV file with the columns recipient, asset, amount (in major units) and reference.
+    /// A CSV file with the columns recipient, asset, amount (in major units), reference and (optional) idempotency_key.
     #[arg(value_name = "FILE")]
     payments_file: PathBuf,
     /// The sender's key file.
     #[arg(long = "key", value_name = "FILE")]
     key_file: PathBuf,
+    /// The encoding of the file, such as windows-1252.
+    #[arg(long, default_value = "utf-8")]
+    encoding: TextEncoding,
     /// Checks the file, the history and the balances, and sends nothing.
     #[arg(long)]
     dry_run: bool,
@@ -39,9 +43,9 @@ pub struct Arguments {
     /// Ignores the history below this height, as a pruned node requires. A row that was paid below it is paid again.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
-    /// Neither reads nor waits for what `transfer` and the SDKs have sent, which saves up to a block interval and the
-    /// delay bound (2 s), and more on a busy account. Off because a row that they paid is then paid again. Use it if
-    /// they never pay these rows. See journal/bulk-payments.md.
+    /// Neither reads lanes 0 to 31743 nor waits for pending transfers, which saves up to a block interval and the delay
+    /// bound (2 s), and more on a busy account. Off because a row that `transfer` or an SDK paid can then be paid
+    /// again. Use it if they never pay these rows. See journal/bulk-payments.md.
     #[arg(long)]
     ignore_other_transfers: bool,
     /// On a successor network: the sender's file from `successor history`, once for each replaced network.
@@ -70,7 +74,8 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let results_file = arguments.results_file.as_deref().map(check_results_file).transpose()?;
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
-    let file = PaymentFile::read(&arguments.payments_file, client.genesis()).context("nothing was sent")?;
+    let file = PaymentFile::read(&arguments.payments_file, arguments.encoding, client.genesis())
+        .context("nothing was sent")?;
     let predecessors = Predecessors {
         histories: (arguments.predecessor_files.iter().map(|path| PredecessorHistory::read_file(path)))
             .collect::<Result<_>>()?,

@@ -2,13 +2,17 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use jiff::{civil::Date, tz::TimeZone};
+use nilvara_api::HeightView;
 use nilvara_backoffice::Statement;
+use nilvara_client::Client;
 use nilvara_config::read_opening_balances;
 
 use crate::{
     client_arguments::{AccountArguments, NodeArguments},
     csv_output::{CsvFile, ReferenceArguments},
+    output::{format_fields, list_freshness_fields},
 };
 
 #[derive(clap::Args)]
@@ -24,8 +28,17 @@ pub struct Arguments {
     /// The last height to list. Default: the final height.
     #[arg(long, value_name = "HEIGHT")]
     to_height: Option<u64>,
-    /// Checks the statement against the opening balances beside this genesis file, and lists vote rewards separately.
-    #[arg(long = "genesis", value_name = "FILE", conflicts_with_all = ["from_height", "to_height"])]
+    /// The first day to list.
+    #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_date, conflicts_with = "from_height")]
+    from_date: Option<Date>,
+    /// The last day to list.
+    #[arg(long, value_name = "YYYY-MM-DD", value_parser = parse_date, conflicts_with = "to_height")]
+    to_date: Option<Date>,
+    /// The time zone of both dates, such as Europe/Zurich.
+    #[arg(long, value_name = "NAME", value_parser = TimeZone::get, default_value = "UTC")]
+    time_zone: TimeZone,
+    /// Checks the statement against the opening balances beside this genesis file.
+    #[arg(long = "genesis", value_name = "FILE", conflicts_with_all = ["from_height", "from_date"])]
     genesis_file: Option<PathBuf>,
     #[command(flatten)]
     references: ReferenceArguments,
@@ -39,11 +52,27 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let output_file = arguments.output_file.as_deref().map(check_output_file).transpose()?;
     let address = arguments.account.read_address()?;
     let client = arguments.nodes.connect_client().await?;
-    let heights = arguments.from_height..=arguments.to_height.unwrap_or(u64::MAX);
-    let mut statement = Statement::read(&client, address, heights).await?;
+    let (mut from_height, mut to_height) = (arguments.from_height, arguments.to_height.unwrap_or(u64::MAX));
+    let mut is_period_over = true;
+    if let Some(date) = arguments.from_date {
+        ensure!(arguments.to_date.is_none_or(|to_date| date <= to_date), "--from-date is after --to-date");
+        from_height = find_height_before(&client, date, &arguments.time_zone).await?.height + 1;
+    }
+    if let Some(date) = arguments.to_date {
+        let view = find_height_before(&client, date.tomorrow()?, &arguments.time_zone).await?;
+        to_height = view.height;
+        is_period_over = view.is_closed;
+    }
+    let mut statement = Statement::read(&client, address, from_height..=to_height).await?;
+    statement.is_closed &= is_period_over;
     if let Some(path) = &arguments.genesis_file {
         statement.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
     }
+    let state = if statement.is_closed { "closed" } else { "open: later blocks can add rows" };
+    let mut fields =
+        vec![("Heights", format!("{} to {} ({state})", statement.heights().start(), statement.heights().end()))];
+    fields.extend(list_freshness_fields(&statement.freshness));
+    eprintln!("{}", format_fields(&fields));
     let format = arguments.references.to_format();
     match output_file {
         Some(file) => file.replace_content(|output| statement.write_csv(output, format)),
@@ -54,4 +83,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             Ok(())
         }
     }
+}
+
+/// Refuses a time of day, which `Date::from_str` would drop.
+fn parse_date(text: &str) -> Result<Date> {
+    text.parse().ok().filter(|date: &Date| date.to_string() == text).context("expected a date such as 2027-01-31")
+}
+
+/// Returns the last final height before the start of `date`.
+async fn find_height_before(client: &Client, date: Date, time_zone: &TimeZone) -> Result<HeightView> {
+    let timestamp_ms = date.to_zoned(time_zone.clone())?.timestamp().as_millisecond().try_into().unwrap_or_default();
+    Ok(client.find_height(timestamp_ms).await?)
 }

@@ -39,7 +39,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
         None => {
             let status = client.get_status().await?;
-            let text = format_fields(&[
+            let mut fields = vec![
                 ("Network", format!("{} ({})", client.genesis().name.escape_debug(), status.network_id)),
                 ("Final block", format!("height {} ({})", status.final_height, status.final_hash)),
                 ("Tip height", status.tip_height.to_string()),
@@ -48,8 +48,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
                     status.withheld_reason.map_or("advancing".into(), |reason| format!("withheld ({reason})")),
                 ),
                 ("Signing", if status.is_signing { "yes" } else { "no" }.into()),
-            ]);
-            output.print_result(&status, &text)
+            ];
+            fields.extend(
+                status.conflict_height.map(|height| ("Conflict", format!("no block from height {height} on is final"))),
+            );
+            output.print_result(&status, &format_fields(&fields))
         }
     }
 }

@@ -1,16 +1,18 @@
 //! `nilvara transfer`.
 
 use std::{
+    io,
     path::{Path, PathBuf},
     time::Duration,
 };
 
 use anyhow::{Result, anyhow, ensure};
-use nilvara_api::Encoded;
-use nilvara_client::{Client, VersionedFile, Wallet};
+use nilvara_client::{
+    Client, Deduplication, Error, IdempotencyKey, PaymentJournal, PaymentKey, RequestError, TransactionFile, Wallet,
+    get_sole_transfer, is_same_payment,
+};
 use nilvara_config::{parse_written_amount, read_key_file};
-use nilvara_types::{Operation, PublicKey, Transaction, Transfer, verify_transactions};
-use serde::{Deserialize, Serialize};
+use nilvara_types::{PublicKey, Transaction, Transfer, verify_transactions};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
@@ -21,7 +23,8 @@ use crate::{
 };
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit codes: 0 final, 1 not paid, 3 outcome unknown (do not pay again).")]
+#[command(after_help = "Exit codes: 0 final, 1 not paid, 3 outcome unknown. After exit code 3 or a crash, repeat \
+    the command on this machine to resume the payment. Only --idempotency-key also holds across machines.")]
 pub struct Arguments {
     /// The sender's key file.
     #[arg(long = "key", value_name = "FILE")]
@@ -38,13 +41,20 @@ pub struct Arguments {
     /// A payment reference of up to 140 bytes.
     #[arg(long, default_value = "")]
     reference: String,
+    /// Names the payment. Runs with one key pay at most once in total, on any machines and nodes.
+    #[arg(long, value_name = "KEY", conflicts_with_all = ["transaction_file", "lane"])]
+    idempotency_key: Option<IdempotencyKey>,
+    /// Ignores the history below this height, as a pruned node requires. An idempotency key from there pays again.
+    #[arg(long, value_name = "HEIGHT", default_value_t = 1, requires = "idempotency_key")]
+    from_height: u64,
     /// Saves the signed transaction here before sending it. If the file exists, resends that transaction instead, so
     /// repeating the command never pays twice.
     #[arg(long, value_name = "FILE")]
     transaction_file: Option<PathBuf>,
-    /// Systems that share a key each need their own lane, from 0 to 31743.
-    #[arg(long, default_value_t = 0)]
-    lane: u16,
+    /// Signs in this lane, from 0 to 31743, to settle transfers in order. Default: the lane in which `pay` signs this
+    /// recipient and reference, so that both cannot pay at once; lane 0 without a reference.
+    #[arg(long)]
+    lane: Option<u16>,
     /// How long the transaction can settle. After that a block can only reject it.
     #[arg(long, value_parser = parse_validity, default_value = "1h")]
     expires_in: Duration,
@@ -59,102 +69,101 @@ pub struct Arguments {
     output: Output,
 }
 
-#[derive(Serialize, Deserialize)]
-struct TransactionFile {
-    version: u32,
-    transaction: Encoded<Transaction>,
-}
-
-impl VersionedFile for TransactionFile {
-    const NAME: &str = "transaction file";
-    const VERSION: u32 = 1;
-    const MAX_BYTES: usize = 64 << 10;
-}
-
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let mut is_new_transaction = false;
-    let result = send_transfer(&arguments, &mut is_new_transaction).await;
-    // Checked after the failure, because a concurrent run can create the file and send its transaction at any time.
-    let may_file_exist = arguments.transaction_file.is_some_and(|path| path.try_exists().unwrap_or(true));
-    result.map_err(|error| if may_file_exist && !is_new_transaction { mark_unresolved(error) } else { error })
-}
-
-/// Sets `is_new_transaction` once this run has signed the transaction that it sends.
-async fn send_transfer(arguments: &Arguments, is_new_transaction: &mut bool) -> Result<()> {
-    let key = read_key_file(&arguments.key_file)?;
-    let client = arguments.nodes.connect_client().await?;
-    // Concurrent commands with one key would otherwise sign the same sequence number.
-    let key_lock = lock_key_file(&arguments.key_file)?;
-    let wallet = Wallet::open(client.clone(), key, arguments.lane).await?.with_validity(arguments.expires_in);
-    let (transaction, is_new) = prepare_transaction(arguments, &client, &wallet).await?;
-    *is_new_transaction = is_new;
-    let transactions = [transaction];
-    let shutdown = listen_for_shutdown()?;
-    eprintln!("Sending transaction {}", transactions[0].id());
-
-    let (options, mut key_lock) = (arguments.wait.to_options(), Some(key_lock));
-    let settlement = async {
-        if arguments.no_wait {
-            client.submit_transactions(&transactions, options.timeout).await
-        } else {
-            wallet.settle_transactions(&transactions, options, |_| drop(key_lock.take())).await
-        }
-    };
-    let result = tokio::select! {
-        result = settlement => report_outcome(arguments.output, result),
-        () = shutdown => Err(UnresolvedOutcome(anyhow!("a signal has interrupted the command")).into()),
-    };
-    result.inspect_err(|error| {
+    let mut is_first_attempt = None;
+    send_transfer(&arguments, &mut is_first_attempt).await.map_err(|error| {
+        let is_first_attempt = is_first_attempt.unwrap_or_else(|| !may_have_earlier_attempt(&arguments, &error));
+        let error = if is_first_attempt { error } else { mark_unresolved(error) };
         if error.is::<UnresolvedOutcome>() {
-            print_resume_advice(arguments, &transactions[0]);
+            eprintln!("To resume, repeat this command.");
         }
+        error
     })
 }
 
-/// Saves `transaction` beside the key file unless it is saved already, since only these bytes can be resent safely.
-fn print_resume_advice(arguments: &Arguments, transaction: &Transaction) {
-    if arguments.transaction_file.is_some() {
-        return eprintln!("To resume, repeat this command.");
+/// Checked after the failure, because a concurrent run can sign and send the payment at any time.
+fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> bool {
+    if let Some(path) = &arguments.transaction_file {
+        return path.try_exists().unwrap_or(true);
     }
-    let path =
-        arguments.key_file.with_file_name(format!("transaction-{:.16}.json", transaction.id().digest.to_string()));
-    match save_transaction(&path, transaction) {
-        Ok(()) => eprintln!("To resume, repeat this command with --transaction-file {}", path.display()),
-        Err(error) => eprintln!("warning: {error:#}\nTo check again, run: nilvara status --wait {}", transaction.id()),
-    }
+    let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
+    let has_journal_entry = read_key_file(&arguments.key_file)
+        .is_ok_and(|key| PaymentJournal::default().has_entry(&key.public_key(), &payment_key));
+    let is_input_valid =
+        error.is::<RequestError>() || matches!(error.downcast_ref(), Some(Error::Request(_) | Error::Journal { .. }));
+    is_input_valid && (arguments.idempotency_key.is_some() || has_journal_entry)
 }
 
-fn save_transaction(path: &Path, transaction: &Transaction) -> Result<()> {
-    let content = TransactionFile { version: TransactionFile::VERSION, transaction: Encoded(transaction.clone()) };
-    create_versioned_file(path, &content)
-}
-
-/// Returns the saved transaction if there is one, and otherwise signs and saves a new one. Also returns whether the
-/// transaction is new.
-async fn prepare_transaction(arguments: &Arguments, client: &Client, wallet: &Wallet) -> Result<(Transaction, bool)> {
+/// Sets `is_first_attempt` once it is known whether an earlier run has signed this payment.
+async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool>) -> Result<()> {
+    let key = read_key_file(&arguments.key_file)?;
+    let client = arguments.nodes.connect_client().await?;
+    // Concurrent commands with one key would otherwise sign the same sequence number.
+    let mut key_lock = Some(lock_key_file(&arguments.key_file)?);
+    let wallet = Wallet::open(client.clone(), key, arguments.lane.unwrap_or_default()).await?;
+    let wallet = wallet.with_validity(arguments.expires_in).with_from_height(arguments.from_height);
     let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
     let transfer = Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
-    if let Some(path) = &arguments.transaction_file
-        && path.try_exists()?
-    {
-        let TransactionFile { transaction: Encoded(transaction), .. } = read_versioned_file(path)?;
-        let body = transaction.body();
-        let is_same_payment = (body.sender, body.lane) == (wallet.address(), arguments.lane)
-            && body.operations == [Operation::Transfer(transfer)]
-            && verify_transactions(client.network_id(), std::slice::from_ref(&transaction));
-        ensure!(
-            is_same_payment,
-            "this run sent nothing: {} holds a different payment, transaction {}; to resume that one, repeat its \
-             arguments, and give any other payment its own file",
-            path.display(),
-            transaction.id()
-        );
-        return Ok((transaction, false));
+    let deduplication = match (arguments.idempotency_key, &arguments.transaction_file) {
+        (Some(key), _) => Deduplication::Key(key),
+        (_, Some(path)) => Deduplication::Stored(read_transaction(path, &client, wallet.address(), &transfer)?),
+        (None, None) => Deduplication::Journal,
+    };
+    let mut payment = wallet.begin_payment(transfer, deduplication)?;
+    if arguments.lane.is_some() {
+        payment.use_wallet_lane();
     }
-    let transaction = wallet.sign_transfers(&[transfer], 1).await?.remove(0);
-    if let Some(path) = &arguments.transaction_file {
-        save_transaction(path, &transaction)?;
+    if arguments.no_wait {
+        payment.skip_outcome();
     }
-    Ok((transaction, true))
+
+    let mut new_file = arguments.transaction_file.as_ref().filter(|_| !payment.is_resumed());
+    let announce_transaction = |transaction: &Transaction| {
+        if let Some(path) = new_file.take() {
+            create_versioned_file(path, &TransactionFile::new(transaction)).map_err(io::Error::other)?;
+        }
+        *is_first_attempt = Some(true);
+        eprintln!("Sending transaction {}", transaction.id());
+        Ok(())
+    };
+    let shutdown = listen_for_shutdown()?;
+    let result = tokio::select! {
+        result = payment.settle(arguments.wait.to_options(), announce_transaction, |_| drop(key_lock.take())) => Some(result),
+        () = shutdown => None,
+    };
+    if payment.is_resumed() {
+        *is_first_attempt = Some(false);
+        eprintln!("An earlier run has signed this payment. This run resumed it, and made no new payment.");
+    }
+    match result {
+        Some(Ok(status)) => report_outcome(arguments.output, Ok(vec![status])),
+        Some(Err(Error::Settlement(error))) => report_outcome(arguments.output, Err(error)),
+        Some(Err(error @ Error::UnresolvedPayment(_))) => Err(UnresolvedOutcome(error.into()).into()),
+        Some(Err(error)) => Err(error.into()),
+        None => Err(UnresolvedOutcome(anyhow!("a signal has interrupted the command")).into()),
+    }
+}
+
+/// Returns the transaction in `path`, or `None` if there is no such file.
+fn read_transaction(
+    path: &Path,
+    client: &Client,
+    sender: PublicKey,
+    transfer: &Transfer,
+) -> Result<Option<Transaction>> {
+    if !path.try_exists()? {
+        return Ok(None);
+    }
+    let transaction = read_versioned_file::<TransactionFile>(path)?.transaction.0;
+    ensure!(
+        transaction.body().sender == sender
+            && get_sole_transfer(&transaction).is_some_and(|saved| is_same_payment(saved, transfer))
+            && verify_transactions(client.network_id(), std::slice::from_ref(&transaction)),
+        "this run sent nothing: {} holds a different payment, transaction {}; to resume that one, repeat its \
+         arguments, and give any other payment its own file",
+        path.display(),
+        transaction.id()
+    );
+    Ok(Some(transaction))
 }

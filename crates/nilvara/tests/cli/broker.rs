@@ -162,9 +162,7 @@ async fn check_timeout_and_resumption(fixture: &Fixture<'_>, devnet: &Devnet) ->
     let id = output.parse_json(3)["id"].as_str().unwrap().to_owned();
     assert!(output.stderr.starts_with(&format!("Sending transaction {id}")));
 
-    let resume_option =
-        output.stderr.lines().find_map(|line| line.strip_prefix("To resume, repeat this command with "));
-    let outcome = fixture.run_command(&format!("{arguments} {}", resume_option.unwrap())).await.parse_json(0);
+    let outcome = fixture.run_command(&arguments).await.parse_json(0);
     assert_eq!([&outcome["id"], &outcome["status"]], [&id, "final"]);
     assert_eq!(fixture.get_balance(recipient, "USD").await, 500);
     id

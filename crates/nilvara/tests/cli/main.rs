@@ -1,5 +1,6 @@
 //! The commands and the SDK, against the real binary.
 
+mod back_office;
 mod broker;
 mod https;
 mod offline;

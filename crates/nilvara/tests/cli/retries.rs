@@ -2,6 +2,7 @@
 
 use std::{fs, process::Stdio, time::Duration};
 
+use nilvara_client::NodeClient;
 use nilvara_config::write_key_file;
 use nilvara_http::test_node::{TestNode, derive_account_key, derive_address};
 use rustix::process::{Pid, Signal, kill_process};
@@ -10,7 +11,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::{CommandOutput, process::build_command, run_command};
 
-fn create_key_directory() -> TempDir {
+pub fn create_key_directory() -> TempDir {
     let directory = tempfile::tempdir().unwrap();
     for index in 0..2 {
         write_key_file(&directory.path().join(format!("{index}.key")), &derive_account_key(index)).unwrap();
@@ -18,7 +19,7 @@ fn create_key_directory() -> TempDir {
     directory
 }
 
-async fn run_on_node(directory: &TempDir, node: &TestNode, arguments: &str) -> CommandOutput {
+pub async fn run_on_node(directory: &TempDir, node: &TestNode, arguments: &str) -> CommandOutput {
     run_command(directory.path(), &format!("{arguments} --node {} --json", node.url())).await
 }
 
@@ -39,7 +40,8 @@ fn write_payment_file(directory: &TempDir) {
 #[tokio::test]
 async fn identical_transfers_through_disconnected_nodes_report_one_success() {
     let (directory, nodes) = (create_key_directory(), [TestNode::start(), TestNode::start()]);
-    let commands = [0, 1].map(|index| format!("{} --transaction-file {index}.json", format_transfer_arguments()));
+    let commands =
+        [0, 1].map(|index| format!("{} --lane 0 --transaction-file {index}.json", format_transfer_arguments()));
     for (node, arguments) in nodes.iter().zip(&commands) {
         run_on_node(&directory, node, &format!("{arguments} --no-wait")).await.parse_json(0);
     }
@@ -124,7 +126,6 @@ async fn interrupted_transfer_resumes_and_its_receipt_can_be_fetched_twice() {
     let mut read_last_word = async || lines.next_line().await.unwrap().unwrap().rsplit(' ').next().unwrap().to_owned();
     let id = read_last_word().await;
     kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
-    let arguments = format!("{arguments} --transaction-file {}", read_last_word().await);
     assert_eq!(child.wait().await.unwrap().code(), Some(3));
     assert_eq!(run_with_blocks(&directory, &node, &arguments).await.parse_json(0)["id"], id);
     for _ in 0..2 {
@@ -132,4 +133,63 @@ async fn interrupted_transfer_resumes_and_its_receipt_can_be_fetched_twice() {
     }
     run_on_node(&directory, &node, &format!("receipt get {id} --output 0.key")).await.assert_failure("file exists");
     run_on_node(&directory, &node, &format!("{arguments} --expires-in 0s")).await.assert_failure("positive duration");
+}
+
+async fn get_recipient_balance(directory: &TempDir, node: &TestNode) -> serde_json::Value {
+    run_on_node(directory, node, &format!("balance {}", derive_address(10))).await.parse_json(0)["balances"]["USD"]
+        .take()
+}
+
+#[tokio::test]
+async fn killed_transfer_stays_unresolved_until_a_repeat_reports_it() {
+    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+    let mut command = build_command(directory.path(), &format!("{arguments} --node {}", node.url()));
+    let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    child.kill().await.unwrap();
+    node.finalize_mempool();
+    node.stop_server();
+    assert_eq!(run_on_node(&directory, &node, &arguments).await.exit_code, 3);
+    node.start_server();
+    assert!(line.ends_with(run_with_blocks(&directory, &node, &arguments).await.parse_json(0)["id"].as_str().unwrap()));
+    assert_eq!(get_recipient_balance(&directory, &node).await, "100");
+    run_with_blocks(&directory, &node, &arguments).await.parse_json(0);
+    assert_eq!(get_recipient_balance(&directory, &node).await, "200");
+}
+
+#[tokio::test]
+async fn idempotency_key_resumes_a_transfer_of_another_machine() {
+    let (node, arguments) = (TestNode::start(), format!("{} --idempotency-key order-7", format_transfer_arguments()));
+    let run = async |arguments: &str| run_on_node(&create_key_directory(), &node, arguments).await;
+    let id = run(&format!("{arguments} --no-wait")).await.parse_json(0)["id"].take();
+    for _ in ["pending", "final"] {
+        assert_eq!(run(&format!("{arguments} --no-wait --expires-in 5m")).await.parse_json(0)["id"], id);
+        let output = run(&arguments.replace("--amount 1", "--amount 2")).await;
+        assert!(output.exit_code == 1 && output.stderr.contains("different payment"), "{}", output.stderr);
+        node.finalize_mempool();
+    }
+    node.halt_finality(1);
+    assert_eq!(run(&arguments).await.exit_code, 3);
+    assert_eq!(run(&format!("status --wait {}", id.as_str().unwrap())).await.parse_json(3)["reason"], "halted");
+}
+
+#[tokio::test]
+async fn pay_and_a_transfer_on_a_partitioned_node_settle_once() {
+    for (option, key) in [("--transaction-file 1.json", ""), ("--idempotency-key order-7", "order-7")] {
+        let (directory, node, partitioned_node) = (create_key_directory(), TestNode::start(), TestNode::start());
+        let content =
+            format!("recipient,asset,amount,reference,idempotency_key\n{},USD,1,inv-1,{key}\n", derive_address(10));
+        fs::write(directory.path().join("rows.csv"), content).unwrap();
+        let arguments = format!("{} {option}", format_transfer_arguments());
+        run_on_node(&directory, &partitioned_node, &format!("{arguments} --no-wait")).await.parse_json(0);
+        assert_eq!(run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0)["paid_count"], 1);
+
+        let source = NodeClient::new(&node.url()).unwrap();
+        for height in 1..=source.get_status().await.unwrap().final_height {
+            partitioned_node.finalize_block(&source.get_executed_block(height).await.unwrap());
+        }
+        assert_eq!(partitioned_node.finalize_mempool().payload.len(), 0);
+        assert_eq!(run_with_blocks(&directory, &partitioned_node, &arguments).await.parse_json(0)["status"], "final");
+        assert_eq!(get_recipient_balance(&directory, &partitioned_node).await, "100");
+    }
 }

@@ -11,6 +11,7 @@ pub const BINARY: &str = env!("CARGO_BIN_EXE_nilvara");
 pub fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(BINARY);
     command.args(arguments.split(' ')).current_dir(directory).kill_on_drop(true);
+    command.env("NILVARA_STATE_DIRECTORY", directory);
     command
 }
 

@@ -14,16 +14,18 @@ from .follower import EventFollower
 from .genesis import Amount, Currency, Genesis
 from .keys import SecretKey
 from .receipt import ReceiptSummary, TrustAnchor, verify_receipt
-from .status import Event, Position, Risk, TransactionStatus
+from .status import Balances, Event, Freshness, Position, ReferenceMatches, Risk, TransactionStatus
 from .transaction import Leg, Transaction, Transfer
 from .wallet import Wallet
 
 __all__ = [
     "Amount",
+    "Balances",
     "Client",
     "Currency",
     "Event",
     "EventFollower",
+    "Freshness",
     "Genesis",
     "InvalidInputError",
     "Leg",
@@ -31,6 +33,7 @@ __all__ = [
     "Offer",
     "Position",
     "ReceiptSummary",
+    "ReferenceMatches",
     "RejectedError",
     "RequestError",
     "Risk",

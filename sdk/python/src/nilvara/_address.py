@@ -4,6 +4,9 @@ import re
 from functools import lru_cache, reduce
 from operator import xor
 
+from nacl.bindings import crypto_core_ed25519_is_valid_point
+
+from ._signatures import PRIME, add_points, decode_point
 from .errors import InvalidInputError
 
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
@@ -43,3 +46,21 @@ def parse_address(address: str) -> bytes:
     if _compute_checksum(characters.translate(TO_VALUES)) or padded_key & 15:
         raise InvalidInputError(f"address {address!r} has an invalid checksum or padding")
     return (padded_key >> 4).to_bytes(32)
+
+
+@lru_cache(maxsize=1 << 14)
+def parse_recipient(address: str) -> bytes:
+    """Like `parse_address`, and refuses an address from which nobody or everybody can spend."""
+    public_key = parse_address(address)
+    # Libsodium accepts a strict subset of the valid keys, so only its refusals need the slower check.
+    if crypto_core_ed25519_is_valid_point(public_key):
+        return public_key
+    if not (point := decode_point(public_key)):
+        raise InvalidInputError(f"address {address} is not a point on the Ed25519 curve, so no key can spend from it")
+    for _ in range(3):
+        point = add_points(point, point)
+    if point[0] == 0:
+        raise InvalidInputError(f"address {address} is a point of small order, so anyone can spend from it")
+    if int.from_bytes(public_key, "little") % (1 << 255) >= PRIME:
+        raise InvalidInputError(f"address {address} is not the canonical encoding of a point")
+    return public_key

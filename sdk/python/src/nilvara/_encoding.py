@@ -31,6 +31,9 @@ class Domain(IntEnum):
     EXCHANGE_AUTHORIZATION = 15
     MERKLE_NODE = 16
     REJECTIONS = 17
+    BULK_PAYMENT_LANE = 40
+    IDEMPOTENCY_KEY = 42
+    PAYMENT_JOURNAL = 43
 
 
 def compute_hash(domain: Domain, data: bytes) -> bytes:

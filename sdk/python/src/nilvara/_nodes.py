@@ -6,7 +6,7 @@ import time
 from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing, contextmanager
 from functools import partial
 from typing import TypeVar
 from urllib.parse import unquote_to_bytes, urlencode
@@ -23,10 +23,12 @@ CONNECT_TIMEOUT = 3.0
 # Also three times the keep-alive interval of a stream.
 REQUEST_TIMEOUT = 15.0
 # How long a request to all nodes waits for the slowest one.
-FAN_OUT_TIMEOUT = 2.0
+FAN_OUT_TIMEOUT = 1.0
 # A node that has exceeded FAN_OUT_TIMEOUT gets SILENT_NODE_TIMEOUT instead, for SILENCE_DURATION.
-SILENT_NODE_TIMEOUT, SILENCE_DURATION = 0.25, 10.0
+SILENT_NODE_TIMEOUT, SILENCE_DURATION = 0.1, 10.0
 SYNC_POLL_INTERVAL = 0.2
+# These refusals show that the other nodes' answers may be wrong.
+DECISIVE_CODES = {"halted", "mistyped_id"}
 MAX_IDLE_CONNECTION_COUNT = 32
 URL_PATTERN = re.compile(r"(https?://)(?:([^/?#]*)@)?((?:[\w.-]+|\[[0-9A-Fa-f:.]+\])(?::\d+)?(?:/[^@?#]*)?)")
 
@@ -68,9 +70,14 @@ class Node:
         with self._convert_transport_errors():
             return self._read_json(self._send_request(path, query, body, timeout))
 
-    def stream_events(self, query: Json) -> Generator[tuple[str, Json] | None, None, None]:
+    def stream_events(
+        self, query: Json, get_timeout: Callable[[], float]
+    ) -> Generator[tuple[str, Json] | None, None, None]:
         """Yields the name and data of each message, or None for a keep-alive comment. Ends with `RequestError`."""
-        with self._convert_transport_errors(), closing(self._send_request("events", query)) as response:
+        with (
+            self._convert_transport_errors(),
+            closing(self._send_request("events", query, timeout=get_timeout())) as response,
+        ):
             if response.status != 200:
                 self._read_json(response)
             name = ""
@@ -84,6 +91,8 @@ class Node:
                     yield name, json.loads(value)
                 elif not field:
                     yield None
+                if socket := getattr(response.connection, "sock", None):
+                    socket.settimeout(get_timeout())
         raise RequestError(f"{self.url} closed the stream")
 
     def convert_refusal(self, error: Json) -> RequestError:
@@ -140,8 +149,20 @@ class NodePool:
         if self.current_node is failed_node:
             self.current_node = self.nodes[(self.nodes.index(failed_node) + 1) % len(self.nodes)]
 
-    def fetch_from_any(self, path: str) -> Json:
-        return self._call_any_node(partial(self._fetch_json, path))
+    def mark_silent(self, node: Node) -> None:
+        """Keeps requests to all nodes from waiting for `node` until it answers one promptly."""
+        self._silence_deadlines[node] = time.monotonic() + SILENCE_DURATION
+
+    def fetch_from_any(self, path: str, query: Json | None = None, min_height: int = 0) -> Json:
+        """An answer whose `final_height` is below `min_height` counts as a failure."""
+
+        def fetch_answer(node: Node, timeout: float) -> Json:
+            answer = node.confirm_network(self.genesis, timeout).fetch_json(path, query, timeout=timeout)
+            if min_height and answer["final_height"] < min_height:
+                raise RequestError(f"the final height of {node.url} is below {min_height}")
+            return answer
+
+        return self._call_any_node(fetch_answer)
 
     def fetch_from_all(self, path: str) -> list[Json]:
         """Returns the answers of all nodes that respond promptly and are not syncing, and at least one.
@@ -163,8 +184,11 @@ class NodePool:
 
     def _fetch_from_all_once(self, path: str) -> list[Json]:
         def fetch_answer(node: Node) -> Json | None:
-            with suppress(RequestError):
+            try:
                 return self._call_with_short_timeout(node, partial(self._fetch_json, path))
+            except RequestError as error:
+                if error.code in DECISIVE_CODES:
+                    raise
             return None
 
         with ThreadPoolExecutor(len(self.nodes)) as executor:
@@ -190,7 +214,7 @@ class NodePool:
             answer = call(node, SILENT_NODE_TIMEOUT if is_silent else FAN_OUT_TIMEOUT)
         except RequestError:
             if time.monotonic() - start_time >= FAN_OUT_TIMEOUT:
-                self._silence_deadlines[node] = time.monotonic() + SILENCE_DURATION
+                self.mark_silent(node)
             raise
         self._silence_deadlines.pop(node, None)
         return answer

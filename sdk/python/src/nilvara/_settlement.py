@@ -16,15 +16,23 @@ DEFAULT_TIMEOUT = 300.0
 MIN_RISK = 1e-9
 MAX_BATCH_LENGTH = 4096
 MAX_BODY_BYTES = 4 << 20
-# How long one request waits for outcomes. A lost transaction is noticed after at most this time.
-POLL_WAIT = 2.0
-# The first timeout of a status request, beyond its wait. It doubles after each failure, so slow nodes still succeed.
-MIN_POLL_TIMEOUT = 2.0
+# How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.
+POLL_WAIT = 0.75
+# The first timeout of a request, beyond its wait and its upload. It doubles once every node has failed, so that slow
+# nodes still succeed.
+MIN_RESPONSE_TIMEOUT = 1.0
+# The time that a request gets for each of its bytes, which corresponds to 2 Mbit/s.
+TIMEOUT_PER_BYTE = 4e-6
+# The size of an id and its status in JSON.
+STATUS_BYTES = 1000
 MIN_BACKOFF, MAX_BACKOFF = 0.025, 1.0
 # A request that starts just before the deadline still gets this long.
 MIN_REQUEST_TIMEOUT = 1.0
-# A node with one of these reasons cannot report outcomes now.
-FAILOVER_REASONS = {"delay_exceeded", "history_unavailable", "insufficient_signers", "syncing"}
+# A node that gives another reason cannot report outcomes now.
+ORDINARY_REASONS = {"awaiting_block", "awaiting_certificate", "awaiting_votes", "not_seen", "rival_votes"}
+HALT_MESSAGE = (
+    "a node has halted on conflicting certificates, so no outcome is reliable until its operator resolves that"
+)
 
 
 def check_max_risk(max_risk: float) -> None:
@@ -53,7 +61,9 @@ class Settlement:
         # The transactions that a node has accepted, or whose submission got no answer.
         self._delivered_ids: set[str] = set()
         self._refusing_nodes: set[Node] = set()
-        self._poll_timeout = MIN_POLL_TIMEOUT
+        self._complete_ids: set[str] = set()
+        self._response_timeout, self._transport_failure_count = MIN_RESPONSE_TIMEOUT, 0
+        self._previous_node: Node | None = None
 
     def wait_for_outcomes(self, on_stall: Callable[[], None] | None = None) -> list[TransactionStatus]:
         """Calls `on_stall` after each round that brings no outcome."""
@@ -61,12 +71,18 @@ class Settlement:
         while self._open_ids:
             node, open_count, last_error = self._pool.current_node, len(self._open_ids), None
             try:
-                self._run_round(node.confirm_network(self._pool.genesis, self._get_request_timeout()))
+                self._run_round(node.confirm_network(self._pool.genesis, self._compute_timeout(0)))
             except RequestError as error:
                 last_error = error
+                if error.code is None:
+                    self._record_transport_failure(node)
             self._open_ids = [id for id in self._open_ids if not self._is_complete(id)]
             if not self._open_ids:
                 break
+            statuses = [self._statuses[id] for id in self._open_ids]
+            # After a halt, another node's outcome would be misleading.
+            if (last_error and last_error.code == "halted") or any(status.reason == "halted" for status in statuses):
+                raise self._create_error(self._open_ids[0], HALT_MESSAGE) from last_error
             # A lagging node may not see the funds for the fee yet, so one refusal is not enough.
             if len(self._refusing_nodes) == len(self._pool.nodes):
                 raise self._create_error(self._open_ids[0], str(last_error)) from last_error
@@ -75,20 +91,30 @@ class Settlement:
                 raise self._create_error(self._open_ids[0], cause) from last_error
             if len(self._open_ids) < open_count:
                 backoff, progress_time = MIN_BACKOFF, time.monotonic()
-            elif on_stall:
+            elif on_stall and not (last_error and last_error.code is None):
                 on_stall()
-            is_unfit = any(self._statuses[id].reason in FAILOVER_REASONS for id in self._open_ids)
+            is_unfit = any(not status.is_outcome and status.reason not in ORDINARY_REASONS for status in statuses)
             if last_error or is_unfit or time.monotonic() - progress_time > self._pool.failover_timeout:
                 self._pool.switch_node(node)
                 time.sleep(min(backoff * random.uniform(0.5, 1), self._get_remaining_time()))
                 backoff, progress_time = min(2 * backoff, MAX_BACKOFF), time.monotonic()
         return [self._statuses[id] for id in self._ids]
 
+    def _record_transport_failure(self, node: Node) -> None:
+        self._pool.mark_silent(node)
+        self._transport_failure_count += 1
+        if self._transport_failure_count % len(self._pool.nodes) == 0:
+            self._response_timeout = min(2 * self._response_timeout, REQUEST_TIMEOUT)
+
     def _run_round(self, node: Node) -> None:
+        previous_node, self._previous_node = self._previous_node, node
+        if previous_node not in (None, node):
+            # This node may lack what the previous one reported as pending.
+            self._poll_statuses(node, 0)
         unknown_ids = [id for id in self._open_ids if self._statuses[id].status == "unknown"]
         refusal = self._submit_transactions(node, [id for id in unknown_ids if id in self._transactions])
         if not refusal or any(self._statuses[id].status != "unknown" for id in self._open_ids):
-            self._poll_statuses(node)
+            self._poll_statuses(node, min(POLL_WAIT, self._get_remaining_time()))
         if refusal:
             raise refusal
 
@@ -99,7 +125,7 @@ class Settlement:
         for start in range(0, len(ids), batch_length):
             batch_ids, body = ids[start : start + batch_length], b"".join(encodings[start : start + batch_length])
             try:
-                views = self._update_statuses(node, batch_ids, "transactions", {}, body, REQUEST_TIMEOUT)
+                views = self._update_statuses(node, batch_ids, "transactions", {}, body, len(body) * TIMEOUT_PER_BYTE)
             except RequestError:
                 self._delivered_ids.update(batch_ids)
                 raise
@@ -109,29 +135,28 @@ class Settlement:
                 return node.convert_refusal(refused["error"])
         return None
 
-    def _poll_statuses(self, node: Node) -> None:
+    def _poll_statuses(self, node: Node, wait: float) -> None:
         """Only the first request waits."""
-        wait = min(POLL_WAIT, self._get_remaining_time())
         for start in range(0, len(self._open_ids), MAX_BATCH_LENGTH):
             ids = self._open_ids[start : start + MAX_BATCH_LENGTH]
             query = {"wait": f"{0 if start else wait * 1000:.0f}ms", "max_risk": self._max_risk}
-            try:
-                self._update_statuses(node, ids, "transactions/lookup", query, {"ids": ids}, wait + self._poll_timeout)
-            except RequestError:
-                self._poll_timeout = min(2 * self._poll_timeout, REQUEST_TIMEOUT)
-                raise
+            for view in self._update_statuses(node, ids, "transactions/lookup", query, {"ids": ids}, wait):
+                if view.get("error", {}).get("code") == "mistyped_id":
+                    raise InvalidInputError(view["error"]["message"])
+                if view["meets_max_risk"]:
+                    self._complete_ids.add(view["id"])
 
     def _update_statuses(
-        self, node: Node, ids: list[str], path: str, query: Json, body: bytes | Json, timeout: float
+        self, node: Node, ids: list[str], path: str, query: Json, body: bytes | Json, extra_time: float
     ) -> list[Json]:
-        timeout = min(timeout, self._get_request_timeout())
+        timeout = self._compute_timeout(extra_time + len(ids) * STATUS_BYTES * TIMEOUT_PER_BYTE)
         views: list[Json] = node.fetch_json(path, query, body, timeout).get("results", [])
         if [view["id"] for view in views] != ids:
             raise RequestError(f"the results from {node.url} do not match the requested transactions")
         for status in map(TransactionStatus.from_json, views):
             previous = self._statuses[status.id]
-            # An outcome is permanent, even if the next node lags.
-            if status != previous and (status.is_outcome or not previous.is_outcome):
+            # An outcome stays if the next node lags. Only a halt withdraws it.
+            if status != previous and (status.is_outcome or status.reason == "halted" or not previous.is_outcome):
                 self._statuses[status.id] = status
                 if status.status != "unknown":
                     self._delivered_ids.add(status.id)
@@ -143,13 +168,13 @@ class Settlement:
         risk = self._statuses[id].risk
         if risk and risk.signer_risk > self._max_risk:
             raise self._create_error(id, f"waiting cannot lower signer_risk to max_risk {self._max_risk}")
-        return risk is not None and risk.risk <= self._max_risk
+        return id in self._complete_ids or (risk is not None and self._max_risk == 1)
 
     def _get_remaining_time(self) -> float:
         return max(0.0, self._deadline - time.monotonic())
 
-    def _get_request_timeout(self) -> float:
-        return min(REQUEST_TIMEOUT, self._get_remaining_time() + MIN_REQUEST_TIMEOUT)
+    def _compute_timeout(self, extra_time: float) -> float:
+        return min(self._response_timeout + extra_time, self._get_remaining_time() + MIN_REQUEST_TIMEOUT)
 
     def _create_error(self, id: str, cause: str) -> UnresolvedError:
         message = f"transaction {id} is {self._statuses[id]}: {cause}. Resend it, but do not sign the payment again"

@@ -2,18 +2,19 @@
 
 import re
 from collections.abc import Sequence
-from decimal import Decimal
 
 from ._address import parse_address
-from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
+from ._encoding import MAX_FILE_BYTES, Json, decode_hex, format_json
+from ._history import scan_history
 from ._nodes import NodePool
+from ._payment_key import normalize_reference
 from ._proofs import FinalityProof
 from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
-from .errors import InvalidInputError, verify_condition
+from .errors import InvalidInputError, RequestError, verify_condition
 from .follower import EventFollower
 from .genesis import Genesis
 from .receipt import TrustAnchor, build_receipt
-from .status import TransactionStatus
+from .status import Balances, Event, Freshness, ReferenceMatches, TransactionStatus
 
 TRANSACTION_ID_PATTERN = re.compile("[0-9a-fA-F]{112}")
 
@@ -31,17 +32,35 @@ class Client:
         self.pool = NodePool([urls] if isinstance(urls, str) else urls, genesis, failover_timeout)
         self.genesis = self.pool.genesis
 
-    def get_balances(self, address: str) -> dict[str, Decimal]:
+    def get_balances(self, address: str) -> Balances:
         """Returns the final balances in major units, from the node with the highest final height."""
-        parse_address(address)
-        balances = max(self.pool.fetch_from_all(f"accounts/{address}"), key=lambda view: view["height"])["balances"]
-        return {code: self.genesis.get_currency(code).to_major_units(amount) for code, amount in balances.items()}
+        account, get_currency = self._get_account(address), self.genesis.get_currency
+        balances = Balances(
+            {code: get_currency(code).to_major_units(amount) for code, amount in account["balances"].items()}
+        )
+        balances.freshness = Freshness.from_json(account)
+        return balances
 
     def get_transaction(self, transaction_id: str) -> TransactionStatus:
-        """Returns the most advanced status that any node reports, without waiting."""
-        views = self.pool.fetch_from_all(f"transactions/{_normalize_id(transaction_id)}")
+        """Returns the most advanced status that any node reports, without waiting. `halted` overrides an outcome."""
+        try:
+            views = self.pool.fetch_from_all(f"transactions/{_normalize_id(transaction_id)}")
+        except RequestError as error:
+            if error.code == "mistyped_id":
+                raise InvalidInputError(str(error)) from error
+            raise
         statuses = map(TransactionStatus.from_json, views)
-        return max(statuses, key=lambda status: (status.is_outcome, status.status != "unknown"))
+        return max(
+            statuses, key=lambda status: (status.reason == "halted", status.is_outcome, status.status != "unknown")
+        )
+
+    def find_transfers(self, address: str, reference: str, *, from_height: int = 1) -> ReferenceMatches:
+        """Scans the history of `address` for transfers, sent or received, with any spelling of `reference`."""
+        account, reference, events = self._get_account(address), normalize_reference(reference), []
+        for view in scan_history(self.pool, address, from_height, account["height"]):
+            if transfers := [leg for leg in view["transfers"] if normalize_reference(leg["reference"]) == reference]:
+                events.append(Event.from_json(view | {"transfers": transfers}, self.genesis))
+        return ReferenceMatches(events, Freshness.from_json(account))
 
     def wait_for_outcomes(
         self,
@@ -57,7 +76,7 @@ class Client:
 
     def get_latest_cursor(self) -> str:
         """Returns the cursor after the current final block. The cursor of the whole history is `"1-0"`."""
-        return f"{self.pool.fetch_from_any('status')['final_height'] + 1}-0"
+        return f"{self.pool.fetch_from_any('status')['final_height'] + 1}-0-{self.genesis.network_id[:4].hex()}"
 
     def follow_payments(self, addresses: str | Sequence[str], cursor: str) -> EventFollower:
         """Follows the settled transactions that pay any of up to 512 addresses, with only those transfers."""
@@ -87,6 +106,10 @@ class Client:
         for next_epoch in range(anchor.checkpoint.epoch, last_epoch):
             anchor = TrustAnchor(anchor.genesis, anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)]))
         return anchor
+
+    def _get_account(self, address: str) -> Json:
+        parse_address(address)
+        return max(self.pool.fetch_from_all(f"accounts/{address}"), key=lambda view: view["height"])
 
     def _get_epoch_proof(self, epoch: int) -> str:
         return str(self.pool.fetch_from_any(f"epochs/{epoch}/proof")["proof"])

@@ -7,11 +7,13 @@ from typing import Self
 
 from ._address import format_address, parse_address
 from ._encoding import Json
-from ._nodes import Node, NodePool
+from ._nodes import REQUEST_TIMEOUT, Node, NodePool
 from .errors import InvalidInputError, RequestError
 from .status import Event
 
 RECONNECT_DELAY = 0.2
+# Each final block brings a message. The timeout doubles until one arrives, so that slow blocks cause few reconnections.
+MIN_MESSAGE_TIMEOUT = 2.0
 
 
 class EventFollower:
@@ -32,6 +34,7 @@ class EventFollower:
         self._stream: Generator[tuple[str, Json] | None, None, None] | None = None
         # Seconds spent waiting since the cursor last advanced, summed over calls.
         self._stall_duration = 0.0
+        self._message_timeout = MIN_MESSAGE_TIMEOUT
 
     def __iter__(self) -> Self:
         return self
@@ -42,7 +45,8 @@ class EventFollower:
     def receive_event(self, timeout: float = math.inf) -> Event:
         """Raises `TimeoutError` at the first message or connection failure after `timeout` seconds, losing no event.
 
-        Raises `RequestError` only if every node refuses permanently, as when none stores the history at the cursor.
+        Raises `RequestError` only if the cursor is of another network, or if every node refuses permanently, as when
+        none stores the history at the cursor.
         """
         deadline, refusing_nodes = time.monotonic() + timeout, set[Node]()
         while True:
@@ -54,8 +58,9 @@ class EventFollower:
                 self.close()
                 if not error.is_retryable:
                     refusing_nodes.add(self._node)
-                if len(refusing_nodes) == len(self._pool.nodes):
+                if len(refusing_nodes) == len(self._pool.nodes) or error.code == "invalid_cursor":
                     raise
+                self._message_timeout = min(2 * self._message_timeout, REQUEST_TIMEOUT)
                 self._pool.switch_node(self._node)
                 time.sleep(RECONNECT_DELAY)
             if time.monotonic() >= deadline:
@@ -71,7 +76,8 @@ class EventFollower:
         if not self._stream:
             self._node = self._pool.current_node
             query = {"account": ",".join(self._addresses), "cursor": self.cursor}
-            self._stream = self._node.confirm_network(self._pool.genesis).stream_events(query)
+            self._node.confirm_network(self._pool.genesis, self._message_timeout)
+            self._stream = self._node.stream_events(query, lambda: self._message_timeout)
         # An exception such as KeyboardInterrupt ends the generator, so it is kept only after a successful read.
         stream, self._stream, start_time = self._stream, None, time.monotonic()
         message, self._stream = next(stream), stream
@@ -82,6 +88,8 @@ class EventFollower:
             return None
         name, view = message
         event = self._select_transfers(Event.from_json(view, self._pool.genesis)) if name == "outcome" else None
+        if view["cursor"] != self.cursor:
+            self._message_timeout = MIN_MESSAGE_TIMEOUT
         self.cursor, self._stall_duration = view["cursor"], 0.0
         return event
 

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import Any, Literal, NamedTuple, Self
 
-from ._address import format_address, parse_address
+from ._address import format_address, parse_recipient
 from ._encoding import (
     Domain,
     Json,
@@ -83,6 +83,15 @@ class Transaction:
         with convert_errors("transaction"):
             return decode_hex(text.strip(), lambda reader: read_transaction(reader, genesis))[0]
 
+    @property
+    def expiry_height(self) -> int:
+        return int(HEADER_LAYOUT.unpack_from(self.encoding)[4])
+
+    @property
+    def nonce(self) -> int | None:
+        encoding = self.encoding[-SIGNATURE_LENGTH - NONCE_LENGTH : -SIGNATURE_LENGTH]
+        return int.from_bytes(encoding, "little") if self.encoding[0] == VERSION_WITH_NONCE else None
+
     def to_hex(self) -> str:
         return self.encoding.hex()
 
@@ -93,7 +102,7 @@ class Transaction:
 
 def encode_funds(genesis: Genesis, address: str, asset: str, amount: Amount) -> bytes:
     currency = genesis.get_currency(asset)
-    return FUNDS_LAYOUT.pack(parse_address(address), currency.asset_id, currency.to_minor_units(amount))
+    return FUNDS_LAYOUT.pack(parse_recipient(address), currency.asset_id, currency.to_minor_units(amount))
 
 
 def encode_reference(reference: str) -> bytes:

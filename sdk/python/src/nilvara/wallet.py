@@ -1,17 +1,23 @@
 """Signs for one lane of one account, and keeps that lane free of gaps."""
 
 import math
+import os
 import secrets
 import threading
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from itertools import chain, islice, takewhile
 
-from ._address import parse_address
+from ._address import parse_recipient
+from ._attempt import PaymentTerms
 from ._encoding import MAX_U64, Json
+from ._journal import PaymentJournal
+from ._payment_key import SHARED_LANES, compute_reference_lane, hash_idempotency_key
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement, StatusCallback, check_max_risk
+from ._shared_lane import Action, LaneCursor, NextStep, NonceIndex
 from .client import Client
 from .errors import InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
 from .exchange import EXCHANGE_LANES, Offer, OfferLeg
@@ -20,22 +26,32 @@ from .keys import SecretKey
 from .status import TransactionStatus
 from .transaction import NOOP_TAG, Transaction, Transfer, check_operation_count, sign_transaction
 
-# Higher lanes are reserved for `nilvara pay` and for exchanges.
-WALLET_LANES = range(31_744)
+# Higher lanes are reserved for payments whose identity selects their lane, and for exchanges.
+WALLET_LANES = range(SHARED_LANES.start)
 # The largest number of missing sequence numbers that a wallet fills. Each costs one fee.
 MAX_GAP_LENGTH = 1 << 16
 GAP_CHECK_INTERVAL = 2.0
-TIP_CACHE_DURATION = 5.0
+EXPIRY_CACHE_DURATION = 5.0
 
 
 class Wallet:
     """Continues `lane` after every transaction that the reachable nodes know, final or pending.
 
     Threads may share a wallet, but only one wallet at a time may use a lane. A signed transaction can settle for
-    `validity` seconds.
+    `validity` seconds. `state_directory` holds the journal of `send_transfer`. `from_height` ignores the history
+    below it, as a pruned node requires; an idempotency key from there pays again.
     """
 
-    def __init__(self, client: Client, key: SecretKey, lane: int = 0, *, validity: float = 3600.0) -> None:
+    def __init__(
+        self,
+        client: Client,
+        key: SecretKey,
+        lane: int = 0,
+        *,
+        validity: float = 3600.0,
+        state_directory: str | os.PathLike[str] | None = None,
+        from_height: int = 1,
+    ) -> None:
         if lane not in WALLET_LANES:
             raise InvalidInputError(f"lane is {lane!r}, expected 0 to {WALLET_LANES[-1]}")
         self.address, self.lane = key.address, lane
@@ -46,22 +62,46 @@ class Wallet:
         self._lock = threading.Lock()
         # The sequence numbers of each running settlement, which resends those itself.
         self._active_sequences: dict[Settlement, list[int]] = {}
-        self._tip_height, self._tip_time, self._gap_check_time = 0, -math.inf, -math.inf
+        self._expiry_height, self._expiry_time, self._gap_check_time = 0, -math.inf, -math.inf
+        self._journal = PaymentJournal(state_directory, self._genesis)
+        self._nonce_index = NonceIndex(self._pool, self.address, from_height)
 
     def send_transfer(
         self,
         transfer: Transfer,
         *,
+        idempotency_key: str | None = None,
         timeout: float = DEFAULT_TIMEOUT,
         max_risk: float = 1.0,
         on_status: StatusCallback | None = None,
     ) -> TransactionStatus:
         """Returns once `transfer` is final, or raises `RejectedError` or `UnresolvedError`.
 
-        To survive a crash, call `sign_transfers` instead, store the result, and pass it to `settle_transactions`.
+        Calls with one `idempotency_key` pay at most once in total, in any processes and through any nodes. Without a
+        key, the call resumes an identical payment of this machine that ended without an outcome, by an exception or a
+        crash.
         """
         check_max_risk(max_risk)
-        return self._settle_transaction(self.sign_transfers([transfer])[0], timeout, max_risk, on_status)
+        transfer.to_operation(self._genesis)
+        terms, deadline = PaymentTerms.from_transfer(transfer, self._genesis), time.monotonic() + timeout
+        create_cursor = partial(LaneCursor, self._pool, self.address, terms)
+        settle_payment = partial(self._settle_payment, transfer, deadline, max_risk, on_status)
+        if idempotency_key is not None:
+            outcome = settle_payment(create_cursor(*hash_idempotency_key(idempotency_key), self._nonce_index))
+        else:
+            with self._journal.claim_entry(self._key.public_key, terms) as entry:
+                saved, cursor = entry.transaction, None
+                if saved and saved.lane in SHARED_LANES and saved.nonce is not None:
+                    cursor = create_cursor(saved.lane, saved.nonce)
+                elif transfer.reference and not (saved or entry.has_concurrent_call):
+                    cursor = create_cursor(
+                        compute_reference_lane(transfer.recipient, transfer.reference), secrets.randbits(64)
+                    )
+                outcome = settle_payment(cursor, saved, partial(self._journal.save_transaction, entry))
+                self._journal.remove_entry(entry)
+        if not outcome.is_final:
+            raise RejectedError(outcome)
+        return outcome
 
     def sign_transfers(self, transfers: Iterable[Transfer], transfers_per_transaction: int = 1) -> list[Transaction]:
         """Signs `transfers` in order, and sends nothing. After an exception, no sequence number is used.
@@ -76,10 +116,8 @@ class Wallet:
             except (InvalidInputError, TypeError) as error:
                 raise type(error)(f"transfers[{len(operations)}]: {error}") from None
         starts = range(0, len(operations), transfers_per_transaction)
+        expiry_height = self._get_expiry_height()
         with self._lock:
-            if time.monotonic() - self._tip_time > min(TIP_CACHE_DURATION, self._validity / 10):
-                self._tip_height, self._tip_time = self._get_tip_height(), time.monotonic()
-            expiry_height = self._tip_height + self._count_heights(self._validity)
             transactions = [
                 self._sign_operations(
                     sequence, expiry_height, operations[start : start + transfers_per_transaction], secrets.randbits(64)
@@ -106,6 +144,21 @@ class Wallet:
         transaction that was signed for it.
         """
         transactions = list(transactions)
+        outcomes = self._settle_with_gap_filling(transactions, timeout, max_risk, on_status)
+        # After a conflict in a shared lane, the payment may have continued with another transaction.
+        resolved = {
+            (signed.sender_key, signed.lane, signed.nonce)
+            for signed, outcome in zip(transactions, outcomes, strict=True)
+            if signed.lane not in SHARED_LANES or outcome.reason != "conflict"
+        }
+        # A journal that cannot be read has no entry that a later payment could resume.
+        with suppress(OSError):
+            self._journal.remove_resolved_entries(lambda saved: (saved.sender_key, saved.lane, saved.nonce) in resolved)
+        return outcomes
+
+    def _settle_with_gap_filling(
+        self, transactions: list[Transaction], timeout: float, max_risk: float, on_status: StatusCallback | None
+    ) -> list[TransactionStatus]:
         ids, own_lane = [transaction.id for transaction in transactions], (self._key.public_key, self.lane)
         settlement = Settlement(self._pool, ids, transactions, timeout, max_risk, on_status)
         sequences = [signed.sequence for signed in transactions if (signed.sender_key, signed.lane) == own_lane]
@@ -137,9 +190,9 @@ class Wallet:
             currency = self._genesis.get_currency(asset)
             return OfferLeg(address.lower(), currency.code, currency.to_major_units(currency.to_minor_units(amount)))
 
-        parse_address(taker)
+        parse_recipient(taker)
         legs, lane = (create_leg(self.address, *pay), create_leg(taker, *receive)), secrets.choice(EXCHANGE_LANES)
-        expiry_height = self._get_tip_height() + self._count_heights(validity)
+        expiry_height = self._compute_expiry_height(validity)
         offer = Offer(self._genesis, *legs, reference, lane, self._get_lane_state(taker, lane)[0], expiry_height, b"")
         return replace(offer, maker_signature=self._key.sign_message(offer.compute_signing_hash()))
 
@@ -190,6 +243,56 @@ class Wallet:
             raise RejectedError(outcome)
         return outcome
 
+    def _settle_payment(
+        self,
+        transfer: Transfer,
+        deadline: float,
+        max_risk: float,
+        on_status: StatusCallback | None,
+        cursor: LaneCursor | None,
+        transaction: Transaction | None = None,
+        save_transaction: Callable[[Transaction], None] | None = None,
+    ) -> TransactionStatus:
+        """Signs again only in a shared lane, after an unrelated payment has taken the sequence number."""
+
+        def sign_sequence(sequence: int) -> Transaction:
+            assert cursor
+            expiry_height = transaction.expiry_height if transaction else self._get_expiry_height()
+            operations = [transfer.to_operation(self._genesis)]
+            return self._sign_operations(sequence, expiry_height, operations, cursor.nonce, cursor.lane)
+
+        def report_status(status: TransactionStatus) -> None:
+            if on_status and not (cursor and status.reason == "conflict"):
+                on_status(status)
+
+        conflict: TransactionStatus | None = None
+        while True:
+            step: NextStep = transaction or Action.USE_WALLET_LANE
+            if cursor and (conflict or not transaction):
+                try:
+                    step = cursor.find_next_step(transaction, sign_sequence, deadline)
+                except RequestError as error:
+                    if transaction or cursor.nonce_index:
+                        message = f"the outcome of the payment is unknown: {error}. Repeat the call"
+                        signed = [transaction] if transaction else []
+                        statuses = [TransactionStatus(attempt.id, "unknown", "not_seen") for attempt in signed]
+                        raise UnresolvedError(message, statuses, signed) from error
+                    raise
+            timeout = deadline - time.monotonic()
+            if isinstance(step, str):
+                return Settlement(self._pool, [step], [], timeout, max_risk, on_status).wait_for_outcomes()[0]
+            if conflict and step is Action.REPORT_CANCELLATION:
+                return conflict
+            if isinstance(step, Action):
+                cursor, step = None, self.sign_transfers([transfer])[0]
+            transaction = step
+            if save_transaction:
+                save_transaction(transaction)
+            [outcome] = self._settle_with_gap_filling([transaction], timeout, max_risk, report_status)
+            if not cursor or outcome.reason != "conflict":
+                return outcome
+            conflict = outcome
+
     def _fill_gaps(self) -> None:
         with self._lock:
             if time.monotonic() - self._gap_check_time < GAP_CHECK_INTERVAL:
@@ -209,18 +312,29 @@ class Wallet:
     def _get_lane_state(self, address: str, lane: int) -> tuple[int, list[range]]:
         return _merge_lane_views(self._pool.fetch_from_all(f"accounts/{address}"), lane)
 
-    def _get_tip_height(self) -> int:
-        return int(max(status["tip_height"] for status in self._pool.fetch_from_all("status")))
+    def _get_expiry_height(self) -> int:
+        with self._lock:
+            if time.monotonic() - self._expiry_time > min(EXPIRY_CACHE_DURATION, self._validity / 10):
+                self._expiry_height, self._expiry_time = self._compute_expiry_height(self._validity), time.monotonic()
+            return self._expiry_height
 
-    def _count_heights(self, validity: float) -> int:
+    def _compute_expiry_height(self, validity: float) -> int:
+        """Returns the height that the chain reaches after `validity` seconds, at the measured rate."""
         if not 0 < validity < 2**32:
             raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds below 2^32")
-        return math.ceil(validity * 1000 / int(self._genesis.parameters["block_interval_ms"]))
+        rate = max(self._pool.fetch_from_all("height-rate"), key=lambda view: view["tip_height"])
+        return int(rate["tip_height"] + math.ceil(validity * 1000 / rate["height_interval_ms"]))
 
     def _sign_operations(
-        self, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int | None = None
+        self,
+        sequence: int,
+        expiry_height: int,
+        operations: Sequence[bytes],
+        nonce: int | None = None,
+        lane: int | None = None,
     ) -> Transaction:
-        return sign_transaction(self._genesis, self._key, self.lane, sequence, expiry_height, operations, nonce)
+        lane = self.lane if lane is None else lane
+        return sign_transaction(self._genesis, self._key, lane, sequence, expiry_height, operations, nonce)
 
 
 def _merge_lane_views(accounts: list[Json], lane: int) -> tuple[int, list[range]]:

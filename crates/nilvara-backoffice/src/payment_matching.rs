@@ -1,0 +1,85 @@
+//! Compares the rows of a payment file with the transfers that have settled.
+
+use std::collections::BTreeMap;
+
+use nilvara_client::{IdempotencyKey, PaymentKey, is_same_payment};
+use nilvara_types::Transfer;
+
+use crate::{PaymentFile, PaymentResult, PaymentStatus, sent_history::SettledTransaction};
+
+/// By row number, the payments that resemble a settled transfer without being equal to it.
+pub(crate) type RowErrors = BTreeMap<usize, String>;
+
+impl PaymentFile {
+    /// Gives `status` and `risk` to each payment that `transaction` has settled.
+    pub(crate) fn record_transaction(
+        &mut self,
+        transaction: &SettledTransaction,
+        status: PaymentStatus,
+        risk: Option<f64>,
+        errors: &mut RowErrors,
+    ) {
+        let (transaction_id, height) = (Some(transaction.id), transaction.height);
+        let network = if status == PaymentStatus::PaidOnPredecessor { " of a predecessor" } else { "" };
+        for transfer in &transaction.transfers {
+            for (index, difference) in self.list_matches(transfer) {
+                let payment = &mut self.payments[index];
+                if payment.result.status.is_settled() {
+                    continue;
+                }
+                if let Some(difference) = difference {
+                    let cause = format!(
+                        "reference {:?} was paid to this recipient at height {height}{network} {difference}, or use a \
+                         new reference for an additional payment",
+                        transfer.reference
+                    );
+                    errors.insert(payment.row_number, cause);
+                } else {
+                    errors.remove(&payment.row_number);
+                    payment.result = PaymentResult { status, reason: None, transaction_id, height: Some(height), risk };
+                }
+            }
+        }
+    }
+
+    /// Reports the row with `key`, unless `transaction`, which has settled with that key, is its payment.
+    pub(crate) fn check_key(&self, key: IdempotencyKey, transaction: &SettledTransaction, errors: &mut RowErrors) {
+        if let Some(payment) = self.key_indexes.get(&key).map(|&index| &self.payments[index])
+            && !transaction.transfers.iter().any(|transfer| is_same_payment(transfer, &payment.transfer))
+        {
+            errors.insert(payment.row_number, nilvara_client::Error::KeyReuse(transaction.id).to_string());
+        }
+    }
+
+    /// Returns the index of each payment that equals `transfer`, and of each that resembles it, with the difference.
+    fn list_matches(&self, transfer: &Transfer) -> Vec<(usize, Option<&'static str>)> {
+        let list_payments = |key: &PaymentKey| {
+            self.indexes.get(key).into_iter().flatten().map(|&index| (index, &self.payments[index].transfer))
+        };
+        let (key, mut matches) = (PaymentKey::from_transfer(transfer), Vec::new());
+        if let Some((index, row)) = list_payments(&key).find(|(_, row)| row.asset == transfer.asset) {
+            matches.push((index, (row.amount != transfer.amount).then_some("with another amount; restore the row")));
+        } else {
+            let difference = "with the same amount in another asset; restore the row, list both payments in the file";
+            let edited = list_payments(&key).filter(|(_, row)| self.has_same_major_amount(row, transfer));
+            matches.extend(edited.map(|(index, _)| (index, Some(difference))));
+        }
+        if let Some(key) = key.truncate_digits() {
+            let difference = "with further digits; restore the last digits, which a spreadsheet drops";
+            let truncated =
+                list_payments(&key).filter(|(_, row)| (row.asset, row.amount) == (transfer.asset, transfer.amount));
+            matches.extend(truncated.map(|(index, _)| (index, Some(difference))));
+        }
+        let difference = "in another text encoding; remove the row";
+        matches.extend(self.damage_index.find_payments(transfer).into_iter().map(|index| (index, Some(difference))));
+        matches
+    }
+
+    fn has_same_major_amount(&self, left: &Transfer, right: &Transfer) -> bool {
+        let scale_amount = |transfer: &Transfer, other: &Transfer| {
+            let decimals = self.decimals.get(usize::from(other.asset)).copied().unwrap_or_default();
+            u128::from(transfer.amount) * 10_u128.pow(decimals.into())
+        };
+        scale_amount(left, right) == scale_amount(right, left)
+    }
+}

@@ -1,0 +1,153 @@
+//! The two identities of a payment, each of which fixes its lane.
+//!
+//! Both are a stored format, which the Python SDK shares: clients that differ in them can make one payment twice.
+
+use std::str::FromStr;
+
+use nilvara_types::{Domain, Hash, ParseError, PublicKey, Transfer};
+use unicode_normalization::UnicodeNormalization;
+
+use crate::{BULK_LANE_COUNT, FIRST_BULK_LANE};
+
+/// A spreadsheet replaces the later digits of a number with zeros.
+const SPREADSHEET_DIGIT_COUNT: usize = 15;
+const MAX_KEY_LENGTH: usize = 255;
+
+/// The caller's name for one payment of one sender. At most one transaction with this key ever moves funds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct IdempotencyKey {
+    pub lane: u16,
+    pub nonce: u64,
+}
+
+/// Accepts only ASCII, which no editor or encoding rewrites.
+impl FromStr for IdempotencyKey {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
+        if !(is_printable && text.trim() == text && (1..=MAX_KEY_LENGTH).contains(&text.len())) {
+            let cause =
+                format!("expected 1 to {MAX_KEY_LENGTH} printable ASCII characters, with no space at either end");
+            return Err(ParseError::new("idempotency key", cause));
+        }
+        let hash = Hash::compute_raw(Domain::IdempotencyKey, text.as_bytes());
+        let nonce = u64::from_be_bytes(*hash.0.last_chunk().expect("a hash has 32 bytes"));
+        Ok(Self { lane: select_lane(&hash), nonce })
+    }
+}
+
+/// A recipient and a normalized reference.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, borsh::BorshSerialize)]
+pub struct PaymentKey {
+    recipient: PublicKey,
+    reference: String,
+}
+
+impl PaymentKey {
+    pub fn new(recipient: PublicKey, reference: &str) -> Self {
+        Self { recipient, reference: normalize_reference(reference) }
+    }
+
+    pub fn from_transfer(transfer: &Transfer) -> Self {
+        Self::new(transfer.recipient, &transfer.reference)
+    }
+
+    /// Returns the key after a spreadsheet has dropped digits of the reference, if that differs from `self`.
+    pub fn truncate_digits(&self) -> Option<Self> {
+        let kept_digits = self.reference.get(..SPREADSHEET_DIGIT_COUNT).filter(|_| is_number(&self.reference))?;
+        let reference = format!("{kept_digits:0<width$}", width = self.reference.len());
+        (reference != self.reference).then_some(Self { recipient: self.recipient, reference })
+    }
+
+    /// Returns the lane in which a payment with this key and no idempotency key is signed.
+    pub fn compute_lane(&self) -> u16 {
+        select_lane(&Hash::compute(Domain::BulkPaymentLane, self.truncate_digits().as_ref().unwrap_or(self)))
+    }
+}
+
+fn select_lane(hash: &Hash) -> u16 {
+    FIRST_BULK_LANE + (hash.get_prefix() % u64::from(BULK_LANE_COUNT)) as u16
+}
+
+/// Returns whether the transfers differ at most in the spelling of their references.
+pub fn is_same_payment(left: &Transfer, right: &Transfer) -> bool {
+    (left.asset, left.amount) == (right.asset, right.amount)
+        && PaymentKey::from_transfer(left) == PaymentKey::from_transfer(right)
+}
+
+/// Removes the differences that editors and spreadsheets introduce: Unicode normalization form, invisible characters,
+/// typographic dashes and quotation marks, letter case, repeated whitespace, leading apostrophes and leading zeros.
+pub fn normalize_reference(reference: &str) -> String {
+    let visible = reference.chars().filter(|&character| !is_invisible(character));
+    let text: String = visible.nfkc().map(replace_typographic_character).collect();
+    let words: Vec<_> = text.split_whitespace().collect();
+    let text = words.join(" ").trim_start_matches(['\'', ' ']).to_lowercase();
+    // Some letters have a composed form in lower case only.
+    if is_number(&text) { text.trim_start_matches('0').into() } else { text.nfkc().collect() }
+}
+
+/// Matches Unicode's default ignorable code points, and the control characters that are not whitespace.
+fn is_invisible(character: char) -> bool {
+    matches!(
+        u32::from(character),
+        0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0x200b..=0x200f | 0x202a..=0x202e
+            | 0x2060..=0x206f | 0x3164 | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3
+            | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff
+    ) || (character.is_control() && !character.is_whitespace())
+}
+
+fn replace_typographic_character(character: char) -> char {
+    match character {
+        '\u{2010}'..='\u{2015}' | '\u{2212}' => '-',
+        '\u{2018}'..='\u{201b}' => '\'',
+        '\u{201c}'..='\u{201f}' => '"',
+        '\u{2800}' => ' ',
+        _ => character,
+    }
+}
+
+fn is_number(text: &str) -> bool {
+    text.bytes().all(|byte| byte.is_ascii_digit())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_key(reference: &str) -> PaymentKey {
+        PaymentKey::new(PublicKey::default(), reference)
+    }
+
+    #[test]
+    fn truncated_digits_keep_the_lane() {
+        let (original, saved) = (create_key("12345678901234567890"), create_key("12345678901234500000"));
+        assert_eq!(original.compute_lane(), saved.compute_lane());
+        assert_eq!(original.truncate_digits(), Some(saved));
+    }
+
+    #[test]
+    fn lane_assignment_is_stable() {
+        assert_eq!(create_key("Invoice 7").compute_lane(), 32_055);
+    }
+
+    #[test]
+    fn identities_match_the_vectors_of_both_sdks() {
+        let vectors: serde_json::Value = include_str!("../../../sdk/payment-key-vectors.json").parse().unwrap();
+        for vector in vectors["references"].as_array().unwrap() {
+            for spelling in vector["spellings"].as_array().unwrap() {
+                let key = create_key(spelling.as_str().unwrap());
+                assert_eq!(key.reference, vector["normalized"], "{spelling}");
+                assert_eq!(key.compute_lane(), vector["lane"], "{spelling}");
+            }
+        }
+        for vector in vectors["idempotency_keys"].as_array().unwrap() {
+            let key: IdempotencyKey = vector["key"].as_str().unwrap().parse().unwrap();
+            assert_eq!(key.lane, vector["lane"]);
+            assert_eq!(key.nonce, vector["nonce"]);
+        }
+        for text in ["", " a", "é", "a\n", &"a".repeat(256)] {
+            assert!(text.parse::<IdempotencyKey>().is_err(), "{text}");
+        }
+    }
+}

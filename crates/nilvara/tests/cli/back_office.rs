@@ -1,0 +1,118 @@
+//! Payment files, genesis tables, statements and look-ups, as a clerk provides and reads them.
+
+use std::fs;
+
+use nilvara_http::test_node::{TestNode, create_transfer, derive_address};
+use nilvara_types::{PendingReason, PublicKey, Transfer};
+use serde_json::json;
+
+use crate::{
+    retries::{create_key_directory, run_on_node},
+    run_command,
+};
+
+#[tokio::test]
+async fn payment_files_are_read_exactly_or_refused_with_the_cause() {
+    let (directory, node, address) = (create_key_directory(), TestNode::start(), derive_address(10));
+    let run_pay = async |content: &str, options: &str| {
+        let latin_bytes: Vec<_> =
+            content.replace('@', &address.to_string()).chars().map(|character| character as u8).collect();
+        fs::write(directory.path().join("rows.csv"), latin_bytes).unwrap();
+        run_on_node(&directory, &node, &format!("pay rows.csv --key 0.key --dry-run{options}")).await
+    };
+    let german = "recipient;asset;amount;reference\r\n@;EUR;2.400,75;Gebühr\r\n";
+    for (content, options, expected) in [
+        (german, " --encoding windows-1252", json!({ "EUR": "240075" })),
+        (
+            "Address,Currency,Amount,Memo\n@,USD,\"$2,400.75\",a\n@,EUR,3,a",
+            "",
+            json!({ "USD": "240075", "EUR": "300" }),
+        ),
+        ("recipient,asset,reference,amount\n@,USD,a,24.00", "", json!({ "USD": "2400" })),
+    ] {
+        assert_eq!(run_pay(content, options).await.parse_json(0)["unpaid_totals"], expected);
+    }
+    for (content, expected) in [
+        (german, "--encoding windows-1252"),
+        ("recipient,asset,reference,amount,note\n@,USD,a,2,400.75,\n", "6 cells, but the header has 5"),
+        ("recipient,asset,reference,amount,note\n@,USD,a,$2,400.75\n", "$2,400.75 may be one amount"),
+        ("recipient,asset,reference,amount\n@,USD,a,\"24", "quotation mark is not closed"),
+        ("recipient,asset,reference,amount\n@,USD,a,24", "may be truncated"),
+        ("recipient,asset,reference,amount,note\n@,USD,a,1,\"\n@,USD,b,1,\"\n", "contains the next rows"),
+        (&format!("recipient,asset,reference,amount\n{},USD,a,1\n", PublicKey([0; 32])), "small order"),
+    ] {
+        run_pay(content, "").await.assert_failure(expected);
+    }
+}
+
+#[tokio::test]
+async fn genesis_refuses_a_misnamed_weight_and_prints_weights_and_supplies() {
+    let (directory, [first, second]) = (create_key_directory(), [0, 1].map(derive_address));
+    fs::write(directory.path().join("funds.csv"), format!("address,asset,amount\n{first},USD,1.5\n{second},USD,2\n"))
+        .unwrap();
+    let run_genesis = async |content: String| {
+        fs::write(directory.path().join("keys.csv"), content).unwrap();
+        run_command(directory.path(), "genesis --name a --currency USD:2 --founders keys.csv --balances funds.csv")
+            .await
+    };
+    run_genesis(format!("address,stake\n{first},75%\n")).await.assert_failure("unknown column \"stake\"");
+    run_genesis(format!("address,weight\n{first},3\n{second},\n")).await.assert_failure("row 3: weight");
+    run_genesis(format!("address\n{}\n", PublicKey([2; 32]))).await.assert_failure("not a point");
+    let output = run_genesis(format!("address,weight,name\n{first},3,a\n{second},1,b\n")).await;
+    assert!(output.stdout.contains(&format!("{first} weight 3 (75.00%)")), "{}", output.stderr);
+    assert!(output.stdout.contains(" 3.50 USD"), "{}", output.stdout);
+}
+
+#[tokio::test]
+async fn closed_statement_never_changes_and_an_open_one_shows_withheld_finality() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    let (miner, url) = (node.genesis().founders[0].key, node.url());
+    let run = async |command: &str| run_command(directory.path(), &format!("{command} {miner} --node {url}")).await;
+    node.finalize_mempool();
+    node.finalize_transactions(&[node.sign_transfer(0, 0, Transfer { recipient: miner, ..create_transfer(1, 5) })]);
+    let closed = run("statement --from-height 2 --to-height 2").await.stdout;
+    assert!(closed.contains(r#""vote_rewards","","","NIL","",0.001000,0.002000,"#), "{closed}");
+
+    node.finalize_mempool();
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    assert_eq!(run("statement --from-height 2 --to-height 2").await.stdout, closed);
+    let (statement, balance) = (run("statement").await, run("balance").await);
+    assert!(statement.stdout.contains(r#"3,"","closing_balance","","insufficient_signers""#));
+    for text in [statement.stderr, balance.stdout] {
+        assert!(
+            ["Final height: 3", "Age:", "withheld (insufficient_signers)"].iter().all(|part| text.contains(part)),
+            "{text}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn transfers_are_selected_by_date_and_by_reference() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    for (sequence, reference) in (0..).zip(["Gebühr", "other"]) {
+        let transfer = Transfer { reference: reference.into(), ..create_transfer(1, 5) };
+        node.finalize_transactions(&[node.sign_transfer(0, sequence, transfer)]);
+    }
+    let run = async |command: &str| {
+        run_command(directory.path(), &format!("{command} --key 1.key --node {}", node.url())).await
+    };
+    // The blocks are from the first seconds of 1970 in UTC.
+    for (options, expected_count) in [
+        ("--from-date 1970-01-01 --to-date 1970-01-01", 2),
+        ("--from-date 1970-01-02", 0),
+        ("--to-date 1969-12-31", 0),
+        ("--to-date 1969-12-31 --time-zone America/New_York", 2),
+    ] {
+        let output = run(&format!("statement {options}")).await;
+        assert_eq!(
+            (output.exit_code, output.stdout.matches("incoming").count()),
+            (0, expected_count),
+            "{}",
+            output.stderr
+        );
+    }
+    run("statement --from-date 01/02/1970").await.assert_failure("expected a date");
+    let events = &run("find --json --reference GEBU\u{308}HR").await.parse_json(0)["events"];
+    assert_eq!((events.as_array().unwrap().len(), &events[0]["transfers"][0]["reference"]), (1, &json!("Gebühr")));
+    run("find --reference missing").await.assert_failure("no transfer");
+}

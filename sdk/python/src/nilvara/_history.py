@@ -1,0 +1,38 @@
+"""Reads the history of an account or a lane completely, or fails."""
+
+from collections.abc import Iterator
+
+from ._encoding import Json
+from ._nodes import NodePool
+from .errors import RequestError
+
+
+def scan_history(pool: NodePool, address: str, from_height: int, to_height: int) -> Iterator[Json]:
+    """Yields every event of these heights, oldest first."""
+    cursor = f"{max(from_height, 1)}-0"
+    while _parse_position(cursor)[0] <= to_height:
+        query = {"cursor": cursor, "to_height": to_height}
+        page = pool.fetch_from_any(f"accounts/{address}/history", query, min_height=to_height)
+        if _parse_position(page["next_cursor"]) <= _parse_position(cursor):
+            raise RequestError(f"the history ends at cursor {cursor}, expected height {to_height}")
+        yield from page["events"]
+        cursor = page["next_cursor"]
+
+
+def scan_lane(pool: NodePool, address: str, lane: int, sequences: range, from_height: int) -> Iterator[Json]:
+    """Yields the event of each of the final `sequences`, newest first, and stops at the first below `from_height`."""
+    while sequences:
+        query = {"from_sequence": sequences.start, "before_sequence": sequences.stop, "from_height": from_height}
+        page = pool.fetch_from_any(f"accounts/{address}/lanes/{lane}", query)
+        events = page["events"]
+        is_consecutive = [event["sequence"] for event in events] == list(sequences[::-1][: len(events)])
+        sequences = range(sequences.start, sequences.stop - len(events))
+        if not (is_consecutive and (events if page["has_more"] else not sequences or from_height > 1)):
+            raise RequestError(f"the node's history of lane {lane} is incomplete")
+        yield from events
+        if not page["has_more"]:
+            return
+
+
+def _parse_position(cursor: str) -> list[int]:
+    return [int(part) for part in cursor.split("-")[:2]]

@@ -1,0 +1,65 @@
+"""The two identities of a payment, each of which fixes its lane.
+
+Both are a stored format, which the Rust SDK shares: clients that differ in them can make one payment twice.
+"""
+
+import re
+from unicodedata import normalize
+
+from ._address import parse_address
+from ._encoding import Domain, compute_hash, encode_string
+from .errors import InvalidInputError
+
+SHARED_LANES = range(31_744, 32_768)
+# A spreadsheet replaces the later digits of a number with zeros.
+SPREADSHEET_DIGIT_COUNT = 15
+# Unicode's default ignorable code points, and the control characters that are not whitespace.
+INVISIBLE_PATTERN = re.compile(
+    "[\x00-\x08\x0e-\x1f\x7f-\x84\x86-\x9f\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f"
+    "\u202a-\u202e\u2060-\u206f\u3164\ufe00-\ufe0f\ufeff\uffa0\ufff0-\ufff8\U0001bca0-\U0001bca3"
+    "\U0001d173-\U0001d17a\U000e0000-\U000e0fff]"
+)
+TYPOGRAPHIC_CHARACTERS = str.maketrans(
+    "\u2010\u2011\u2012\u2013\u2014\u2015\u2212\u2018\u2019\u201a\u201b\u201c\u201d\u201e\u201f\u2800",
+    "-" * 7 + "'" * 4 + '"' * 4 + " ",
+)
+
+
+def normalize_reference(reference: str) -> str:
+    """Removes the differences that editors and spreadsheets introduce."""
+    text = normalize("NFKC", INVISIBLE_PATTERN.sub("", reference)).translate(TYPOGRAPHIC_CHARACTERS)
+    text = " ".join(text.split()).lstrip("' ").lower()
+    # Some letters have a composed form in lower case only.
+    return text.lstrip("0") if _is_number(text) else normalize("NFKC", text)
+
+
+def encode_payment_key(recipient: str, reference: str) -> bytes:
+    return parse_address(recipient) + encode_string(normalize_reference(reference))
+
+
+def compute_reference_lane(recipient: str, reference: str) -> int:
+    """Returns the lane in which `nilvara pay` signs this payment."""
+    text = normalize_reference(reference)
+    if _is_number(text):
+        text = text[:SPREADSHEET_DIGIT_COUNT].ljust(len(text), "0")
+    return _select_lane(compute_hash(Domain.BULK_PAYMENT_LANE, parse_address(recipient) + encode_string(text)))
+
+
+def hash_idempotency_key(key: str) -> tuple[int, int]:
+    """Returns the key's lane and nonce. Accepts only ASCII, which no editor or encoding rewrites."""
+    if not isinstance(key, str):
+        raise TypeError(f"idempotency_key is the {type(key).__name__} {key!r}, expected a str")
+    if not re.fullmatch("[ -~]{1,255}", key) or key != key.strip():
+        raise InvalidInputError(
+            f"idempotency_key is {key!r:.80}, expected 1 to 255 printable ASCII characters, with no space at either end"
+        )
+    digest = compute_hash(Domain.IDEMPOTENCY_KEY, key.encode())
+    return _select_lane(digest), int.from_bytes(digest[-8:])
+
+
+def _select_lane(digest: bytes) -> int:
+    return SHARED_LANES[int.from_bytes(digest[:8]) % len(SHARED_LANES)]
+
+
+def _is_number(text: str) -> bool:
+    return text.isascii() and text.isdigit()

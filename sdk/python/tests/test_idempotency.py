@@ -1,0 +1,123 @@
+"""Repeated payments, across processes, nodes and clients."""
+
+import json
+import os
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from devnet import VECTORS_FILE, Devnet, create_address, run_command, wait_until
+from nilvara import Client, InvalidInputError, RequestError, TransactionStatus, Transfer, UnresolvedError, Wallet
+from nilvara._address import format_address
+from nilvara._payment_key import compute_reference_lane, hash_idempotency_key, normalize_reference
+
+
+def interrupt_call(_: TransactionStatus) -> None:
+    raise KeyboardInterrupt
+
+
+def run_transfer(devnet: Devnet, transfer: Transfer, *options: str, expected_exit_code: int = 0) -> str:
+    arguments = ["--to", transfer.recipient, "--asset", transfer.asset, "--amount", transfer.amount]
+    arguments += ["--reference", transfer.reference, "--key", devnet.key_files[1], "--node", devnet.urls[3], "--json"]
+    return json.loads(run_command("transfer", *arguments, *options, expected_exit_code=expected_exit_code))["id"]
+
+
+def test_identities_match_the_vectors_of_both_sdks() -> None:
+    vectors = json.loads(VECTORS_FILE.with_name("payment-key-vectors.json").read_bytes())
+    for vector in vectors["references"]:
+        for spelling in vector["spellings"]:
+            assert normalize_reference(spelling) == vector["normalized"]
+            assert compute_reference_lane(format_address(bytes(32)), spelling) == vector["lane"]
+    for vector in vectors["idempotency_keys"]:
+        assert hash_idempotency_key(vector["key"]) == (vector["lane"], vector["nonce"])
+
+
+@pytest.mark.parametrize("reference", ["", "rent"])
+def test_interrupted_payment_is_resumed_once(devnet: Devnet, reference: str) -> None:
+    client, transfer = devnet.client, Transfer(create_address(), "USD", 1, reference)
+    with pytest.raises(KeyboardInterrupt):
+        Wallet(client, devnet.keys[1]).send_transfer(transfer, on_status=interrupt_call)
+    wait_until(lambda: client.get_balances(transfer.recipient)["USD"])
+    for expected in (1, 2):
+        Wallet(client, devnet.keys[1]).send_transfer(transfer)
+        assert client.get_balances(transfer.recipient)["USD"] == expected
+
+
+def test_journal_is_shared_with_the_command_line(devnet: Devnet, tmp_path: Path) -> None:
+    wallet, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1, "Gebühr")
+    transaction_id = run_transfer(devnet, transfer, "--timeout", "0s", expected_exit_code=3)
+    with pytest.raises(UnresolvedError) as failure:
+        wallet.send_transfer(transfer, timeout=0)
+    assert [outcome.id for outcome in wallet.settle_transactions(failure.value.transactions)] == [transaction_id]
+    assert not list(tmp_path.glob("payments-v1/*.json"))
+    matches = devnet.client.find_transfers(transfer.recipient, "GEBU\u0308HR")
+    assert [event.outcome.id for event in matches.events] == [transaction_id]
+    assert (
+        devnet.client.get_balances(transfer.recipient).freshness.final_height
+        >= matches.events[0].outcome.position.height
+    )
+
+
+def test_keys_of_one_lane_pay_once_each_through_all_nodes(devnet: Devnet) -> None:
+    transfer, lane = Transfer(create_address(), "USD", 1), hash_idempotency_key("0")[0]
+    keys = [key for key in map(str, range(9999)) if hash_idempotency_key(key)[0] == lane][:2]
+    wallets = [Wallet(Client(url), devnet.keys[1], validity=600 + 60 * index) for index, url in enumerate(devnet.urls)]
+    with ThreadPoolExecutor(8) as executor:
+        calls = [
+            [executor.submit(wallet.send_transfer, transfer, idempotency_key=key) for wallet in wallets] for key in keys
+        ]
+    for key, futures in zip(keys, calls, strict=True):
+        assert {future.result().id for future in futures} == {run_transfer(devnet, transfer, "--idempotency-key", key)}
+    assert devnet.client.get_balances(transfer.recipient)["USD"] == 2
+    with pytest.raises(InvalidInputError, match="different payment"):
+        wallets[0].send_transfer(transfer._replace(amount=2), idempotency_key=keys[0])
+
+
+def test_sender_and_follower_leave_a_node_that_pauses(devnet: Devnet) -> None:
+    sender, receiver, transfer = Client(devnet.urls), Client(devnet.urls), Transfer(create_address(), "USD", 1)
+    follower, pid = receiver.follow_payments(transfer.recipient, receiver.get_latest_cursor()), devnet.nodes[0]["pid"]
+    with pytest.raises(TimeoutError):
+        follower.receive_event(timeout=0)
+    try:
+        outcome = Wallet(sender, devnet.keys[1]).send_transfer(
+            transfer, on_status=lambda _: os.kill(pid, signal.SIGSTOP)
+        )
+        assert follower.receive_event(timeout=180).outcome.id == outcome.id
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+def test_mistyped_id_and_foreign_cursor_are_errors(devnet: Devnet) -> None:
+    client, transfer = devnet.client, Transfer(create_address(), "USD", 1)
+    wallets = [Wallet(client, devnet.keys[1], 7) for _ in range(2)]
+    outcomes = wallets[0].settle_transactions([wallet.sign_transfers([transfer])[0] for wallet in wallets])
+    loser, winner = sorted(outcomes, key=lambda outcome: outcome.is_final)
+    assert loser.conflicting_id == winner.id
+    mistyped_id = f"{int(winner.id, 16) ^ 1:0112x}"
+    with pytest.raises(InvalidInputError):
+        client.get_transaction(mistyped_id)
+    with pytest.raises(InvalidInputError):
+        client.wait_for_outcomes([mistyped_id])
+    position, tag = client.get_latest_cursor().rsplit("-", 1)
+    for cursor in ("500000-0", f"{position}-{int(tag, 16) ^ 1:08x}"):
+        with pytest.raises(RequestError, match="cursor"):
+            client.follow_payments(transfer.recipient, cursor).receive_event(timeout=180)
+
+
+@pytest.mark.parametrize(
+    ("public_key", "cause"),
+    [
+        (bytes(32), "small order"),
+        (b"\1" + bytes(31), "small order"),
+        (b"\2" * 32, "not a point"),
+        (b"\xff" * 32, "canonical"),
+    ],
+)
+def test_invalid_recipients_are_refused(devnet: Devnet, public_key: bytes, cause: str) -> None:
+    wallet, address = Wallet(devnet.client, devnet.keys[1]), format_address(public_key)
+    with pytest.raises(InvalidInputError, match=cause):
+        wallet.send_transfer(Transfer(address, "USD", 1))
+    with pytest.raises(InvalidInputError, match=cause):
+        wallet.sign_offer(address, pay=("USD", 1), receive=("EUR", 1))
