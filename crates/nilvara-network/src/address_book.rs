@@ -8,8 +8,10 @@ use std::{
 
 use rand::{rngs::StdRng, seq::IteratorRandom};
 
-use crate::{MAX_ADDRESS_BYTES, context::NodeKey};
+use crate::context::NodeKey;
 
+/// The limit on the length of a `host:port` address.
+const MAX_ADDRESS_BYTES: usize = 260;
 const MAX_ADDRESSES: usize = 4096;
 /// The number of addresses in one frame.
 const SAMPLE_SIZE: usize = 64;

@@ -4,11 +4,7 @@
 //! handles all that has arrived, so the number of wake-ups does not grow with the traffic. Only during a large transfer
 //! or a handshake does it wait on the sockets instead.
 
-use std::{
-    sync::Weak,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{sync::Weak, thread, time::Duration};
 
 use crossbeam_channel::Receiver;
 use foldhash::HashMap;
@@ -17,12 +13,12 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Action, ActionHook, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, RequestError, RequestId, Statistics,
-    address_file::AddressFile, transport::Transport, utilization::Utilization,
+    Action, ActionHook, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, Rate, RequestError, RequestId, Statistics,
+    TokenBucket, address_file::AddressFile, transport::Transport, utilization::Utilization,
 };
 
-/// An iteration that reads this much indicates a large transfer.
-const LARGE_READ_BYTES: u64 = 256 << 10;
+/// More sent and received bytes indicate a large transfer, which could fill the socket's buffer during a sleep.
+const LARGE_TRANSFER_RATE: Rate = Rate { token_interval: Duration::from_nanos(125), capacity: 128 << 10 };
 const PEER_LIST_INTERVAL: Duration = Duration::from_secs(1);
 
 pub type Responder = oneshot::Sender<Result<Vec<u8>, RequestError>>;
@@ -56,11 +52,12 @@ pub struct EventLoop<F> {
 
 impl<F: FnMut(Event) -> bool> EventLoop<F> {
     pub fn run(mut self) {
-        let start_time = Instant::now();
-        let mut peer_list_time = Duration::ZERO;
+        let start_time = self.transport.start_time;
+        let mut transfer_budget = TokenBucket::default();
+        let (mut peer_list_time, mut transfer_end_time) = (Duration::ZERO, Duration::ZERO);
         while let Some(status) = self.status.upgrade() {
             let now = start_time.elapsed();
-            let previous_bytes = self.transport.get_statistics().received_bytes;
+            let previous = self.transport.get_statistics();
             self.protocol.set_time(now);
             self.protocol.set_overloaded(status.lock().utilization.is_overloaded);
             self.transport.read_sockets(now, &mut self.protocol);
@@ -76,7 +73,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             }
             self.protocol.poll();
             self.execute_actions(now, &status);
-            self.transport.write_sockets(now, &mut self.protocol);
+            self.transport.write_sockets(start_time.elapsed(), &mut self.protocol);
 
             let statistics = self.merge_statistics();
             status.lock().statistics = statistics;
@@ -89,17 +86,21 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             }
 
             let wait_start = start_time.elapsed();
-            let (mut timeout, mut idle_time) = (Duration::ZERO, Duration::ZERO);
-            if !self.transport.has_pending_work() {
-                idle_time = self.protocol.get_poll_time().saturating_sub(wait_start);
-                if statistics.received_bytes - previous_bytes >= LARGE_READ_BYTES || self.transport.needs_readiness(now)
-                {
-                    timeout = idle_time.min(POLL_INTERVAL);
-                } else {
-                    thread::park_timeout(idle_time);
-                }
+            let byte_count =
+                statistics.sent_bytes + statistics.received_bytes - previous.sent_bytes - previous.received_bytes;
+            if !transfer_budget.take_tokens(now, &LARGE_TRANSFER_RATE, byte_count as usize) {
+                transfer_end_time = now + 2 * POLL_INTERVAL;
             }
-            self.transport.poll_readiness(timeout);
+            let wake_time =
+                self.protocol.get_poll_time().min(self.transport.get_pacing_time().unwrap_or(Duration::MAX));
+            let mut idle_time = wake_time.saturating_sub(wait_start);
+            if self.transport.sockets.has_unread_datagrams {
+                idle_time = Duration::ZERO;
+            } else if now < transfer_end_time || self.transport.has_recent_handshake(now) {
+                self.transport.sockets.wait_for_datagram(idle_time.min(POLL_INTERVAL));
+            } else {
+                thread::park_timeout(idle_time);
+            }
             let end = start_time.elapsed();
             status.lock().utilization.record_iteration(end - now, idle_time.min(end - wait_start));
         }
@@ -112,7 +113,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
         }
         for action in actions {
             match action {
-                Action::Send(peer, frame) => self.transport.queue_frame(peer, &frame),
+                Action::Send(peer, frame) => self.transport.queue_frame(now, &mut self.protocol, peer, &frame),
                 Action::Dial(address, scope) => self.transport.dial_address(now, &mut self.protocol, address, scope),
                 Action::Close(peer) => self.transport.close_link(now, peer),
                 Action::Deliver(event, receipt) => {

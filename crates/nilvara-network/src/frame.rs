@@ -13,14 +13,16 @@ use crate::{
     small_message::SmallMessage,
 };
 
-/// One of the two TCP connections of a link.
+pub const WIRE_VERSION: u8 = 4;
+
+/// A class of traffic. The ordered frames of both `Consensus` streams arrive in one common order, and none is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Channel {
     Consensus,
     Bulk,
 }
 
-/// An ordered sequence of frames. Within a channel, the stream with the lower index has priority.
+/// A sequence of frames. The stream with the lower index has priority.
 #[derive(Debug)]
 pub struct Stream {
     /// Equals the first byte of each frame of the stream.
@@ -31,10 +33,8 @@ pub struct Stream {
     pub max_queue_bytes: usize,
 }
 
-pub const TRANSACTION_STREAM_INDEX: usize = 3;
-
 pub const STREAMS: [Stream; 5] = [
-    Stream { index: 0, channel: Channel::Consensus, max_frame_bytes: 512 << 10, max_queue_bytes: 2 << 20 },
+    Stream { index: 0, channel: Channel::Consensus, max_frame_bytes: 512 << 10, max_queue_bytes: 16 << 20 },
     Stream { index: 1, channel: Channel::Consensus, max_frame_bytes: 8 << 20, max_queue_bytes: 16 << 20 },
     Stream { index: 2, channel: Channel::Bulk, max_frame_bytes: 16 << 20, max_queue_bytes: 16 << 20 },
     Stream { index: 3, channel: Channel::Bulk, max_frame_bytes: 512 << 10, max_queue_bytes: 8 << 20 },
@@ -59,6 +59,8 @@ pub enum ControlFrame {
     Ping(u64),
     Pong(u64),
     Gossip(Batch<SmallMessage>),
+    /// The dialer's first frame, with its `advertised_address`. The transport consumes it.
+    Hello(Option<String>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -123,9 +125,14 @@ impl Frame {
             Self::Control(_) => &STREAMS[0],
             Self::Block(_) => &STREAMS[1],
             Self::Payload(..) => &STREAMS[2],
-            Self::Transactions(_) => &STREAMS[TRANSACTION_STREAM_INDEX],
+            Self::Transactions(_) => &STREAMS[3],
             Self::Sync(_) => &STREAMS[4],
         }
+    }
+
+    /// Returns whether the frame arrives after the earlier ordered frames of its stream.
+    pub fn is_ordered(&self) -> bool {
+        !matches!(self, Self::Transactions(_) | Self::Payload(_, PayloadFrame::Chunk { .. }))
     }
 
     /// Returns the rate limit tokens that the frame takes. A token stands for about a microsecond of work.

@@ -39,7 +39,7 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBED_ADDRESS_COUNT: usize = 12;
 const REDRAW_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer with a shorter dial is always nearby.
-const NEARBY_DIAL_DURATION: Duration = Duration::from_millis(120);
+const NEARBY_DIAL_DURATION: Duration = Duration::from_millis(100);
 /// The limit on the dials of one search for nearby peers.
 const MAX_SEARCH_DIALS: usize = 32;
 /// The mean lifetime of an outbound link. Rotation gives inbound peers to nodes that joined late.
@@ -58,7 +58,7 @@ const MAX_DEFERRED_KEYS: usize = 1024;
 struct OutboundPeer {
     connection_time: Duration,
     rotation_time: Duration,
-    /// The time from the dial to the first frame, about three round trips.
+    /// The time from the dial to the first frame, about two round trips.
     dial_duration: Duration,
     /// The size of the address book when the peer was drawn.
     book_size: usize,

@@ -228,7 +228,9 @@ impl Protocol {
         let context = &mut self.context;
         let now = context.now;
         match frame {
-            ControlFrame::Refusal(_) => context.penalize_peer(slot, "a refusal arrived on an active link"),
+            ControlFrame::Refusal(_) | ControlFrame::Hello(_) => {
+                context.penalize_peer(slot, "a handshake frame arrived on an active link")
+            }
             ControlFrame::Addresses(addresses) => {
                 if context.get_peer_mut(slot).limits.admit_addresses(now, addresses.len()) {
                     let source = context.get_peer(slot).link.ip_address;

@@ -22,9 +22,9 @@ const BULK_BYTE_RATE: Rate = Rate { token_interval: Duration::from_nanos(8), cap
 const ADDRESS_RATE: Rate = Rate { token_interval: Duration::from_millis(250), capacity: 512 };
 const VIOLATION_RATE: Rate = Rate { token_interval: Duration::from_secs(10), capacity: 4 };
 
-/// Returns the limit on the bytes that are read from one connection.
-pub fn get_byte_rate(is_bulk: bool) -> &'static Rate {
-    if is_bulk { &BULK_BYTE_RATE } else { &CONSENSUS_BYTE_RATE }
+/// Returns the limit on the bytes that are read from one peer.
+pub fn get_byte_rate(channel: Channel) -> &'static Rate {
+    if channel == Channel::Bulk { &BULK_BYTE_RATE } else { &CONSENSUS_BYTE_RATE }
 }
 
 impl TokenBucket {
@@ -41,7 +41,7 @@ impl TokenBucket {
         self.full_time > now + rate.token_interval * rate.capacity
     }
 
-    fn take_tokens(&mut self, now: Duration, rate: &Rate, token_count: usize) -> bool {
+    pub(crate) fn take_tokens(&mut self, now: Duration, rate: &Rate, token_count: usize) -> bool {
         let mut charged = Self { full_time: self.full_time };
         charged.charge_tokens(now, rate, token_count);
         let is_allowed = !charged.is_exhausted(now, rate);

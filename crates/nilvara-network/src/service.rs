@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::{
-    Action, Command, Event, PeerInfo, Preamble, Protocol, RequestError, RequestId, Statistics,
+    Action, Command, Event, PeerInfo, Protocol, RequestError, RequestId, Statistics,
     address_file::AddressFile,
     context::MAX_PEERS,
     event_loop::{EventLoop, Instruction, Status},
@@ -42,15 +42,19 @@ pub struct NetworkSetup {
 pub fn start(setup: NetworkSetup, handle_event: impl FnMut(Event) -> bool + Send + 'static) -> io::Result<Network> {
     let NetworkSetup { config, network_id, max_payload_bytes, address_file } = setup;
     check_config(&config).map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?;
-    let identity = Identity::generate(Preamble { network_id, advertised_address: config.advertised_address.clone() })?;
+    let identity = Identity::generate(network_id)?;
     let mut protocol = Protocol::new(&config, max_payload_bytes, identity.node_key, rand::random());
     let (address_file, addresses) = address_file.map(AddressFile::open).unzip();
     protocol.add_addresses(addresses.unwrap_or_default());
-    let transport = Transport::bind(config.listen_address, identity).map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot bind network.listen_address {}: {error}", config.listen_address))
-    })?;
+    let transport =
+        Transport::bind(config.listen_address, identity, config.advertised_address.clone()).map_err(|error| {
+            io::Error::new(
+                error.kind(),
+                format!("cannot bind network.listen_address {}: {error}", config.listen_address),
+            )
+        })?;
     let (sender, instructions) = crossbeam_channel::bounded(MAX_QUEUED_INSTRUCTIONS);
-    let (listen_address, shared_status) = (transport.get_listen_address()?, Arc::default());
+    let (listen_address, shared_status) = (transport.sockets.get_listen_address(), Arc::default());
     let (status, responders) = (Arc::downgrade(&shared_status), Default::default());
     let event_loop = EventLoop {
         protocol,

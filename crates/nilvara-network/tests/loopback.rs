@@ -4,8 +4,7 @@
 mod fixtures;
 
 use std::{
-    io::{ErrorKind, Read, Write},
-    net::{TcpListener, TcpStream},
+    net::UdpSocket,
     sync::Arc,
     thread,
     time::{Duration, Instant},
@@ -14,10 +13,7 @@ use std::{
 use crossbeam_channel::Receiver;
 use fixtures::{create_attestation, create_block, create_transaction, create_vote};
 use nilvara_config::NetworkConfig;
-use nilvara_network::{
-    Event, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Network, NetworkSetup, Preamble, PreambleError, RequestError,
-    parse_preamble, start,
-};
+use nilvara_network::{Event, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, Network, NetworkSetup, RequestError, start};
 use nilvara_types::{BlockBody, ConsensusMessage, Hash, PeerId};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -174,36 +170,29 @@ fn a_restarted_node_reconnects_from_its_address_file() {
 }
 
 #[test]
-fn a_dial_by_host_name_starts_with_the_preamble() {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+fn a_dial_by_host_name_tells_the_advertised_address() {
+    let (acceptor, advertised_socket) = (Node::start(create_setup(&[])), UdpSocket::bind("127.0.0.1:0").unwrap());
     let mut setup = create_setup(&[]);
-    setup.config.bootstrap_addresses = vec![format!("localhost:{}", listener.local_addr().unwrap().port())];
-    setup.config.advertised_address = Some(listener.local_addr().unwrap().to_string());
-    let expected = Preamble { network_id: NETWORK_ID, advertised_address: setup.config.advertised_address.clone() };
-    let _node = Node::start(setup);
-    let mut bytes = vec![0; expected.to_bytes().len()];
-    listener.accept().unwrap().0.read_exact(&mut bytes).unwrap();
-    assert_eq!(parse_preamble(&bytes), Ok(Some((expected, bytes.len()))));
-    assert!((0..bytes.len()).all(|length| parse_preamble(&bytes[..length]) == Ok(None)));
-    bytes[4] = 9;
-    assert_eq!(parse_preamble(&bytes), Err(PreambleError::Version(9)));
+    setup.config.bootstrap_addresses = vec![format!("localhost:{}", acceptor.network.get_listen_address().port())];
+    let expected = Some(advertised_socket.local_addr().unwrap().to_string());
+    setup.config.advertised_address = expected.clone();
+    let _dialer = Node::start(setup);
+    acceptor.wait_for_peer();
+    assert_eq!(acceptor.network.list_peers()[0].address, expected);
 }
 
 #[test]
-fn invalid_connections_are_closed_without_affecting_links() {
-    let (node, _other, _) = start_pair();
-    let create_preamble = |network_id| Preamble { network_id, advertised_address: None }.to_bytes();
-    let short_handshake = [create_preamble(NETWORK_ID), vec![3, 0, 1, 2, 3]].concat();
-    for bytes in
-        [b"GET / HTTP/1.1\r\n".to_vec(), b"NVRA\x01\xff\xff".to_vec(), create_preamble(Hash::ZERO), short_handshake]
-    {
-        let mut socket = TcpStream::connect(node.network.get_listen_address()).unwrap();
-        socket.set_read_timeout(Some(TIMEOUT)).unwrap();
-        socket.write_all(&bytes).unwrap();
-        let result = socket.read(&mut [0]).map_err(|error| error.kind());
-        assert!(matches!(result, Ok(0) | Err(ErrorKind::ConnectionReset)), "{result:?}");
+fn invalid_datagrams_and_nodes_of_another_network_do_not_affect_links() {
+    let (node, other, _) = start_pair();
+    let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for bytes in [&b"GET / HTTP/1.1\r\n"[..], &[], &[0xc0; 1200], &[0x40; 1200]] {
+        socket.send_to(bytes, node.network.get_listen_address()).unwrap();
     }
-    assert_eq!(node.network.list_peers().len(), 1);
+    let foreign_node = Node::start(NetworkSetup { network_id: Hash::ZERO, ..create_setup(&[&node]) });
+    wait_until(|| foreign_node.network.get_statistics().received_bytes > 0);
+    other.network.broadcast_message(ConsensusMessage::Vote(create_vote(1)), None);
+    node.wait_for_event(|event| matches!(event, Event::Messages(_)).then_some(()));
+    assert_eq!((node.network.list_peers().len(), foreign_node.network.list_peers().len()), (1, 0));
 }
 
 #[test]
@@ -226,7 +215,7 @@ fn an_invalid_configuration_names_its_field() {
 fn start_advertised_node(bootstrap_node: Option<&Network>) -> Network {
     let try_start = |_| {
         let mut setup = create_setup(&[]);
-        setup.config.listen_address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        setup.config.listen_address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
         setup.config.advertised_address = Some(setup.config.listen_address.to_string());
         setup.config.bootstrap_addresses.extend(bootstrap_node.map(|node| node.get_listen_address().to_string()));
         start(setup, |_| true).ok()

@@ -5,7 +5,6 @@ use nilvara_client::Receipt;
 use nilvara_consensus::{SIGNING_STATE_VERSION, decode_signing_state, signing::DurableState};
 use nilvara_fuzz::{Format, decode_canonical, fuzz_decoder};
 use nilvara_ledger::{Ledger, MempoolLimits, Origin, Selection, SnapshotImporter, SnapshotManifest};
-use nilvara_network::{Preamble, parse_preamble};
 use nilvara_types::*;
 use serde_json::Value;
 
@@ -70,18 +69,13 @@ fn executed_blocks_have_one_encoding() {
 }
 
 #[test]
-fn signing_records_and_preambles_have_one_encoding() {
+fn signing_records_have_one_encoding() {
     let evidence = vec![read_vector::<Receipt>("/receipts/0").proof.finality.0.certificate];
     let sample = encode(&(SIGNING_STATE_VERSION, DurableState::default(), evidence));
     fuzz_decoder("signing state", Format::Binary, &[sample], |bytes| {
         let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
         assert_eq!(encode(&(SIGNING_STATE_VERSION, state, evidence)), bytes);
         true
-    });
-    let sample = Preamble { network_id: Hash::ZERO, advertised_address: Some("peer.invalid:7421".into()) }.to_bytes();
-    fuzz_decoder("preamble", Format::Binary, &[sample], |bytes| {
-        let parsed = parse_preamble(bytes).ok().flatten();
-        parsed.map(|(preamble, length)| assert_eq!(preamble.to_bytes(), bytes[..length])).is_some()
     });
 }
 

@@ -75,11 +75,10 @@ fn find_previous_slot(previous: Option<&Manifest>, index: usize) -> Option<u16> 
 }
 
 fn reserve_slot(slot: u16) -> Option<Route> {
-    let bind_port = |offset| TcpListener::bind((Ipv4Addr::LOCALHOST, FIRST_PORT + slot * PORTS_PER_NODE + offset)).ok();
-    let (listener, peer_listener, _) = (bind_port(0)?, bind_port(1)?, bind_port(2)?);
-    let bind_socket = |listener: &TcpListener| UdpSocket::bind(listener.local_addr().ok()?).ok();
-    let (socket, _) = (bind_socket(&listener)?, bind_socket(&peer_listener)?);
-    Some(Route { listener, socket, node_address: peer_listener.local_addr().ok()? })
+    let get_address = |offset| SocketAddr::from((Ipv4Addr::LOCALHOST, FIRST_PORT + slot * PORTS_PER_NODE + offset));
+    let socket = UdpSocket::bind(get_address(0)).ok()?;
+    UdpSocket::bind(get_address(1)).and_then(|_| TcpListener::bind(get_address(2))).ok()?;
+    Some(Route { socket, node_address: get_address(1) })
 }
 
 #[cfg(test)]
@@ -89,7 +88,7 @@ mod tests {
     #[test]
     fn deployment_refuses_a_port_in_use() {
         let (_, routes) = assign_addresses(&DevnetOptions::new("", 1), None).unwrap();
-        let (hosts, base_port) = (vec!["localhost".into()], routes[0].listener.local_addr().unwrap().port());
+        let (hosts, base_port) = (vec!["localhost".into()], routes[0].socket.local_addr().unwrap().port());
         let options = DevnetOptions { hosts, host_index: Some(0), base_port, ..DevnetOptions::new("", 1) };
         assert!(assign_addresses(&options, None).is_err_and(|error| error.to_string().contains("--base-port")));
     }

@@ -156,12 +156,11 @@ mod tests {
         async fn start(region_count: Option<usize>, fault: Fault) -> Self {
             let (mut routes, mut nodes) = (Vec::new(), Vec::new());
             for _ in 0..3 {
-                let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
                 let socket = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
                 let node_socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
                 let node_address = node_socket.local_addr().unwrap();
                 nodes.push((socket.local_addr().unwrap(), node_socket));
-                routes.push(Route { listener, socket, node_address });
+                routes.push(Route { socket, node_address });
             }
             let proxy = Proxy::start(routes, 2, region_count, tempfile::tempfile().unwrap()).unwrap();
             proxy.apply_fault(&fault).unwrap();

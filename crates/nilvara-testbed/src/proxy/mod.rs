@@ -1,10 +1,8 @@
 //! The proxy in front of each devnet node, which applies latency and faults.
 
 mod datagrams;
-mod streams;
 
 use std::{
-    collections::HashMap,
     fs::File,
     io::Write,
     net::{Ipv4Addr, SocketAddr},
@@ -46,9 +44,8 @@ const ROUND_TRIP_MS: [[u64; MAX_REGION_COUNT]; MAX_REGION_COUNT] = [
     [230, 250, 170, 72, 108, 2],
 ];
 
-/// The sockets at a node's advertised address, and the address at which the node itself listens.
+/// The socket at a node's advertised address, and the address at which the node itself listens.
 pub(crate) struct Route {
-    pub listener: std::net::TcpListener,
     pub socket: std::net::UdpSocket,
     pub node_address: SocketAddr,
 }
@@ -105,8 +102,7 @@ impl Conditions {
 
 struct Shared {
     conditions: watch::Sender<Conditions>,
-    /// By advertised address.
-    node_indexes: HashMap<String, usize>,
+    node_count: usize,
     honest_count: usize,
     /// Its lock also serializes faults.
     fault_log: Mutex<File>,
@@ -115,7 +111,7 @@ struct Shared {
 impl Shared {
     fn apply_fault(&self, fault: &Fault) -> Result<NetworkState> {
         let mut fault_log = self.fault_log.lock();
-        let state = self.conditions.borrow().state.apply_fault(fault, self.node_indexes.len(), self.honest_count)?;
+        let state = self.conditions.borrow().state.apply_fault(fault, self.node_count, self.honest_count)?;
         self.conditions.send_modify(|conditions| {
             for (index, side_index) in conditions.side_indexes.iter_mut().enumerate() {
                 *side_index = state.sides.iter().position(|side| side.contains(&index));
@@ -147,10 +143,6 @@ impl Proxy {
     ) -> Result<Self> {
         let thread_count = routes.len().div_ceil(8).min(count_cores());
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-        let mut node_indexes = HashMap::new();
-        for (index, route) in routes.iter().enumerate() {
-            node_indexes.insert(route.listener.local_addr()?.to_string(), index);
-        }
         let side_indexes = vec![None; routes.len()];
         let conditions = watch::Sender::new(Conditions {
             state: NetworkState::default(),
@@ -158,18 +150,11 @@ impl Proxy {
             region_count,
             links: Vec::new(),
         });
-        let shared = Arc::new(Shared { conditions, node_indexes, honest_count, fault_log: Mutex::new(fault_log) });
+        let shared =
+            Arc::new(Shared { conditions, node_count: routes.len(), honest_count, fault_log: Mutex::new(fault_log) });
 
         let guard = runtime.enter();
-        let mut datagram_routes = Vec::new();
-        for (index, Route { listener, socket, node_address }) in routes.into_iter().enumerate() {
-            let shared = shared.clone();
-            datagram_routes.push((socket, node_address));
-            rustix::net::sockopt::set_socket_recv_buffer_size(&listener, streams::SOCKET_BUFFER_BYTES)?;
-            spawn_acceptor(listener, move |stream| {
-                streams::relay_connection(shared.clone(), stream, index, node_address)
-            })?;
-        }
+        let datagram_routes: Vec<_> = routes.into_iter().map(|route| (route.socket, route.node_address)).collect();
         DatagramRelay::start(shared.conditions.subscribe(), datagram_routes)?;
         let control_listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
         let (control_address, control_shared) = (control_listener.local_addr()?, shared.clone());

@@ -1,0 +1,150 @@
+//! A QUIC congestion controller that reacts to queueing delay and heavy loss, and ignores random loss.
+//!
+//! See `journal/transport.md` for the comparison with CUBIC and BBR.
+
+use std::{
+    any::Any,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use quinn_proto::{
+    RttEstimator,
+    congestion::{Controller, ControllerFactory},
+};
+
+use crate::base_delay::BaseDelay;
+
+/// An uncongested connection always returns to this window, so a block needs no slow start.
+const INITIAL_WINDOW_BYTES: u64 = 384 << 10;
+const MIN_WINDOW_BYTES: u64 = 12 << 10;
+const MAX_WINDOW_BYTES: u64 = 8 << 20;
+const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
+/// A shorter delay may come from the poll intervals and from delayed acknowledgements.
+const LOW_QUEUEING_DELAY: Duration = Duration::from_millis(50);
+const HIGH_QUEUEING_DELAY: Duration = Duration::from_millis(120);
+/// For this long after congestion, the window grows by an eighth per round instead of doubling.
+const CONGESTION_AVOIDANCE_TIME: Duration = Duration::from_secs(5);
+/// Fewer lost bytes in a round are no evidence of a high loss rate.
+const MIN_SIGNIFICANT_LOSS_BYTES: u64 = 6000;
+
+pub struct DelayControllerFactory;
+
+impl ControllerFactory for DelayControllerFactory {
+    fn build(self: Arc<Self>, now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        Box::new(DelayController {
+            window_bytes: INITIAL_WINDOW_BYTES,
+            creation_time: now,
+            base_delay: BaseDelay::default(),
+            round_start_time: now,
+            round: Round::default(),
+            slow_start_time: now,
+        })
+    }
+}
+
+/// The samples of about one round trip.
+#[derive(Clone, Default)]
+struct Round {
+    acknowledged_bytes: u64,
+    lost_bytes: u64,
+    min_round_trip: Option<Duration>,
+}
+
+impl Round {
+    fn is_congested(&self, queueing_delay: Duration) -> bool {
+        let max_loss_percent = if queueing_delay > LOW_QUEUEING_DELAY { 3 } else { 20 };
+        let max_lost_bytes = (self.acknowledged_bytes + self.lost_bytes) * max_loss_percent / 100;
+        queueing_delay > HIGH_QUEUEING_DELAY || self.lost_bytes > max_lost_bytes.max(MIN_SIGNIFICANT_LOSS_BYTES)
+    }
+}
+
+#[derive(Clone)]
+struct DelayController {
+    window_bytes: u64,
+    creation_time: Instant,
+    base_delay: BaseDelay,
+    round_start_time: Instant,
+    round: Round,
+    slow_start_time: Instant,
+}
+
+impl DelayController {
+    fn finish_round(&mut self, now: Instant, queueing_delay: Duration) {
+        let (window_bytes, acknowledged_bytes) = (self.window_bytes, self.round.acknowledged_bytes);
+        let next_bytes = if self.round.is_congested(queueing_delay) {
+            self.slow_start_time = now + CONGESTION_AVOIDANCE_TIME;
+            window_bytes * 7 / 10
+        } else if queueing_delay > LOW_QUEUEING_DELAY {
+            window_bytes + MIN_WINDOW_BYTES / 4
+        } else if now < self.slow_start_time {
+            window_bytes * 9 / 8 + MIN_WINDOW_BYTES / 4
+        } else {
+            2 * window_bytes
+        };
+        let max_bytes = (2 * acknowledged_bytes).clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        self.window_bytes = next_bytes.clamp(MIN_WINDOW_BYTES, max_bytes);
+        (self.round, self.round_start_time) = (Round::default(), now);
+    }
+}
+
+impl Controller for DelayController {
+    fn on_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, _app_limited: bool, _: &RttEstimator) {
+        let round_trip = (now - send_time).min(self.round.min_round_trip.unwrap_or(Duration::MAX));
+        self.round.min_round_trip = Some(round_trip);
+        self.round.acknowledged_bytes += byte_count;
+        if send_time >= self.round_start_time && now >= self.round_start_time + MIN_ROUND_DURATION {
+            let delay = self.base_delay.compute_queueing_delay(now - self.creation_time, round_trip.as_micros() as i64);
+            self.finish_round(now, delay);
+        }
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, _send_time: Instant, is_persistent: bool, lost_bytes: u64) {
+        self.round.lost_bytes += lost_bytes;
+        if is_persistent {
+            self.window_bytes = MIN_WINDOW_BYTES;
+        }
+    }
+
+    fn on_mtu_update(&mut self, _mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        self.window_bytes
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn initial_window(&self) -> u64 {
+        INITIAL_WINDOW_BYTES
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_and_heavy_loss_are_congestion_and_random_loss_is_not() {
+        for (lost_bytes, delay_ms, expected) in [
+            (0, 0, false),
+            (10_000, 0, false),
+            (40_000, 0, true),
+            (1000, 80, false),
+            (10_000, 80, true),
+            (0, 200, true),
+        ] {
+            let round = Round { acknowledged_bytes: 100_000, lost_bytes, min_round_trip: None };
+            assert_eq!(
+                round.is_congested(Duration::from_millis(delay_ms)),
+                expected,
+                "{lost_bytes} lost bytes at {delay_ms} ms"
+            );
+        }
+    }
+}
