@@ -1,33 +1,41 @@
-//! Simulates the network's state machines under load, and reports the time until an item reaches 99% of honest nodes.
+//! Simulates the network's state machines under the traffic of consensus, and reports latencies and bytes.
 
+mod chain;
 #[path = "../../tests/support/fixtures.rs"]
 mod fixtures;
 mod recorder;
 #[path = "../../tests/support/simulation.rs"]
 mod simulation;
 
-use std::{collections::VecDeque, mem, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use chain::Chain;
 use clap::{Parser, ValueEnum};
-use fixtures::{create_attestation, create_block, create_transaction, create_vote};
-use foldhash::{HashMap, HashSet};
-use nilvara_network::{Action, Command, ControlFrame, Event, Frame, POLL_INTERVAL, PayloadFrame};
-use nilvara_types::{BlockBody, Certificate, ConsensusMessage, Hash, Transaction};
-use rand::{RngExt, seq::IndexedRandom};
-use recorder::{Kind, Recorder, find_message_key};
+use fixtures::{create_transaction, create_vote};
+use nilvara_network::{BlockFrame, Command, ControlFrame, Frame, POLL_INTERVAL, PayloadFrame};
+use nilvara_types::{BlockBody, ConsensusMessage, Hash, Heartbeat, Signature, Vote};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, SliceRandom},
+};
+use recorder::{Kind, Recorder, print_latencies};
 use simulation::Simulation;
 
 const DISCOVERY_TIME: Duration = Duration::from_secs(20);
-const WARM_UP_TIME: Duration = Duration::from_secs(4);
-const DRAIN_TIME: Duration = Duration::from_secs(4);
-const BLOCK_INTERVAL: Duration = Duration::from_secs(2);
+const WARM_UP_SECONDS: u64 = 6;
 const BROKER_COUNT: u64 = 300;
+const VOTE_RATE: f64 = 512.0;
+const HEARTBEAT_RATE: f64 = 40.0;
+/// The time from a leader's prepare certificate to its proposal, in which the votes are mined and spread.
+const VOTING_TIME: Duration = Duration::from_millis(450);
+/// A leader has received the votes of this age.
+const MIN_VOTE_AGE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Fault {
-    /// Relays nothing.
+    /// Sends nothing but pings.
     Silent,
-    /// Announces, but sends no vote, transaction or chunk.
+    /// Announces, but sends no vote, signature, certificate, transaction, key or chunk.
     Withhold,
 }
 
@@ -37,20 +45,39 @@ struct Options {
     nodes: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The measured time, in block intervals of 2 s.
+    /// The measured time.
+    #[arg(long, default_value_t = 8)]
+    seconds: u64,
+    /// The time for which the load continues unmeasured.
     #[arg(long, default_value_t = 4)]
-    blocks: u32,
+    drain_seconds: u64,
     #[arg(long, default_value_t = 4000.0)]
     transaction_rate: f64,
-    /// Attestations have twice this rate.
-    #[arg(long, default_value_t = 512.0)]
-    vote_rate: f64,
-    #[arg(long, default_value_t = 3333)]
-    lanes_per_broker: u64,
-    /// The share of transactions that have a conflicting one, submitted at another node.
-    #[arg(long, default_value_t = 0.001)]
-    conflict_share: f64,
-    /// Adds this many unpublished transactions to the last block.
+    /// The time at the start of the measurement in which the `burst` options apply.
+    #[arg(long, default_value_t = 0)]
+    burst_seconds: u64,
+    #[arg(long, default_value_t = 12_000.0)]
+    burst_rate: f64,
+    #[arg(long)]
+    burst_megabits: Option<f64>,
+    #[arg(long)]
+    burst_loss_share: Option<f64>,
+    /// The limit of each node in each direction.
+    #[arg(long, default_value_t = 1000.0)]
+    megabits: f64,
+    #[arg(long, default_value_t = 0.0)]
+    loss_share: f64,
+    /// The share of nodes that have `slow_megabits`.
+    #[arg(long, default_value_t = 0.0)]
+    slow_share: f64,
+    #[arg(long, default_value_t = 15.0)]
+    slow_megabits: f64,
+    #[arg(long, default_value_t = 20_000)]
+    max_block_transactions: usize,
+    /// A leader proposes the transactions that it has held for this long.
+    #[arg(long, default_value_t = 0)]
+    min_transaction_age_ms: u64,
+    /// Adds this many unpublished transactions to the first measured block.
     #[arg(long, default_value_t = 0)]
     cold_transactions: u64,
     /// The share of nodes that turn faulty when the measurement starts.
@@ -63,24 +90,17 @@ struct Options {
     set: Vec<String>,
 }
 
-/// What a future leader has received.
-#[derive(Default)]
-struct Leader {
-    node_index: usize,
-    transactions: Vec<Transaction>,
-    messages: Vec<ConsensusMessage>,
-}
-
 struct Workload {
     options: Options,
     simulation: Simulation,
-    recorder: Recorder,
+    chain: Chain,
     honest_nodes: Vec<usize>,
-    leaders: VecDeque<Leader>,
-    sequences: HashMap<u64, u64>,
-    included_hashes: HashSet<Hash>,
-    message_count: u64,
-    height: u64,
+    leader: usize,
+    /// The votes that no block contains, with their creation times.
+    votes: VecDeque<(Duration, Vote)>,
+    /// The time, the origin and the witness hash of each measured transaction.
+    submissions: Vec<(Duration, usize, Hash)>,
+    item_count: u64,
 }
 
 impl Workload {
@@ -92,116 +112,136 @@ impl Workload {
         (rate * POLL_INTERVAL.as_secs_f64() + self.simulation.rng.random::<f64>()) as usize
     }
 
-    fn broadcast_message(&mut self, node_index: usize, message: ConsensusMessage) {
-        if let Some(key) = find_message_key(&message) {
-            self.recorder.record_creation(self.simulation.now, key);
-        }
-        self.simulation.nodes[node_index].protocol.handle_command(Command::Broadcast { message, source: None });
+    fn submit_vote(&mut self) {
+        let (now, node_index) = (self.simulation.now, self.choose_honest_node());
+        self.item_count += 1;
+        let (parent, miner) = (Hash([self.chain.height as u8; 32]), create_vote(node_index as u64).miner());
+        let vote = Vote::new(parent, miner, now.as_millis() as u64, self.item_count);
+        self.votes.push_back((now, vote));
+        self.chain.recorder.record_creation(now, (Kind::Vote, self.item_count));
+        self.chain.broadcast_message(now, node_index, ConsensusMessage::Vote(vote));
     }
 
-    fn submit_message(&mut self) {
-        self.message_count += 1;
-        let message = match self.message_count % 3 {
-            0 => ConsensusMessage::Vote(create_vote(self.message_count)),
-            _ => ConsensusMessage::Attestation(create_attestation(
-                self.message_count / 800,
-                (self.message_count % 800) as u16,
-            )),
+    fn submit_heartbeat(&mut self) {
+        let (now, node_index) = (self.simulation.now, self.choose_honest_node());
+        let (key, signature) = (create_vote(node_index as u64).miner(), Signature(self.simulation.rng.random()));
+        let (instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, nonces) = Default::default();
+        let heartbeat = Heartbeat {
+            key,
+            instance,
+            sequence,
+            timestamp_ms,
+            epoch,
+            height,
+            is_trusted,
+            is_signing,
+            nonces,
+            signature,
         };
-        let node_index = self.choose_honest_node();
-        self.broadcast_message(node_index, message);
+        self.chain.broadcast_message(now, node_index, ConsensusMessage::Heartbeat(Arc::new(heartbeat)));
     }
 
     /// Brokers follow Zipf's law, and each submits through two nodes.
     fn submit_transaction(&mut self) {
-        let rng = &mut self.simulation.rng;
-        let broker = ((BROKER_COUNT + 1) as f64).powf(rng.random()) as u64 - 1;
-        let lane = broker + BROKER_COUNT * rng.random_range(0..self.options.lanes_per_broker);
-        let sequence = *self.sequences.entry(lane).and_modify(|sequence| *sequence += 1).or_default();
-        let first_offset = rng.random_range(0..2);
-        for variant in 0..1 + usize::from(rng.random_bool(self.options.conflict_share)) {
-            let offset = 2 * broker as usize + (first_offset ^ variant);
-            let node_index = self.honest_nodes[offset % self.honest_nodes.len()];
-            let transaction = create_transaction(lane, sequence, 1 + variant);
-            let key = (Kind::Transaction, transaction.witness_hash().get_prefix());
-            self.recorder.record_creation(self.simulation.now, key);
-            for leader in self.leaders.iter_mut().filter(|leader| leader.node_index == node_index) {
-                leader.transactions.push(transaction.clone());
-            }
-            let command = Command::PublishTransactions { transactions: vec![transaction], source: None };
-            self.simulation.nodes[node_index].protocol.handle_command(command);
+        let (now, rng) = (self.simulation.now, &mut self.simulation.rng);
+        let broker = ((BROKER_COUNT + 1) as f64).powf(rng.random()) as usize - 1;
+        let node_index = self.honest_nodes[(2 * broker + rng.random_range(0..2)) % self.honest_nodes.len()];
+        self.item_count += 1;
+        let transaction = create_transaction(self.item_count, self.item_count, 1);
+        self.chain.recorder.record_creation(now, (Kind::Transaction, transaction.witness_hash().get_prefix()));
+        if self.chain.recorder.is_measuring {
+            self.submissions.push((now, node_index, transaction.witness_hash()));
         }
+        self.chain.add_transaction(now, node_index, &transaction);
+        self.chain
+            .commands
+            .push((node_index, Command::PublishTransactions { transactions: vec![transaction], source: None }));
     }
 
-    /// The block has every transaction that its leader has received, grouped by lane, and its newest votes.
-    fn propose_block(&mut self) {
-        let Leader { node_index, mut transactions, messages } = self.leaders.pop_front().unwrap();
-        transactions.retain(|transaction| self.included_hashes.insert(transaction.witness_hash()));
-        if self.leaders.is_empty() {
-            transactions.extend((0..self.options.cold_transactions).map(|index| create_transaction(!index, 0, 1)));
+    fn propose_block_if_due(&mut self) {
+        let (now, chain) = (self.simulation.now, &mut self.chain);
+        let prepare_time = chain.signers[self.leader].prepare_times.get(&chain.height);
+        if chain.height > 0 && prepare_time.is_none_or(|&time| now < time + VOTING_TIME) {
+            return;
         }
-        transactions.sort_by_key(|transaction| *transaction.id());
-        transactions.dedup_by_key(|transaction| (transaction.id().lane_key, transaction.id().sequence));
-        let mut body = BlockBody::default();
-        let mut signatures = std::collections::BTreeMap::<_, Vec<_>>::new();
-        for message in messages.into_iter().rev() {
-            match message {
-                ConsensusMessage::Vote(vote) if body.votes.len() < 700 => body.votes.push(vote),
-                ConsensusMessage::Attestation(signed) => {
-                    signatures.entry(signed.statement).or_default().push((signed.signer_index, signed.signature));
+        let cold_count =
+            if chain.recorder.is_measuring { std::mem::take(&mut self.options.cold_transactions) } else { 0 };
+        for index in 0..cold_count {
+            chain.signers[self.leader].mempool.push_front((Duration::ZERO, create_transaction(!index, 0, 1)));
+        }
+        let votes = std::iter::from_fn(|| Some(self.votes.pop_front_if(|(time, _)| *time + MIN_VOTE_AGE <= now)?.1));
+        let body = BlockBody { votes: votes.collect(), ..BlockBody::default() };
+        let min_age = Duration::from_millis(self.options.min_transaction_age_ms);
+        chain.propose_block(now, self.leader, body, min_age, self.options.max_block_transactions + cold_count as usize);
+        self.leader = self.choose_honest_node();
+    }
+
+    fn run_load(&mut self, seconds: u64, is_burst: bool) {
+        let Options { burst_megabits, burst_loss_share, megabits, slow_megabits, loss_share, .. } = self.options;
+        self.simulation.loss_share = burst_loss_share.filter(|_| is_burst).unwrap_or(loss_share);
+        for (index, node) in self.simulation.nodes.iter_mut().enumerate() {
+            let is_slow = !self.chain.recorder.is_measured[index] && self.honest_nodes.contains(&index);
+            node.megabits =
+                burst_megabits.filter(|_| is_burst).unwrap_or(if is_slow { slow_megabits } else { megabits });
+        }
+        let transaction_rate = if is_burst { self.options.burst_rate } else { self.options.transaction_rate };
+        for _ in 0..Duration::from_secs(seconds).div_duration_f64(POLL_INTERVAL) as usize {
+            (0..self.draw_count(VOTE_RATE)).for_each(|_| self.submit_vote());
+            (0..self.draw_count(HEARTBEAT_RATE)).for_each(|_| self.submit_heartbeat());
+            (0..self.draw_count(transaction_rate)).for_each(|_| self.submit_transaction());
+            self.propose_block_if_due();
+            for (node_index, command) in self.chain.commands.drain(..) {
+                self.simulation.nodes[node_index].protocol.handle_command(command);
+            }
+            self.simulation.run_for(POLL_INTERVAL, |now, node_index, action| {
+                self.chain.recorder.record_action(node_index, action);
+                if let nilvara_network::Action::Deliver(event, _) = action {
+                    self.chain.handle_event(now, node_index, event);
                 }
-                _ => {}
-            }
-        }
-        for (&statement, signatures) in signatures.iter_mut().rev().skip(1).take(2) {
-            signatures.sort();
-            body.certificates.push(Certificate { statement, signatures: Arc::new(mem::take(signatures)) });
-        }
-        self.height += 1;
-        let block = create_block(self.height, body, &transactions);
-        self.recorder.record_creation(self.simulation.now, (Kind::Payload, block.hash().get_prefix()));
-        let command = Command::PublishPayload { block: block.clone(), payload: Arc::new(transactions) };
-        self.simulation.nodes[node_index].protocol.handle_command(command);
-        self.broadcast_message(node_index, ConsensusMessage::Block(block));
-    }
-
-    fn run_for(&mut self, duration: Duration) {
-        self.simulation.run_for(duration, |now, node_index, action| {
-            self.recorder.record_action(now, node_index, action);
-            let Action::Deliver(event, _) = action else { return };
-            for leader in self.leaders.iter_mut().filter(|leader| leader.node_index == node_index) {
-                match event {
-                    Event::Transactions { transactions, .. } => leader.transactions.extend_from_slice(transactions),
-                    Event::Messages(messages) => leader.messages.extend(messages.iter().map(|pair| pair.1.clone())),
-                    _ => {}
-                }
-            }
-        });
-    }
-
-    /// The block is proposed early in the interval, so that it spreads under load.
-    fn run_block_interval(&mut self) {
-        for step in 0..BLOCK_INTERVAL.div_duration_f64(POLL_INTERVAL) as usize {
-            (0..self.draw_count(3.0 * self.options.vote_rate)).for_each(|_| self.submit_message());
-            (0..self.draw_count(self.options.transaction_rate)).for_each(|_| self.submit_transaction());
-            if step == 0 {
-                self.propose_block();
-            }
-            self.run_for(POLL_INTERVAL);
+            });
         }
     }
 
-    /// Returns the received and the distinct count of transactions, and then those of messages.
-    fn count_copies(&self) -> [u64; 4] {
-        let mut totals = [0; 4];
-        for &index in &self.honest_nodes {
-            let statistics = self.simulation.nodes[index].protocol.get_statistics();
-            totals[0] += statistics.received_transaction_count;
-            totals[1] += statistics.distinct_transaction_count;
-            totals[2] += statistics.received_message_count;
-            totals[3] += statistics.distinct_message_count;
+    /// Returns, for each measured node, the sent bytes and the received and distinct transactions and messages.
+    fn list_counters(&self) -> Vec<[u64; 5]> {
+        let nodes = self.simulation.nodes.iter().zip(&self.chain.recorder.is_measured).filter(|pair| *pair.1);
+        let read_counters = |(node, _): (&simulation::Node, _)| {
+            let statistics = node.protocol.get_statistics();
+            [
+                node.sent_bytes as u64,
+                statistics.received_transaction_count,
+                statistics.distinct_transaction_count,
+                statistics.received_message_count,
+                statistics.distinct_message_count,
+            ]
+        };
+        nodes.map(read_counters).collect()
+    }
+
+    /// Reports the time from each submission until its origin holds the prepare certificate of its block.
+    fn print_submissions(&self, start_time: Duration) {
+        let compute_latency = |(time, origin, hash): &(Duration, usize, Hash)| {
+            let height = self.chain.inclusion_heights.get(hash)?;
+            Some(*self.chain.signers[*origin].prepare_times.get(height)? - *time)
+        };
+        for (name, is_measured) in [("Submit to prepared", true), ("The same at slow nodes", false)] {
+            let submissions =
+                self.submissions.iter().filter(|entry| self.chain.recorder.is_measured[entry.1] == is_measured);
+            print_latencies(name, submissions.map(compute_latency));
         }
-        totals
+        let mut intervals = vec![(0, 0.0); self.options.seconds.div_ceil(10) as usize];
+        for submission in &self.submissions {
+            let (offset, latency) = (submission.0 - start_time, compute_latency(submission));
+            let max_latency = &mut intervals[offset.as_secs() as usize / 10].1;
+            *max_latency = latency.map_or(f64::INFINITY, |latency| latency.as_secs_f64()).max(*max_latency);
+            if let Some(interval) =
+                latency.and_then(|latency| intervals.get_mut((offset + latency).as_secs() as usize / 10))
+            {
+                interval.0 += 1;
+            }
+        }
+        let intervals = intervals.iter().map(|(count, max_latency)| format!("{}/s {max_latency:.1} s", count / 10));
+        println!("Per 10 s, prepared and longest latency: {}", Vec::from_iter(intervals).join(", "));
     }
 }
 
@@ -210,47 +250,44 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let config = toml::from_str(&options.set.join("\n"))?;
     nilvara_network::check_config(&config)?;
     let mut simulation = Simulation::new(config, options.nodes, options.seed);
-    let is_honest: Vec<_> = (0..options.nodes).map(|_| !simulation.rng.random_bool(options.faulty_share)).collect();
-    let honest_nodes = (0..options.nodes).filter(|&index| is_honest[index]).collect();
-    let recorder = Recorder::new(is_honest);
-    let (leaders, sequences, included_hashes, message_count, height) = Default::default();
-    let Options { blocks, fault, .. } = options;
-    let mut workload = Workload {
-        options,
-        simulation,
-        recorder,
-        honest_nodes,
-        leaders,
-        sequences,
-        included_hashes,
-        message_count,
-        height,
+    let mut faulty_nodes = Vec::from_iter(0..options.nodes);
+    faulty_nodes.shuffle(&mut simulation.rng);
+    let honest_nodes = faulty_nodes.split_off((options.faulty_share * options.nodes as f64) as usize);
+    let slow_count = (options.slow_share * options.nodes as f64) as usize;
+    let slow_nodes: Vec<_> = honest_nodes.sample(&mut simulation.rng, slow_count).copied().collect();
+    let is_measured = (0..options.nodes).map(|index| !faulty_nodes.contains(&index) && !slow_nodes.contains(&index));
+    let chain = Chain::new(Recorder::new(is_measured.collect()));
+    simulation.run_for(DISCOVERY_TIME, |_, _, _| {});
+
+    let Options { seconds, burst_seconds, drain_seconds, fault, .. } = options;
+    let (leader, (votes, submissions, item_count)) = (honest_nodes[0], Default::default());
+    let mut workload = Workload { options, simulation, chain, honest_nodes, leader, votes, submissions, item_count };
+    workload.run_load(WARM_UP_SECONDS, false);
+    for index in faulty_nodes {
+        workload.simulation.nodes[index].filter_frame = match fault {
+            Fault::Silent => |frame| matches!(frame, Frame::Control(ControlFrame::Ping(_) | ControlFrame::Pong(_))),
+            Fault::Withhold => remove_bodies,
+        };
+    }
+    let (start_time, start_counters) = (workload.simulation.now, workload.list_counters());
+    workload.chain.recorder.is_measuring = true;
+    workload.run_load(burst_seconds, true);
+    workload.run_load(seconds.checked_sub(burst_seconds).ok_or("--burst-seconds exceeds --seconds")?, false);
+    workload.chain.recorder.is_measuring = false;
+    let end_counters = workload.list_counters();
+    workload.run_load(drain_seconds, false);
+
+    workload.chain.recorder.print_report(Duration::from_secs(seconds));
+    workload.print_submissions(start_time);
+    let list_increases = |index: usize| {
+        start_counters.iter().zip(&end_counters).map(move |(start, end)| (end[index] - start[index]) as f64)
     };
-    let warm_up_blocks = WARM_UP_TIME.div_duration_f64(BLOCK_INTERVAL) as u32;
-    for _ in 0..warm_up_blocks + blocks {
-        let node_index = workload.choose_honest_node();
-        workload.leaders.push_back(Leader { node_index, ..Leader::default() });
-    }
-    workload.run_for(DISCOVERY_TIME);
-    (0..warm_up_blocks).for_each(|_| workload.run_block_interval());
-
-    for (node, _) in workload.simulation.nodes.iter_mut().zip(&workload.recorder.is_honest).filter(|pair| !pair.1) {
-        match fault {
-            Fault::Silent => node.is_silent = true,
-            Fault::Withhold => node.filter_frame = remove_bodies,
-        }
-    }
-    let start_counts = workload.count_copies();
-    workload.recorder.is_measuring = true;
-    (0..blocks).for_each(|_| workload.run_block_interval());
-    workload.recorder.is_measuring = false;
-    workload.run_for(DRAIN_TIME);
-
-    workload.recorder.print_report(BLOCK_INTERVAL * blocks);
-    let end_counts = workload.count_copies();
-    let get_count = |index: usize| (end_counts[index] - start_counts[index]) as f64;
-    let [transactions, messages] = [0, 2].map(|index| get_count(index) / get_count(index + 1).max(1.0));
-    println!("Copies received: {transactions:.3} per transaction, {messages:.2} per vote or attestation");
+    let [transactions, messages] =
+        [1, 3].map(|index| list_increases(index).sum::<f64>() / list_increases(index + 1).sum::<f64>());
+    println!("Copies received: {transactions:.3} per transaction, {messages:.2} per vote, heartbeat or signature");
+    let rates = list_increases(0).map(|byte_count| byte_count * 8e-6 / seconds as f64);
+    let mean_rate = rates.clone().sum::<f64>() / end_counters.len() as f64;
+    println!("Sent with headers: mean {mean_rate:.1} Mbit/s, max {:.1}", rates.fold(0.0, f64::max));
     Ok(())
 }
 
@@ -258,7 +295,9 @@ fn remove_bodies(frame: &mut Frame) -> bool {
     match frame {
         Frame::Control(ControlFrame::Gossip(batch)) => batch.items.clear(),
         Frame::Transactions(batch) => batch.items.clear(),
+        Frame::Block(BlockFrame::CompactCertificate(_) | BlockFrame::Message(_))
+        | Frame::Payload(_, PayloadFrame::Chunk { .. } | PayloadFrame::Keys { .. }) => return false,
         _ => {}
     }
-    !matches!(frame, Frame::Payload(_, PayloadFrame::Chunk { .. }))
+    true
 }

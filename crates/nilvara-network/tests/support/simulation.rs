@@ -1,13 +1,9 @@
 //! A seeded simulation of many [`Protocol`] instances, each with a minimal node that relays whatever it receives.
 //!
-//! It models four regions, a 1 Gbit/s uplink per node and TCP slow start. It does not model loss, downlinks or CPU
-//! time.
+//! It models four regions, and one unbounded FIFO queue per node and direction, without priorities. A lost packet delays
+//! its frame by a retransmission. It does not model the transport's congestion control or CPU time.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    mem,
-    time::Duration,
-};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use nilvara_config::NetworkConfig;
 use nilvara_network::{
@@ -17,58 +13,23 @@ use nilvara_types::{ConsensusMessage, PeerId};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const ROUND_TRIP_MS: [[u64; 4]; 4] = [[30, 80, 160, 200], [80, 30, 110, 250], [160, 110, 30, 140], [200, 250, 140, 30]];
-const UPLINK_TIME_PER_BYTE: Duration = Duration::from_nanos(8);
-const INITIAL_WINDOW_BYTES: usize = 32 << 10;
-const MAX_WINDOW_BYTES: usize = 3 << 20;
-const SEGMENT_BYTES: usize = 16 << 10;
-/// A window that has not been full for this long returns to its initial size.
-const WINDOW_DECAY_TIME: Duration = Duration::from_secs(1);
+const PACKET_BYTES: usize = 1400;
+/// The headers of IP, UDP and QUIC, and an acknowledgement.
+const PACKET_OVERHEAD_BYTES: usize = 62;
+const FRAME_OVERHEAD_BYTES: usize = 8;
+const LOSS_DETECTION_TIME: Duration = Duration::from_millis(40);
 /// The time in which a node verifies and admits a batch of transactions.
 const VERIFICATION_INTERVAL: Duration = Duration::from_millis(10);
-
-/// One direction of one TCP connection.
-#[derive(Default)]
-struct Flow {
-    /// The acknowledgement time and size of each segment in flight.
-    segments: VecDeque<(Duration, usize)>,
-    in_flight_bytes: usize,
-    window_bytes: usize,
-    send_time: Duration,
-    decay_time: Duration,
-}
-
-impl Flow {
-    /// Returns the time at which the last byte leaves.
-    fn send_bytes(&mut self, now: Duration, round_trip: Duration, byte_count: usize) -> Duration {
-        self.send_time = self.send_time.max(now);
-        if self.send_time >= self.decay_time {
-            self.window_bytes = INITIAL_WINDOW_BYTES;
-        }
-        for offset in (0..byte_count).step_by(SEGMENT_BYTES) {
-            while let Some((time, acknowledged_bytes)) = self
-                .segments
-                .pop_front_if(|(time, _)| *time <= self.send_time || self.in_flight_bytes >= self.window_bytes)
-            {
-                self.in_flight_bytes -= acknowledged_bytes;
-                if time >= self.send_time {
-                    self.window_bytes = (self.window_bytes + acknowledged_bytes).min(MAX_WINDOW_BYTES);
-                    (self.send_time, self.decay_time) = (time, time + WINDOW_DECAY_TIME);
-                }
-            }
-            let segment_bytes = (byte_count - offset).min(SEGMENT_BYTES);
-            self.segments.push_back((self.send_time + round_trip, segment_bytes));
-            self.in_flight_bytes += segment_bytes;
-        }
-        self.send_time
-    }
-}
 
 /// One node's end of a link. Its index is the peer id, and the other end has the index `id ^ 1`.
 struct LinkEnd {
     node_index: usize,
     node_key: NodeKey,
     is_open: bool,
-    flows: [Flow; 2],
+    /// The time of the latest write, and its bytes so far.
+    write: (Duration, usize),
+    /// By stream index, when the latest ordered frame arrives here.
+    arrival_times: [Duration; 5],
 }
 
 enum Input {
@@ -86,9 +47,16 @@ pub struct Node {
     pub is_silent: bool,
     /// Alters each frame that the node sends, or drops it by returning `false`.
     pub filter_frame: fn(&mut Frame) -> bool,
+    /// The limit of each direction.
+    pub megabits: f64,
+    /// Includes the packet headers.
+    pub sent_bytes: usize,
     key: NodeKey,
     start_time: Duration,
     uplink_time: Duration,
+    downlink_time: Duration,
+    /// The frames on their way to the downlink, with their sizes.
+    travelling_frames: BTreeMap<(Duration, u64), (PeerId, Frame, usize)>,
     inbox: BTreeMap<(Duration, u64), Input>,
     unverified_batches: Vec<Command>,
     verification_time: Duration,
@@ -106,11 +74,19 @@ impl Node {
             filter_frame: |_| true,
             key,
             start_time: now,
+            megabits: 1000.0,
+            sent_bytes: 0,
             uplink_time: now,
+            downlink_time: now,
+            travelling_frames: BTreeMap::new(),
             inbox: BTreeMap::new(),
             unverified_batches: Vec::new(),
             verification_time: now,
         }
+    }
+
+    fn compute_transmission_time(&self, byte_count: usize) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 * 8e-6 / self.megabits)
     }
 
     fn poll_protocol(&mut self, now: Duration) {
@@ -173,6 +149,8 @@ pub struct Simulation {
     pub now: Duration,
     pub nodes: Vec<Node>,
     pub rng: StdRng,
+    /// The share of packets that are lost.
+    pub loss_share: f64,
     config: NetworkConfig,
     link_ends: Vec<LinkEnd>,
     input_count: u64,
@@ -182,7 +160,8 @@ impl Simulation {
     /// All nodes start at once, and know only the address of node 0.
     pub fn new(config: NetworkConfig, node_count: usize, seed: u64) -> Self {
         let (now, nodes, link_ends, input_count) = Default::default();
-        let mut simulation = Self { now, nodes, rng: StdRng::seed_from_u64(seed), config, link_ends, input_count };
+        let mut simulation =
+            Self { now, nodes, rng: StdRng::seed_from_u64(seed), loss_share: 0.0, config, link_ends, input_count };
         (0..node_count).for_each(|index| simulation.start_node(index));
         simulation
     }
@@ -204,6 +183,7 @@ impl Simulation {
         while self.now < end_time {
             self.now += POLL_INTERVAL;
             for index in 0..self.nodes.len() {
+                self.receive_frames(index);
                 self.nodes[index].poll_protocol(self.now);
                 for action in self.nodes[index].protocol.take_actions() {
                     observe_action(self.now, index, &action);
@@ -229,9 +209,15 @@ impl Simulation {
         if self.nodes[index].side != self.nodes[target].side {
             return self.schedule_input(index, self.now + HANDSHAKE_TIMEOUT, Input::DialFailure(address));
         }
-        for (local, remote, is_outbound, trip_count) in [(index, target, true, 4), (target, index, false, 5)] {
+        for (local, remote, is_outbound, trip_count) in [(index, target, true, 2), (target, index, false, 3)] {
             let (peer, node_key) = (PeerId(self.link_ends.len() as u64), self.nodes[local].key);
-            self.link_ends.push(LinkEnd { node_index: local, node_key, is_open: true, flows: Default::default() });
+            self.link_ends.push(LinkEnd {
+                node_index: local,
+                node_key,
+                is_open: true,
+                write: Default::default(),
+                arrival_times: Default::default(),
+            });
             let (node_key, address) = (self.nodes[remote].key, Some(format_address(remote)));
             let link = Link { peer, node_key, ip_address: [127, 0, 0, 1].into(), address, is_outbound };
             self.schedule_input(local, self.now + get_round_trip(index, target) * trip_count / 2, Input::Link(link));
@@ -267,13 +253,43 @@ impl Simulation {
         if !(node.filter_frame)(&mut frame) {
             return;
         }
-        let (channel, byte_count) = (frame.get_stream().channel, borsh::object_length(&frame).unwrap());
-        let transmission_time = UPLINK_TIME_PER_BYTE * byte_count as u32;
-        node.uplink_time = node.uplink_time.max(self.now) + transmission_time;
-        let ready_time = if channel == Channel::Bulk { node.uplink_time } else { self.now + transmission_time };
-        let round_trip = get_round_trip(index, recipient);
-        let flow = &mut self.link_ends[peer.0 as usize].flows[channel as usize];
-        let arrival_time = flow.send_bytes(ready_time, round_trip, byte_count) + round_trip / 2;
-        self.schedule_input(recipient, arrival_time, Input::Frame(PeerId(peer.0 ^ 1), frame));
+        let (write_time, write_bytes) = &mut self.link_ends[peer.0 as usize].write;
+        if mem::replace(write_time, self.now) != self.now {
+            *write_bytes = 0;
+        }
+        let frame_bytes = borsh::object_length(&frame).unwrap() + FRAME_OVERHEAD_BYTES;
+        let packet_count = (*write_bytes + frame_bytes).div_ceil(PACKET_BYTES) - write_bytes.div_ceil(PACKET_BYTES);
+        *write_bytes += frame_bytes;
+        let byte_count = frame_bytes + packet_count * PACKET_OVERHEAD_BYTES;
+        node.sent_bytes += byte_count;
+        node.uplink_time = node.uplink_time.max(self.now) + node.compute_transmission_time(byte_count);
+        self.input_count += 1;
+        let key = (node.uplink_time + get_round_trip(index, recipient) / 2, self.input_count);
+        self.nodes[recipient].travelling_frames.insert(key, (PeerId(peer.0 ^ 1), frame, byte_count));
+    }
+
+    /// Passes the frames that have reached the node's downlink through it.
+    fn receive_frames(&mut self, index: usize) {
+        while let Some(entry) =
+            self.nodes[index].travelling_frames.first_entry().filter(|entry| entry.key().0 <= self.now)
+        {
+            let ((time, _), (peer, frame, byte_count)) = entry.remove_entry();
+            let node = &mut self.nodes[index];
+            node.downlink_time = node.downlink_time.max(time) + node.compute_transmission_time(byte_count);
+            let (mut arrival_time, mut lost_count) = (node.downlink_time, byte_count.div_ceil(PACKET_BYTES));
+            let round_trip = get_round_trip(index, self.link_ends[peer.0 as usize ^ 1].node_index);
+            while self.loss_share > 0.0 && lost_count > 0 {
+                lost_count = (0..lost_count).filter(|_| self.rng.random_bool(self.loss_share)).count();
+                arrival_time += (round_trip * 9 / 8 + LOSS_DETECTION_TIME) * u32::from(lost_count > 0);
+            }
+            if frame.is_ordered() {
+                let stream = frame.get_stream();
+                let stream_index = if stream.channel == Channel::Consensus { 0 } else { stream.index };
+                let previous_time = &mut self.link_ends[peer.0 as usize].arrival_times[stream_index];
+                arrival_time = arrival_time.max(*previous_time);
+                *previous_time = arrival_time;
+            }
+            self.schedule_input(index, arrival_time, Input::Frame(peer, frame));
+        }
     }
 }
