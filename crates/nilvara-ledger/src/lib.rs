@@ -31,4 +31,4 @@ pub use ledger::{BuiltPayload, Ledger};
 pub use mempool::{MempoolUsage, PendingTransaction};
 pub use reader::{AccountState, LedgerReader};
 pub use selection::Selection;
-pub use snapshot::{MAX_CHUNK_BYTES, SnapshotExport, SnapshotImporter, SnapshotManifest};
+pub use snapshot::{MAX_CHUNK_BYTES, SNAPSHOT_VERSION, SnapshotExport, SnapshotImporter, SnapshotManifest};

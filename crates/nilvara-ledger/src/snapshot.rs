@@ -18,7 +18,7 @@ use crate::{
 };
 
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
-const SNAPSHOT_VERSION: u8 = 1;
+pub const SNAPSHOT_VERSION: u8 = 1;
 const ACCOUNTS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 32;
 pub const CELLS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 8;
 

@@ -11,9 +11,10 @@ use std::{
 
 use foldhash::HashMap;
 use nilvara_consensus::{PayloadContent, PayloadRequest};
+use nilvara_ledger::{SNAPSHOT_VERSION, SnapshotManifest};
 use nilvara_types::{
-    Block, Domain, Hash, NATIVE_ASSET, Operation, Parameters, PayloadCommitment, PublicKey, Signature, Transaction,
-    TransactionBody, Transfer, compute_transactions_root,
+    Block, Domain, ExecutedBlock, Hash, NATIVE_ASSET, Operation, Parameters, PayloadCommitment, PublicKey,
+    RejectionReason, Rejections, Signature, Transaction, TransactionBody, Transfer, compute_transactions_root,
 };
 
 const MAX_LANE_COUNT: usize = 16;
@@ -23,6 +24,10 @@ const SIGNATURE_TIME: Duration = Duration::from_micros(12);
 
 /// A mempool merges older arrival times.
 const ARRIVAL_HORIZON: Duration = Duration::from_secs(16);
+
+/// The snapshot of a ledger without accounts.
+pub(crate) const LEDGER_MANIFEST: SnapshotManifest =
+    SnapshotManifest { version: SNAPSHOT_VERSION, account_count: 0, cell_count: 0, chunk_hashes: Vec::new() };
 
 pub(crate) type BatchCounts = [usize; MAX_LANE_COUNT];
 
@@ -64,8 +69,8 @@ pub(crate) struct Payload {
     /// The batches in the block and its ancestors.
     pub batch_counts: BatchCounts,
     parent_batch_counts: BatchCounts,
-    /// The index in [`Workload::payloads`].
-    index: u64,
+    /// Counts the built payloads from 1.
+    id: u32,
     pub transaction_count: u32,
     /// The transactions that no honest node has seen.
     pub cold_count: u32,
@@ -74,6 +79,11 @@ pub(crate) struct Payload {
 }
 
 impl Payload {
+    /// Encodes `id`, so that a header identifies its payload in the message model too.
+    fn list_rejections(&self) -> Rejections {
+        Rejections(Vec::from_iter((self.id > 0).then_some((self.id, RejectionReason::Expired))))
+    }
+
     pub fn compute_check_time(&self) -> Duration {
         self.compute_execution_time() + SIGNATURE_TIME * self.cold_count
     }
@@ -182,7 +192,7 @@ impl Workload {
         let mut payload = Payload {
             batch_counts,
             parent_batch_counts: batch_counts,
-            index: self.payloads.len() as u64,
+            id: self.payloads.len() as u32 + 1,
             built_at: now,
             builder,
             ..Payload::default()
@@ -207,7 +217,7 @@ impl Workload {
                 }
             }
         }
-        let rejections_hash = Hash::compute(Domain::Rejections, &payload.index);
+        let rejections_hash = payload.list_rejections().compute_hash();
         self.indexes.insert(rejections_hash, self.payloads.len());
         self.payloads.push(payload);
         let transactions_root = compute_transactions_root(&self.list_transactions(&rejections_hash));
@@ -220,6 +230,12 @@ impl Workload {
         if let Some(&index) = self.indexes.get(&block.header().payload.rejections_hash) {
             self.indexes.insert(block.hash(), index);
         }
+    }
+
+    pub fn execute_block(&self, block: &Arc<Block>) -> ExecutedBlock {
+        let (payload, rejections) =
+            (self.list_transactions(&block.hash()), self.get_payload(&block.hash()).list_rejections());
+        ExecutedBlock { block: block.clone(), payload, rejections }
     }
 
     /// Returns the transactions of a block, by submission time. The message model has none.
@@ -235,7 +251,7 @@ impl Workload {
         }));
         batches.sort_by_key(|(_, batch)| batch.submitted_at);
         let cold_transactions = (0..payload.cold_count)
-            .map(|offset| create_transaction(MAX_LANE_COUNT, payload.index << 32 | u64::from(offset)));
+            .map(|offset| create_transaction(MAX_LANE_COUNT, u64::from(payload.id) << 32 | u64::from(offset)));
         Arc::new(
             batches
                 .iter()

@@ -8,8 +8,8 @@ use nilvara_consensus::{
     chain::{BlockDraft, ChainState, VoteSource, check_transition},
 };
 use nilvara_types::{
-    Block, Certificate, ConsensusMessage, Hash, Heartbeat, PayloadCommitment, PeerId, Phase, Signature, SignerIndex,
-    Statement, VACANT_KEY, Vote, compute_transactions_root,
+    Block, Certificate, ConsensusMessage, Heartbeat, PayloadCommitment, PeerId, Phase, Rejections, Signature,
+    SignerIndex, Statement, VACANT_KEY, Vote, compute_transactions_root,
 };
 use rand::RngExt;
 
@@ -18,7 +18,7 @@ use super::{
     engine::{Policy, Signing, Strategy},
     participant::{Audience, Participant},
 };
-use crate::{AttackerFactory, Conditions};
+use crate::{AttackerFactory, Conditions, workload::LEDGER_MANIFEST};
 
 /// The node that `private-fork` feeds once a partition cuts it off. Its key is never forged.
 const VICTIM: PeerId = PeerId(0);
@@ -92,9 +92,14 @@ impl BranchBlock {
             &[VoteSource { block: &self.block, votes: &votes }],
             certificate,
         );
-        let state_root = genesis.parameters.is_snapshot_height(self.block.height() + 1).then_some(Hash::ZERO);
-        let payload =
-            PayloadCommitment { transactions_root: compute_transactions_root(&[]), state_root, ..Default::default() };
+        let state_root =
+            genesis.parameters.is_snapshot_height(self.block.height() + 1).then(|| LEDGER_MANIFEST.compute_root());
+        let payload = PayloadCommitment {
+            transactions_root: compute_transactions_root(&[]),
+            state_root,
+            rejections_hash: Rejections::default().compute_hash(),
+            transaction_count: 0,
+        };
         let block = Arc::new(draft.sign_block(&InsecureKeyring::from_index(1 + key_index), payload));
         let state = check_transition(genesis, &self.state, &block).expect("an assembled block is valid");
         Self { block, state, honest_votes: Vec::new(), victim_prepare: None }

@@ -2,15 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nilvara_consensus::{Conflict, Effect, Finalization, Input, LOCAL_PEER};
+use nilvara_consensus::{Effect, Finalization, Input, LOCAL_PEER};
+use nilvara_core::sync::{SyncInput, find_conflict};
 use nilvara_network::Command;
-use nilvara_types::{Block, Certificate, ConsensusMessage};
+use nilvara_types::{Block, ConsensusMessage, FinalityProof, SignerTable};
 
 use super::{Cluster, LocalEvent};
 use crate::transport::get_node_index;
 
 /// From the start of a write until its messages leave.
-const FSYNC_TIME: Duration = Duration::from_millis(20);
+pub(super) const FSYNC_TIME: Duration = Duration::from_millis(20);
 
 impl Cluster {
     pub(super) fn execute_command(&mut self, index: usize, command: Command) {
@@ -56,7 +57,9 @@ impl Cluster {
             Effect::Broadcast { .. } | Effect::Send { .. } | Effect::RequestBlock { .. } | Effect::Penalize { .. } => {
                 unreachable!("the core turns this effect into a command")
             }
-            Effect::CheckOldCertificate(certificate) => self.check_old_certificate(index, certificate),
+            Effect::CheckOldCertificate(certificate) => {
+                self.handle_sync_input(index, SyncInput::OldCertificate(certificate))
+            }
             Effect::Halt(conflict) => {
                 self.checker.report.halt_count += u64::from(is_honest && self.nodes[index].disk.conflict.is_none());
                 self.nodes[index].disk.conflict = Some(conflict);
@@ -64,21 +67,27 @@ impl Cluster {
         }
     }
 
-    /// No simulated node sends a certificate with an invalid signature.
-    pub(super) fn check_old_certificate(&mut self, index: usize, certificate: Certificate) {
-        let (disk, statement) = (&self.nodes[index].disk, certificate.statement);
-        if statement.height.saturating_sub(1) / self.options.parameters.epoch_length == statement.epoch
-            && disk.get_block(statement.height).is_some_and(|block| block.hash() != statement.block)
-            && let Some(own_certificate) = disk.certificate.clone()
+    /// Appends committed `blocks` to the disk, and releases what they make obsolete. Returns `false` on a conflict.
+    pub(super) fn store_blocks(
+        &mut self,
+        index: usize,
+        blocks: &[Arc<Block>],
+        proof: FinalityProof,
+        next_table: Option<SignerTable>,
+    ) -> bool {
+        if self.nodes[index].disk.get_last_block().is_some_and(|last_block| last_block.hash() != blocks[0].parent())
+            && let Some(conflict) = find_conflict(
+                &self.genesis,
+                &self.get_history(index),
+                blocks.iter().map(|block| block.header()),
+                &proof.certificate,
+            )
         {
-            let conflict = Conflict { evidence: Box::new([own_certificate, certificate]), height: 1 };
             self.handle_input(index, Input::Conflict(conflict));
+            return false;
         }
-    }
-
-    /// Appends committed `blocks` to the disk, and releases what they make obsolete.
-    pub(super) fn store_blocks(&mut self, index: usize, blocks: &[Arc<Block>], certificate: Option<Certificate>) {
-        self.nodes[index].disk.append_blocks(blocks, certificate);
+        blocks.iter().for_each(|block| self.checker.record_block(block));
+        self.nodes[index].disk.append_blocks(blocks, proof, next_table);
         let (now, final_height) = (self.now, self.nodes[index].disk.get_stored_height());
         self.get_process(index).unchecked_blocks.retain(|_, block| block.height() > final_height);
         for block in blocks {
@@ -87,13 +96,16 @@ impl Cluster {
             self.execute_command(index, Command::ReleaseTransactions(self.workload.list_transactions(&block.hash())));
         }
         self.execute_command(index, Command::Prune { final_height });
+        true
     }
 
     fn store_finalization(&mut self, index: usize, finalization: Finalization) {
         let blocks = Vec::from_iter(finalization.blocks.iter().map(|(block, _)| Arc::clone(block)));
         let last_block = blocks.last().expect("a finalization has a block");
         let (height, hash) = (last_block.height(), last_block.hash());
-        self.store_blocks(index, &blocks, Some(finalization.proof.certificate));
+        if !self.store_blocks(index, &blocks, finalization.proof, finalization.next_table) {
+            return;
+        }
         if finalization.is_final {
             self.nodes[index].disk.final_block = Some((height, hash));
         }
@@ -109,6 +121,8 @@ impl Cluster {
         match event {
             LocalEvent::Input(input) => self.handle_input(index, input),
             LocalEvent::Command(command) => self.execute_command(index, command),
+            LocalEvent::SyncEffect(effect) => self.apply_sync_effect(index, effect),
+            LocalEvent::SyncInput(input) => self.handle_sync_input(index, input),
             LocalEvent::Frame(peer, frame) => self.get_transport().queue_frame(index, peer, frame),
             LocalEvent::PayloadChecked(hash) => self.report_verdict(index, hash),
             LocalEvent::SigningStateWritten { signing_state, blocks, messages } => {

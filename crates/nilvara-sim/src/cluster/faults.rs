@@ -3,14 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use nilvara_consensus::{Consensus, EngineOptions, EngineSetup, Input, InsecureKeyring};
+use nilvara_network::Event;
 use nilvara_types::PeerId;
-use rand::{RngExt, seq::IndexedRandom};
+use rand::RngExt;
 
 use super::{Cluster, NodeEngine, Process};
 use crate::{DiskState, Fault, disk::Disk, transport::Host};
-
-/// A node reports `syncing` while it fetches at least this many blocks.
-const SYNCING_HEIGHT_COUNT: usize = 12;
 
 impl Cluster {
     /// Panics if `fault` names a node that does not exist.
@@ -94,8 +92,8 @@ impl Cluster {
         for (index, old_peers) in old_peers.into_iter().enumerate() {
             let peers = self.list_peers(index);
             let new_peers = peers.iter().filter(|peer| !old_peers.contains(peer)).map(|peer| PeerId(*peer as u64));
-            for input in new_peers.clone().map(Input::PeerDisconnected).chain(new_peers.map(Input::PeerConnected)) {
-                self.handle_input(index, input);
+            for event in new_peers.clone().map(Event::PeerDisconnected).chain(new_peers.map(Event::PeerConnected)) {
+                self.deliver_event(index, event);
             }
         }
     }
@@ -106,7 +104,7 @@ impl Cluster {
         self.queue.discard_deliveries(index);
         if self.nodes[index].process.take().is_some() {
             for peer in self.list_peers(index) {
-                self.handle_input(peer, Input::PeerDisconnected(PeerId(index as u64)));
+                self.deliver_event(peer, Event::PeerDisconnected(PeerId(index as u64)));
             }
         }
     }
@@ -115,12 +113,13 @@ impl Cluster {
     pub(super) fn start_process(&mut self, index: usize) {
         self.nodes[index].process = Some(Process::default());
         self.start_engine(index);
+        self.start_sync(index);
         if self.transport.is_some() {
             self.start_protocol(index);
         }
         for peer in self.list_peers(index) {
-            self.handle_input(index, Input::PeerConnected(PeerId(peer as u64)));
-            self.handle_input(peer, Input::PeerConnected(PeerId(index as u64)));
+            self.deliver_event(index, Event::PeerConnected(PeerId(peer as u64)));
+            self.deliver_event(peer, Event::PeerConnected(PeerId(index as u64)));
         }
     }
 
@@ -155,40 +154,15 @@ impl Cluster {
         );
         let blocks = disk.list_blocks_above(disk.get_snapshot_height()).expect("the snapshot is stored").to_vec();
         if !blocks.is_empty() {
-            process.handle_input(now, Input::CommittedBlocks { blocks, certificate: disk.certificate.clone() });
+            process.handle_input(
+                now,
+                Input::CommittedBlocks {
+                    blocks,
+                    certificate: disk.proofs.values().next_back().map(|proof| proof.certificate.clone()),
+                },
+            );
         }
         disk.conflict.iter().for_each(|conflict| process.handle_input(now, Input::Conflict(conflict.clone())));
         disk.tentative_blocks.values().for_each(|block| process.handle_input(now, Input::StoredBlock(block.clone())));
-    }
-
-    /// Catches up if the node lacks a height that a peer had at the previous poll, and then polls a random peer.
-    pub(super) fn poll_sync(&mut self, index: usize) {
-        if let Some((peer, height)) = self.get_process(index).sync_claim
-            && self.can_reach(index, peer)
-            && self.nodes[index].disk.get_stored_height() < height.min(self.nodes[peer].disk.get_stored_height())
-        {
-            self.copy_blocks(index, peer);
-        }
-        let peer = self.topology.list_peers(index).choose(&mut self.random).copied();
-        let peer = peer.filter(|peer| self.is_honest(*peer) && self.can_reach(index, *peer));
-        self.get_process(index).sync_claim = peer.map(|peer| (peer, self.nodes[peer].disk.get_stored_height()));
-    }
-
-    fn copy_blocks(&mut self, index: usize, peer: usize) {
-        let source = self.nodes[peer].disk.clone();
-        if source.list_blocks_above(self.nodes[index].disk.get_stored_height()).is_none() {
-            self.nodes[index].disk.write_snapshot(source.snapshot.clone().expect("a pruned disk has a snapshot"));
-            self.get_process(index).events.clear();
-            self.start_engine(index);
-        }
-        let blocks = source.list_blocks_above(self.nodes[index].disk.get_stored_height()).unwrap_or_default().to_vec();
-        let disk = &self.nodes[index].disk;
-        // A node never adopts a history that conflicts with its own.
-        if blocks.first().is_some_and(|first| disk.get_last_block().is_none_or(|last| first.parent() == last.hash())) {
-            self.store_blocks(index, &blocks, source.certificate.clone());
-            self.handle_input(index, Input::Syncing(blocks.len() >= SYNCING_HEIGHT_COUNT));
-            self.handle_input(index, Input::CommittedBlocks { blocks, certificate: source.certificate });
-            self.handle_input(index, Input::Syncing(false));
-        }
     }
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use nilvara_config::NetworkConfig;
+use nilvara_core::sync::SyncInput;
 use nilvara_network::{Action, Command, Event, Protocol};
 use rand::RngExt;
 
@@ -95,13 +96,14 @@ impl Cluster {
             }
             Action::Close(peer) => self.get_transport().close_connection(now, index, peer),
             Action::Deliver(event, _) => self.deliver_event(index, event),
-            Action::Resolve(..) => {}
+            Action::Resolve(request_id, result) => self.resolve_request(index, request_id, result.ok()),
         }
     }
 
-    fn deliver_event(&mut self, index: usize, event: Event) {
+    /// Does nothing if the node is down.
+    pub(super) fn deliver_event(&mut self, index: usize, event: Event) {
         let now = self.nodes[index].read_clocks(self.now);
-        let process = self.nodes[index].process.as_mut().expect("the node is running");
+        let Some(process) = &mut self.nodes[index].process else { return };
         if !matches!(event, Event::Transactions { .. }) {
             process.poll_at = self.now;
         }
@@ -110,6 +112,12 @@ impl Cluster {
                 self.workload.admit_transactions(self.now, &mut process.mempool, &mut transactions);
                 let command = Command::PublishTransactions { transactions, source: Some(source) };
                 self.schedule_event(index, ADMISSION_TIME, super::LocalEvent::Command(command));
+            }
+            Some(Event::PeerConnected(peer)) => self.handle_sync_input(index, SyncInput::PeerConnected(peer)),
+            Some(Event::PeerDisconnected(peer)) => self.handle_sync_input(index, SyncInput::PeerDisconnected(peer)),
+            Some(Event::Request { peer, request_id, body }) => {
+                let body = self.answer_sync_request(index, &body);
+                self.execute_command(index, Command::Respond { peer, request_id, body });
             }
             Some(Event::PayloadComplete { block, .. }) => {
                 let checked_at = self.now + self.workload.get_payload(&block).compute_check_time();

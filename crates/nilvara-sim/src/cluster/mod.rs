@@ -6,6 +6,7 @@ mod gossip;
 mod links;
 mod node;
 mod payloads;
+mod sync;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -29,8 +30,8 @@ use crate::{
 };
 
 const TOTAL_FOUNDING_WEIGHT: f64 = 1e9;
-/// The period of each node's sync poll, and of the sample of one node's status.
-const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// The period of the sample of one node's status.
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Cluster {
     options: SimulationOptions,
@@ -55,7 +56,6 @@ pub struct Cluster {
     awaited_payloads: HashMap<Hash, Vec<usize>>,
     checker: Checker,
     next_sample_at: Duration,
-    next_sync_at: Duration,
     /// Reused buffers.
     outputs: Vec<Output>,
     deliveries: Vec<(usize, usize)>,
@@ -141,8 +141,7 @@ impl Cluster {
             payload_delay: Duration::ZERO,
             publication_times: HashMap::default(),
             awaited_payloads: HashMap::default(),
-            next_sample_at: POLL_INTERVAL,
-            next_sync_at: POLL_INTERVAL,
+            next_sample_at: SAMPLE_INTERVAL,
             outputs: Vec::new(),
             deliveries: Vec::new(),
             options,
@@ -207,15 +206,9 @@ impl Cluster {
             }
         }
         self.submit_transfers();
-        let is_sync_due = self.now >= self.next_sync_at;
-        if is_sync_due {
-            self.next_sync_at = self.now + POLL_INTERVAL + 2 * self.conditions.extra_delay;
-        }
         for index in 0..self.nodes.len() {
             if self.nodes[index].process.is_some() {
-                if is_sync_due {
-                    self.poll_sync(index);
-                }
+                self.poll_sync(index);
                 self.run_node(index);
             }
         }
@@ -229,7 +222,7 @@ impl Cluster {
     }
 
     fn sample_status(&mut self) {
-        self.next_sample_at += POLL_INTERVAL;
+        self.next_sample_at += SAMPLE_INTERVAL;
         let sample_index = self.now.as_secs() as usize;
         if sample_index.is_multiple_of(32) {
             self.direct_messages.remove_expired(self.now);

@@ -6,12 +6,15 @@ use foldhash::HashMap;
 use nilvara_consensus::{
     ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, Finalization, Input, MiningJob, Now,
 };
-use nilvara_core::Core;
+use nilvara_core::{
+    Core,
+    sync::{SyncEffect, SyncInput},
+};
 use nilvara_network::{Command, Frame};
 use nilvara_types::{Block, ConsensusMessage, Hash, PeerId, PublicKey, Vote};
 use rand::{Rng, RngExt};
 
-use super::links::PeerStack;
+use super::{links::PeerStack, sync::SyncWorker};
 use crate::{Attacker, disk::Disk, workload::Mempool};
 
 const START_WALL_MS: u64 = 1_800_000_000_000;
@@ -51,6 +54,8 @@ impl Engine for NodeEngine {
 pub(super) enum LocalEvent {
     Input(Input),
     Command(Command),
+    SyncEffect(SyncEffect),
+    SyncInput(SyncInput),
     /// A frame that the attacker has delayed.
     Frame(PeerId, Frame),
     PayloadChecked(Hash),
@@ -81,8 +86,7 @@ pub(super) struct Process {
     pub events: BTreeMap<Duration, Vec<LocalEvent>>,
     /// When the verification of the queued cold payloads ends.
     pub verifier_idle_at: Duration,
-    /// The peer and its stored height at the last sync poll.
-    pub sync_claim: Option<(usize, u64)>,
+    pub sync: Option<Box<SyncWorker>>,
 }
 
 impl Process {

@@ -8,13 +8,14 @@ use nilvara_types::{Block, Hash};
 use rand::RngExt;
 
 use super::{Cluster, LocalEvent};
-use crate::DelayMode;
+use crate::{DelayMode, workload::LEDGER_MANIFEST};
 
 impl Cluster {
     pub(super) fn build_payload(&mut self, index: usize, request: &PayloadRequest) {
         let mempool = &self.nodes[index].process.as_ref().expect("the node is running").mempool;
         let mut commitment = self.workload.build_payload(self.now, index, mempool, request);
-        commitment.state_root = self.options.parameters.is_snapshot_height(request.height).then_some(Hash::ZERO);
+        commitment.state_root =
+            self.options.parameters.is_snapshot_height(request.height).then(|| LEDGER_MANIFEST.compute_root());
         let payload = self.workload.get_payload(&commitment.rejections_hash);
         let build_time = if self.is_honest(index) { payload.compute_check_time() } else { Duration::ZERO };
         let input = Input::PayloadBuilt { request_id: request.request_id, commitment };
