@@ -1,87 +1,86 @@
 #!/usr/bin/env python3
 """Runs every attack in every scenario of the simulator, and checks the targets.
 
-attack_campaign.py run --first-seed 0 --seeds 20 > first.jsonl
-attack_campaign.py run --first-seed 20 --seeds 20 > second.jsonl
-attack_campaign.py table first.jsonl second.jsonl
+attack_campaign.py run > campaign.jsonl
+attack_campaign.py table campaign.jsonl
 """
 
 import argparse
 import itertools
 import json
+import math
 import os
 import shlex
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 Run = dict[str, Any]
 
-ATTACKS = (
-    "silent private-fork withhold balance equivocate bounce censor cold-block combined mixed "
-    "preempt old-certificate split-lock outrun skip-turns refused-name "
-    "distant-block hoard"
-)
-# The attacker's key count, by seed modulo 4.
-KEY_COUNTS = [1, 10, 1, 100]
-# The short epochs change the signer table, and the vote work enables retargeting.
-COMMON_OPTIONS = (
-    "--attacker-share 0.25 --parameter epoch_length=240 "
-    "--parameter window_epochs=2 --parameter initial_vote_work=16 --json"
-)
+ATTACKS = "silent private-fork withhold balance equivocate bounce censor cold-block combined"
+# The attacker's key count, by seed modulo 3.
+KEY_COUNTS = [10, 1, 100]
+# The relays give the delays of 800 nodes, and the vote work enables retargeting.
+COMMON_OPTIONS = "--attacker-share 0.25 --relays 790 --parameter initial_vote_work=8 --json"
 SPIKES = "--fault '30s load 12000' --fault '35s load 4000' --fault-period 60s"
 PARTITIONS = (
-    "--fault '60s partition 0-{half}' --fault '120s heal' "
-    "--fault '300s partition 0-{quarter}' --fault '340s heal' --fault-period 480s"
+    "--nodes 9 --duration 20m --parameter epoch_length=100 --fault-period 10m "
+    "--fault '60s partition 0-3' --fault '120s heal' --fault '360s partition 0-1' --fault '420s heal'"
 )
-SCENARIOS = {
-    "ordinary": f"--delays ordinary {SPIKES}",
-    "chosen": f"--delays chosen {SPIKES}",
-    "random": f"--delays random {SPIKES}",
-    "partition-ordinary": f"--delays ordinary {PARTITIONS}",
-    "partition-chosen": f"--delays chosen {PARTITIONS}",
-}
-PAUSE_FAULTS = {
-    "half": ("partition 0-{half}", "heal"),
-    "quarter": ("partition 0-{quarter}", "heal"),
-    "delay": ("delay 5s", "heal"),
-    "commits": ("drop-commits", "heal"),
-    "outage": ("crash 0-{last}", "restart 0-{last}"),
-}
 # The simulated mempool has no limit, so an hour's backlog at the full rate would count as censorship.
-PAUSE_OPTIONS = "--rate 100 --tick 50ms"
-# `hoard` differs from the other attacks only while no honest node mines.
-PAUSE_SCENARIOS = {
-    f"hour-{name}-{delays}": f"--delays {delays} --fault '60s {fault}' --fault '3660s {repair}' {PAUSE_OPTIONS}"
-    for name, (fault, repair) in PAUSE_FAULTS.items()
-    for delays in ("ordinary", "chosen")
-}
-ALL_SCENARIOS = SCENARIOS | PAUSE_SCENARIOS
+HOUR = "--nodes 9 --duration 65m --rate 100 --tick 50ms --fault '60s partition 0-3' --fault '61m heal'"
+FAULTY = "--delays ordinary --nodes 13 --duration 6m"
+SLOW_PROFILE = "--delays ordinary --nodes 13 --blocks 200 --tick 100ms --profile"
+
+STALL, CENSORSHIP, RECOVERY, P99, WEIGHT = "Stall (s)", "Censorship (s)", "Recovery (s)", "p99 (s)", "Weight (%)"
 SUMMED_COLUMNS = {
     "Final blocks": "final_block_count",
     "Conflicts": "conflict_count",
+    "Reverted": "reverted_confirmation_count",
     "Halts": "halt_count",
     "Honest penalties": "honest_penalty_count",
-    "Confirmed": "confirmed_block_count",
-    "Outweighed": "reverted_confirmation_count",
-    "Overruled": "overruled_confirmation_count",
-    "Uncovered": "uncovered_confirmation_count",
 }
 MAXIMUM_COLUMNS = {
-    "Stall (s)": "longest_stall_outside_faults_seconds",
-    "Censorship (s)": "longest_censorship_seconds",
-    "Recovery (s)": "longest_recovery_seconds",
-    "Catch-up (s)": "longest_catch_up_seconds",
+    STALL: "longest_stall_outside_faults_seconds",
+    CENSORSHIP: "longest_censorship_seconds",
+    RECOVERY: "longest_recovery_seconds",
     "p50 (s)": "latency_p50_seconds",
-    "p99 (s)": "latency_p99_seconds",
+    P99: "latency_p99_seconds",
 }
-SHARE_COLUMNS = {
-    "Blocks led (%)": "attacker_block_share",
-    "Work (%)": "attacker_weight_share",
-    "Weight (%)": "largest_attacker_table_share",
+COMMON_LIMITS: dict[str, float] = {"Conflicts": 0, "Reverted": 0, "Halts": 0, "Honest penalties": 0, WEIGHT: 27}
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """The summary shows the first column of `limits`, for which `silent` may have the lower `silent_limit`."""
+
+    options: str
+    seed_count: int
+    limits: dict[str, float]
+    silent_limit: float | None = None
+
+    def get_main_column(self) -> str:
+        return next(iter(self.limits))
+
+
+SCENARIOS = {
+    "ordinary": Scenario(f"--delays ordinary --nodes 9 --blocks 4000 {SPIKES}", 24, {P99: 15, STALL: 60}, 6),
+    "chosen": Scenario(
+        f"--delays chosen --nodes 33 --duration 20m --tick 50ms {SPIKES}", 3, {P99: 60, STALL: 60, CENSORSHIP: 60}
+    ),
+    "partition": Scenario(f"--delays ordinary {PARTITIONS}", 3, {RECOVERY: 60}, 15),
+    "partition-chosen": Scenario(f"--delays chosen {PARTITIONS}", 3, {RECOVERY: 60}),
+    "hour": Scenario(f"--delays ordinary {HOUR}", 2, {RECOVERY: 60}, 15),
+    "restart": Scenario(f"{FAULTY} --fault '60s restart 0-11' --fault-period 2m", 2, {RECOVERY: 60}, 15),
+    "miner": Scenario(
+        f"{FAULTY} --non-founders 1 --fault '60s miner 0 10x' --fault '4m miner 0 0x'", 2, {STALL: 60}, 20
+    ),
+    "one-block": Scenario(f"{SLOW_PROFILE} one-block", 1, {P99: math.inf}),
+    "k51": Scenario(f"{SLOW_PROFILE} k51", 1, {P99: math.inf}),
 }
 
 
@@ -90,13 +89,9 @@ def run_campaign(arguments: argparse.Namespace) -> None:
 
     def run_simulation(case: tuple[int, str, str]) -> Run:
         seed, attack, scenario = case
-        half, quarter = (max(0, (arguments.nodes - 1) // parts - 1) for parts in (2, 4))
-        options = ALL_SCENARIOS[scenario].format(half=half, quarter=quarter, last=arguments.nodes - 2)
-        options += f" --seed {seed} --attack {attack}"
-        options += f" --nodes {arguments.nodes} --blocks {arguments.blocks}"
+        options = f"{SCENARIOS[scenario].options} --seed {seed} --attack {attack}"
         options += f" --attacker-keys {KEY_COUNTS[seed % len(KEY_COUNTS)]}"
-        command = [arguments.binary, "simulate"]
-        command += shlex.split(f"{COMMON_OPTIONS} {options} {arguments.options}")
+        command = [arguments.binary, "simulate", *shlex.split(f"{COMMON_OPTIONS} {options} {arguments.options}")]
         started_at = time.monotonic()
         result = subprocess.run(command, capture_output=True, text=True, check=False)
         run: Run = {"seed": seed, "attack": attack, "scenario": scenario}
@@ -106,12 +101,11 @@ def run_campaign(arguments: argparse.Namespace) -> None:
             return run | {"error": result.stderr.strip()}
         return run | dict(json.loads(result.stdout.splitlines()[-1]))
 
-    seeds = range(arguments.first_seed, arguments.first_seed + arguments.seeds)
-    cases = [
-        (seed, attack, scenario)
-        for seed, attack in itertools.product(seeds, arguments.attacks)
-        for scenario in arguments.scenarios or (PAUSE_SCENARIOS if attack == "hoard" else SCENARIOS)
-    ]
+    cases = sorted(
+        (arguments.first_seed + offset, attack, scenario)
+        for attack, scenario in itertools.product(arguments.attacks, arguments.scenarios)
+        for offset in range(arguments.seeds or SCENARIOS[scenario].seed_count)
+    )
     with ThreadPoolExecutor(arguments.jobs) as executor:
         for run in executor.map(run_simulation, cases):
             print(json.dumps(run), flush=True)
@@ -121,56 +115,56 @@ def summarize_runs(runs: list[Run]) -> dict[str, float]:
     """Returns sums of counts, and the worst run's other values (null is infinite)."""
     row = {name: sum(run[key] for run in runs) for name, key in SUMMED_COLUMNS.items()}
     for name, key in MAXIMUM_COLUMNS.items():
-        row[name] = max(float("inf" if run[key] is None else run[key]) for run in runs)
-    for name, key in SHARE_COLUMNS.items():
-        row[name] = 100 * max(run[key] for run in runs)
+        row[name] = max(math.inf if run[key] is None else run[key] for run in runs)
+    row[WEIGHT] = 100 * max(max(run["attacker_weight_share"], run["largest_attacker_table_share"]) for run in runs)
     return row
 
 
-def list_misses(attack: str, scenario: str, row: dict[str, float]) -> list[str]:
-    limits = {
-        "Conflicts": 0,
-        "Halts": 0,
-        "Honest penalties": 0,
-        "Outweighed": 1e-4 * row["Confirmed"],
-        "Stall (s)": 120,
-        "Censorship (s)": 120,
-        "Recovery (s)": 60,
-        "Work (%)": 27,
-        "Weight (%)": 27,
-    }
-    if (attack, scenario) == ("silent", "ordinary"):
-        limits["p99 (s)"] = 30
+def list_misses(run: Run) -> list[str]:
+    if "error" in run or run["stalled_seeds"]:
+        return [f"{run.get('error', 'the run stalled')}: {run['command']}"]
+    scenario, row = SCENARIOS[run["scenario"]], summarize_runs([run])
+    limits = COMMON_LIMITS | scenario.limits
+    if run["attack"] == "silent" and scenario.silent_limit is not None:
+        limits[scenario.get_main_column()] = scenario.silent_limit
     return [
-        f"{attack}, {scenario}: {name} is {row[name]:g}, the limit is {limit:g}"
+        f"{name} is {row[name]:g}, the limit is {limit:g}: {run['command']}"
         for name, limit in limits.items()
         if row[name] > limit
     ]
 
 
-def print_table(arguments: argparse.Namespace) -> None:
-    """Prints a Markdown table. Exits with an error if a run or a target failed."""
+def print_markdown(header: list[str], rows: list[list[str]]) -> None:
+    for cells in [header, ["---"] * len(header), *rows]:
+        print(f"| {' | '.join(cells)} |")
+    print()
+
+
+def print_tables(arguments: argparse.Namespace) -> None:
+    """Prints the totals and the times of each attack. Exits with an error if a run or a target failed."""
     lines = [line for path in arguments.files for line in path.read_text().splitlines()]
     records = (json.loads(line) for line in lines if line.strip())
-    runs = {run["command"].partition(" simulate ")[2]: run for run in records}
-    failures = [] if runs else ["the files contain no run"]
-    groups: dict[tuple[str, str], list[Run]] = {}
-    for run in runs.values():
-        if "error" in run:
-            failures.append(f"{run['command']}: {run['error']}")
-        else:
-            groups.setdefault((run["attack"], run["scenario"]), []).append(run)
+    runs = list({run["command"].partition(" simulate ")[2]: run for run in records}.values())
+    if not runs:
+        raise ValueError("the files contain no run")
 
-    header = ["Attack", "Scenario", *SUMMED_COLUMNS, *MAXIMUM_COLUMNS, *SHARE_COLUMNS]
-    print(f"| {' | '.join(header)} |\n{'|---' * len(header)}|")
-    for (attack, scenario), group in groups.items():
-        row = summarize_runs(group)
-        cells = " | ".join(str(round(value, 1)) for value in row.values())
-        print(f"| {attack} | {scenario} | {cells} |")
-        failures += list_misses(attack, scenario, row)
-    core_minutes = sum(run["wall_seconds"] for run in runs.values()) / 60
-    print(f"\n{len(runs)} runs, {core_minutes:.1f} core-minutes.", flush=True)
-    sys.exit("\n".join(failures) or None)
+    def format_cell(attack: str, column: str, scenario: str | None = None) -> str:
+        group = [run for run in runs if run["attack"] == attack and scenario in (None, run["scenario"])]
+        group = [run for run in group if "error" not in run]
+        return f"{round(summarize_runs(group)[column], 1):,}" if group else ""
+
+    attacks, columns = ATTACKS.split(), [*SUMMED_COLUMNS, WEIGHT]
+    print_markdown(["Attack", *columns], [[f"`{attack}`"] + [format_cell(attack, name) for name in columns] for attack in attacks])
+    print_markdown(
+        ["Scenario", "Worst run", *attacks],
+        [
+            [f"`{name}`", column] + [format_cell(attack, column, name) for attack in attacks]
+            for name, scenario in SCENARIOS.items()
+            for column in ["p50 (s)"] * (P99 in scenario.limits) + list(scenario.limits)
+        ],
+    )
+    print(f"{len(runs)} runs, {sum(run['wall_seconds'] for run in runs) / 60:.1f} core-minutes.", flush=True)
+    sys.exit("\n".join(miss for run in runs for miss in list_misses(run)) or None)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -180,15 +174,13 @@ def parse_arguments() -> argparse.Namespace:
     run.set_defaults(run_command=run_campaign)
     run.add_argument("--binary", default="target/release/nilvara")
     run.add_argument("--first-seed", type=int, default=0)
-    run.add_argument("--seeds", type=int, default=40)
-    run.add_argument("--nodes", type=int, default=9, help="including the attacker")
-    run.add_argument("--blocks", type=int, default=500, help="final blocks per run")
-    run.add_argument("--options", default="", help="such as --options='--profile k51'")
+    run.add_argument("--seeds", type=int, help="per scenario; default: 100,000 blocks per attack in all")
+    run.add_argument("--options", default="", help="such as --options='--variant no-backoff'")
     run.add_argument("--jobs", type=int, default=os.cpu_count())
     run.add_argument("--attacks", nargs="+", choices=ATTACKS.split(), default=ATTACKS.split())
-    run.add_argument("--scenarios", nargs="+", choices=ALL_SCENARIOS, help="default: hour-* for hoard, else the others")
+    run.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     table = commands.add_parser("table", help="merges outputs, and checks the targets")
-    table.set_defaults(run_command=print_table)
+    table.set_defaults(run_command=print_tables)
     table.add_argument("files", type=Path, nargs="+")
     return parser.parse_args()
 

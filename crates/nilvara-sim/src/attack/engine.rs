@@ -62,6 +62,8 @@ pub struct Ranks {
     pub keys: Vec<PublicKey>,
     /// How many of `keys` precede every honest leader.
     pub leading_count: usize,
+    /// The honest leaders that precede all of `keys`.
+    pub better_leaders: Vec<PublicKey>,
     /// The time from the start of the height until the best honest leader is due, while a better payload is fetched.
     pub honest_wait: Duration,
 }
@@ -189,8 +191,11 @@ impl AttackEngine {
         let keys = round.leaders().iter().map(|(key, _)| *key);
         let leading_count = keys.clone().take_while(is_own).count();
         let honest_wait = round.get_due_time(leading_count, true) - round.start_time;
+        let better_leaders = keys.clone().take_while(|key| !is_own(key)).collect();
         let own_keys = keys.filter(is_own).collect();
-        let plans = self.strategy.plan_blocks(participant, &Ranks { keys: own_keys, leading_count, honest_wait });
+        let plans = self
+            .strategy
+            .plan_blocks(participant, &Ranks { keys: own_keys, leading_count, better_leaders, honest_wait });
         self.proposals.request_blocks(participant, plans);
     }
 
@@ -296,6 +301,9 @@ impl Attacker for AttackEngine {
     }
 
     fn choose_delay(&mut self, _now: Now, delivery: Delivery) -> Duration {
+        if matches!(delivery.message, ConsensusMessage::Heartbeat(_)) {
+            self.participant.peer_keys.insert(delivery.recipient, delivery.recipient_key);
+        }
         let is_delayed = self.delays.is_delayed(&self.participant, self.strategy.get_policy().delays, delivery);
         self.participant.delay_bound() * u32::from(is_delayed)
     }

@@ -21,6 +21,8 @@ pub enum Audience {
     /// This range of the peers, as fractions of their count, by ascending id.
     Share(Range<f64>),
     Peer(PeerId),
+    /// Every peer that is not known to have one of these keys.
+    Except(Vec<PublicKey>),
 }
 
 /// The attacker's votes on one block.
@@ -40,6 +42,8 @@ pub struct Participant {
     pub keyrings: BTreeMap<PublicKey, Arc<dyn Keyring>>,
     /// The parent of the latest vote that each connected peer has delivered.
     pub peer_tips: BTreeMap<PeerId, Hash>,
+    /// Known only to an attacker that chooses the delays.
+    pub peer_keys: BTreeMap<PeerId, PublicKey>,
     /// By the height and hash of their parent.
     pub own_votes: BTreeMap<(u64, Hash), OwnVotes>,
     /// With the height of its parent.
@@ -55,6 +59,7 @@ impl Participant {
             counters: BTreeMap::new(),
             keyrings: BTreeMap::from([(setup.keyring.public_key(), setup.keyring.clone())]),
             peer_tips: BTreeMap::new(),
+            peer_keys: BTreeMap::new(),
             own_votes: BTreeMap::new(),
             job: None,
             consensus: Consensus::new(setup, now)?,
@@ -86,7 +91,11 @@ impl Participant {
     /// Sends `message` without showing it to [`Self::consensus`].
     pub fn send_message(&mut self, audience: &Audience, message: ConsensusMessage) {
         match audience {
-            Audience::All => self.effects.push(Effect::Broadcast { message, source: None }),
+            Audience::Except(keys) if !self.peer_keys.is_empty() => {
+                let peers = self.peer_keys.iter().filter(|(_, key)| !keys.contains(key));
+                self.effects.extend(peers.map(|(&peer, _)| Effect::Send { peer, message: message.clone() }));
+            }
+            Audience::All | Audience::Except(_) => self.effects.push(Effect::Broadcast { message, source: None }),
             Audience::Peer(peer) => self.effects.push(Effect::Send { peer: *peer, message }),
             Audience::Share(range) => {
                 let [start, end] =

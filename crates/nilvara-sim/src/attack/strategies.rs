@@ -200,7 +200,9 @@ impl Strategy for Censor {
     }
 
     fn plan_blocks(&mut self, _participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
-        let plan_early_block = || Some(BlockPlan::new("early_blocks", *ranks.keys.first()?));
+        // The block's certificate and votes would start the height at the better leaders.
+        let audience = Audience::Except(ranks.better_leaders.clone());
+        let plan_early_block = || Some(BlockPlan { audience, ..BlockPlan::new("early_blocks", *ranks.keys.first()?) });
         Vec::from_iter(ranks.find_leading_key().map(plan_late_block).or_else(plan_early_block))
     }
 }

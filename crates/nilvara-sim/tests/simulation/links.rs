@@ -1,0 +1,53 @@
+//! The node's own gossip, block relay and sync on simulated links.
+
+use std::time::Duration;
+
+use nilvara_sim::{DelayMode, NetworkModel, Report, SimulationOptions, run_simulation};
+use nilvara_types::Profile;
+
+fn run_links(seconds: u64, faults: &[&str]) -> Report {
+    let mut options = SimulationOptions {
+        network: NetworkModel::Links,
+        delay_mode: DelayMode::Ordinary,
+        tick: NetworkModel::Links.get_default_tick(),
+        transfer_rate: 1_000,
+        max_duration: Duration::from_secs(seconds),
+        faults: faults.iter().map(|fault| fault.parse().unwrap()).collect(),
+        ..SimulationOptions::new(Profile::Fast, 5, u64::MAX, 1)
+    };
+    (options.parameters.snapshot_interval, options.parameters.epoch_length) = (8, 20);
+    let report = run_simulation(&options).unwrap();
+    assert_eq!([report.conflict_count, report.halt_count, report.honest_penalty_count], [0; 3], "{report:?}");
+    report
+}
+
+#[test]
+fn a_seed_replays_exactly_and_every_transfer_crosses_the_links() {
+    let report = run_links(15, &[]);
+    assert_eq!(report.transcript_hash, run_links(15, &[]).transcript_hash);
+    // Four of five nodes must receive 1,000 transfers of over 180 bytes per second.
+    assert!(
+        report.mean_sent_megabits_per_second.to_ratio() > 1.15 && report.final_transfer_count > 10_000,
+        "{report:?}"
+    );
+}
+
+#[test]
+fn loss_and_low_bandwidth_cost_time_until_they_end() {
+    let normal_p99 = run_links(30, &[]).latencies.compute_quantile(0.99);
+    for fault in ["10s bandwidth 1Mbit", "10s loss 40%"] {
+        let report = run_links(50, &[fault, "30s heal"]);
+        let p99 = report.latencies.compute_quantile(0.99);
+        assert!(
+            p99 > normal_p99 + 1.0 && p99.is_finite() && report.longest_recovery_seconds < 15.0,
+            "{fault}: {report:?}"
+        );
+    }
+}
+
+#[test]
+fn a_node_with_an_empty_disk_syncs_and_signs_again() {
+    // Once node 1 is down, a certificate needs node 0.
+    let report = run_links(70, &["30s restart 0 empty", "50s crash 1"]);
+    assert!(report.longest_stall_seconds < 15.0, "{report:?}");
+}
