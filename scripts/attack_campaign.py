@@ -32,7 +32,7 @@ PARTITIONS = (
     "--fault '60s partition 0-3' --fault '120s heal' --fault '360s partition 0-1' --fault '420s heal'"
 )
 # The simulated mempool has no limit, so an hour's backlog at the full rate would count as censorship.
-HOUR = "--nodes 9 --duration 65m --rate 100 --tick 50ms --fault '60s partition 0-3' --fault '61m heal'"
+HOUR = "--nodes 9 --blocks 4000 --rate 100 --tick 50ms --fault '60s partition 0-3' --fault '61m heal'"
 FAULTY = "--delays ordinary --nodes 13 --duration 6m"
 SLOW_PROFILE = "--delays ordinary --nodes 13 --blocks 200 --tick 100ms --profile"
 
@@ -68,7 +68,7 @@ class Scenario:
 
 
 SCENARIOS = {
-    "ordinary": Scenario(f"--delays ordinary --nodes 9 --blocks 4000 {SPIKES}", 24, {P99: 15, STALL: 60}, 6),
+    "ordinary": Scenario(f"--delays ordinary --nodes 9 --blocks 4000 {SPIKES}", 21, {P99: 15, STALL: 60}, 6),
     "chosen": Scenario(
         f"--delays chosen --nodes 33 --duration 20m --tick 50ms {SPIKES}", 3, {P99: 60, STALL: 60, CENSORSHIP: 60}
     ),
@@ -154,7 +154,9 @@ def print_tables(arguments: argparse.Namespace) -> None:
         return f"{round(summarize_runs(group)[column], 1):,}" if group else ""
 
     attacks, columns = ATTACKS.split(), [*SUMMED_COLUMNS, WEIGHT]
-    print_markdown(["Attack", *columns], [[f"`{attack}`"] + [format_cell(attack, name) for name in columns] for attack in attacks])
+    print_markdown(
+        ["Attack", *columns], [[f"`{attack}`"] + [format_cell(attack, name) for name in columns] for attack in attacks]
+    )
     print_markdown(
         ["Scenario", "Worst run", *attacks],
         [

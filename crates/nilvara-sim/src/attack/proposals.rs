@@ -28,13 +28,19 @@ pub enum Trigger {
     Time(Duration),
     /// Once an honest block of the height has prepares from this share of the weight.
     RivalPrepares(f64),
+    /// Once over two thirds of the peers vote on the parent, so that its certificate crosses no partition.
+    SharedParent,
 }
 
 impl Trigger {
     pub const IMMEDIATE: Self = Self::Time(Duration::ZERO);
 
-    fn has_occurred(self, participant: &Participant, height: u64) -> bool {
+    fn has_occurred(self, participant: &Participant, block: &Block) -> bool {
+        let (height, peer_tips) = (block.height(), &participant.peer_tips);
         match self {
+            Self::SharedParent => {
+                3 * peer_tips.values().filter(|tip| **tip == block.parent()).count() > 2 * peer_tips.len()
+            }
             Self::Time(time) => time <= participant.now.monotonic,
             Self::RivalPrepares(share) => participant.tree().list_blocks(height..=height).any(|rival| {
                 !participant.is_own_block(&rival.block) && participant.compute_prepared_share(&rival.block) >= share
@@ -135,7 +141,7 @@ impl Proposals {
         self.proposals.retain(|proposal| !hashes.contains(&proposal.block.hash()));
     }
 
-    /// Returns the oldest block that peers can validate, and that is still hidden or awaits the attacker's prepares.
+    /// Returns the oldest block that is still hidden or awaits the attacker's prepares.
     pub fn find_hidden_block(&self) -> Option<&Arc<Block>> {
         let is_hidden = |proposal: &&Proposal| !proposal.is_released || proposal.plan.prepare.is_some();
         self.proposals.iter().find(is_hidden).map(|proposal| &proposal.block)
@@ -147,7 +153,7 @@ impl Proposals {
         for Proposal { plan, block, is_released } in &mut self.proposals {
             // A rival that got a certificate without visible prepares must not keep a block hidden.
             let is_due = |trigger: Trigger, participant: &Participant| {
-                trigger.has_occurred(participant, block.height())
+                trigger.has_occurred(participant, block)
                     || matches!(trigger, Trigger::RivalPrepares(_)) && block.height() <= tip_height
             };
             if !*is_released && is_due(plan.release, participant) {

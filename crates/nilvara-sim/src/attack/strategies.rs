@@ -157,7 +157,8 @@ impl Strategy for Equivocate {
     }
 
     fn plan_blocks(&mut self, _participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
-        ranks.keys.first().map_or_else(Vec::new, |key| plan_twin_blocks(&self.payloads, *key, 0.5).into())
+        let plans = ranks.keys.iter().take(1).flat_map(|key| plan_twin_blocks(&self.payloads, *key, 0.5));
+        plans.map(|plan| BlockPlan { release: Trigger::SharedParent, ..plan }).collect()
     }
 
     fn observe_message(&mut self, _source: PeerId, message: &ConsensusMessage) -> bool {
@@ -170,7 +171,8 @@ impl Strategy for Equivocate {
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
         let hash = participant.peer_tips.values().choose(&mut participant.random)?;
-        self.recent_blocks.iter().find(|block| block.hash() == *hash).cloned()
+        let block = self.recent_blocks.iter().find(|block| block.hash() == *hash);
+        Some(block.unwrap_or(&participant.tree().tip().block).clone())
     }
 }
 

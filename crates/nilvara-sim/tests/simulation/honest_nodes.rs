@@ -13,7 +13,7 @@ fn create_options(seed: u64) -> SimulationOptions {
     let parameters = Parameters {
         initial_vote_work: 1,
         epoch_length: 20,
-        window_epochs: 3,
+        window_epochs: 6,
         snapshot_interval: 10,
         ..Profile::Fast.to_parameters()
     };
@@ -68,7 +68,7 @@ fn a_new_miner_becomes_a_signer_and_an_idle_founder_ages_out() {
     assert!(!cluster.get_status(0).signing.is_signing);
     cluster.run_for(Duration::from_secs(180));
     let signing = cluster.get_status(0).signing;
-    assert!(signing.epoch >= 3 && signing.last_signed_height.is_some(), "{signing:?}");
+    assert!(signing.epoch >= 6 && signing.last_signed_height.is_some(), "{signing:?}");
     assert!((0.18..0.22).contains(&signing.own_weight_share), "{signing:?}");
     assert_eq!(cluster.get_status(1).signing.own_weight_share, 0.0);
 }

@@ -38,6 +38,6 @@ fn a_cut_off_node_finalizes_a_secret_history_only_without_the_vote_bound() {
 }
 
 #[test]
-fn twice_the_assumed_hash_rate_reverts_confirmations() {
-    assert_eq!(feed_cut_off_node(0.5, None).reverted_seeds, [0, 1]);
+fn a_hash_rate_above_the_assumed_one_reverts_confirmations() {
+    assert_eq!(feed_cut_off_node(0.45, None).reverted_seeds, [0, 1]);
 }
