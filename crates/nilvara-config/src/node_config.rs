@@ -98,8 +98,11 @@ pub struct StorageConfig {
     /// receipts and statements of deleted blocks are no longer served. Turn it on if another node keeps the history.
     /// See `journal/storage.md`.
     pub retained_heights: Option<u64>,
-    /// An empty node replays every block instead of starting at a snapshot, and so serves the whole history. Off
-    /// because joining then takes time in proportion to that history. Turn it on for an archive node. See
+    /// The node deletes its oldest blocks while the disk has less free space than this. `None` is 2% of the file system, but
+    /// at least 2 GiB or a quarter of it. With 0 the node keeps every block, and stops when the disk is full.
+    pub min_free_bytes: Option<u64>,
+    /// An empty node executes every block instead of starting at a snapshot and fetching older blocks afterwards. Off
+    /// because joining then takes time in proportion to the history. Turn it on to audit every state root. See
     /// `journal/sync.md`.
     pub replay_history: bool,
 }

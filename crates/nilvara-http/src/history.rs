@@ -122,10 +122,11 @@ fn find_heights(
     if filter.0.is_empty() {
         heights.extend((first_height..=last_height).take(MAX_BLOCKS_PER_PAGE));
     }
+    context.check_history(first_height)?;
     for account in filter.0.iter() {
         heights.extend(store.find_account_heights(account, first_height..=last_height, MAX_BLOCKS_PER_PAGE)?);
     }
-    // Checked after the index reads, because concurrent pruning would remove their entries silently.
+    // Checked before and after the index reads, because the history can grow downward or be pruned meanwhile.
     context.check_history(first_height)?;
     heights.sort_unstable();
     heights.dedup();

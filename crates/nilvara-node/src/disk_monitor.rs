@@ -1,4 +1,5 @@
-//! Warns in the log before the disk is full. All nodes store the same blocks, so equal disks fill at the same time.
+//! Warns in the log before the disk is so full that pruning starts.
+//! All nodes store the same blocks, so equal disks fill at the same time.
 
 use std::{collections::VecDeque, path::PathBuf, time::Duration};
 
@@ -29,17 +30,23 @@ impl SpaceSamples {
     }
 }
 
-pub async fn monitor_disk_space(data_directory: PathBuf) {
+pub async fn monitor_disk_space(data_directory: PathBuf, min_free_bytes: u64) {
     let mut samples = SpaceSamples::default();
     loop {
         match read_available_bytes(&data_directory) {
+            Ok(available_bytes) if available_bytes < min_free_bytes => {
+                tracing::warn!(
+                    available_bytes,
+                    min_free_bytes,
+                    "the disk is almost full, so the node deletes its oldest blocks"
+                );
+            }
             Ok(available_bytes) => {
-                samples.add_sample(available_bytes);
+                samples.add_sample(available_bytes - min_free_bytes);
                 if let Some(hours) = samples.estimate_remaining_hours().filter(|hours| *hours < WARNING_HOURS) {
                     tracing::warn!(
                         available_bytes,
-                        "the disk will be full in about {hours:.1} h, which stops the node; add space or set \
-                         storage.retained_heights"
+                        "the free space will reach storage.min_free_bytes in about {hours:.1} h; add space to keep the whole history"
                     );
                 }
             }

@@ -6,7 +6,7 @@ use anyhow::Context as _;
 use nilvara_config::{NodeConfig, read_opening_balances};
 use nilvara_consensus::ChainSnapshot;
 use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
-use nilvara_storage::{Recovered, StoreReader};
+use nilvara_storage::{Recovered, Snapshot, StorageError, StoreReader};
 use nilvara_types::Genesis;
 
 use crate::snapshots::SnapshotAssembler;
@@ -25,10 +25,24 @@ fn load_base_state(
     store: &StoreReader,
 ) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
     let limits = MempoolLimits { max_bytes: config.ledger.max_mempool_bytes, ..MempoolLimits::default() };
-    let Some(snapshot) = store.get_latest_snapshot() else {
-        let balances = read_opening_balances(&config.genesis_file, genesis)?;
-        return Ok((Ledger::from_genesis(genesis.clone(), &balances, limits)?, None));
-    };
+    while let Some(snapshot) = store.get_latest_snapshot() {
+        match load_snapshot(genesis, &snapshot, limits) {
+            Err(error) if error.downcast_ref().is_some_and(StorageError::is_damage) => {
+                tracing::warn!(%error, "deleting a damaged snapshot");
+                store.discard_latest_snapshot()?;
+            }
+            result => return result,
+        }
+    }
+    let balances = read_opening_balances(&config.genesis_file, genesis)?;
+    Ok((Ledger::from_genesis(genesis.clone(), &balances, limits)?, None))
+}
+
+fn load_snapshot(
+    genesis: &Arc<Genesis>,
+    snapshot: &Snapshot,
+    limits: MempoolLimits,
+) -> anyhow::Result<(Ledger, Option<ChainSnapshot>)> {
     let metadata = snapshot.read_metadata()?;
     let mut importer = SnapshotImporter::new(metadata.block.header(), borsh::from_slice(&metadata.ledger_manifest)?)?;
     for index in 0..snapshot.chunk_count() {
@@ -55,11 +69,13 @@ pub fn recover_state(
             heights.into_iter().try_for_each(|height| sender.send((height, store.read_executed_block(height))).ok())
         });
         receiver.into_iter().try_for_each(|(height, lookup)| {
-            let (executed, _) =
-                lookup?.into_option().with_context(|| format!("the store lacks the block at height {height}"))?;
+            let (executed, _) = lookup?
+                .into_option()
+                .with_context(|| format!("no snapshot above the pruned height {height} is readable"))?;
             snapshots.apply_final_block(&mut ledger, &executed)
         })
-    })?;
+    })
+    .context("cannot rebuild the ledger; start with an empty data_directory to fetch the history from peers")?;
     for executed in &recovered.tentative_blocks {
         ledger
             .check_payload(&executed.block, executed.payload.clone(), std::time::Duration::ZERO)

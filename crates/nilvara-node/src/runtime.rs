@@ -13,7 +13,7 @@ use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_http::FinalityState;
 use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
-use nilvara_storage::{Recovered, Store, StoreOptions, get_address_path};
+use nilvara_storage::{Recovered, Store, StoreOptions, compute_min_free_bytes, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use parking_lot::RwLock;
 use tokio::{
@@ -113,7 +113,13 @@ pub fn run_node(
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
-    let store_options = StoreOptions { initialize_thread: lower_thread_priority, ..StoreOptions::default() };
+    let min_free_bytes = config.storage.min_free_bytes.unwrap_or(compute_min_free_bytes(&config.data_directory)?);
+    let store_options = StoreOptions {
+        retained_heights: config.storage.retained_heights,
+        min_free_bytes,
+        initialize_thread: lower_thread_priority,
+        ..StoreOptions::default()
+    };
     let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), store_options)?;
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let setup = build_engine_setup(&config, genesis.clone(), key, &recovered);
@@ -203,13 +209,14 @@ pub fn run_node(
         network: network.clone(),
         synchronizer: Synchronizer::new(sync_setup),
         runtime: runtime.handle().clone(),
+        archive_writer: None,
     };
     spawn_worker("sync", &failures, move || {
         lower_thread_priority();
         sync.run_tasks(&sync_receiver)
     })?;
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
-    runtime.spawn(monitor_disk_space(config.data_directory.clone()));
+    runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
     let result = runtime.block_on(serve_until_stopped(&context, &network, failure_receiver));
     network.stop();
     runtime.shutdown_background();

@@ -1,6 +1,9 @@
 //! The thread that writes the store. Nothing that depends on a write leaves it before the fsync.
 
-use std::sync::Arc;
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use crossbeam_channel::Receiver;
 use nilvara_consensus::{Conflict, Input, LOCAL_PEER};
@@ -14,6 +17,9 @@ use crate::{
     consensus_worker::ConsensusTask, context::Context, ledger_worker::LedgerTask, stored_history::StoredHistory,
     task_timer::time_task,
 };
+
+/// Leaves the background thread time to free a segment before the free space is read again.
+const PRUNING_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum BatchOrigin {
@@ -50,15 +56,16 @@ impl StorageWorker {
 
     /// Commits all queued tasks together. Returns at [`StorageTask::Stop`] or at the first failed write.
     pub fn run_tasks(mut self, tasks: &Receiver<StorageTask>) -> anyhow::Result<()> {
+        let mut pruning_time = Instant::now();
         while !self.is_stopping {
-            let mut group = [tasks.recv()?].into_iter().chain(tasks.try_iter().take(tasks.len()));
+            if Instant::now() >= pruning_time {
+                time_task("Prune", || self.store.prune_history())?;
+                pruning_time = Instant::now() + PRUNING_INTERVAL;
+            }
+            let mut group = tasks.recv_deadline(pruning_time).into_iter().chain(tasks.try_iter().take(tasks.len()));
             time_task("Append", || group.try_for_each(|task| self.append_task(task)))?;
             time_task("Commit", || self.store.commit())?;
             self.release_results();
-            if let Some(retained_heights) = self.context.config.storage.retained_heights {
-                let height = self.context.store.get_final_height().saturating_sub(retained_heights);
-                time_task("Prune", || self.store.prune_below(height))?;
-            }
         }
         Ok(())
     }

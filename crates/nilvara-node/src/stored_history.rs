@@ -1,6 +1,6 @@
 //! The store as sync reads it.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use nilvara_core::sync::{History, Piece};
 use nilvara_storage::{Result, StoreReader};
@@ -23,6 +23,10 @@ impl History for StoredHistory<'_> {
 
     fn get_snapshot_height(&self) -> u64 {
         self.0.get_latest_snapshot().map_or(0, |snapshot| snapshot.height())
+    }
+
+    fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        self.0.take_missing_heights()
     }
 
     fn read_header(&self, height: u64) -> Option<BlockHeader> {

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use crossbeam_channel::Receiver;
 use nilvara_core::sync::{SyncEffect, SyncInput, Synchronizer};
 use nilvara_network::Network;
+use nilvara_storage::ArchiveWriter;
 use tokio::runtime::Handle;
 
 use crate::{
@@ -19,6 +20,8 @@ pub struct SyncWorker {
     pub synchronizer: Synchronizer,
     /// Awaits the responses.
     pub runtime: Handle,
+    /// Of the range that a backfill is delivering.
+    pub archive_writer: Option<ArchiveWriter>,
 }
 
 impl SyncWorker {
@@ -37,7 +40,7 @@ impl SyncWorker {
         }
     }
 
-    fn start_effect(&self, effect: SyncEffect) {
+    fn start_effect(&mut self, effect: SyncEffect) {
         let context = self.context.clone();
         match effect {
             SyncEffect::Request { id, peer, body, timeout } => {
@@ -50,6 +53,18 @@ impl SyncWorker {
                 context.send_to_storage(StorageTask::StoreBatch { batch, origin: BatchOrigin::Sync });
             }
             SyncEffect::InstallSnapshot(snapshot) => context.send_to_storage(StorageTask::InstallSnapshot(snapshot)),
+            SyncEffect::ArchiveBatch { heights, batch } => {
+                let is_first = batch.blocks[0].0.block.height() == *heights.start();
+                let writer = self.archive_writer.take().filter(|_| !is_first).map(Ok);
+                let writer =
+                    writer.or_else(|| is_first.then(|| ArchiveWriter::new(context.store.clone(), heights.clone())));
+                match writer.map(|writer| writer?.append_batch(batch)) {
+                    Some(Ok(None)) => tracing::info!(?heights, "fetched old blocks"),
+                    Some(Ok(writer)) => self.archive_writer = writer,
+                    Some(Err(error)) => tracing::warn!(?heights, %error, "cannot store old blocks"),
+                    None => {}
+                }
+            }
             SyncEffect::Engine(input) => context.send_input(input),
         }
     }

@@ -13,6 +13,7 @@ pub const LOG_DIRECTORY: &str = "log";
 pub const INDEX_DIRECTORY: &str = "index";
 pub const EPOCH_DIRECTORY: &str = "epochs";
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
+pub const ARCHIVE_DIRECTORY: &str = "archive";
 pub const IDENTITY_DIRECTORY: &str = "identity";
 const NETWORK_DIRECTORY: &str = "network";
 pub const FORMAT_FILE: &str = "format";
@@ -62,9 +63,15 @@ impl DataDirectory {
 
     /// Creates the subdirectories, removes interrupted writes, and makes an earlier process's renames durable.
     pub fn prepare_subdirectories(&self) -> Result<()> {
-        for name in
-            [LOG_DIRECTORY, INDEX_DIRECTORY, EPOCH_DIRECTORY, SNAPSHOT_DIRECTORY, IDENTITY_DIRECTORY, NETWORK_DIRECTORY]
-        {
+        for name in [
+            LOG_DIRECTORY,
+            INDEX_DIRECTORY,
+            EPOCH_DIRECTORY,
+            SNAPSHOT_DIRECTORY,
+            ARCHIVE_DIRECTORY,
+            IDENTITY_DIRECTORY,
+            NETWORK_DIRECTORY,
+        ] {
             let directory = self.path.join(name);
             fs::create_dir_all(&directory).with_path(&directory)?;
             for path in list_files(&directory, TEMPORARY_EXTENSION)? {
@@ -111,6 +118,16 @@ pub fn sync_parent_directory(path: &Path) -> Result<()> {
 pub fn read_available_bytes(path: &Path) -> Result<u64> {
     let usage = rustix::fs::statvfs(path).map_err(io::Error::from).with_path(path)?;
     Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+}
+
+/// Returns the default of [`StoreOptions::min_free_bytes`](crate::StoreOptions) for the file system of `data_directory`: 2% of
+/// its size, but at least 2 GiB or a quarter.
+pub fn compute_min_free_bytes(data_directory: &Path) -> Result<u64> {
+    let path = std::path::absolute(data_directory).with_path(data_directory)?;
+    create_directory(&path)?;
+    let usage = rustix::fs::statvfs(&path).map_err(io::Error::from).with_path(&path)?;
+    let total_bytes = usage.f_blocks.saturating_mul(usage.f_frsize);
+    Ok((total_bytes / 50).max((total_bytes / 4).min(2 << 30)))
 }
 
 pub fn require_available_bytes(path: &Path, required_bytes: u64) -> Result<()> {

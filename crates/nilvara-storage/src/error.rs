@@ -6,6 +6,7 @@ use std::{
 };
 
 use nilvara_types::NetworkId;
+use rustix::io::Errno;
 
 pub type Result<T> = std::result::Result<T, StorageError>;
 
@@ -31,6 +32,12 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// Returns whether a file has lost data, as opposed to a failure that a retry may not have.
+    pub fn is_damage(&self) -> bool {
+        let is_lost = |cause: &io::Error| matches!(Errno::from_io_error(cause), Some(Errno::NOENT | Errno::IO));
+        matches!(self, Self::Corrupt { .. }) || matches!(self, Self::Io { cause, .. } if is_lost(cause))
+    }
+
     pub(crate) fn is_out_of_space(&self) -> bool {
         use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
         matches!(self, Self::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded | FileTooLarge))

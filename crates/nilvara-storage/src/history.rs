@@ -1,67 +1,29 @@
-//! The committed part of the log, addressed by height.
+//! The committed part of the log and the archive, addressed by height.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{BlockRisk, encode};
-use parking_lot::RwLock;
-use quick_cache::sync::Cache;
+use nilvara_types::{BlockRisk, ExecutedBlock};
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    BlockSummary, Lookup, Result,
-    block_record::StoredBlock,
-    error::PathContext,
-    record::{Extent, RecordFile, RecordKind, write_atomically},
-    segment::{LOG_EXTENSION, Location, SegmentId, list_segments},
+    Lookup, Result,
+    record::RecordFile,
+    segment::SegmentId,
+    segment_files::{HeightEntry, SegmentFiles},
 };
 
-pub const HEIGHTS_EXTENSION: &str = "heights";
-const ENTRY_BYTES: u64 = 184;
-const CACHED_FILE_COUNT: usize = 64;
+const MAX_DAMAGED_HEIGHTS: usize = 1_024;
 
-/// Where the log holds a final block and its proof.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct HeightEntry {
-    pub block: StoredBlock,
-    pub risk: BlockRisk,
-    pub finalization: Location,
-    /// The last height of the finalization.
-    pub proven_height: u64,
-}
-
-impl HeightEntry {
-    pub fn to_summary(self) -> BlockSummary {
-        let layout = self.block.layout;
-        BlockSummary {
-            height: layout.height,
-            hash: layout.hash,
-            timestamp_ms: layout.timestamp_ms,
-            transaction_count: layout.transaction_count,
-            encoded_length: layout.get_encoded_length(),
-            risk: self.risk,
-            ends_finalization: layout.height == self.proven_height,
-        }
-    }
-}
-
-pub fn write_heights_file(directory: &Path, segment: SegmentId, entries: &[HeightEntry]) -> Result<()> {
-    let content: Vec<u8> = entries.iter().flat_map(encode).collect();
-    write_atomically(&segment.get_path(directory, HEIGHTS_EXTENSION), |writer| {
-        writer.append_record(RecordKind::Value, &content).map(drop)
-    })
-}
-
+#[derive(Default)]
 pub struct HistoryView {
-    /// The segments whose heights are readable. The last one is active.
+    /// The log segments whose heights are readable. The last one is active.
     pub segments: Vec<SegmentId>,
     /// The heights of the active segment. Every other segment has a heights file.
     pub active_entries: Vec<HeightEntry>,
-    /// The height of the latest installed snapshot, or 0.
-    pub installed_height: u64,
+    /// The archive's segments by their first height. The `number` of each is its last height.
+    pub archived_segments: BTreeMap<u64, SegmentId>,
+    /// From this height on, every block is held with its payload and indexed.
+    pub first_contiguous_height: u64,
 }
 
 impl HistoryView {
@@ -77,80 +39,119 @@ impl HistoryView {
         self.segments[0].first_height
     }
 
-    /// Returns the number of segments that start at or below `height`.
+    /// Returns the number of log segments that start at or below `height`.
     pub fn count_segments_through(&self, height: u64) -> usize {
         self.segments.partition_point(|segment| segment.first_height <= height)
+    }
+
+    fn find_log_segment(&self, height: u64) -> Option<SegmentId> {
+        self.segments[..self.count_segments_through(height)].last().copied()
+    }
+
+    fn find_archived_segment(&self, height: u64) -> Option<SegmentId> {
+        let (_, segment) = self.archived_segments.range(..=height).next_back()?;
+        (height <= segment.number).then_some(*segment)
     }
 }
 
 pub struct History {
-    pub directory: PathBuf,
+    pub log_files: SegmentFiles,
+    pub archive_files: SegmentFiles,
     pub view: RwLock<HistoryView>,
-    segment_files: Cache<SegmentId, Arc<RecordFile>>,
-    heights_files: Cache<SegmentId, Arc<(RecordFile, Extent)>>,
+    /// Heights at which a read has found damage.
+    pub damaged_heights: Mutex<BTreeSet<u64>>,
 }
 
 impl History {
-    pub fn new(directory: PathBuf, view: HistoryView) -> Self {
-        let (segment_files, heights_files) = (Cache::new(CACHED_FILE_COUNT), Cache::new(CACHED_FILE_COUNT));
-        Self { directory, view: RwLock::new(view), segment_files, heights_files }
-    }
-
-    pub fn open_segment(&self, segment: SegmentId) -> Result<Arc<RecordFile>> {
-        self.segment_files.get_or_insert_with(&segment, || {
-            RecordFile::open(&segment.get_path(&self.directory, LOG_EXTENSION)).map(Arc::new)
-        })
-    }
-
-    /// Calls `read` with the entry of `height` and the file of its block. `read` returns `None` for data not held.
+    /// Calls `read` with the entry of `height` and the file of its block: from the log, and if that yields nothing, from the
+    /// archive. `read` returns `None` for data not held.
     pub fn read_height<T>(
         &self,
         height: u64,
-        read: impl FnOnce(HeightEntry, &RecordFile) -> Result<Option<T>>,
+        read: impl Fn(HeightEntry, &RecordFile) -> Result<Option<T>>,
     ) -> Result<Lookup<T>> {
         if height > self.view.read().get_final_height() {
             return Ok(Lookup::NotFinal);
         }
-        let result = self.find_entry(height).and_then(|entry| match entry {
-            Some(entry) => read(entry, &*self.open_segment(entry.block.location.segment)?),
+        let read_entry = |files: &SegmentFiles, entry: Result<Option<HeightEntry>>| match entry? {
+            Some(entry) => read(entry, &*files.open_segment(entry.block.location.segment)?),
             None => Ok(None),
-        });
+        };
+        let archived_segment = self.view.read().find_archived_segment(height);
+        let mut result = read_entry(&self.log_files, self.find_log_entry(height));
+        let mut is_pruned = height < self.view.read().get_first_height();
+        if let Some(segment) = archived_segment.filter(|_| !matches!(result, Ok(Some(_)))) {
+            result = read_entry(&self.archive_files, self.archive_files.read_entry(segment, height));
+            is_pruned = self.view.read().find_archived_segment(height).is_none();
+        }
         match result {
             // Pruning removed a file during the read.
-            Err(_) if height < self.view.read().get_first_height() => Ok(Lookup::NotHeld),
-            result => Ok(result?.map_or(Lookup::NotHeld, Lookup::Found)),
+            Err(_) if is_pruned => Ok(Lookup::NotHeld),
+            Err(error) => {
+                let mut damaged_heights = self.damaged_heights.lock();
+                if error.is_damage() && damaged_heights.len() < MAX_DAMAGED_HEIGHTS && damaged_heights.insert(height) {
+                    tracing::warn!(height, %error, "a stored block is damaged; peers can replace it");
+                }
+                Err(error)
+            }
+            Ok(found) => Ok(found.map_or(Lookup::NotHeld, Lookup::Found)),
         }
     }
 
-    fn find_entry(&self, height: u64) -> Result<Option<HeightEntry>> {
+    /// Like [`Self::read_height`], for a block with its payload.
+    pub fn read_payload<T>(
+        &self,
+        height: u64,
+        read: impl Fn(HeightEntry, &RecordFile) -> Result<T>,
+    ) -> Result<Lookup<T>> {
+        self.read_height(height, |entry, file| {
+            entry.block.layout.get_encoded_length().map(|_| read(entry, file)).transpose()
+        })
+    }
+
+    pub fn read_executed_block(&self, height: u64) -> Result<Lookup<(ExecutedBlock, BlockRisk)>> {
+        self.read_payload(height, |entry, file| Ok((entry.block.read_executed_block(file)?, entry.risk)))
+    }
+
+    fn find_log_entry(&self, height: u64) -> Result<Option<HeightEntry>> {
         let view = self.view.read();
-        let Some(&segment) = view.segments[..view.count_segments_through(height)].last() else { return Ok(None) };
-        let index = height - segment.first_height;
+        let Some(segment) = view.find_log_segment(height) else { return Ok(None) };
         if segment == view.get_active_segment() {
-            return Ok(view.active_entries.get(index as usize).copied());
+            return Ok(view.active_entries.get((height - segment.first_height) as usize).copied());
         }
         drop(view);
-        let heights_file = self.heights_files.get_or_insert_with(&segment, || {
-            let file = RecordFile::open(&segment.get_path(&self.directory, HEIGHTS_EXTENSION))?;
-            file.read_header(0).map(|(_, extent)| Arc::new((file, extent)))
-        })?;
-        let (file, extent) = &*heights_file;
-        (index < extent.length / ENTRY_BYTES)
-            .then(|| file.decode_range(*extent, index * ENTRY_BYTES..(index + 1) * ENTRY_BYTES))
-            .transpose()
+        self.log_files.read_entry(segment, height)
     }
 
-    /// Deletes the files of the segments below `number`.
-    pub fn remove_segments_below(&self, number: u64) -> Result<()> {
-        for extension in [HEIGHTS_EXTENSION, LOG_EXTENSION] {
-            for segment in list_segments(&self.directory, extension)?.iter().filter(|segment| segment.number < number) {
-                let path = segment.get_path(&self.directory, extension);
-                fs::remove_file(&path).with_path(&path)?;
+    /// Returns the heights from `first_height` on that the log has, without the gaps of installed snapshots.
+    pub fn list_log_heights(&self, first_height: u64) -> impl Iterator<Item = u64> {
+        let find_next_height = |height: u64| {
+            (height <= self.view.read().get_final_height()).then_some(())?;
+            if !matches!(self.find_log_entry(height), Ok(None)) {
+                return Some(height);
             }
+            let view = self.view.read();
+            Some(view.segments.get(view.count_segments_through(height))?.first_height)
+        };
+        std::iter::successors(find_next_height(first_height), move |height| find_next_height(height + 1))
+    }
+
+    /// Lowers `first_contiguous_height` across the archive and the earlier parts of the log.
+    pub fn extend_contiguous_heights(&self) {
+        loop {
+            let height = self.view.read().first_contiguous_height - 1;
+            let entry = self.find_log_entry(height);
+            let is_logged =
+                entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.to_summary().encoded_length.is_some()));
+            let mut view = self.view.write();
+            let first_height = match (view.find_archived_segment(height), view.find_log_segment(height)) {
+                _ if view.first_contiguous_height != height + 1 => return,
+                (Some(segment), Some(_)) => segment.first_height.max(view.get_first_height()),
+                // The first block of a segment may be that of an installed snapshot.
+                (None, Some(segment)) if is_logged => height.min(segment.first_height + 1),
+                _ => return,
+            };
+            view.first_contiguous_height = first_height;
         }
-        // An open descriptor would keep the disk space allocated.
-        self.segment_files.clear();
-        self.heights_files.clear();
-        Ok(())
     }
 }

@@ -1,18 +1,15 @@
 //! The index from transaction slots and accounts to final blocks. It can be rebuilt from the log.
 //!
 //! Recent blocks have one sorted array each in memory. A background thread flushes these to a run, and another merges
-//! [`MERGE_WIDTH`] runs of one level into one of the next. Runs cover consecutive ranges of heights.
+//! runs of one level into one of the next. The log's runs cover consecutive ranges of heights. The archive has an index of
+//! its own, whose runs may leave gaps.
 
 use std::{
-    cell::Cell,
     cmp::Reverse,
-    fs, io,
+    fs,
     ops::RangeInclusive,
     path::PathBuf,
-    sync::{
-        Arc, LazyLock,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::{Arc, LazyLock, atomic::AtomicBool},
 };
 
 use itertools::Itertools;
@@ -21,19 +18,11 @@ use parking_lot::RwLock;
 use siphasher::sip::SipHasher13;
 
 use crate::{
-    Result, StorageError, StoreOptions,
-    directory::{list_files, require_available_bytes},
+    Result, StorageError,
+    directory::list_files,
     error::PathContext,
-    history::History,
-    index_run::{Entry, MAX_HEIGHT, RUN_EXTENSION, Run, RunHeader, select_entries},
-    worker::{Worker, WriteFailure},
+    index_run::{Entry, MAX_HEIGHT, RUN_EXTENSION, Run, select_entries},
 };
-
-const MERGE_WIDTH: usize = 8;
-
-/// Limits the arrays that a look-up searches, and the blocks that recovery reads again.
-const MAX_UNFLUSHED_BLOCKS: usize = 256;
-const MAX_QUEUED_BLOCKS: usize = 16;
 
 /// A keyed hash, so that senders cannot choose colliding keys. The two kinds of key differ in length.
 #[derive(Clone, Copy)]
@@ -73,31 +62,36 @@ impl KeyHasher {
 
 type EntryBuilder = Box<dyn FnOnce() -> Box<[Entry]> + Send>;
 
-struct IndexedBlock {
-    height: u64,
+pub struct IndexedBlock {
+    pub height: u64,
     /// Built by the flushing thread, or by a reader that needs it earlier; never by the writer.
-    entries: LazyLock<Box<[Entry]>, EntryBuilder>,
+    pub entries: LazyLock<Box<[Entry]>, EntryBuilder>,
 }
 
 /// Both lists ascend by height, and `blocks` follows `runs`.
 #[derive(Clone, Default)]
-struct IndexView {
-    runs: Vec<Arc<Run>>,
-    blocks: Vec<Arc<IndexedBlock>>,
+pub struct IndexView {
+    pub runs: Vec<Arc<Run>>,
+    pub blocks: Vec<Arc<IndexedBlock>>,
     /// The last height that is in a run or pruned.
-    flushed_height: u64,
+    pub flushed_height: u64,
 }
 
 pub struct Index {
-    directory: PathBuf,
+    pub directory: PathBuf,
     hasher: KeyHasher,
     view: RwLock<Arc<IndexView>>,
-    is_closing: AtomicBool,
+    pub is_closing: AtomicBool,
 }
 
 impl Index {
-    /// Keeps the runs that cover a prefix of `heights` without a gap, and deletes all others.
-    pub fn open(directory: PathBuf, index_key: [u8; 16], heights: RangeInclusive<u64>) -> Result<Self> {
+    /// Keeps the runs that cover a prefix of `heights` without a gap, or with gaps if `allows_gaps`, and deletes all others.
+    pub fn open(
+        directory: PathBuf,
+        index_key: [u8; 16],
+        heights: RangeInclusive<u64>,
+        allows_gaps: bool,
+    ) -> Result<Self> {
         let mut runs = Vec::new();
         for path in list_files(&directory, RUN_EXTENSION)? {
             match Run::open(&path) {
@@ -112,7 +106,8 @@ impl Index {
         let mut view = IndexView { flushed_height: heights.start() - 1, ..IndexView::default() };
         for run in runs {
             let header = run.header;
-            let is_next = (header.first_height..=header.last_height).contains(&(view.flushed_height + 1));
+            let is_next = header.get_heights().contains(&(view.flushed_height + 1))
+                || (allows_gaps && header.first_height > view.flushed_height);
             if is_next && header.last_height <= *heights.end() && header.index_key == index_key {
                 view.flushed_height = header.last_height;
                 view.runs.push(Arc::new(run));
@@ -128,11 +123,11 @@ impl Index {
         self.view.read().flushed_height
     }
 
-    fn get_view(&self) -> Arc<IndexView> {
+    pub fn get_view(&self) -> Arc<IndexView> {
         self.view.read().clone()
     }
 
-    fn update_view(&self, update: impl FnOnce(&mut IndexView)) {
+    pub fn update_view(&self, update: impl FnOnce(&mut IndexView)) {
         update(Arc::make_mut(&mut self.view.write()));
     }
 
@@ -170,118 +165,19 @@ impl Index {
         Ok(entries.into_iter().chain(in_memory).take(max_count).map(Entry::height).collect())
     }
 
-    /// Writes the blocks up to `last_height` to a run if they have reached a limit, and returns whether it did.
-    fn flush_blocks(&self, last_height: u64, flush_entry_count: usize) -> Result<bool> {
-        let view = self.get_view();
-        let blocks = &view.blocks[..view.blocks.partition_point(|block| block.height <= last_height)];
-        let entry_count: usize = blocks.iter().map(|block| block.entries.len()).sum();
-        if entry_count < flush_entry_count && blocks.len() < MAX_UNFLUSHED_BLOCKS {
-            return Ok(false);
-        }
-        let header = RunHeader {
-            index_key: self.hasher.0.key(),
-            first_height: view.flushed_height + 1,
-            last_height,
-            level: 0,
-            entry_count: entry_count as u64,
-        };
-        let entries = blocks.iter().map(|block| block.entries.iter().copied()).kmerge();
-        let run = Arc::new(Run::create(&self.directory, header, entries, || Ok(()))?);
-        self.update_view(|view| {
-            view.runs.push(run);
-            view.blocks.drain(..blocks.len());
-            view.flushed_height = last_height;
-        });
-        Ok(true)
+    pub fn get_key(&self) -> [u8; 16] {
+        self.hasher.0.key()
     }
 
-    /// Deletes the runs below `first_height`, and merges until no level has [`MERGE_WIDTH`] consecutive runs.
-    fn compact_runs(&self, first_height: u64, max_level: u8, reserved_bytes: u64) -> Result<()> {
-        let pruned_count = self.get_view().runs.partition_point(|run| run.header.last_height < first_height);
-        self.replace_runs(0, pruned_count, None)?;
-        let is_mergeable = |runs: &[Arc<Run>]| {
-            runs.iter().map(|run| run.header.level).all_equal_value().is_ok_and(|level| level < max_level)
-        };
-        loop {
-            let runs = self.get_view().runs.clone();
-            let Some((start, inputs)) = runs.windows(MERGE_WIDTH).find_position(|runs| is_mergeable(runs)) else {
-                return Ok(());
-            };
-            match self.merge_runs(inputs, reserved_bytes) {
-                Err(error) if error.is_out_of_space() => {
-                    tracing::warn!(%error, "postponed an index merge for lack of disk space");
-                    return Ok(());
-                }
-                Err(_) if self.is_closing.load(Ordering::Relaxed) => return Ok(()),
-                merged => self.replace_runs(start, MERGE_WIDTH, Some(merged?))?,
-            }
-        }
+    pub fn build_entries(&self, height: u64, transactions: &[Transaction]) -> Box<[Entry]> {
+        self.hasher.build_entries(height, transactions)
     }
 
-    fn merge_runs(&self, inputs: &[Arc<Run>], reserved_bytes: u64) -> Result<Run> {
-        let header = RunHeader {
-            last_height: inputs[inputs.len() - 1].header.last_height,
-            level: inputs[0].header.level + 1,
-            entry_count: inputs.iter().map(|run| run.header.entry_count).sum(),
-            ..inputs[0].header
-        };
-        let output_bytes = header.entry_count * size_of::<Entry>() as u64;
-        require_available_bytes(&self.directory, reserved_bytes.saturating_add(output_bytes))?;
-        let read_error = Cell::new(None);
-        let unwrap_batch = |batch: Result<Vec<Entry>>| batch.map_err(|error| read_error.set(Some(error))).ok();
-        let entries = inputs.iter().map(|run| Box::new(run.read_batches().map_while(unwrap_batch).flatten())).kmerge();
-        Run::create(&self.directory, header, entries, || {
-            if self.is_closing.load(Ordering::Relaxed) {
-                return Err(io::Error::other("the store is closing")).with_path(&self.directory);
-            }
-            require_available_bytes(&self.directory, reserved_bytes)?;
-            read_error.take().map_or(Ok(()), Err)
-        })
-    }
-
-    /// Only the merging thread removes runs, so `start` cannot be stale.
-    fn replace_runs(&self, start: usize, count: usize, replacement: Option<Run>) -> Result<()> {
-        let mut removed = Vec::new();
-        self.update_view(|view| removed.extend(view.runs.splice(start..start + count, replacement.map(Arc::new))));
-        removed.iter().try_for_each(|run| run.file.remove_file())
-    }
-}
-
-/// Adds blocks to an [`Index`], and owns its threads.
-pub struct IndexWriter {
-    index: Arc<Index>,
-    flusher: Worker<u64>,
-}
-
-impl IndexWriter {
-    pub fn spawn(index: Arc<Index>, history: Arc<History>, options: &StoreOptions, failure: &WriteFailure) -> Self {
-        let StoreOptions { index_flush_entry_count, max_index_level, reserved_bytes, .. } = *options;
-        let (merged_index, flushed_index) = (index.clone(), index.clone());
-        let merger = Worker::spawn("index-merge", 1, options, failure.clone(), move |()| {
-            let first_height = history.view.read().get_first_height();
-            merged_index.compact_runs(first_height, max_index_level, reserved_bytes)
-        });
-        let flusher = Worker::spawn("index-flush", MAX_QUEUED_BLOCKS, options, failure.clone(), move |height| {
-            if flushed_index.flush_blocks(height, index_flush_entry_count)? {
-                merger.replace_job(());
-            }
-            Ok(())
-        });
-        Self { index, flusher }
-    }
-
-    /// Makes a durable final block searchable at once. Heights must ascend.
-    pub fn add_block(&self, height: u64, payload: Payload) {
-        let hasher = self.index.hasher;
+    /// Adds a block above all others, in memory.
+    pub fn push_block(&self, height: u64, payload: Payload) {
+        let hasher = self.hasher;
         let build_entries: EntryBuilder = Box::new(move || hasher.build_entries(height, &payload));
         let block = Arc::new(IndexedBlock { height, entries: LazyLock::new(build_entries) });
-        self.index.update_view(|view| view.blocks.push(block));
-        self.flusher.enqueue_job(height);
-    }
-}
-
-impl Drop for IndexWriter {
-    fn drop(&mut self) {
-        self.index.is_closing.store(true, Ordering::Relaxed);
+        self.update_view(|view| view.blocks.push(block));
     }
 }

@@ -5,6 +5,7 @@
 use std::{
     ops::{Range, RangeInclusive},
     path::Path,
+    sync::atomic::{AtomicBool, Ordering},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -64,9 +65,17 @@ pub struct RunHeader {
     pub entry_count: u64,
 }
 
+impl RunHeader {
+    pub fn get_heights(&self) -> RangeInclusive<u64> {
+        self.first_height..=self.last_height
+    }
+}
+
 pub struct Run {
     pub header: RunHeader,
     pub file: RecordFile,
+    /// Set by a failed read. The merging thread then rebuilds the run.
+    pub is_damaged: AtomicBool,
     entries: Extent,
 }
 
@@ -75,7 +84,7 @@ impl Run {
         let file = RecordFile::open(path)?;
         let header_extent = file.read_header(0)?.1;
         let entries = file.read_header(header_extent.get_end_offset())?.1;
-        Ok(Self { header: file.decode_extent(header_extent)?, file, entries })
+        Ok(Self { header: file.decode_extent(header_extent)?, file, is_damaged: false.into(), entries })
     }
 
     /// Writes the ascending `entries`. `check_source` runs after each batch, and its error abandons the file.
@@ -111,7 +120,9 @@ impl Run {
     /// Pages past the end are empty.
     fn read_pages(&self, pages: Range<u64>) -> Result<Vec<Entry>> {
         let [start, end] = [pages.start, pages.end].map(|page| self.entries.length.min(page * PAGE_BYTES as u64));
-        let bytes = self.file.read_range(self.entries, start..end)?;
+        let bytes = self.file.read_range(self.entries, start..end).inspect_err(|error| {
+            self.is_damaged.fetch_or(error.is_damage(), Ordering::Relaxed);
+        })?;
         Ok(bytes.as_chunks().0.iter().map(|entry| Entry(u128::from_le_bytes(*entry))).collect())
     }
 

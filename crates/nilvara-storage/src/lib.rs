@@ -4,23 +4,27 @@
 //! durable together. Any number of threads read through a [`StoreReader`], which sees only committed data. All calls
 //! block.
 
+mod archive;
 mod block_record;
 mod directory;
 mod error;
 mod history;
 mod identity;
 mod index;
+mod index_maintenance;
 mod index_run;
 mod log;
 mod model;
 mod reader;
 mod record;
 mod segment;
+mod segment_files;
 mod snapshot;
 mod store;
 mod worker;
 
-pub use directory::{get_address_path, read_available_bytes};
+pub use archive::ArchiveWriter;
+pub use directory::{compute_min_free_bytes, get_address_path, read_available_bytes};
 pub use error::{Result, StorageError};
 pub use identity::initialize_signing_state;
 pub use model::*;

@@ -16,13 +16,15 @@ use nilvara_types::{
 use crate::{
     Result, StorageError,
     block_record::{StoredBlock, encode_record, encode_record_without_payload},
-    history::{HEIGHTS_EXTENSION, HeightEntry, History, HistoryView, write_heights_file},
+    directory::ARCHIVE_DIRECTORY,
+    history::{History, HistoryView},
     identity::SignerRecord,
-    record::{RecordKind, read_optional_value_file, write_value_file},
+    record::{RecordFile, RecordKind, read_optional_value_file, write_value_file},
     segment::{
         FIRST_RECORD_OFFSET, LOG_EXTENSION, Location, ScannedSegment, SegmentId, SegmentWriter, create_segment,
         list_segments,
     },
+    segment_files::{HEIGHTS_EXTENSION, HeightEntry, SegmentFiles},
 };
 
 const PRUNING_FILE: &str = "pruned";
@@ -37,7 +39,7 @@ struct PruningBound {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct FinalizationRecord {
-    blocks: Vec<(Hash, BlockRisk)>,
+    pub blocks: Vec<(Hash, BlockRisk)>,
     pub proof: FinalityProof,
 }
 
@@ -181,13 +183,16 @@ impl Log {
         }
         let segment = scanned.into_writer()?;
 
+        let log_files = SegmentFiles::new(directory.clone());
+        log_files.remove_files_below(bound.first_kept_number, LOG_EXTENSION)?;
         let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
         for &id in sealed.iter().filter(|id| heights_files.binary_search(id).is_err()) {
-            write_heights_file(&directory, id, &replay_segment(&ScannedSegment::from_file(&directory, id)?)?.1)?;
+            log_files.write_heights_file(id, &replay_segment(&ScannedSegment::from_file(&directory, id)?)?.1)?;
         }
-        let view = HistoryView { segments, active_entries, installed_height: state.installed_height };
-        let history = Arc::new(History::new(directory, view));
-        history.remove_segments_below(bound.first_kept_number)?;
+        let first_contiguous_height = segments[0].first_height.max(state.installed_height + 1);
+        let view = HistoryView { segments, active_entries, first_contiguous_height, ..HistoryView::default() }.into();
+        let archive_files = SegmentFiles::new(directory.with_file_name(ARCHIVE_DIRECTORY));
+        let history = Arc::new(History { log_files, archive_files, view, damaged_heights: Default::default() });
         Ok(Self { history, state, segment, uncommitted_entries: Vec::new() })
     }
 
@@ -199,7 +204,7 @@ impl Log {
         blocks
             .into_iter()
             .filter(|block| connected.contains(&block.layout.parent) && connected.insert(block.layout.hash))
-            .map(|block| block.read_executed_block(&*self.history.open_segment(block.location.segment)?))
+            .map(|block| block.read_executed_block(&*self.history.log_files.open_segment(block.location.segment)?))
             .collect()
     }
 
@@ -277,21 +282,23 @@ impl Log {
     }
 
     fn start_segment(&mut self, first_height: u64, records: &[(RecordKind, Vec<u8>)]) -> Result<()> {
-        let directory = &self.history.directory;
+        let directory = &self.history.log_files.directory;
         let id = SegmentId { number: self.segment.id.number + 1, first_height };
         let sealed_entries = self.history.view.read().active_entries.clone();
         self.segment.sync_watermark()?;
-        write_heights_file(directory, self.segment.id, &sealed_entries)?;
+        self.history.log_files.write_heights_file(self.segment.id, &sealed_entries)?;
         create_segment(directory, id, records)?;
         let scanned = ScannedSegment::from_file(directory, id)?;
         let (state, entries) = replay_segment(&scanned)?;
         std::mem::replace(&mut self.segment, scanned.into_writer()?).mark_sealed()?;
-        self.state = state;
+        let is_installed = std::mem::replace(&mut self.state, state).installed_height < self.state.installed_height;
 
         let mut view = self.history.view.write();
         view.segments.push(id);
         view.active_entries = entries;
-        view.installed_height = self.state.installed_height;
+        if is_installed {
+            view.first_contiguous_height = first_height + 1;
+        }
         Ok(())
     }
 
@@ -305,13 +312,24 @@ impl Log {
         if pruned_count == 0 {
             return Ok(None);
         }
-        let file = self.history.open_segment(first_readable)?;
-        let state: LogState = file.decode_extent(file.read_header(FIRST_RECORD_OFFSET)?.1)?;
-        let referenced_numbers = state.tentative_blocks.values().map(|block| block.location.segment.number);
+        let files = &self.history.log_files;
+        let read_state =
+            |file: Arc<RecordFile>| file.decode_extent::<LogState>(file.read_header(FIRST_RECORD_OFFSET)?.1);
+        let tentative_blocks = match files.open_segment(first_readable).and_then(read_state) {
+            // A block that is deleted as a result counts as damaged, and is fetched again.
+            Err(error) if error.is_damage() => BTreeMap::new(),
+            state => state?.tentative_blocks,
+        };
+        let referenced_numbers = tentative_blocks.values().map(|block| block.location.segment.number);
         let first_kept_number = referenced_numbers.min().unwrap_or(first_readable.number);
+        let mut view = self.history.view.write();
+        view.segments.drain(..pruned_count);
+        view.first_contiguous_height = view.first_contiguous_height.max(first_readable.first_height);
+        drop(view);
+        // On a full disk this frees the space for the bound. After a crash, start-up rebuilds these files.
+        files.remove_files_below(first_readable.number, HEIGHTS_EXTENSION)?;
         let bound = PruningBound { first_readable_number: first_readable.number, first_kept_number };
-        write_value_file(&self.history.directory.join(PRUNING_FILE), &bound)?;
-        self.history.view.write().segments.drain(..pruned_count);
+        write_value_file(&self.history.log_files.directory.join(PRUNING_FILE), &bound)?;
         Ok(Some(first_kept_number))
     }
 }

@@ -13,10 +13,21 @@ pub struct StoreOptions {
     /// to about 35 GB. With 0 the index saves some CPU, but a look-up slows down in proportion to the history, which
     /// suits only a short retention. See `journal/storage.md`.
     pub max_index_level: u8,
-    /// The free space that snapshots and index merges leave to the log. They are skipped rather than use it.
+    /// The free space that index merges and the archive leave to the log. Snapshots leave a 32nd of it, because only they
+    /// let pruning advance.
     pub reserved_bytes: u64,
+    /// [`Store::prune_history`](crate::Store::prune_history) deletes blocks more than this many heights below the last.
+    pub retained_heights: Option<u64>,
+    /// It also deletes the oldest blocks while the file system has less free space than this.
+    pub min_free_bytes: u64,
     /// Runs first in each background thread.
     pub initialize_thread: fn(),
+}
+
+impl StoreOptions {
+    pub(crate) fn get_retained_height(&self, final_height: u64) -> u64 {
+        self.retained_heights.map_or(0, |height_count| final_height.saturating_sub(height_count))
+    }
 }
 
 impl Default for StoreOptions {
@@ -26,6 +37,8 @@ impl Default for StoreOptions {
             index_flush_entry_count: 1 << 19,
             max_index_level: 4,
             reserved_bytes: 256 << 20,
+            retained_heights: None,
+            min_free_bytes: 0,
             initialize_thread: || (),
         }
     }

@@ -6,15 +6,12 @@ use std::{
     sync::Arc,
 };
 
+use itertools::Itertools;
 use nilvara_types::{Block, BlockHeader, BlockRisk, EpochProof, ExecutedBlock, FinalityProof, LaneKey, PublicKey};
 
 use crate::{
-    BlockSummary, FinalTransaction, Lookup, Result, Snapshot,
-    history::{HeightEntry, History},
-    index::Index,
-    log::FinalizationRecord,
-    record::{RecordFile, read_value_file},
-    snapshot::SnapshotSet,
+    BlockSummary, FinalTransaction, Lookup, Result, Snapshot, StoreOptions, history::History, index::Index,
+    index_run::Entry, log::FinalizationRecord, record::read_value_file, snapshot::SnapshotSet,
 };
 
 /// A handle that reads only durable data, and never waits for the writer's I/O. Every read verifies checksums.
@@ -22,6 +19,8 @@ use crate::{
 pub struct StoreReader {
     pub(crate) history: Arc<History>,
     pub(crate) index: Arc<Index>,
+    pub(crate) archive_index: Arc<Index>,
+    pub(crate) options: StoreOptions,
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
     pub(crate) epoch_length: u64,
@@ -35,24 +34,7 @@ impl StoreReader {
     /// Returns the lowest height from which every final block is held with its payload. Blocks below the gap of an
     /// installed snapshot may be held too.
     pub fn get_first_contiguous_height(&self) -> u64 {
-        let view = self.history.view.read();
-        view.get_first_height().max(view.installed_height + 1)
-    }
-
-    /// Returns the lowest final height at or above `height` whose block is held with its payload.
-    pub fn find_next_held_height(&self, mut height: u64) -> Result<Option<u64>> {
-        loop {
-            height = match self.read_summary(height)? {
-                Lookup::NotFinal => return Ok(None),
-                Lookup::Found(summary) if summary.encoded_length.is_some() => return Ok(Some(height)),
-                Lookup::Found(_) => height + 1,
-                // The active segment has no gap, so a later segment exists.
-                Lookup::NotHeld => {
-                    let view = self.history.view.read();
-                    view.segments[view.count_segments_through(height)].first_height
-                }
-            };
-        }
+        self.history.view.read().first_contiguous_height
     }
 
     pub fn read_summary(&self, height: u64) -> Result<Lookup<BlockSummary>> {
@@ -68,30 +50,24 @@ impl StoreReader {
         self.history.read_height(height, |entry, file| entry.block.read_block(file).map(Some))
     }
 
-    fn read_payload<T>(
-        &self,
-        height: u64,
-        read: impl FnOnce(HeightEntry, &RecordFile) -> Result<T>,
-    ) -> Result<Lookup<T>> {
-        self.history.read_height(height, |entry, file| {
-            entry.block.layout.get_encoded_length().map(|_| read(entry, file)).transpose()
-        })
-    }
-
     pub fn read_executed_block(&self, height: u64) -> Result<Lookup<(ExecutedBlock, BlockRisk)>> {
-        self.read_payload(height, |entry, file| Ok((entry.block.read_executed_block(file)?, entry.risk)))
+        self.history.read_executed_block(height)
     }
 
     /// Reads the part of `range` that lies within the encoded [`ExecutedBlock`].
     pub fn read_block_bytes(&self, height: u64, range: Range<u64>) -> Result<Lookup<Vec<u8>>> {
-        self.read_payload(height, |entry, file| entry.block.read_bytes(file, range))
+        self.history.read_payload(height, |entry, file| entry.block.read_bytes(file, range.clone()))
     }
 
     /// Returns a proof whose first header is at `height`.
     pub fn read_finality_proof(&self, height: u64) -> Result<Lookup<FinalityProof>> {
-        self.history.read_height(height, |entry, _| {
-            let file = self.history.open_segment(entry.finalization.segment)?;
-            let mut proof = file.decode_extent::<FinalizationRecord>(entry.finalization.extent)?.proof;
+        self.history.read_height(height, |entry, block_file| {
+            let (segment, extent) = (entry.finalization.segment, entry.finalization.extent);
+            let FinalizationRecord { mut proof, .. } = if segment == entry.block.location.segment {
+                block_file.decode_extent(extent)?
+            } else {
+                self.history.log_files.open_segment(segment)?.decode_extent(extent)?
+            };
             let headers: Option<Vec<_>> = (height..entry.proven_height)
                 .map(|height| self.read_header(height).map(Lookup::into_option))
                 .collect::<Result<_>>()?;
@@ -115,8 +91,8 @@ impl StoreReader {
 
     /// Returns the transaction that consumed the slot, if a held final block contains it.
     pub fn find_transaction(&self, lane_key: &LaneKey, sequence: u64) -> Result<Option<FinalTransaction>> {
-        self.index.find_slot(lane_key, sequence, |candidate| {
-            let found = self.read_payload(candidate.height(), |entry, file| {
+        let resolve = |candidate: Entry| {
+            let found = self.history.read_payload(candidate.height(), |entry, file| {
                 let (transaction, rejection) = entry.block.read_transaction(file, candidate.index())?;
                 Ok(FinalTransaction { block: entry.to_summary(), index: candidate.index(), transaction, rejection })
             })?;
@@ -124,7 +100,9 @@ impl StoreReader {
                 let id = found.transaction.id();
                 (id.lane_key, id.sequence) == (*lane_key, sequence)
             }))
-        })
+        };
+        let mut indexes = [&self.index, &self.archive_index].into_iter();
+        indexes.find_map(|index| index.find_slot(lane_key, sequence, resolve).transpose()).transpose()
     }
 
     /// Returns the first `max_count` held final heights in `heights`, ascending, whose block has a transaction that
@@ -138,11 +116,18 @@ impl StoreReader {
         let view = self.history.view.read();
         let heights = view.get_first_height().max(*heights.start())..=view.get_final_height().min(*heights.end());
         drop(view);
-        self.index.find_account_heights(account, heights, max_count)
+        let logged = self.index.find_account_heights(account, heights.clone(), max_count)?;
+        let archived = self.archive_index.find_account_heights(account, heights, max_count)?;
+        Ok(logged.into_iter().merge(archived).dedup().take(max_count).collect())
     }
 
     pub fn get_latest_snapshot(&self) -> Option<Arc<Snapshot>> {
         self.snapshot_set.snapshots.read().last().cloned()
+    }
+
+    /// Deletes the latest snapshot after a read has found it damaged, so that the previous one takes its role.
+    pub fn discard_latest_snapshot(&self) -> Result<()> {
+        self.snapshot_set.discard_latest()
     }
 
     pub fn get_snapshot(&self, height: u64) -> Option<Arc<Snapshot>> {

@@ -240,17 +240,38 @@ impl RecordWriter {
     }
 }
 
-/// Creates or replaces `path` durably. A crash leaves either the complete file or the previous state.
+/// Creates or replaces a file durably. A crash or a drop leaves either the complete file or the previous state.
+pub struct AtomicFile {
+    pub writer: RecordWriter,
+    path: PathBuf,
+}
+
+impl AtomicFile {
+    pub fn create(path: &Path) -> Result<Self> {
+        let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
+        let file = RecordFile { file: File::create(&temporary_path).with_path(&temporary_path)?, path: temporary_path };
+        let writer = RecordWriter { max_unsynced_bytes: BACKGROUND_SYNC_BYTES, ..RecordWriter::new(file, 0) };
+        Ok(Self { writer, path: path.to_owned() })
+    }
+
+    pub fn commit(mut self) -> Result<()> {
+        self.writer.sync_data()?;
+        fs::rename(&self.writer.file.path, &self.path).with_path(&self.path)?;
+        sync_parent_directory(&self.path)
+    }
+}
+
+impl Drop for AtomicFile {
+    /// The temporary file is gone after a commit. If its removal fails otherwise, the next start-up repeats it.
+    fn drop(&mut self) {
+        self.writer.file.remove_file().ok();
+    }
+}
+
 pub fn write_atomically(path: &Path, write: impl FnOnce(&mut RecordWriter) -> Result<()>) -> Result<()> {
-    let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
-    let file = RecordFile { file: File::create(&temporary_path).with_path(&temporary_path)?, path: temporary_path };
-    let mut writer = RecordWriter { max_unsynced_bytes: BACKGROUND_SYNC_BYTES, ..RecordWriter::new(file, 0) };
-    write(&mut writer)
-        .and_then(|()| writer.sync_data())
-        .and_then(|()| fs::rename(&writer.file.path, path).with_path(path))
-        // If the removal fails too, the next start-up repeats it.
-        .inspect_err(|_| drop(writer.file.remove_file()))?;
-    sync_parent_directory(path)
+    let mut file = AtomicFile::create(path)?;
+    write(&mut file.writer)?;
+    file.commit()
 }
 
 pub fn write_value_file(path: &Path, value: &impl BorshSerialize) -> Result<()> {

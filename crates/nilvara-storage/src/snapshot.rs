@@ -14,6 +14,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::{
     Result, SnapshotMetadata,
     directory::{list_files, require_available_bytes},
+    error::PathContext,
     record::{Extent, RecordFile, RecordKind, write_atomically},
 };
 
@@ -95,7 +96,14 @@ impl SnapshotSet {
     pub fn open(directory: PathBuf, final_height: u64) -> Result<Self> {
         let set = Self { directory, snapshots: RwLock::default(), replaced_snapshots: Mutex::default() };
         for path in list_files(&set.directory, SNAPSHOT_EXTENSION)? {
-            let snapshot = Snapshot::open(&path)?;
+            let snapshot = match Snapshot::open(&path) {
+                Err(error) if error.is_damage() => {
+                    tracing::warn!(%error, "deleting a damaged snapshot");
+                    std::fs::remove_file(&path).with_path(&path)?;
+                    continue;
+                }
+                snapshot => snapshot?,
+            };
             if snapshot.height <= final_height {
                 set.publish_snapshot(snapshot)?;
             } else {
@@ -153,6 +161,10 @@ impl SnapshotSet {
         snapshots.sort_by_key(|snapshot| snapshot.height);
         drop(snapshots);
         self.remove_oldest(KEPT_SNAPSHOT_COUNT)
+    }
+
+    pub fn discard_latest(&self) -> Result<()> {
+        self.snapshots.write().pop().map_or(Ok(()), |snapshot| snapshot.file.remove_file())
     }
 
     pub fn find_snapshot(&self, height: u64) -> Option<Arc<Snapshot>> {

@@ -10,14 +10,23 @@ use nilvara_types::{
 
 use crate::{
     Lookup, Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
-    directory::{DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY},
+    directory::{
+        ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY,
+        read_available_bytes,
+    },
     identity::{Marker, SignerRecord},
-    index::{Index, IndexWriter},
+    index::Index,
+    index_maintenance::IndexWriter,
     log::{Log, ReportingState, initialize_log},
     record::write_value_file,
+    segment::LOG_EXTENSION,
     snapshot::SnapshotSet,
     worker::{Worker, WriteFailure},
 };
+
+const SNAPSHOT_RESERVE_DIVISOR: u64 = 32;
+/// While the disk is short of space, segments end at this fraction of `segment_bytes`, so that they can be pruned sooner.
+const SHORT_SEGMENT_DIVISOR: u64 = 32;
 
 type SnapshotJob = (SnapshotMetadata, Box<dyn ExactSizeIterator<Item = Vec<u8>> + Send>);
 
@@ -35,7 +44,7 @@ pub struct Store {
     /// The heights and payloads of the uncommitted finalizations.
     uncommitted_payloads: Vec<(u64, Payload)>,
     index_writer: IndexWriter,
-    /// The height of the latest snapshot that is stored or queued.
+    /// The height of the latest snapshot that this process has queued.
     snapshot_height: u64,
     /// Declared before `snapshot_writer`, so that dropping it ends that thread's pacing before the join.
     _close_sender: Sender<()>,
@@ -78,29 +87,34 @@ impl Store {
         let marker = Marker::open(&directory.path, *key, log.state.signers.get(key))?;
         let final_height = log.state.final_height;
         let heights = log.history.view.read().get_first_height()..=final_height;
-        let index = Arc::new(Index::open(directory.path.join(INDEX_DIRECTORY), log.state.index_key, heights)?);
+        let open_index = |name, allows_gaps| {
+            Index::open(directory.path.join(name), log.state.index_key, heights.clone(), allows_gaps).map(Arc::new)
+        };
         let snapshot_set = Arc::new(SnapshotSet::open(directory.path.join(SNAPSHOT_DIRECTORY), final_height)?);
         let reader = StoreReader {
             history: log.history.clone(),
-            index: index.clone(),
+            index: open_index(INDEX_DIRECTORY, false)?,
+            archive_index: open_index(ARCHIVE_DIRECTORY, true)?,
+            options: options.clone(),
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
             epoch_length: genesis.parameters.epoch_length,
         };
+        reader.open_archive()?;
         let failure = WriteFailure::default();
         let (close_sender, close_signal) = crossbeam_channel::bounded(0);
-        let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes);
+        let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes / SNAPSHOT_RESERVE_DIVISOR);
         let write_snapshot = move |(metadata, chunks): SnapshotJob| {
             snapshot_set.write_paced_snapshot(&metadata, chunks, reserved_bytes, &close_signal)
         };
-        let remove_segments = move |number| history.remove_segments_below(number);
+        let remove_segments = move |number| history.log_files.remove_files_below(number, LOG_EXTENSION);
         let mut store = Self {
             key: *key,
             marker,
             segment_bytes: options.segment_bytes,
             uncommitted_payloads: Vec::new(),
-            index_writer: IndexWriter::spawn(index, log.history.clone(), &options, &failure),
-            snapshot_height: reader.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()),
+            index_writer: IndexWriter::spawn(&reader, &failure),
+            snapshot_height: 0,
             _close_sender: close_sender,
             snapshot_writer: Worker::spawn("snapshot", 1, &options, failure.clone(), write_snapshot),
             segment_remover: Worker::spawn("prune", 1, &options, failure.clone(), remove_segments),
@@ -126,15 +140,13 @@ impl Store {
     }
 
     fn index_unflushed_blocks(&self) -> Result<()> {
-        let mut indexed_height = self.reader.index.get_flushed_height();
-        while let Some(height) = self.reader.find_next_held_height(indexed_height + 1)? {
+        for height in self.log.history.list_log_heights(self.reader.index.get_flushed_height() + 1) {
             self.failure.guard_write(|| {
                 if let Lookup::Found((executed, _)) = self.reader.read_executed_block(height)? {
                     self.index_writer.add_block(height, executed.payload);
                 }
                 Ok(())
             })?;
-            indexed_height = height;
         }
         Ok(())
     }
@@ -308,7 +320,9 @@ impl Store {
             format!("the snapshot at height {height} is above the final height {final_height}")
         })?;
         self.commit()?;
-        if height > self.snapshot_height {
+        if height > self.snapshot_height
+            && self.reader.get_latest_snapshot().is_none_or(|latest| height > latest.height())
+        {
             self.snapshot_height = height;
             self.snapshot_writer.replace_job((metadata, Box::new(chunks)));
         }
@@ -351,11 +365,35 @@ impl Store {
         })
     }
 
+    /// Applies `retained_heights`, and deletes the oldest segment if the disk has less than `min_free_bytes`. Must follow a
+    /// commit.
+    pub fn prune_history(&mut self) -> Result<()> {
+        let (options, history) = (&self.reader.options, &self.log.history);
+        let mut height = options.get_retained_height(self.log.state.final_height);
+        let available_bytes = read_available_bytes(&history.log_files.directory)?;
+        if available_bytes < options.min_free_bytes {
+            let view = history.view.read();
+            let archived_end = view.archived_segments.values().next().map(|segment| segment.number + 1);
+            let logged_end = view.segments.get(1).map(|segment| segment.first_height);
+            let has_heights = !view.active_entries.is_empty();
+            drop(view);
+            height = height.max(archived_end.into_iter().chain(logged_end).min().unwrap_or(0));
+            // A rotation needs some space itself.
+            if has_heights
+                && self.log.segment.get_length().min(available_bytes) >= self.segment_bytes / SHORT_SEGMENT_DIVISOR
+            {
+                self.guard_write(|store| store.log.rotate_segment())?;
+            }
+        }
+        self.prune_below(height)
+    }
+
     /// Deletes whole segments below `height`, but keeps every block from the older stored snapshot on. Deletes nothing
     /// before the first snapshot. Cheap when no segment qualifies. A background thread removes the files.
     pub fn prune_below(&mut self, height: u64) -> Result<()> {
         let snapshot_height = self.reader.snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
         self.guard_write(|store| {
+            store.reader.prune_archive(height.min(snapshot_height))?;
             if let Some(first_kept_number) = store.log.prune_below(height.min(snapshot_height))? {
                 store.segment_remover.replace_job(first_kept_number);
             }

@@ -1,6 +1,6 @@
 //! The node's own committed history, as sync reads it.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use nilvara_consensus::Conflict;
 use nilvara_types::{BlockHeader, Certificate, Checkpoint, EpochProof, FinalityProof, Genesis, Hash};
@@ -23,6 +23,11 @@ pub trait History {
     fn read_block(&self, height: u64, range: Range<u64>) -> Option<Piece>;
     /// Reads `range` of a chunk, or of the encoded `SnapshotMetadata` if `chunk_index` is `None`.
     fn read_snapshot(&self, height: u64, chunk_index: Option<u32>, range: Range<u64>) -> Option<Piece>;
+
+    /// Returns up to 128 stored heights of one epoch whose blocks should be fetched, because they are missing or damaged.
+    fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        None
+    }
 }
 
 /// Returns the checkpoint of `epoch`, if `history` has closed its predecessor.

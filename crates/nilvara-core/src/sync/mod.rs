@@ -3,6 +3,7 @@
 //! Every byte is checked against a commit certificate before it is stored, so a malicious or stalled peer costs only
 //! time, and no rule of a block version is needed. The engine fetches recent blocks by itself.
 
+mod backfill;
 mod downloader;
 mod fork;
 mod history;
@@ -18,7 +19,7 @@ pub mod test_history;
 mod tests;
 mod verification;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 pub use history::{History, find_conflict, read_checkpoint};
 use nilvara_consensus::{Input, Keyring};
@@ -86,6 +87,12 @@ pub enum SyncEffect {
     StoreBatch(CommittedBatch),
     /// Installs the snapshot and starts a new engine from it, unless the store has reached its height.
     InstallSnapshot(Box<VerifiedSnapshot>),
+    /// The next blocks of the `heights` that [`History::take_missing_heights`] returned. The driver writes them before its next
+    /// poll, without an answer. A batch that starts at the first of `heights` abandons any incomplete range.
+    ArchiveBatch {
+        heights: RangeInclusive<u64>,
+        batch: CommittedBatch,
+    },
     /// An `Input::Syncing` or an `Input::Conflict`.
     Engine(Input),
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     task::{Poll, ready},
 };
 
@@ -21,6 +22,8 @@ use super::{
 
 /// The next range is proven while the blocks of the current one arrive.
 const MAX_RANGE_COUNT: usize = 2;
+/// A backfill shares the link with consensus.
+const MAX_BACKFILL_FETCHES: usize = 4;
 /// Bounds the memory of the blocks that are fetched ahead.
 const MAX_PREFETCHED_TRANSACTIONS: u64 = 400_000;
 
@@ -49,7 +52,9 @@ pub enum ReplayOutput {
 pub struct Replay {
     /// The last height of `ranges`.
     pub proven_height: u64,
-    proven_hash: Option<Hash>,
+    pub proven_hash: Option<Hash>,
+    /// The last height of a backfill. `None` follows the peers that are ahead.
+    max_height: Option<u64>,
     /// Of the epoch that contains the height after `proven_height`.
     checkpoint: Checkpoint,
     /// A verified proof of the next range. At an epoch boundary it waits here for the next signer table.
@@ -68,12 +73,21 @@ impl Replay {
             proven_height: height,
             proven_hash: read_hash(&setup.genesis, history, height),
             checkpoint: read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?,
+            max_height: None,
             next_proof: None,
             is_exhausted: false,
             ranges: VecDeque::new(),
             next_height: height + 1,
             blocks: BTreeMap::new(),
         })
+    }
+
+    pub fn for_heights(setup: &SyncSetup, history: &dyn History, heights: RangeInclusive<u64>) -> Option<Self> {
+        Some(Self { max_height: Some(*heights.end()), ..Self::new(setup, history, heights.start() - 1)? })
+    }
+
+    fn get_end_height(&self) -> u64 {
+        self.checkpoint.get_end_height().min(self.max_height.unwrap_or(u64::MAX))
     }
 
     /// Advances the downloads. Yields a batch only if `accepts_batch`.
@@ -85,6 +99,7 @@ impl Replay {
         accepts_batch: bool,
     ) -> Poll<ReplayOutput> {
         while !self.is_exhausted
+            && self.proven_height < self.get_end_height()
             && self.ranges.len() < MAX_RANGE_COUNT
             && let Poll::Ready(result) = self.poll_range(setup, history, downloader)
         {
@@ -108,9 +123,10 @@ impl Replay {
     /// Prefers the highest claim, and requires the proof to back it.
     fn poll_proof(&self, setup: &SyncSetup, downloader: &mut Downloader) -> Poll<Option<FinalityProof>> {
         let first_height = self.proven_height + 1;
-        let last_height = self.checkpoint.get_end_height().min(self.proven_height + MAX_PROOF_HEIGHTS);
+        let last_height = self.get_end_height().min(self.proven_height + MAX_PROOF_HEIGHTS);
         let get_priority = |Source { status, is_ahead, .. }: &Source| {
-            (*is_ahead && status.holds_block(first_height)).then_some(status.stored_height.min(last_height))
+            (self.max_height.map_or(*is_ahead, |height| status.holds_block(height)) && status.holds_block(first_height))
+                .then_some(status.stored_height.min(last_height))
         };
         downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, status| {
             let proof = verify_proof(&*setup.keyring, &self.checkpoint, first_height, bytes)?;
@@ -136,7 +152,7 @@ impl Replay {
             return Poll::Ready(conflict.map_or(Ok(None), Err));
         }
         let (epoch, end_height) = (self.checkpoint.epoch, self.checkpoint.get_end_height());
-        let last_height = proof.certificate.statement.height.min(end_height);
+        let last_height = proof.certificate.statement.height.min(self.get_end_height());
         let signer_risk = self.checkpoint.table.compute_reported_risk(&setup.genesis);
         let mut range = CertifiedRange { proof, last_height, next_table: None, signer_risk };
         let last_hash = range.get_headers_from(last_height)[0].compute_hash();
@@ -164,7 +180,8 @@ impl Replay {
     /// Fetches the next blocks of the first range. Returns `false` if no peer delivers one of them.
     fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
         let (range, mut transaction_count) = (&self.ranges[0], 0);
-        for header in range.get_headers_from(self.next_height).iter().take(MAX_CONCURRENT_FETCHES) {
+        let fetch_count = if self.max_height.is_some() { MAX_BACKFILL_FETCHES } else { MAX_CONCURRENT_FETCHES };
+        for header in range.get_headers_from(self.next_height).iter().take(fetch_count) {
             let height = header.height;
             if height > range.last_height || transaction_count >= MAX_PREFETCHED_TRANSACTIONS {
                 break;

@@ -10,6 +10,7 @@ use nilvara_types::Certificate;
 
 use super::{
     SyncEffect, SyncInput, SyncSetup,
+    backfill::Backfill,
     downloader::Downloader,
     fork::check_old_certificate,
     history::{History, read_checkpoint},
@@ -41,6 +42,7 @@ pub struct Synchronizer {
     downloader: Downloader,
     survey: Survey,
     job: Job,
+    backfill: Backfill,
     tick_time: Duration,
     retry_time: Duration,
     old_certificates: Vec<Certificate>,
@@ -64,6 +66,7 @@ impl Synchronizer {
             downloader: Downloader::new(setup.genesis.parameters.max_payload_bytes),
             survey: Survey::default(),
             job: Job::Idle,
+            backfill: Backfill::default(),
             tick_time: Duration::ZERO,
             retry_time: Duration::ZERO,
             old_certificates: Vec::new(),
@@ -117,14 +120,17 @@ impl Synchronizer {
         conflicts.into_iter().for_each(|conflict| self.report_conflict(conflict));
         self.survey.compare_heights(&mut self.downloader, own_height);
         while self.poll_job(history).is_ready() {}
-        self.downloader.end_pass();
 
         let is_syncing = self.checkpoint_height.is_none() || own_height < self.proven_height;
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
         }
+        if !is_syncing {
+            self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
+        }
+        self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);
-        self.tick_time
+        self.backfill.get_resume_time().filter(|time| *time > now).unwrap_or(Duration::MAX).min(self.tick_time)
     }
 
     fn search_checkpoint(&mut self, history: &dyn History, stored_height: u64) {

@@ -1,6 +1,10 @@
 //! A signed and executed history in memory, for tests.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use nilvara_ledger::{Ledger, MempoolLimits, Selection};
 use nilvara_types::*;
@@ -21,6 +25,7 @@ pub struct TestHistory {
     pub proofs: BTreeMap<u64, FinalityProof>,
     pub epoch_proofs: Vec<EpochProof>,
     pub snapshot: Option<(SnapshotMetadata, Vec<Vec<u8>>)>,
+    pub fetches_old_blocks: bool,
 }
 
 impl TestHistory {
@@ -36,7 +41,15 @@ impl TestHistory {
         let parameters =
             Parameters { epoch_length, attacker_share: 0.05, snapshot_interval, ..Profile::Fast.to_parameters() };
         let genesis = Genesis::new("sync", 0, parameters, &[], vec![Signer { key, weight: 1 }], &balances).into();
-        Self { genesis, balances, blocks: [].into(), proofs: [].into(), epoch_proofs: Vec::new(), snapshot: None }
+        Self {
+            genesis,
+            balances,
+            blocks: [].into(),
+            proofs: [].into(),
+            epoch_proofs: Vec::new(),
+            snapshot: None,
+            fetches_old_blocks: false,
+        }
     }
 
     /// Fills an empty history up to `last_height`, with one transaction per block. From `fork_height` on, the blocks differ
@@ -107,6 +120,12 @@ impl History for TestHistory {
 
     fn get_snapshot_height(&self) -> u64 {
         self.snapshot.as_ref().map_or(0, |(metadata, _)| metadata.block.height())
+    }
+
+    fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        let height = self.get_first_height() - 1;
+        (self.fetches_old_blocks && height > 0)
+            .then(|| height - (height - 1) % self.genesis.parameters.epoch_length..=height)
     }
 
     fn read_header(&self, height: u64) -> Option<BlockHeader> {

@@ -55,9 +55,14 @@ fn read_lane_events(context: &Context, lane_key: &LaneKey, query: LaneQuery) -> 
         if operation_count >= PAGE_OPERATION_COUNT {
             return Ok(LaneEvents { events, has_more: true, last_height });
         }
+        // Read before and after the look-up, because the history can grow downward or be pruned meanwhile.
+        let first_height = context.backend.store().get_first_contiguous_height();
         let Some(found) = context.backend.store().find_transaction(lane_key, sequence)? else {
-            context.check_history(query.from_height)?;
-            last_height = last_height.max(context.backend.store().get_first_contiguous_height() - 1);
+            let first_height = first_height.max(context.backend.store().get_first_contiguous_height());
+            if query.from_height < first_height {
+                return Err(context.create_history_error(&format!("every block from height {} on", query.from_height)));
+            }
+            last_height = last_height.max(first_height - 1);
             break;
         };
         let (block, transaction) = (found.block, &found.transaction);

@@ -28,6 +28,9 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
     let status = build_status(&context, &consensus);
     match status.withheld_reason {
         Some(reason) => Err(HttpError::new(ErrorCode::NotReady, format!("finality is withheld: {reason}"))),
+        None if consensus.signing.own_weight_share > 0.0 && !status.is_signing => {
+            Err(HttpError::new(ErrorCode::NotReady, "the node has signer weight and does not sign"))
+        }
         None => Ok(Json(status)),
     }
 }

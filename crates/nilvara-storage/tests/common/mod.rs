@@ -24,6 +24,8 @@ pub const SMALL_FILES: StoreOptions = StoreOptions {
     index_flush_entry_count: 8,
     max_index_level: 4,
     reserved_bytes: 0,
+    retained_heights: None,
+    min_free_bytes: 0,
     initialize_thread: || (),
 };
 

@@ -190,7 +190,7 @@ fn installed_snapshot_leaves_a_gap_and_keeps_earlier_blocks() {
         assert_eq!([6, 39].map(|height| reader.read_block(height).unwrap()), [Lookup::NotHeld, Lookup::NotHeld]);
         assert_eq!(reader.read_block(40).unwrap(), Lookup::Found(fixture.get_block(40).block.clone()));
         assert_eq!(reader.read_executed_block(40).unwrap(), Lookup::NotHeld);
-        assert_eq!((reader.get_first_contiguous_height(), reader.find_next_held_height(6).unwrap()), (41, Some(41)));
+        assert_eq!((reader.get_first_contiguous_height(), reader.take_missing_heights()), (41, Some(21..=40)));
     }
 }
 

@@ -25,7 +25,8 @@ fn check_store(fixture: &Fixture) -> Result<()> {
         }
     }
     assert_eq!(reader.read_epoch_proof(0)?.unwrap().finality, fixture.create_proof(EPOCH_LENGTH));
-    let snapshot = reader.get_latest_snapshot().unwrap();
+    // Opening the store deletes a snapshot whose record headers are damaged.
+    let Some(snapshot) = reader.get_latest_snapshot() else { return Ok(()) };
     assert_eq!(snapshot.read_metadata()?, fixture.create_metadata(FINAL_HEIGHT));
     for (index, expected) in create_chunks(FINAL_HEIGHT).into_iter().enumerate() {
         assert_eq!(snapshot.read_chunk(index)?, Some(expected));

@@ -1,9 +1,16 @@
 //! `nilvara node`.
 
-use std::{io::IsTerminal, path::PathBuf};
+use std::{
+    io::{IsTerminal, Write},
+    path::PathBuf,
+};
 
 use nilvara_config::NodeConfig;
 use nilvara_node::{ActionHook, EngineFactory};
+use tracing_appender::non_blocking::NonBlockingBuilder;
+
+/// Further lines are dropped while standard error is blocked, so that a full pipe cannot stop the node.
+const MAX_BUFFERED_LINES: usize = 16_384;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -16,12 +23,18 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, create_engine: EngineFactory, action_hook: Option<ActionHook>) -> anyhow::Result<()> {
+    let (mut writer, flush_guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).lossy(true).finish(std::io::stderr());
     tracing_subscriber::fmt()
         .with_max_level(arguments.log_level)
-        .with_writer(std::io::stderr)
+        .with_writer(writer.clone())
         .with_ansi(std::io::stderr().is_terminal())
-        // A log that cannot be written must not stop the node.
-        .log_internal_errors(false)
         .init();
-    nilvara_node::run_node(NodeConfig::read(&arguments.config)?, create_engine, action_hook)
+    if let Err(error) = nilvara_node::run_node(NodeConfig::read(&arguments.config)?, create_engine, action_hook) {
+        // A direct write to a full pipe would keep the failed process alive.
+        writer.write_all(format!("error: {error:#}\n").as_bytes())?;
+        drop(flush_guard);
+        std::process::exit(1);
+    }
+    Ok(())
 }

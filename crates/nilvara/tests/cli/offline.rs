@@ -21,7 +21,7 @@ async fn mining_key_gets_a_signing_state_and_is_never_overwritten() {
     let genesis = read_genesis(&directory.path().join("genesis.json")).unwrap();
     let (_, recovered) =
         Store::open(&directory.path().join("data"), &genesis, &address, StoreOptions::default()).unwrap();
-    assert_eq!(recovered.signing_state, Some(Vec::new()));
+    assert!(recovered.is_disk_trusted);
 }
 
 #[tokio::test]

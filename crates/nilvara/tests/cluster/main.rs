@@ -6,6 +6,7 @@ mod membership;
 mod overload;
 #[path = "../support/process.rs"]
 mod process;
+mod single_signer;
 
 use std::time::{Duration, Instant};
 

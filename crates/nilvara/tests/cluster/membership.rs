@@ -93,19 +93,32 @@ async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
         }
     };
 
-    tokio::spawn(async move {
-        while let Ok(Some(line)) = log_lines.next_line().await {
-            eprintln!("{line}");
-        }
-    });
+    let installation =
+        async { while !log_lines.next_line().await.unwrap().unwrap().contains("installed a snapshot") {} };
+    tokio::time::timeout(TIMEOUT, installation).await.unwrap();
+    tokio::spawn(async move { while let Ok(Some(_)) = log_lines.next_line().await {} });
 
     assert_eq!(client.get_consensus().await.unwrap().signing.own_weight_share, 0.0);
     wait_until("the new key signs", TIMEOUT, async || {
         client.get_consensus().await.unwrap().signing.last_signed_height.is_some()
     })
     .await;
-    let view = client.get_consensus().await.unwrap();
-    assert!(view.status.first_stored_height > 12 && view.peers.len() > 1, "{view:?}");
+    wait_until("the node has fetched the older blocks", TIMEOUT, async || {
+        let status = client.get_status().await.unwrap();
+        status.first_stored_height == 1 && status.withheld_reason.is_none()
+    })
+    .await;
+    assert!(read_blocks(&client, 40).await == read_blocks(&founder, 40).await);
+    assert!(client.get_consensus().await.unwrap().peers.len() > 1);
+    let export_statement = async |url: String| {
+        let arguments = format!("statement --key account-keys/0.key --to-height 40 --node {url}");
+        let output = build_command(directory.path(), &arguments).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8(output.stdout).unwrap().lines().count()
+    };
+    let expected_row_count = export_statement(founder.url().to_string()).await;
+    assert!(expected_row_count > 10);
+    assert_eq!(export_statement(client.url().to_string()).await, expected_row_count);
     assert_eq!(founder.get_consensus().await.unwrap().signing.signer_count, 5);
     let address = AccountSet::read(directory.path()).unwrap().accounts[0].address;
     assert_eq!(

@@ -114,6 +114,11 @@ impl<'a> Driver<'a> {
                     .extend(batch.next_table.map(|next_table| EpochProof { finality: batch.proof, next_table }));
                 self.synchronizer.handle_input(self.now, SyncInput::Applied);
             }
+            SyncEffect::ArchiveBatch { batch, .. } => {
+                history
+                    .blocks
+                    .extend(batch.blocks.into_iter().map(|(executed, _)| (executed.block.height(), executed)));
+            }
             SyncEffect::InstallSnapshot(snapshot) => {
                 let height = snapshot.metadata.block.height();
                 history.proofs.insert(height, snapshot.proof);

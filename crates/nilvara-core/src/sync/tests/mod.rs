@@ -141,6 +141,15 @@ fn a_snapshot_of_26_mb_arrives_at_the_rate_of_any_link() {
 }
 
 #[test]
+fn the_blocks_below_a_snapshot_are_fetched_without_the_node_syncing_again() {
+    let source = build_history(40);
+    let empty = TestHistory { fetches_old_blocks: true, ..build_history(0) };
+    let mut driver = Driver::new(empty, vec![create_honest_peer(&source)], |_| ());
+    assert!(driver.run_until(30, |driver| driver.history.blocks == source.blocks));
+    assert_eq!((&driver.history.snapshot, &*driver.syncing_changes), (&source.snapshot, &[true, false][..]));
+}
+
+#[test]
 fn a_history_without_the_configured_checkpoint_is_refused() {
     let source = build_history(5);
     for (boundary, is_in_history) in [(source.blocks[&3].block.hash(), true), (Hash([9; 32]), false)] {

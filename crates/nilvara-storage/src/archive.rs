@@ -1,0 +1,120 @@
+//! Old blocks fetched from peers: those that an installed snapshot skipped, and replacements of damaged ones.
+//!
+//! The log only grows upward, so these go into immutable segments beside it. Their heights follow a fixed grid, so two
+//! segments never overlap. See `journal/history-archive.md`.
+
+use std::ops::RangeInclusive;
+
+use nilvara_types::{BlockRisk, CommittedBatch, encode};
+
+use crate::{
+    Result, StorageError, StoreReader,
+    block_record::{StoredBlock, encode_record},
+    directory::read_available_bytes,
+    log::FinalizationRecord,
+    record::{AtomicFile, RecordKind},
+    segment::{LOG_EXTENSION, Location, SegmentId, list_segments},
+    segment_files::{HEIGHTS_EXTENSION, HeightEntry},
+};
+
+/// The grid restarts in each epoch, because one certificate proves a whole segment.
+const SEGMENT_HEIGHT_COUNT: u64 = 128;
+
+impl StoreReader {
+    /// Returns the heights of the next segment that the archive should get: one with a damaged block, or else the highest
+    /// missing one that pruning would keep. A damaged height is returned again only after a further failed read.
+    pub fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
+        let (options, view) = (&self.options, self.history.view.read());
+        let (final_height, gap_height) = (view.get_final_height(), view.first_contiguous_height - 1);
+        let min_height = view.get_first_height().max(options.get_retained_height(final_height));
+        drop(view);
+        let has_space = || {
+            let available_bytes = read_available_bytes(&self.history.archive_files.directory).unwrap_or(0);
+            available_bytes / 2 > options.min_free_bytes.max(options.reserved_bytes)
+        };
+        let damaged_height = self.history.damaged_heights.lock().pop_last();
+        let height = damaged_height.or_else(|| (gap_height >= min_height && has_space()).then_some(gap_height))?;
+        let first_height = height - (height - 1) % self.epoch_length % SEGMENT_HEIGHT_COUNT;
+        let last_height = height.next_multiple_of(self.epoch_length).min(first_height + SEGMENT_HEIGHT_COUNT - 1);
+        Some(first_height..=last_height.min(final_height))
+    }
+
+    /// Makes the archive's complete segments readable.
+    pub(crate) fn open_archive(&self) -> Result<()> {
+        for segment in list_segments(&self.history.archive_files.directory, HEIGHTS_EXTENSION)? {
+            match self.publish_archived_segment(segment) {
+                Err(error) if error.is_damage() => {}
+                result => result?,
+            }
+        }
+        self.history.extend_contiguous_heights();
+        Ok(())
+    }
+
+    fn publish_archived_segment(&self, segment: SegmentId) -> Result<()> {
+        let (history, first_height) = (&self.history, segment.first_height);
+        history.view.write().archived_segments.insert(first_height, segment);
+        let result = self.archive_index.add_heights(history, first_height..=segment.number, &self.options);
+        result.inspect_err(|_| {
+            history.view.write().archived_segments.remove(&first_height);
+        })
+    }
+
+    /// Deletes the archive's segments that end below `height`.
+    pub(crate) fn prune_archive(&self, height: u64) -> Result<()> {
+        let mut view = self.history.view.write();
+        let pruned = view.archived_segments.extract_if(..height, |_, segment| segment.number < height).last();
+        let Some((_, last_pruned)) = pruned else { return Ok(()) };
+        view.first_contiguous_height = view.first_contiguous_height.max(last_pruned.number + 1);
+        drop(view);
+        self.history.archive_files.remove_files_below(height, HEIGHTS_EXTENSION)?;
+        self.history.archive_files.remove_files_below(height, LOG_EXTENSION)
+    }
+}
+
+/// Writes one segment of the archive, on any thread. A failure does not affect the log, and dropping the writer discards
+/// the segment.
+pub struct ArchiveWriter {
+    reader: StoreReader,
+    segment: SegmentId,
+    file: AtomicFile,
+    blocks: Vec<(StoredBlock, BlockRisk)>,
+}
+
+impl ArchiveWriter {
+    /// `heights` must come from [`StoreReader::take_missing_heights`].
+    pub fn new(reader: StoreReader, heights: RangeInclusive<u64>) -> Result<Self> {
+        let segment = SegmentId { number: *heights.end(), first_height: *heights.start() };
+        let file = AtomicFile::create(&segment.get_path(&reader.history.archive_files.directory, LOG_EXTENSION))?;
+        Ok(Self { reader, segment, file, blocks: Vec::new() })
+    }
+
+    /// Appends the next verified blocks. Returns the writer, or `None` once the segment is durable, indexed and readable.
+    pub fn append_batch(mut self, batch: CommittedBatch) -> Result<Option<Self>> {
+        let (segment, writer) = (self.segment, &mut self.file.writer);
+        let mut heights = segment.first_height + self.blocks.len() as u64..=segment.number;
+        for (executed, risk) in &batch.blocks {
+            let (layout, content) = encode_record(executed)?;
+            if heights.next() != Some(layout.height) {
+                return Err(StorageError::InvalidWrite(format!("height {} is not the archive's next", layout.height)));
+            }
+            let location = Location { segment, extent: writer.append_record(RecordKind::Block, &content)? };
+            self.blocks.push((StoredBlock { layout, location }, *risk));
+        }
+        if !heights.is_empty() {
+            return Ok(Some(self));
+        }
+        let record = encode(&FinalizationRecord { blocks: Vec::new(), proof: batch.proof });
+        let finalization = Location { segment, extent: writer.append_record(RecordKind::Finalization, &record)? };
+        self.file.commit()?;
+        let create_entry = |(block, risk)| HeightEntry { block, risk, finalization, proven_height: segment.number };
+        let history = &self.reader.history;
+        history
+            .archive_files
+            .write_heights_file(segment, &Vec::from_iter(self.blocks.into_iter().map(create_entry)))?;
+        self.reader.publish_archived_segment(segment)?;
+        history.damaged_heights.lock().retain(|height| !(segment.first_height..=segment.number).contains(height));
+        history.extend_contiguous_heights();
+        Ok(None)
+    }
+}

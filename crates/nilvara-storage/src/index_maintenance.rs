@@ -1,0 +1,220 @@
+//! Writes, merges, prunes and repairs the runs of an [`Index`].
+
+use std::{
+    cell::Cell,
+    io,
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering},
+};
+
+use itertools::Itertools;
+use nilvara_types::Payload;
+
+use crate::{
+    Lookup, Result, StoreOptions, StoreReader,
+    directory::{read_available_bytes, require_available_bytes},
+    error::PathContext,
+    history::History,
+    index::Index,
+    index_run::{Entry, Run, RunHeader},
+    worker::{Worker, WriteFailure},
+};
+
+const MERGE_WIDTH: usize = 8;
+/// Limits the arrays that a look-up searches, and the blocks that recovery reads again.
+const MAX_UNFLUSHED_BLOCKS: usize = 256;
+const MAX_QUEUED_BLOCKS: usize = 16;
+
+impl Index {
+    fn write_run(&self, heights: RangeInclusive<u64>, blocks: &[impl AsRef<[Entry]>]) -> Result<Arc<Run>> {
+        let (first_height, last_height) = heights.into_inner();
+        let entry_count = blocks.iter().map(|entries| entries.as_ref().len() as u64).sum();
+        let header = RunHeader { index_key: self.get_key(), first_height, last_height, level: 0, entry_count };
+        let entries = blocks.iter().map(|entries| entries.as_ref().iter().copied()).kmerge();
+        Run::create(&self.directory, header, entries, || Ok(())).map(Arc::new)
+    }
+
+    /// Writes the blocks up to `last_height` to a run if they have reached a limit.
+    fn flush_blocks(&self, last_height: u64, flush_entry_count: usize) -> Result<()> {
+        let view = self.get_view();
+        let blocks = view.blocks.iter().take_while(|block| block.height <= last_height);
+        let blocks: Vec<_> = blocks.map(|block| &*block.entries).collect();
+        let entry_count: usize = blocks.iter().map(|entries| entries.len()).sum();
+        if entry_count >= flush_entry_count || blocks.len() >= MAX_UNFLUSHED_BLOCKS {
+            let run = self.write_run(view.flushed_height + 1..=last_height, &blocks)?;
+            self.update_view(|view| {
+                view.runs.push(run);
+                view.blocks.drain(..blocks.len());
+                view.flushed_height = last_height;
+            });
+        }
+        Ok(())
+    }
+
+    /// Writes runs that cover `range`, from the stored blocks at `heights`.
+    fn build_runs(
+        &self,
+        history: &History,
+        range: RangeInclusive<u64>,
+        heights: impl Iterator<Item = u64>,
+        options: &StoreOptions,
+    ) -> Result<Vec<Arc<Run>>> {
+        let (mut first_height, last_height) = range.into_inner();
+        let (mut runs, mut blocks, mut entry_count) = (Vec::new(), Vec::new(), 0);
+        for height in heights.take_while(|height| *height <= last_height) {
+            self.require_open()?;
+            if entry_count >= options.index_flush_entry_count {
+                runs.push(self.write_run(first_height..=height - 1, &std::mem::take(&mut blocks))?);
+                (first_height, entry_count) = (height, 0);
+            }
+            if let Lookup::Found((executed, _)) = history.read_executed_block(height)? {
+                let entries = self.build_entries(height, &executed.payload);
+                entry_count += entries.len();
+                blocks.push(entries);
+            }
+        }
+        runs.push(self.write_run(first_height..=last_height, &blocks)?);
+        Ok(runs)
+    }
+
+    /// Indexes the part of the archive's `heights` that no run covers.
+    pub fn add_heights(&self, history: &History, heights: RangeInclusive<u64>, options: &StoreOptions) -> Result<()> {
+        let first_height = self.get_view().runs.iter().fold(*heights.start(), |height, run| {
+            if run.header.get_heights().contains(&height) { run.header.last_height + 1 } else { height }
+        });
+        let next_run_height =
+            self.get_view().runs.iter().map(|run| run.header.first_height).find(|next| *next > first_height);
+        let range = first_height..=next_run_height.map_or(u64::MAX, |height| height - 1).min(*heights.end());
+        if range.is_empty() {
+            return Ok(());
+        }
+        self.replace_runs(&[], self.build_runs(history, range.clone(), range, options)?)?;
+        self.add_heights(history, heights, options)
+    }
+
+    /// Replaces the damaged runs. `list_heights` gives the held heights of this index from its argument on.
+    fn repair_runs<Heights: Iterator<Item = u64>>(
+        &self,
+        history: &History,
+        list_heights: impl Fn(u64) -> Heights,
+        options: &StoreOptions,
+    ) -> Result<()> {
+        for run in self.get_view().runs.iter().filter(|run| run.is_damaged.load(Ordering::Relaxed)) {
+            let heights = run.header.get_heights();
+            tracing::warn!(?heights, "rebuilding a damaged index run from the stored blocks");
+            let runs = self.build_runs(history, heights, list_heights(run.header.first_height), options)?;
+            self.replace_runs(std::slice::from_ref(run), runs)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the runs below `first_height`, and merges until no level has [`MERGE_WIDTH`] consecutive runs whose merge
+    /// fits on the disk.
+    fn compact_runs(&self, first_height: u64, options: &StoreOptions) -> Result<()> {
+        let runs = self.get_view().runs.clone();
+        self.replace_runs(&runs[..runs.partition_point(|run| run.header.last_height < first_height)], Vec::new())?;
+        drop(runs);
+        loop {
+            let usable_bytes = read_available_bytes(&self.directory)?.saturating_sub(options.reserved_bytes);
+            let is_mergeable = |runs: &&[Arc<Run>]| {
+                let headers = runs.iter().map(|run| run.header);
+                headers
+                    .clone()
+                    .map(|header| header.level)
+                    .all_equal_value()
+                    .is_ok_and(|level| level < options.max_index_level)
+                    && headers.clone().tuple_windows().all(|(lower, upper)| lower.last_height + 1 == upper.first_height)
+                    && headers.map(|header| header.entry_count * size_of::<Entry>() as u64).sum::<u64>() < usable_bytes
+            };
+            let runs = self.get_view().runs.clone();
+            let Some(inputs) = runs.windows(MERGE_WIDTH).find(is_mergeable) else { return Ok(()) };
+            self.replace_runs(inputs, vec![self.merge_runs(inputs, options.reserved_bytes)?.into()])?;
+        }
+    }
+
+    fn merge_runs(&self, inputs: &[Arc<Run>], reserved_bytes: u64) -> Result<Run> {
+        let header = RunHeader {
+            last_height: inputs[inputs.len() - 1].header.last_height,
+            level: inputs[0].header.level + 1,
+            entry_count: inputs.iter().map(|run| run.header.entry_count).sum(),
+            ..inputs[0].header
+        };
+        let read_error = Cell::new(None);
+        let unwrap_batch = |batch: Result<Vec<Entry>>| batch.map_err(|error| read_error.set(Some(error))).ok();
+        let entries = inputs.iter().map(|run| Box::new(run.read_batches().map_while(unwrap_batch).flatten())).kmerge();
+        Run::create(&self.directory, header, entries, || {
+            self.require_open()?;
+            require_available_bytes(&self.directory, reserved_bytes)?;
+            read_error.take().map_or(Ok(()), Err)
+        })
+    }
+
+    fn require_open(&self) -> Result<()> {
+        if self.is_closing.load(Ordering::SeqCst) {
+            return Err(io::Error::other("the store is closing")).with_path(&self.directory);
+        }
+        Ok(())
+    }
+
+    fn replace_runs(&self, removed: &[Arc<Run>], added: Vec<Arc<Run>>) -> Result<()> {
+        self.update_view(|view| {
+            view.runs.retain(|run| !removed.iter().any(|other| Arc::ptr_eq(run, other)));
+            view.runs.extend(added.iter().cloned());
+            view.runs.sort_by_key(|run| run.header.first_height);
+        });
+        // A run of the same heights has replaced the file already.
+        let has_file =
+            |run: &&Arc<Run>| added.iter().all(|other| other.header.get_heights() != run.header.get_heights());
+        removed.iter().filter(has_file).try_for_each(|run| run.file.remove_file())
+    }
+}
+
+fn maintain_indexes(StoreReader { history, index, archive_index, options, .. }: &StoreReader) -> Result<()> {
+    let first_height = history.view.read().get_first_height();
+    index.repair_runs(history, |height| history.list_log_heights(height), options)?;
+    archive_index.repair_runs(history, |height| height.., options)?;
+    index.compact_runs(first_height, options)?;
+    archive_index.compact_runs(first_height, options)
+}
+
+/// Adds blocks to the log's [`Index`], and owns the threads of both indexes.
+pub struct IndexWriter {
+    reader: StoreReader,
+    flusher: Worker<u64>,
+}
+
+impl IndexWriter {
+    pub fn spawn(reader: &StoreReader, failure: &WriteFailure) -> Self {
+        let (merged, flushed, options) = (reader.clone(), reader.clone(), &reader.options);
+        let merger =
+            Worker::spawn("index-merge", 1, options, failure.clone(), move |()| match maintain_indexes(&merged) {
+                Err(_) if merged.index.require_open().is_err() => Ok(()),
+                // The next block repeats the work, by when the damaged run or block may have been replaced.
+                Err(error) if error.is_out_of_space() || error.is_damage() => {
+                    tracing::warn!(%error, "postponed the maintenance of the index");
+                    Ok(())
+                }
+                result => result,
+            });
+        let flusher = Worker::spawn("index-flush", MAX_QUEUED_BLOCKS, options, failure.clone(), move |height| {
+            flushed.index.flush_blocks(height, flushed.options.index_flush_entry_count)?;
+            merger.replace_job(());
+            Ok(())
+        });
+        Self { reader: reader.clone(), flusher }
+    }
+
+    /// Makes a durable final block searchable at once. Heights must ascend.
+    pub fn add_block(&self, height: u64, payload: Payload) {
+        self.reader.index.push_block(height, payload);
+        self.flusher.enqueue_job(height);
+    }
+}
+
+impl Drop for IndexWriter {
+    fn drop(&mut self) {
+        for index in [&self.reader.index, &self.reader.archive_index] {
+            index.is_closing.store(true, Ordering::SeqCst);
+        }
+    }
+}

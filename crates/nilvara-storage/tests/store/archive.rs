@@ -1,0 +1,124 @@
+//! Old blocks from peers, the repair of damaged files, and pruning for space.
+
+use std::{fs, ops::RangeInclusive, path::Path};
+
+use nilvara_storage::{ArchiveWriter, StoreOptions, StoreReader};
+use nilvara_types::CommittedBatch;
+
+use crate::common::*;
+
+fn create_batch(fixture: &Fixture, height: u64) -> CommittedBatch {
+    let blocks = vec![(fixture.get_block(height).clone(), create_risk(height))];
+    CommittedBatch { blocks, proof: fixture.create_proof(height), next_table: None }
+}
+
+/// Writes the next range that the store lacks, as sync does.
+fn fetch_missing_range(fixture: &Fixture, reader: &StoreReader) -> Option<RangeInclusive<u64>> {
+    let heights = reader.take_missing_heights()?;
+    let writer = ArchiveWriter::new(reader.clone(), heights.clone()).unwrap();
+    let writer =
+        heights.clone().try_fold(writer, |writer, height| writer.append_batch(create_batch(fixture, height)).unwrap());
+    assert!(writer.is_none());
+    Some(heights)
+}
+
+fn assert_complete(fixture: &Fixture, reader: &StoreReader, last_height: u64) {
+    assert_eq!((reader.get_first_contiguous_height(), reader.take_missing_heights()), (1, None));
+    fixture.assert_held(reader, 1..=last_height);
+    for max_count in [7, 1_000] {
+        let heights = reader.find_account_heights(&create_account(0), 0..=u64::MAX, max_count).unwrap();
+        assert_eq!(heights, Vec::from_iter((1..=last_height).take(max_count)));
+    }
+}
+
+fn flip_bit(path: &Path) {
+    let mut image = fs::read(path).unwrap();
+    let offset = image.len() * 3 / 4;
+    image[offset] ^= 1;
+    fs::write(path, image).unwrap();
+}
+
+#[test]
+fn the_gaps_of_installed_snapshots_are_filled_from_the_top() {
+    let fixture = Fixture::new(110, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=25).unwrap();
+    fixture.install_snapshot(&mut store, 50, 2).and_then(|()| fixture.commit_heights(&mut store, 51..=85)).unwrap();
+    fixture.install_snapshot(&mut store, 105, 5).unwrap();
+    assert_eq!(fetch_missing_range(&fixture, &store.create_reader()), Some(101..=105));
+    let abandoned = ArchiveWriter::new(store.create_reader(), 81..=100).unwrap();
+    drop((abandoned.append_batch(create_batch(&fixture, 81)), store));
+
+    let (mut store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    for (expected_first_height, expected) in [(101, 81..=100), (51, 41..=60), (41, 21..=40)] {
+        assert_eq!(reader.get_first_contiguous_height(), expected_first_height);
+        assert_eq!(fetch_missing_range(&fixture, &reader), Some(expected));
+    }
+    fixture.commit_heights(&mut store, 106..=110).unwrap();
+    assert_complete(&fixture, &reader, 110);
+    wait_until(|| fixture.list_files("archive", "run").len() < 25);
+    drop(store);
+    fs::remove_file(&fixture.list_files("archive", "run")[1]).unwrap();
+    assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 110);
+}
+
+#[test]
+fn a_damaged_segment_is_replaced_after_the_first_failed_read() {
+    let fixture = Fixture::new(45, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();
+    for (directory, extension, index, expected) in
+        [("log", "log", 1, 1..=20), ("archive", "log", 0, 1..=20), ("log", "heights", 7, 21..=40)]
+    {
+        fs::write(&fixture.list_files(directory, extension)[index], "damaged").unwrap();
+        let (store, _) = fixture.open_store().unwrap();
+        let reader = store.create_reader();
+        assert!((1..=45).filter(|height| reader.read_executed_block(*height).is_err()).count() > 1);
+        assert_eq!(fetch_missing_range(&fixture, &reader), Some(expected));
+        assert_complete(&fixture, &reader, 45);
+    }
+}
+
+#[test]
+fn an_index_run_with_a_damaged_page_is_rebuilt_while_the_store_runs() {
+    // The 8th block starts a merge, which finds the damage if no look-up does.
+    for (last_height, has_lookup) in [(6, true), (20, false)] {
+        let fixture = Fixture::new(20, 200, SMALL_FILES);
+        fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=5).unwrap();
+        flip_bit(&fixture.list_files("index", "run")[1]);
+        let (mut store, _) = fixture.open_store().unwrap();
+        let reader = store.create_reader();
+        let is_readable = || {
+            let mut ids = fixture.get_block(2).payload.iter().map(|transaction| transaction.id());
+            ids.all(|id| reader.find_transaction(&id.lane_key, id.sequence).is_ok())
+        };
+        assert!(!has_lookup || !is_readable());
+        fixture.commit_heights(&mut store, 6..=last_height).unwrap();
+        wait_until(|| fixture.list_files("index", "run").len() == 6 && is_readable());
+        assert_complete(&fixture, &reader, last_height);
+    }
+}
+
+#[test]
+fn a_disk_short_of_space_is_pruned_to_its_snapshot_and_not_refilled() {
+    let mut fixture = Fixture::new(80, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.install_snapshot(&mut store, 40, 2).and_then(|()| fixture.commit_heights(&mut store, 41..=80)).unwrap();
+    while fetch_missing_range(&fixture, &store.create_reader()).is_some() {}
+    store.prune_history().unwrap();
+    assert_complete(&fixture, &store.create_reader(), 80);
+    store.write_snapshot(fixture.create_metadata(70), create_chunks(70).into_iter()).unwrap();
+    drop(store);
+    fs::write(&fixture.list_files("snapshots", "snapshot")[0], "damaged").unwrap();
+
+    fixture.options = StoreOptions { min_free_bytes: u64::MAX, ..SMALL_FILES };
+    let (mut store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    store.prune_history().unwrap();
+    assert_eq!((reader.get_first_contiguous_height(), reader.take_missing_heights()), (21, None));
+    (0..30).try_for_each(|_| store.prune_history()).unwrap();
+    assert!(
+        (60..=70).contains(&reader.get_first_contiguous_height()) && fixture.list_files("archive", "log").is_empty()
+    );
+    fixture.assert_held(&reader, 70..=80);
+}
