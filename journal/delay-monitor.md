@@ -96,3 +96,19 @@ in 1,500 final blocks, without a conflict. Slow payloads were not injected into 
 With 40% of the miners slow, the lagging votes are only 2.4 standard deviations above the attacker's rate cap, and one dip
 ended the wait. The limit now falls by a factor of 1.1 once it has been exceeded. In eight seeds of a 40 s payload delay at four
 of ten nodes, the outweighed confirmations fell from 35 in six runs to 8 in four. None was final. The rest was not traced.
+
+## Without agreeing clocks
+
+At `9b2e6f3` a node whose clock was 3 s ahead found every heartbeat late. It never signed, but said that it did, so a rolling restart
+stopped finality. Block version 3 also withholds finality while the monitor is suspended, so that node would have been useless. Saying
+`is_signing: false` fixes the wrong answer. Three rules also make it sign:
+
+| Rule | Corrects |
+|---|---|
+| No delay is negative | A local clock that is behind, which used to hide any delay |
+| No delay exceeds the round trip of a nonce | A local clock that is ahead. A node asks only while blocks are still being prepared, or once a minute, because 800 requests cost each node 5 MB |
+| Three late heartbeats in a row, while neither side is suspended, reset the signer's offset | A remote clock that is behind |
+
+The third came from a failing test: with the first two, a clock 3 s behind stayed late at all peers for good. Stamping heartbeats with
+the network's median time instead would step a fast clock back, after peers had already adopted its lead. The rule's cost is that a
+signer on a slow uplink eventually counts as timely. No bound depends on the monitor.

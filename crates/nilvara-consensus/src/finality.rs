@@ -86,7 +86,8 @@ impl Finality {
         parameters: &Parameters,
         target: &Target,
     ) -> (Duration, PendingReason) {
-        let times = target.path.iter().map(|block| {
+        let ancestors = tree.list_ancestors(target.certificate.statement.block);
+        let times = ancestors.take_while(|block| block.height() > self.height).map(|block| {
             let time = block.get_prepare_time().expect("the ancestors of a prepared block are prepared");
             match is_contested(tree, pool, parameters, block) {
                 true => (time + 2 * self.timing.delay_bound, PendingReason::RivalVotes),

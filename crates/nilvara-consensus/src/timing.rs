@@ -40,7 +40,7 @@ impl Timing {
             rank_step: delay_bound / 4,
             backoff_step: delay_bound * 5 / 2,
             backoff_timeout: (10 * delay_bound).max(8 * block_interval),
-            payload_timeout: delay_bound / 2,
+            payload_timeout: delay_bound / 4,
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
             report_timeout: 5 * delay_bound,

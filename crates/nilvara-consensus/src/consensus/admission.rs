@@ -125,7 +125,7 @@ impl Consensus {
 
     /// Moves the stored block to the last of `blocks`, which the driver has stored.
     pub(super) fn adopt_committed_blocks(&mut self, blocks: Vec<Arc<Block>>, certificate: Option<Certificate>) {
-        let stored_height = self.tree.stored().height();
+        let (stored_height, committed_height) = (self.tree.stored().height(), self.tree.committed().height());
         for block in blocks.iter().filter(|block| block.height() > stored_height) {
             if self.finality.conflict.is_some() {
                 return;
@@ -146,6 +146,8 @@ impl Consensus {
         let stored = self.tree.stored().block.clone();
         if stored.height() > stored_height {
             self.finality.catch_up_height = self.finality.catch_up_height.map(|height| height.max(stored.height()));
+        }
+        if stored.height() > committed_height {
             self.start_hold();
             let children = self.orphans.take_children(&stored);
             self.connect_blocks(children);

@@ -104,7 +104,10 @@ impl Consensus {
         let rivals = self.tree.list_blocks(first_height..=tip.height());
         let rivals: Vec<_> =
             rivals.filter(|block| block.epoch == tip.epoch && block.get_prepare_time().is_none()).collect();
-        let has_losing_payload = rivals.iter().any(|block| block.stage != Stage::Received && block.has_transactions());
+        let leaders = self.round.iter().flat_map(|round| round.leaders()).map(|(key, _)| *key);
+        let has_losing_payload = leaders
+            .take_while(|key| *key != tip.block.header().leader)
+            .any(|key| rivals.iter().any(|block| block.block.header().leader == key && block.has_transactions()));
         self.payload_limit.record_winner(&self.timing, tip, has_losing_payload);
         let unvalidated = rivals.iter().filter(|block| !block.is_validated() && !self.is_certified(&block.block));
         // A block from the disk may have this node's prepare, so it stays until its height is committed (rule S3).

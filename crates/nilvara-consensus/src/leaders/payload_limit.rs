@@ -19,15 +19,14 @@ pub(crate) struct PayloadLimit {
 }
 
 impl PayloadLimit {
-    /// Records the first prepared block of a height. `has_losing_payload` tells whether this node has requested or
-    /// proposed a rival with transactions.
+    /// Records the first prepared block of a height. `has_losing_payload` tells whether a better block has transactions.
+    /// Both limits recover faster than a quarter of the leaders can tighten them.
     pub fn record_winner(&mut self, timing: &Timing, winner: &TreeBlock, has_losing_payload: bool) {
         let is_lost = has_losing_payload && !winner.has_transactions();
-        let is_slow = is_lost || winner.payload_duration > timing.payload_timeout;
-        let step =
-            |value: u32, is_raised, limit| if is_raised { (value + 2).min(limit) } else { value.saturating_sub(1) };
-        self.size_shift = step(self.size_shift, is_lost, MAX_SIZE_SHIFT);
-        self.age_steps = step(self.age_steps, is_slow, MAX_AGE_STEPS);
+        let is_slow = is_lost || winner.payload_duration > timing.delay_bound / 2;
+        self.size_shift =
+            if is_lost { (self.size_shift + 2).min(MAX_SIZE_SHIFT) } else { self.size_shift.saturating_sub(1) };
+        self.age_steps = if is_slow { (self.age_steps + 1).min(MAX_AGE_STEPS) } else { self.age_steps / 2 };
     }
 
     pub fn get_content(&self, timing: &Timing, parameters: &Parameters) -> PayloadContent {
