@@ -19,7 +19,7 @@ async fn attacker_double_spends_without_effect_in_a_devnet_and_refuses_another_n
     options.attacker_key_count = 20;
     let devnet = start_devnet(&options).await;
     let attacker = Manifest::read(directory.path()).unwrap().nodes.pop().unwrap();
-    let has_released = || fs::read_to_string(&attacker.log_file).unwrap().contains("released a double spend");
+    let has_released = || fs::read_to_string(&attacker.log_file).unwrap().contains("released_double_spends");
     let load_options = LoadOptions::new(directory.path(), 20.0, Duration::from_secs(5));
     for load_index in 0.. {
         assert!(load_index < MAX_LOAD_COUNT, "the attacker has released no double spend");
