@@ -24,10 +24,14 @@ pub struct NetworkConfig {
     pub transaction_flush_interval: Duration,
     /// The limit on the memory of the recent transactions from which payloads are rebuilt.
     pub transaction_cache_bytes: usize,
-    /// How votes and attestations spread. `tree` and `pull` save bandwidth. They are off because they are slower, and
+    /// How votes spread. `tree` and `pull` save bandwidth. They are off because they are slower, and
     /// a peer that withholds adds a timeout per hop. Turn one on only if bandwidth is scarce and the delay bound has
     /// slack, and then on every node. See `journal/vote-gossip.md`.
     pub vote_gossip: GossipStrategy,
+    /// How many peers push each signer's prepares to this node. The others announce them. 1 saves bytes, and is off
+    /// because it is slower under loss and withholding. 64 floods, which is slightly faster, and is off because it
+    /// multiplies the bytes; turn it on only with bandwidth to spare. See `journal/signature-gossip.md`.
+    pub prepare_copy_count: usize,
     /// How transactions spread. `pull` keeps no state per origin, and is off because it is slower. `flood` is the
     /// fastest, and is off because each transaction arrives once per peer; turn it on only at a low load. See
     /// `journal/transaction-gossip.md`.
@@ -51,6 +55,7 @@ impl Default for NetworkConfig {
             transaction_flush_interval: Duration::from_millis(70),
             transaction_cache_bytes: 256 << 20,
             vote_gossip: GossipStrategy::Flood,
+            prepare_copy_count: 2,
             transaction_gossip: GossipStrategy::Tree,
             payload_encoding: PayloadEncoding::ShortIds,
         }

@@ -14,7 +14,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     Action, ActionHook, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, Rate, RequestError, RequestId, Statistics,
-    TokenBucket, address_file::AddressFile, transport::Transport, utilization::Utilization,
+    TokenBucket, peers::address_file::AddressFile, transport::Transport, utilization::Utilization,
 };
 
 /// More sent and received bytes indicate a large transfer, which could fill the socket's buffer during a sleep.
@@ -35,6 +35,7 @@ pub enum Instruction {
 pub struct Status {
     pub peers: Vec<PeerInfo>,
     pub statistics: Statistics,
+    pub backlog: Duration,
     pub utilization: Utilization,
 }
 
@@ -77,6 +78,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
 
             let statistics = self.merge_statistics();
             status.lock().statistics = statistics;
+            status.lock().backlog = self.protocol.get_backlog();
             if now >= peer_list_time {
                 peer_list_time = now + PEER_LIST_INTERVAL;
                 status.lock().peers = self.protocol.list_peers();

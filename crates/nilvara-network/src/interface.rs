@@ -11,6 +11,9 @@ pub const MAX_RESPONSE_BYTES: usize = 8 << 20;
 /// The limit on the unanswered requests to one peer.
 pub const MAX_OPEN_REQUESTS: usize = 16;
 
+/// The public key of a process in the handshake. A node draws a new one at every start.
+pub type NodeKey = [u8; 32];
+
 /// Names one request among those that one node has sent.
 pub type RequestId = u64;
 

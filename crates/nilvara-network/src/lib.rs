@@ -2,39 +2,42 @@
 //!
 //! A node calls [`start`] and uses the [`Network`] handle. A simulation drives [`Protocol`], which does no I/O.
 //! `docs/network.md` describes the wire format and the limits.
+//!
+//! Each module uses only those of earlier lines:
+//!
+//! 1. `interface`, `address_scope`, `base_delay`, `utilization`
+//! 2. `wire`, then `rate_limit`
+//! 3. `context`, then `pulls`
+//! 4. `peers`, `requests`, `gossip`, then `signatures`, then `relay`
+//! 5. `protocol`
+//! 6. `transport`, then `event_loop` and `service`
 
-mod address_book;
-mod address_file;
-mod assembly;
+mod address_scope;
 mod base_delay;
-mod bitmap;
-mod block_relay;
-mod compact;
 mod context;
 mod event_loop;
-mod frame;
 mod gossip;
 mod interface;
-mod item_cache;
-mod manifest;
-mod payload_fetch;
-mod payload_relay;
-mod peer_manager;
+mod peers;
 mod protocol;
+mod pulls;
 mod rate_limit;
+mod relay;
 mod requests;
 mod service;
-mod small_message;
+mod signatures;
 mod transport;
-mod tree_table;
 mod utilization;
+mod wire;
 
-pub use address_book::{AddressScope, is_valid_address};
-pub use context::{Action, Link, NodeKey, Receipt};
-pub use frame::{BlockFrame, Channel, ControlFrame, Frame, PayloadFrame};
+pub use address_scope::{AddressScope, is_valid_address};
+pub use context::{Action, Link, Receipt};
 pub use interface::*;
-pub use manifest::{Availability, TransactionKeys};
 pub use protocol::{POLL_INTERVAL, Protocol};
 pub use rate_limit::{Rate, TokenBucket};
 pub use service::*;
 pub use transport::{DelayControllerFactory, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Identity};
+pub use wire::{
+    frame::{BlockFrame, Channel, ControlFrame, Frame, PayloadFrame},
+    manifest::{Availability, TransactionKeys},
+};

@@ -7,16 +7,19 @@ use nilvara_types::{Block, ConsensusMessage, PeerId, Transaction};
 use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
-    AddressScope, Command, Event, MAX_RESPONSE_BYTES, PeerInfo, RequestId, Statistics,
-    block_relay::BlockRelay,
-    context::{Action, Context, Link, NodeKey, Receipt, Slot, SlotSet},
-    frame::{ControlFrame, Frame, PayloadFrame, SyncFrame},
+    address_scope::AddressScope,
+    context::{Action, Context, Link, Receipt, Slot, SlotSet},
     gossip::Gossip,
-    item_cache::Item,
-    payload_relay::PayloadRelay,
-    peer_manager::PeerManager,
+    interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, RequestId, Statistics},
+    peers::peer_manager::PeerManager,
+    relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
     requests::Requests,
-    small_message::SmallMessage,
+    signatures::SignatureGossip,
+    wire::{
+        batch::Item,
+        frame::{ControlFrame, Frame, PayloadFrame, SyncFrame},
+        small_message::SmallMessage,
+    },
 };
 
 /// The longest time between two polls.
@@ -37,6 +40,7 @@ pub struct Protocol {
     peer_manager: PeerManager,
     messages: Gossip<SmallMessage>,
     transactions: Gossip<Transaction>,
+    signatures: SignatureGossip,
     blocks: BlockRelay,
     payloads: PayloadRelay,
     requests: Requests,
@@ -56,12 +60,17 @@ impl Protocol {
     /// `config` has passed [`check_config`](crate::check_config). The time starts at zero.
     pub fn new(config: &NetworkConfig, max_payload_bytes: u64, node_key: NodeKey, seed: u64) -> Self {
         let mut context = Context::new(StdRng::seed_from_u64(seed));
-        let create_frame = |batch| Frame::Control(ControlFrame::Gossip(batch));
         let NetworkConfig { vote_gossip, transaction_gossip, transaction_cache_bytes, .. } = *config;
         Self {
             peer_manager: PeerManager::new(config.clone(), node_key),
-            messages: Gossip::new(&mut context, vote_gossip, MESSAGE_CACHE_BYTES, create_frame),
-            transactions: Gossip::new(&mut context, transaction_gossip, transaction_cache_bytes, Frame::Transactions),
+            messages: Gossip::new(&mut context, vote_gossip, MESSAGE_CACHE_BYTES, Context::send_messages),
+            transactions: Gossip::new(
+                &mut context,
+                transaction_gossip,
+                transaction_cache_bytes,
+                Context::send_transactions,
+            ),
+            signatures: SignatureGossip::new(config.prepare_copy_count),
             blocks: BlockRelay::default(),
             payloads: PayloadRelay::new(config.payload_encoding, max_payload_bytes),
             requests: Requests::default(),
@@ -102,6 +111,16 @@ impl Protocol {
         }
         let context = &mut self.context;
         match command {
+            Command::Broadcast { message: ConsensusMessage::Attestation(attestation), source } => {
+                self.signatures.publish_attestation(
+                    context.now,
+                    &attestation,
+                    source.and_then(|peer| context.find_slot(peer)),
+                );
+                if source.is_none() {
+                    self.vote_flush_time = context.now;
+                }
+            }
             Command::Broadcast { message, source } => {
                 // One vote in 256, the same on every node, for `scripts/block_spread.py`.
                 if let ConsensusMessage::Vote(vote) = &message
@@ -190,6 +209,8 @@ impl Protocol {
         for slot in self.peer_manager.freed_slots.drain(..) {
             self.messages.remove_peer(&self.context, slot);
             self.transactions.remove_peer(&self.context, slot);
+            self.signatures.remove_peer(&self.context, slot);
+            self.blocks.certificates.remove_peer(slot);
             self.payloads.remove_peer(slot);
         }
     }
@@ -211,11 +232,17 @@ impl Protocol {
         }
         match frame {
             Frame::Control(frame) => self.handle_control_frame(slot, frame),
-            Frame::Block(frame) => self.blocks.handle_frame(context, &self.messages, slot, frame),
+            Frame::Block(frame) => {
+                let gossip = GossipView { now, messages: &self.messages, tables: &self.signatures.tables };
+                self.blocks.handle_frame(context, gossip, slot, frame);
+            }
             Frame::Payload(block, frame) => {
                 self.payloads.handle_frame(context, &mut self.transactions, slot, block, frame);
             }
             Frame::Transactions(batch) => {
+                if let Some(mark) = batch.mark {
+                    context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark);
+                }
                 let item_ids = batch.items.iter().map(|(_, item)| item.compute_item_id());
                 self.transactions.cache.prefetch_entries(item_ids.chain(batch.announcements.iter().map(|&(_, id)| id)));
                 self.transactions.handle_batch(context, slot, batch);
@@ -245,6 +272,20 @@ impl Protocol {
                 context.get_peer_mut(slot).last_gossip_time = now;
                 self.messages.handle_batch(context, slot, batch);
             }
+            ControlFrame::Votes(groups) => {
+                let peer = context.get_peer_mut(slot);
+                peer.last_gossip_time = now;
+                match peer.vote_codec.decode_votes(&groups) {
+                    Some(votes) => votes.iter().for_each(|vote| self.messages.handle_item(context, slot, 0, vote)),
+                    None => context.penalize_peer(slot, "the index of a vote's parent or miner is undefined"),
+                }
+            }
+            ControlFrame::Signatures(batch) => self.signatures.handle_batch(context, &mut self.messages, slot, *batch),
+            ControlFrame::PushFilter(filter) => self.signatures.handle_filter(slot, filter),
+            ControlFrame::Acknowledgement(acknowledgement) => {
+                let round_trip = context.get_round_trip(slot);
+                context.get_peer_mut(slot).send_window.handle_acknowledgement(now, round_trip, acknowledgement);
+            }
         }
     }
 
@@ -260,16 +301,18 @@ impl Protocol {
         for slot in mem::take(&mut self.penalized_slots).iter() {
             self.messages.redeliver_items(context, slot);
             self.transactions.redeliver_items(context, slot);
+            self.signatures.handle_penalty(context, slot);
         }
 
         // A compact block or certificate must follow the votes and attestations to which it refers.
-        let flushes_votes =
-            self.blocks.has_unsent_messages() || self.messages.has_unsent_items() && now >= self.vote_flush_time;
+        let flushes_votes = self.blocks.has_unsent_messages()
+            || (self.messages.has_unsent_items() || self.signatures.has_unsent_items()) && now >= self.vote_flush_time;
         if flushes_votes {
             self.vote_flush_time = now + self.vote_flush_interval;
         }
         self.messages.poll(context, flushes_votes);
-        self.blocks.poll(context, &self.messages);
+        self.signatures.poll(context, flushes_votes);
+        self.blocks.poll(context, GossipView { now, messages: &self.messages, tables: &self.signatures.tables });
 
         let has_pending_work = self.payloads.poll(context, &mut self.transactions);
         let flushes_transactions = self.transactions.has_unsent_items() && now >= self.transaction_flush_time;
@@ -277,11 +320,16 @@ impl Protocol {
             self.transaction_flush_time = now + self.transaction_flush_interval;
         }
         self.transactions.poll(context, flushes_transactions);
+        context.poll_windows(flushes_votes, self.transactions.is_lagging(now));
         self.requests.poll(context);
 
-        let has_block = self.blocks.deliveries.iter().any(|(_, message)| matches!(message, ConsensusMessage::Block(_)));
+        let has_urgent_message = self
+            .blocks
+            .deliveries
+            .iter()
+            .any(|(_, message)| matches!(message, ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_)));
         let previous_delivery_time = self.delivery_time;
-        if has_block || now >= self.delivery_time {
+        if has_urgent_message || now >= self.delivery_time {
             self.deliver_messages();
         }
         self.deliver_transactions();
@@ -362,6 +410,11 @@ impl Protocol {
 
     pub fn list_addresses(&self) -> impl ExactSizeIterator<Item = (&str, AddressScope)> {
         self.peer_manager.book.records.iter().map(|(address, record)| (address.as_str(), record.scope))
+    }
+
+    /// Returns how long the oldest local transaction has waited for capacity, or zero if none waits.
+    pub fn get_backlog(&self) -> Duration {
+        self.transactions.get_backlog(self.context.now)
     }
 
     pub fn set_overloaded(&mut self, is_overloaded: bool) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::frame::{Channel, Frame, STREAMS};
+use crate::wire::frame::{Channel, Frame, STREAMS};
 
 /// A token bucket, stored as the time at which it is full again.
 #[derive(Default)]

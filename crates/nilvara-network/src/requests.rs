@@ -7,7 +7,7 @@ use nilvara_types::PeerId;
 use crate::{
     Event, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, RequestError, RequestId,
     context::{Action, Context, Slot},
-    frame::{Frame, SyncFrame},
+    wire::frame::{Frame, SyncFrame},
 };
 
 #[derive(Default)]

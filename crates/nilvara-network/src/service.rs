@@ -10,10 +10,10 @@ use tokio::sync::oneshot;
 
 use crate::{
     Action, Command, Event, PeerInfo, Protocol, RequestError, RequestId, Statistics,
-    address_file::AddressFile,
     context::MAX_PEERS,
     event_loop::{EventLoop, Instruction, Status},
     is_valid_address,
+    peers::address_file::AddressFile,
     transport::{Identity, Transport},
 };
 
@@ -77,6 +77,9 @@ pub fn check_config(config: &NetworkConfig) -> Result<(), String> {
         return Err(format!(
             "network.outbound_peer_count plus network.max_inbound_peer_count is {peer_count}, the limit is {MAX_PEERS}"
         ));
+    }
+    if config.prepare_copy_count == 0 {
+        return Err("network.prepare_copy_count is 0, expected at least 1".into());
     }
     let advertised = config.advertised_address.iter().map(|address| ("advertised_address", address));
     let bootstrap = config.bootstrap_addresses.iter().map(|address| ("bootstrap_addresses", address));
@@ -183,6 +186,11 @@ impl Network {
     /// Returns whether the network thread has been busy for most of the last seconds.
     pub fn is_overloaded(&self) -> bool {
         self.status.lock().utilization.is_overloaded
+    }
+
+    /// Returns how long the oldest local transaction has waited for capacity, or zero if none waits.
+    pub fn get_backlog(&self) -> Duration {
+        self.status.lock().backlog
     }
 
     /// Returns the bound address, whose port differs from a configured port 0.

@@ -25,7 +25,8 @@ const DISCOVERY_TIME: Duration = Duration::from_secs(20);
 const WARM_UP_SECONDS: u64 = 6;
 const BROKER_COUNT: u64 = 300;
 const VOTE_RATE: f64 = 512.0;
-const HEARTBEAT_RATE: f64 = 40.0;
+/// Per node.
+const HEARTBEAT_RATE: f64 = 0.25;
 /// The time from a leader's prepare certificate to its proposal, in which the votes are mined and spread.
 const VOTING_TIME: Duration = Duration::from_millis(450);
 /// A leader has received the votes of this age.
@@ -187,7 +188,7 @@ impl Workload {
         let transaction_rate = if is_burst { self.options.burst_rate } else { self.options.transaction_rate };
         for _ in 0..Duration::from_secs(seconds).div_duration_f64(POLL_INTERVAL) as usize {
             (0..self.draw_count(VOTE_RATE)).for_each(|_| self.submit_vote());
-            (0..self.draw_count(HEARTBEAT_RATE)).for_each(|_| self.submit_heartbeat());
+            (0..self.draw_count(HEARTBEAT_RATE * self.honest_nodes.len() as f64)).for_each(|_| self.submit_heartbeat());
             (0..self.draw_count(transaction_rate)).for_each(|_| self.submit_transaction());
             self.propose_block_if_due();
             for (node_index, command) in self.chain.commands.drain(..) {
@@ -295,7 +296,13 @@ fn remove_bodies(frame: &mut Frame) -> bool {
     match frame {
         Frame::Control(ControlFrame::Gossip(batch)) => batch.items.clear(),
         Frame::Transactions(batch) => batch.items.clear(),
-        Frame::Block(BlockFrame::CompactCertificate(_) | BlockFrame::Message(_))
+        Frame::Control(ControlFrame::Signatures(batch)) => {
+            batch.announcements.0.extend(batch.signatures.drain(..).map(|(signer, _)| signer));
+            batch.announcements.0.sort_unstable();
+            batch.announcements.0.dedup();
+        }
+        Frame::Control(ControlFrame::Votes(_))
+        | Frame::Block(BlockFrame::CompactCertificate(_) | BlockFrame::Message(_))
         | Frame::Payload(_, PayloadFrame::Chunk { .. } | PayloadFrame::Keys { .. }) => return false,
         _ => {}
     }

@@ -71,7 +71,9 @@ impl Recorder {
             return;
         };
         let name = match frame {
-            Frame::Control(ControlFrame::Gossip(_)) => "votes",
+            Frame::Control(ControlFrame::Votes(_)) => "votes",
+            Frame::Control(ControlFrame::Gossip(_)) => "heartbeats",
+            Frame::Control(ControlFrame::Signatures(_) | ControlFrame::PushFilter(_)) => "signatures",
             Frame::Control(_) => "other",
             Frame::Block(_) => "blocks and certificates",
             Frame::Payload(_, PayloadFrame::Keys { .. }) => "keys",

@@ -16,7 +16,7 @@ use super::{
     socket::Sockets,
     streams::{FrameReader, FrameWriter},
 };
-use crate::{Command, ControlFrame, Frame, Link, Protocol, frame::create_data_error, is_valid_address};
+use crate::{Command, ControlFrame, Frame, Link, Protocol, is_valid_address, wire::decoding::create_data_error};
 
 /// QUIC's pacer releases at least this much at once. After a smaller write it holds nothing back.
 const MIN_PACED_BYTES: usize = 10_000;

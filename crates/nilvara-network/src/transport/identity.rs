@@ -21,7 +21,7 @@ use rustls::{
     version::TLS13,
 };
 
-use crate::{NodeKey, frame::WIRE_VERSION};
+use crate::{NodeKey, wire::frame::WIRE_VERSION};
 
 /// The length of the `SubjectPublicKeyInfo` of an Ed25519 key, which ends with the key.
 const KEY_INFO_BYTES: usize = 44;

@@ -15,8 +15,11 @@ use foldhash::HashMap;
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
 use crate::{
-    frame::{Channel, Frame, STREAMS, Stream, create_data_error},
     rate_limit::{TokenBucket, get_byte_rate},
+    wire::{
+        decoding::create_data_error,
+        frame::{Channel, Frame, STREAMS, Stream},
+    },
 };
 
 const LENGTH_BYTES: usize = 4;
@@ -168,7 +171,7 @@ fn split_frame(buffer: &mut BytesMut) -> io::Result<Option<(&'static Stream, Byt
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frame::{ControlFrame, SyncFrame};
+    use crate::wire::frame::{ControlFrame, SyncFrame};
 
     fn create_response(byte_count: usize) -> Frame {
         Frame::Sync(SyncFrame::Response(1, vec![5; byte_count]))

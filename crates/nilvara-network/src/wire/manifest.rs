@@ -6,10 +6,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_config::PayloadEncoding;
 use nilvara_types::{Hash, PayloadCommitment, Transaction, compute_transactions_root, merkle};
 
-use crate::{
+use super::{
+    batch::{Item, truncate_hash},
     bitmap::Bitmap,
-    frame::read_list,
-    item_cache::{Entry, Item, truncate_hash},
+    decoding::read_list,
 };
 
 /// A chunk has at most 256 transactions, so that an offset fits one byte.
@@ -40,11 +40,11 @@ impl Salt {
         self.compute_short_id(u128::from_le_bytes(transaction.id().lane_key.0))
     }
 
-    pub fn compute_entry_key(self, encoding: PayloadEncoding, entry: &Entry<Transaction>) -> u64 {
+    pub fn compute_cached_key(self, encoding: PayloadEncoding, fingerprint: u128, transaction: &Transaction) -> u64 {
         match encoding {
-            PayloadEncoding::ShortIds => compute_key(self.compute_short_id(entry.fingerprint), 0),
+            PayloadEncoding::ShortIds => compute_key(self.compute_short_id(fingerprint), 0),
             PayloadEncoding::SequenceRanges => {
-                compute_key(self.compute_lane_id(&entry.item), entry.item.id().sequence as u32)
+                compute_key(self.compute_lane_id(transaction), transaction.id().sequence as u32)
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Floods blocks and certificates, and fetches and serves blocks by hash.
+//! Floods compact blocks, and fetches and serves blocks by hash.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -8,26 +8,30 @@ use std::{
 };
 
 use foldhash::HashMap;
-use nilvara_types::{Block, Certificate, ConsensusMessage, Hash, PeerId, Signature, Statement};
+use nilvara_types::{Block, ConsensusMessage, Hash, PeerId, Signature};
 
+use super::{
+    certificate_relay::CertificateRelay,
+    compression::{GossipView, compute_certificate_hash},
+};
 use crate::{
-    compact::{CompactBlock, CompactCertificate},
     context::{Context, MAX_PEERS, Slot, SlotSet},
-    frame::{BlockFrame, Frame},
-    gossip::{Gossip, scale_timeout},
-    small_message::SmallMessage,
+    wire::{
+        bitmap::Bitmap,
+        frame::{BlockFrame, Frame},
+    },
 };
 
 /// Enough for the blocks of a stall of several hours.
 const MAX_STORED_BLOCKS: usize = 16_384;
 const MAX_REQUESTS: usize = 1024;
-/// The length of the lists of recent certificates and delivered blocks.
+/// The length of the lists of recent blocks.
 const RECENT_COUNT: usize = 128;
 /// Added to two round trips to give the timeout of a request.
 const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_millis(150);
-/// An overloaded node only announces a block with more inline votes. After a stall, dozens of rival blocks each have
+/// On a congested link, a block with more inline votes and signatures is only announced. After a stall, a block has
 /// thousands that are too old for a reference. See `journal/fault-suite.md`.
-const MAX_OVERLOADED_INLINE_VOTES: usize = 256;
+const MAX_CONGESTED_INLINE_ITEMS: usize = 256;
 
 #[derive(Default)]
 struct BlockRequest {
@@ -41,8 +45,8 @@ pub struct BlockRelay {
     /// Messages for the node.
     pub deliveries: Vec<(PeerId, ConsensusMessage)>,
     blocks: HashMap<Hash, Arc<Block>>,
-    certificates: VecDeque<Certificate>,
-    unsent_messages: Vec<(ConsensusMessage, Option<PeerId>)>,
+    pub certificates: CertificateRelay,
+    unsent_blocks: Vec<(Arc<Block>, Option<PeerId>)>,
     /// The hash does not cover the signature, so a copy with a forged signature must not hide the real block.
     delivered_blocks: VecDeque<(Hash, Signature)>,
     /// The peers that have sent each recent block, and so need no copy.
@@ -80,14 +84,15 @@ impl BlockRelay {
     }
 
     pub fn broadcast_message(&mut self, message: ConsensusMessage, source: Option<PeerId>) {
-        if let ConsensusMessage::Certificate(certificate) = &message {
-            push_recent(&mut self.certificates, certificate.clone());
+        match message {
+            ConsensusMessage::Certificate(certificate) => self.certificates.broadcast_certificate(certificate),
+            ConsensusMessage::Block(block) => self.unsent_blocks.push((block, source)),
+            other => tracing::warn!("dropped the broadcast of {other:?}, which is only sent to one peer"),
         }
-        self.unsent_messages.push((message, source));
     }
 
     pub fn has_unsent_messages(&self) -> bool {
-        !self.unsent_messages.is_empty()
+        !self.unsent_blocks.is_empty() || self.certificates.has_unsent_announcements()
     }
 
     pub fn request_block(&mut self, context: &Context, hash: Hash, peer: Option<PeerId>) {
@@ -101,18 +106,13 @@ impl BlockRelay {
         }
     }
 
-    /// Makes every block deliverable again.
+    /// Makes every block and certificate deliverable again.
     pub fn handle_dropped_messages(&mut self) {
         self.delivered_blocks.clear();
+        self.certificates.handle_dropped_messages();
     }
 
-    pub fn handle_frame(
-        &mut self,
-        context: &mut Context,
-        messages: &Gossip<SmallMessage>,
-        slot: Slot,
-        frame: BlockFrame,
-    ) {
+    pub fn handle_frame(&mut self, context: &mut Context, gossip: GossipView, slot: Slot, frame: BlockFrame) {
         let peer = context.get_peer(slot).link.peer;
         match frame {
             BlockFrame::Message(message) => match *message {
@@ -125,24 +125,20 @@ impl BlockRelay {
                 if self.blocks.contains_key(&hash) || self.delivered_blocks.contains(&(hash, compact.signature)) {
                     return;
                 }
-                if let Some(block) = compact.resolve_references(messages, slot) {
+                if let Some(block) = gossip.resolve_block(&compact) {
                     self.deliver_block(peer, Arc::new(block));
                 } else if self.requests.len() < MAX_REQUESTS / 2 {
                     self.requests.entry(hash).or_default().untried_slots.insert(slot);
                 }
             }
-            BlockFrame::CompactCertificate(compact) if self.find_certificate(&compact.statement).is_none() => {
-                match compact.resolve_references(messages, slot) {
-                    Some(certificate) => self.deliveries.push((peer, ConsensusMessage::Certificate(certificate))),
-                    None => context.send_frame(slot, Frame::Block(BlockFrame::GetCertificate(compact.statement))),
-                }
+            BlockFrame::HaveCertificate(statement) => self.certificates.handle_announcement(context, slot, statement),
+            BlockFrame::GetCertificate(statement, held_signers) => {
+                self.certificates.handle_request(context, gossip, slot, statement, &held_signers)
             }
-            BlockFrame::CompactCertificate(_) => {}
-            BlockFrame::GetCertificate(statement) => {
-                if let Some(certificate) = self.find_certificate(&statement) {
-                    let message = ConsensusMessage::Certificate(certificate.clone());
-                    context.send_frame(slot, Frame::from_message(message));
-                }
+            BlockFrame::CompactCertificate(compact) => {
+                let certificate = self.certificates.handle_response(context, gossip, slot, &compact);
+                self.deliveries
+                    .extend(certificate.map(|certificate| (peer, ConsensusMessage::Certificate(certificate))));
             }
             BlockFrame::GetBlock(hash) => {
                 if let Some(block) = self.blocks.get(&hash) {
@@ -160,40 +156,41 @@ impl BlockRelay {
         }
     }
 
-    fn find_certificate(&self, statement: &Statement) -> Option<&Certificate> {
-        self.certificates.iter().rfind(|certificate| certificate.statement == *statement)
-    }
-
     fn deliver_block(&mut self, source: PeerId, block: Arc<Block>) {
         self.requests.remove(&block.hash());
         push_recent(&mut self.delivered_blocks, (block.hash(), block.signature()));
         self.deliveries.push((source, ConsensusMessage::Block(block)));
     }
 
-    /// Sends the queued broadcasts and the due requests. The caller has flushed `messages` if a broadcast is queued.
-    pub fn poll(&mut self, context: &mut Context, messages: &Gossip<SmallMessage>) {
-        for (message, source) in mem::take(&mut self.unsent_messages) {
-            let mut holders = BTreeSet::from_iter(source);
-            let frame = match &message {
-                ConsensusMessage::Block(block) => {
-                    let senders = self.block_senders.iter().filter(|entry| entry.0 == block.hash());
-                    holders.extend(senders.flat_map(|entry| &entry.1));
-                    let mut compact = CompactBlock::new(messages, context.now, block);
-                    if context.is_overloaded && compact.count_inline_votes() > MAX_OVERLOADED_INLINE_VOTES {
-                        compact.remove_votes();
-                    }
-                    BlockFrame::CompactBlock(Arc::new(compact))
-                }
-                ConsensusMessage::Certificate(full) => {
-                    BlockFrame::CompactCertificate(Arc::new(CompactCertificate::new(messages, context.now, full)))
-                }
-                _ => BlockFrame::Message(Box::new(message)),
-            };
-            for slot in context.get_slots().iter() {
-                if !holders.contains(&context.get_peer(slot).link.peer) {
-                    context.send_frame(slot, Frame::Block(frame.clone()));
-                }
+    fn send_block(&mut self, context: &mut Context, gossip: GossipView, block: &Block, source: Option<PeerId>) {
+        let senders = self.block_senders.iter().filter(|entry| entry.0 == block.hash());
+        let holders: BTreeSet<_> = senders.flat_map(|entry| &entry.1).copied().chain(source).collect();
+        let (template, certificates) = (gossip.compress_votes(block), &block.body().certificates);
+        let hashes: Vec<_> = certificates.iter().map(compute_certificate_hash).collect();
+        let (ambiguous_signers, no_signers) = (&mut self.certificates.ambiguous_signers, Bitmap::default());
+        certificates.iter().for_each(|certificate| ambiguous_signers.record_certificate(gossip.tables, certificate));
+        for slot in context.get_slots().iter() {
+            if holders.contains(&context.get_peer(slot).link.peer) {
+                continue;
             }
+            let mut compact = template.clone();
+            for (certificate, &hash) in certificates.iter().zip(&hashes) {
+                let view = gossip.find_recent_table(&certificate.statement).and_then(|table| table.get_view(slot));
+                let held_signers = view.map_or(&no_signers, |view| &view.held);
+                compact.certificates.push(ambiguous_signers.compress_certificate(certificate, hash, held_signers));
+            }
+            if compact.count_inline_items() > MAX_CONGESTED_INLINE_ITEMS && context.is_congested(slot) {
+                compact.remove_body();
+            }
+            context.send_frame(slot, Frame::Block(BlockFrame::CompactBlock(Arc::new(compact))));
+        }
+    }
+
+    /// Sends the queued broadcasts and the due requests. The caller has flushed the gossip if a broadcast is queued.
+    pub fn poll(&mut self, context: &mut Context, gossip: GossipView) {
+        self.certificates.poll(context, gossip);
+        for (block, source) in mem::take(&mut self.unsent_blocks) {
+            self.send_block(context, gossip, &block, source);
         }
         self.requests.retain(|&hash, request| {
             if context.now < request.retry_time {
@@ -204,7 +201,7 @@ impl BlockRelay {
             let Some(slot) = candidates.min_by_key(rank_slot) else { return false };
             request.untried_slots.remove(slot);
             request.retry_time =
-                context.now + 2 * context.get_round_trip(slot) + scale_timeout(context, REQUEST_TIMEOUT_MARGIN);
+                context.now + context.get_round_trip(slot) + context.compute_timeout(slot, REQUEST_TIMEOUT_MARGIN);
             context.send_frame(slot, Frame::Block(BlockFrame::GetBlock(hash)));
             true
         });

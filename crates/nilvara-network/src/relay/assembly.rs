@@ -7,10 +7,12 @@ use nilvara_config::PayloadEncoding;
 use nilvara_types::{Hash, Payload, Transaction, merkle};
 
 use crate::{
-    bitmap::Bitmap,
-    frame::ChunkRequest,
-    item_cache::ItemCache,
-    manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
+    gossip::item_cache::ItemCache,
+    wire::{
+        bitmap::Bitmap,
+        frame::ChunkRequest,
+        manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
+    },
 };
 
 /// Bounds the time for which hashing delays votes, to about two milliseconds.
@@ -36,7 +38,7 @@ pub struct Assembly {
     /// The index of each key that no cached transaction has matched.
     unmatched_keys: HashMap<u64, u32>,
     encodings: Vec<PayloadEncoding>,
-    keyed_segments: Bitmap,
+    pub keyed_segments: Bitmap,
     /// The keys that have arrived since the last scan of the cache.
     new_key_count: usize,
     /// The keys that have been looked up, and how many of them were missing at that time.
@@ -82,6 +84,10 @@ impl Assembly {
         self.scanned_position = 0;
     }
 
+    pub fn lacks_keys(&self) -> bool {
+        self.scanned_key_count + self.new_key_count < self.transactions.len()
+    }
+
     pub fn has_keys(&self, chunk_index: usize) -> bool {
         self.keyed_segments.contains(self.get_chunk_range(chunk_index).start / SEGMENT_LENGTH)
     }
@@ -110,8 +116,7 @@ impl Assembly {
     pub fn fill_from_cache(&mut self, cache: &mut ItemCache<Transaction>) {
         // New keys cost a scan of the whole cache. While no key has matched, that waits until their number has doubled.
         let is_cold = self.missed_key_count == self.scanned_key_count;
-        let lacks_keys = self.scanned_key_count + self.new_key_count < self.transactions.len();
-        if !(is_cold && lacks_keys && (1..self.scanned_key_count).contains(&self.new_key_count)) {
+        if !(is_cold && self.lacks_keys() && (1..self.scanned_key_count).contains(&self.new_key_count)) {
             self.scan_cache(cache);
         }
         for _ in 0..MAX_CHUNKS_PER_POLL {
@@ -127,7 +132,9 @@ impl Assembly {
                 if self.unmatched_keys.is_empty() {
                     break;
                 }
-                if let Some(index) = self.unmatched_keys.remove(&self.salt.compute_entry_key(encoding, entry)) {
+                if let Some(index) =
+                    self.unmatched_keys.remove(&self.salt.compute_cached_key(encoding, entry.fingerprint, &entry.item))
+                {
                     entry.mark_included();
                     self.fill_index(index as usize, &entry.item);
                 }

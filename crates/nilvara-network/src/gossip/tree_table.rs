@@ -6,7 +6,7 @@ use foldhash::HashMap;
 
 use crate::{
     context::{Slot, SlotSet},
-    item_cache::TreeId,
+    wire::batch::TreeId,
 };
 
 const MAX_TREES: usize = 16_384;

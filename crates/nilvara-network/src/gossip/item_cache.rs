@@ -1,17 +1,13 @@
 //! The recent gossip items, in order of arrival.
 
-use std::{collections::VecDeque, hint::black_box, io, time::Duration};
+use std::{collections::VecDeque, hint::black_box, time::Duration};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use nilvara_types::{Operation, Transaction};
 
-use crate::context::SlotSet;
-
-/// The lower half of an item's fingerprint.
-pub type ItemId = u64;
-/// A random number that names the node at which an item entered the network.
-pub type TreeId = u32;
+use crate::{
+    context::SlotSet,
+    wire::batch::{Item, ItemId, TreeId},
+};
 
 /// How long an item stays in the cache, unless the size limit evicts it.
 pub const RETENTION: Duration = Duration::from_secs(20);
@@ -24,63 +20,14 @@ const RECENT_COUNT: usize = 4096;
 /// How many entries are prefetched at a time. They stay in the L2 cache until their use.
 pub const PREFETCH_COUNT: usize = 128;
 
-pub trait Item: Clone + PartialEq {
-    /// How many further retention periods a published item stays while no payload contains it.
-    const RENEWAL_COUNT: u8;
-
-    /// Returns 128 bits of a cryptographic hash of the item.
-    fn compute_fingerprint(&self) -> u128;
-
-    fn compute_item_id(&self) -> ItemId {
-        self.compute_fingerprint() as ItemId
-    }
-    /// Returns a number that is cheap to get and differs between most items.
-    fn get_probe(&self) -> u64;
-    /// Returns the item's size in memory, which is at least its size on the wire.
-    fn estimate_bytes(&self) -> usize;
-    /// Returns whether the item is small enough to arrive once per peer.
-    fn may_flood(&self) -> bool {
-        true
-    }
-    fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()>;
-    fn read_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, Self)>>;
-}
-
-/// Returns the last 16 bytes of `hash`. The first bytes of a vote's hash are not uniform.
-pub fn truncate_hash(hash: nilvara_types::Hash) -> u128 {
-    u128::from_le_bytes(*hash.0.last_chunk().expect("a hash has 32 bytes"))
-}
-
-impl Item for Transaction {
-    const RENEWAL_COUNT: u8 = 30;
-
-    fn compute_fingerprint(&self) -> u128 {
-        truncate_hash(self.witness_hash())
-    }
-
-    fn get_probe(&self) -> u64 {
-        self.compute_fingerprint() as u64
-    }
-
-    fn estimate_bytes(&self) -> usize {
-        256 + self.encoded_length() + self.body().operations.len() * size_of::<Operation>()
-    }
-
-    fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()> {
-        items.serialize(writer)
-    }
-
-    fn read_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, Self)>> {
-        Vec::deserialize_reader(reader)
-    }
-}
-
 /// How an item arrived, which decides how it is relayed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Arrival {
     /// From the node, or in a payload.
     Local,
-    /// The origin has published the item again, so it is only announced.
+    /// From the node, and waiting in the queue of local transactions.
+    Queued,
+    /// The origin has published or delegated the item before, so it is only announced.
     Repeated,
     Pushed {
         slot: u8,
@@ -102,7 +49,7 @@ pub struct Entry<T> {
     /// Whether the node has verified the item and asked to relay it.
     pub is_published: bool,
     /// Whether a payload contains the item.
-    is_included: bool,
+    pub is_included: bool,
     /// Whether a final block contains the item.
     pub is_final: bool,
     renewal_count: u8,

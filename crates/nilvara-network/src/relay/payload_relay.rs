@@ -6,15 +6,19 @@ use foldhash::HashMap;
 use nilvara_config::PayloadEncoding;
 use nilvara_types::{Block, Hash, Payload, PayloadCommitment, PeerId, Transaction};
 
-use crate::{
-    Event,
+use super::{
     assembly::Assembly,
-    context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
-    frame::{ChunkRequest, Frame, PayloadFrame},
-    gossip::Gossip,
-    item_cache::{Item, PREFETCH_COUNT},
-    manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
     payload_fetch::{MAX_SMALL_REQUESTS, PayloadFetch},
+};
+use crate::{
+    context::{Context, MAX_PEERS, Slot, SlotSet, create_slot_table},
+    gossip::{Gossip, item_cache::PREFETCH_COUNT},
+    interface::Event,
+    wire::{
+        batch::Item,
+        frame::{ChunkRequest, Frame, PayloadFrame},
+        manifest::{Availability, Manifest, SEGMENT_LENGTH, Salt, TransactionKeys},
+    },
 };
 
 /// No transaction has a shorter encoding.
@@ -25,6 +29,10 @@ const MAX_OFFER_BYTES: usize = 3 << 20;
 const OFFER_LIFETIME: Duration = Duration::from_secs(10);
 /// The time between two announcements of further chunks.
 const AVAILABILITY_INTERVAL: Duration = Duration::from_millis(10);
+/// The keys are pushed over this many hops from the leader, where few copies are duplicates. Other nodes request them.
+const KEY_PUSH_HOP_COUNT: u8 = 2;
+/// The keys of a payload with at most this many transactions are pushed over every hop.
+const MAX_FLOODED_KEYS: u32 = 512;
 
 /// A `Manifest`, `Keys` or `Availability` frame for a block that the node is probably still validating.
 struct Offer {
@@ -56,8 +64,12 @@ struct PayloadState {
     content: Content,
     manifest: Option<Arc<Manifest>>,
     segments: Vec<Segment>,
-    /// The peers that get the manifest, the keys and each change of the availability.
+    /// The peers that get the manifest and each change of the availability.
     subscribers: SlotSet,
+    /// The peers that have requested the keys.
+    key_subscribers: SlotSet,
+    /// Over how many further hops the keys are pushed.
+    push_hop_count: u8,
     manifest_holders: SlotSet,
     /// The subscribers that know about `announced_chunk_count` chunks.
     informed_slots: SlotSet,
@@ -116,6 +128,9 @@ impl PayloadRelay {
                     gossip.cache.insert_included(now, transaction);
                 }
             }
+            if state.manifest.is_none() {
+                state.push_hop_count = get_push_hop_count(&state.commitment);
+            }
             (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
         }
     }
@@ -162,6 +177,7 @@ impl PayloadRelay {
         self.offers[slot].clear();
         for state in self.states.values_mut() {
             state.subscribers.remove(slot);
+            state.key_subscribers.remove(slot);
             state.informed_slots.remove(slot);
             state.remove_holder(slot);
             state.requests.retain(|(requester, _)| *requester != slot);
@@ -193,6 +209,7 @@ impl PayloadRelay {
                 state.informed_slots.remove(slot);
                 if needs_manifest {
                     state.remove_holder(slot);
+                    state.key_subscribers.insert(slot);
                 } else {
                     state.manifest_holders.insert(slot);
                 }
@@ -202,7 +219,13 @@ impl PayloadRelay {
                     state.requests.push((slot, request));
                 }
             }
-            (PayloadFrame::Query { .. } | PayloadFrame::GetChunk(_), None) => {}
+            (PayloadFrame::GetKeys(held_segments), Some(state)) => {
+                state.key_subscribers.insert(slot);
+                let segments =
+                    state.segments.iter_mut().enumerate().filter(|&(index, _)| held_segments.contains(index));
+                segments.for_each(|(_, segment)| segment.holders.insert(slot));
+            }
+            (PayloadFrame::Query { .. } | PayloadFrame::GetChunk(_) | PayloadFrame::GetKeys(_), None) => {}
             (frame, Some(state)) if !matches!(state.content, Content::Absent) => {
                 state.apply_offer(context, slot, block, frame)
             }
@@ -251,10 +274,14 @@ impl PayloadRelay {
                 fetch.poll(context, &mut request_counts);
             }
             state.inform_subscribers(context, block, self.encoding);
-            matches!(state.content, Content::Fetching(_))
+            matches!(state.content, Content::Fetching(_)) || !state.requests.is_empty()
         });
         has_pending_work
     }
+}
+
+fn get_push_hop_count(commitment: &PayloadCommitment) -> u8 {
+    if commitment.transaction_count <= MAX_FLOODED_KEYS { u8::MAX } else { KEY_PUSH_HOP_COUNT }
 }
 
 impl PayloadState {
@@ -272,18 +299,29 @@ impl PayloadState {
 
     fn apply_offer(&mut self, context: &mut Context, slot: Slot, block: Hash, frame: PayloadFrame) {
         self.manifest_holders.insert(slot);
-        if matches!(frame, PayloadFrame::Availability(Availability::Complete)) {
-            self.subscribers.remove(slot);
-            self.requests.retain(|(requester, _)| *requester != slot);
+        if let PayloadFrame::Availability(availability) = &frame {
+            let is_covered = |request: &ChunkRequest| {
+                request.list_indexes().all(|index| availability.covers_range(&(index..index + 1)))
+            };
+            self.requests.retain(|(requester, request)| *requester != slot || !is_covered(request));
+            if matches!(availability, Availability::Complete) {
+                self.subscribers.remove(slot);
+            }
         }
         let Content::Fetching(fetch) = &mut self.content else { return };
+        let has_pushed_keys = matches!(frame, PayloadFrame::Manifest { push_hop_count: 1.., .. });
+        fetch.key_fetch.handle_offer(context.now, slot, has_pushed_keys);
         match (frame, &mut fetch.assembly) {
-            (PayloadFrame::Manifest(manifest), None) if manifest.matches_commitment(&self.commitment) => {
+            (PayloadFrame::Manifest { manifest, push_hop_count }, None)
+                if manifest.matches_commitment(&self.commitment) =>
+            {
+                let max_hop_count = get_push_hop_count(&self.commitment);
+                self.push_hop_count = push_hop_count.min(max_hop_count).saturating_sub(1);
                 let assembly = Assembly::new(block, self.commitment.transaction_count as usize, manifest.clone());
                 fetch.set_assembly(context, slot, assembly);
                 self.manifest = Some(manifest);
             }
-            (PayloadFrame::Manifest(_), None) => {
+            (PayloadFrame::Manifest { .. }, None) => {
                 context.penalize_peer(slot, "a manifest does not match the block's transactions_root");
             }
             (PayloadFrame::Keys { segment_index, keys }, Some(assembly)) => {
@@ -293,6 +331,7 @@ impl PayloadState {
                 segment.holders.insert(slot);
                 if segment.keys.is_none() {
                     assembly.add_keys(segment_index as usize, segment.keys.insert(keys));
+                    fetch.key_fetch.handle_new_segment(context.now);
                 }
             }
             (PayloadFrame::Availability(availability), _) => fetch.set_availability(slot, availability),
@@ -303,13 +342,20 @@ impl PayloadState {
     fn serve_requests(&mut self, context: &mut Context, block: Hash) {
         let mut requests = mem::take(&mut self.requests);
         requests.retain(|(slot, request)| {
+            if !context.has_open_window(*slot) {
+                return true;
+            }
             let get_transaction = |index: usize| match &self.content {
                 Content::Complete(payload) => payload.get(index).cloned(),
                 _ => self.get_assembly()?.get_verified_transaction(index).cloned(),
             };
-            let Some(transactions) = request.list_indexes().map(get_transaction).collect() else {
-                return !matches!(self.content, Content::Complete(_));
+            let Some(transactions) = request.list_indexes().map(get_transaction).collect::<Option<Vec<_>>>() else {
+                return matches!(self.content, Content::Fetching(_));
             };
+            context
+                .get_peer_mut(*slot)
+                .send_window
+                .record_sent_bytes(transactions.iter().map(Item::get_wire_bytes).sum());
             let chunk = PayloadFrame::Chunk { first_index: request.first_index, transactions };
             context.send_frame(*slot, Frame::Payload(block, chunk));
             false
@@ -336,21 +382,32 @@ impl PayloadState {
             }
         }
         let Some(manifest) = &self.manifest else { return };
-        let mut send_to_others = |holders: &mut SlotSet, frame: PayloadFrame| {
-            for slot in self.subscribers.difference(*holders).iter() {
+        let mut send_to_others = |recipients: SlotSet, holders: &mut SlotSet, frame: PayloadFrame| {
+            for slot in recipients.difference(*holders).iter() {
                 context.send_frame(slot, Frame::Payload(block, frame.clone()));
                 holders.insert(slot);
             }
         };
-        send_to_others(&mut self.manifest_holders, PayloadFrame::Manifest(manifest.clone()));
+        let (subscribers, push_hop_count) = (self.subscribers, self.push_hop_count);
+        send_to_others(
+            subscribers,
+            &mut self.manifest_holders,
+            PayloadFrame::Manifest { manifest: manifest.clone(), push_hop_count },
+        );
+        let key_recipients =
+            if push_hop_count > 0 { subscribers } else { subscribers.intersection(self.key_subscribers) };
         for (segment, segment_index) in self.segments.iter_mut().zip(0..) {
             if let Some(keys) = &segment.keys {
-                send_to_others(&mut segment.holders, PayloadFrame::Keys { segment_index, keys: keys.clone() });
+                send_to_others(
+                    key_recipients,
+                    &mut segment.holders,
+                    PayloadFrame::Keys { segment_index, keys: keys.clone() },
+                );
             }
         }
         if !self.subscribers.difference(self.informed_slots).is_empty() {
             let availability = self.get_assembly().map_or(Availability::Complete, Assembly::compute_availability);
-            send_to_others(&mut self.informed_slots, PayloadFrame::Availability(availability));
+            send_to_others(subscribers, &mut self.informed_slots, PayloadFrame::Availability(availability));
         }
     }
 }

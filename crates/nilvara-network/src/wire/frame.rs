@@ -1,17 +1,21 @@
 //! The frames that peers exchange, and the streams that carry them. The wire encoding is Borsh.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{ConsensusMessage, Hash, Statement, Transaction};
 
-use crate::{
-    MAX_RESPONSE_BYTES, RequestId,
+use super::{
+    batch::{Acknowledgement, Batch},
+    bitmap::Bitmap,
     compact::{CompactBlock, CompactCertificate},
-    gossip::Batch,
+    decoding::read_list,
     manifest::{Availability, Manifest, TransactionKeys},
+    signature_batch::{PushFilter, SignatureBatch},
     small_message::SmallMessage,
+    vote_codec::VoteGroup,
 };
+use crate::interface::{MAX_RESPONSE_BYTES, RequestId};
 
 pub const WIRE_VERSION: u8 = 4;
 
@@ -61,6 +65,10 @@ pub enum ControlFrame {
     Gossip(Batch<SmallMessage>),
     /// The dialer's first frame, with its `advertised_address`. The transport consumes it.
     Hello(Option<String>),
+    Votes(Vec<VoteGroup>),
+    Signatures(Box<SignatureBatch>),
+    PushFilter(PushFilter),
+    Acknowledgement(Acknowledgement),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -69,9 +77,11 @@ pub enum BlockFrame {
     Message(Box<ConsensusMessage>),
     CompactBlock(Arc<CompactBlock>),
     CompactCertificate(Arc<CompactCertificate>),
-    /// Answered by a `Message`, like `GetCertificate`.
+    /// Answered by a `Message`.
     GetBlock(Hash),
-    GetCertificate(Statement),
+    /// Names the signers of which the sender holds a signature. Answered by a `CompactCertificate`.
+    GetCertificate(Statement, Bitmap),
+    HaveCertificate(Statement),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -80,7 +90,13 @@ pub enum PayloadFrame {
     Query {
         needs_manifest: bool,
     },
-    Manifest(Arc<Manifest>),
+    Manifest {
+        manifest: Arc<Manifest>,
+        /// Over how many hops, this one included, the keys follow without a request.
+        push_hop_count: u8,
+    },
+    /// Subscribes to the keys of all segments but the listed ones.
+    GetKeys(Bitmap),
     Keys {
         segment_index: u32,
         keys: Arc<TransactionKeys>,
@@ -140,31 +156,22 @@ impl Frame {
         10 + match self {
             Self::Control(ControlFrame::Gossip(batch)) => batch.compute_cost(),
             Self::Transactions(batch) => batch.compute_cost(),
+            Self::Control(ControlFrame::Votes(groups)) => groups.iter().map(|group| 1 + group.count_votes()).sum(),
+            Self::Control(ControlFrame::Signatures(batch)) => {
+                2 * batch.signatures.len() + (batch.announcements.0.len() + batch.requests.0.len()) / 4
+            }
             Self::Block(BlockFrame::CompactBlock(block)) => block.compute_cost(),
             Self::Block(BlockFrame::Message(message)) => match **message {
                 ConsensusMessage::Block(_) | ConsensusMessage::Certificate(_) => 300,
                 _ => 0,
             },
             Self::Block(_) => 300,
-            Self::Payload(_, PayloadFrame::Query { .. } | PayloadFrame::Manifest(_)) => 1000,
-            Self::Payload(_, PayloadFrame::Keys { .. }) => 200,
+            Self::Payload(_, PayloadFrame::Query { .. } | PayloadFrame::Manifest { .. }) => 1000,
+            Self::Payload(_, PayloadFrame::Keys { .. } | PayloadFrame::GetKeys(_)) => 200,
             Self::Payload(_, PayloadFrame::GetChunk(request)) => request.offsets.len(),
             Self::Payload(_, PayloadFrame::Chunk { transactions, .. }) => transactions.len(),
             Self::Sync(SyncFrame::Request(..)) => 1000,
             Self::Control(_) | Self::Payload(_, PayloadFrame::Availability(_)) | Self::Sync(_) => 0,
         }
     }
-}
-
-/// Decodes a list of at most `MAX_LENGTH` elements.
-pub fn read_list<const MAX_LENGTH: usize, T: BorshDeserialize, R: io::Read>(reader: &mut R) -> io::Result<Vec<T>> {
-    let length = u32::deserialize_reader(reader)? as usize;
-    if length > MAX_LENGTH {
-        return Err(create_data_error(format!("a list has {length} elements, the limit is {MAX_LENGTH}")));
-    }
-    (0..length).map(|_| T::deserialize_reader(reader)).collect()
-}
-
-pub fn create_data_error(cause: impl ToString) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, cause.to_string())
 }

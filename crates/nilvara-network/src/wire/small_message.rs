@@ -3,24 +3,27 @@
 use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_config::GossipStrategy;
 use nilvara_types::{
     Attestation, ConsensusMessage, Domain, Hash, Heartbeat, PublicKey, ReportRequest, Statement, Vote,
 };
 
-use crate::{
-    frame::create_data_error,
-    item_cache::{Entry, Item, TreeId, truncate_hash},
+use super::{
+    batch::{Item, TreeId, truncate_hash},
+    decoding::create_data_error,
 };
 
-/// A heartbeat with more nonces spreads by announce-and-pull.
-const MAX_FLOODED_NONCES: usize = 16;
+/// The memory of a cache entry besides its item.
+const ENTRY_BYTES: usize = 64;
+/// An upper bound on the encoding of a message without nonces.
+const MAX_WIRE_BYTES: usize = 160;
 
 /// The fields of a vote besides its parent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Solution {
-    miner: PublicKey,
-    timestamp_ms: u64,
-    nonce: u64,
+    pub miner: PublicKey,
+    pub timestamp_ms: u64,
+    pub nonce: u64,
 }
 
 impl Solution {
@@ -80,6 +83,7 @@ const NEW_SUBJECT: u8 = 0x7f;
 
 impl Item for SmallMessage {
     const RENEWAL_COUNT: u8 = 0;
+    const IS_BULK: bool = false;
 
     fn compute_fingerprint(&self) -> u128 {
         truncate_hash(match self {
@@ -103,15 +107,21 @@ impl Item for SmallMessage {
     }
 
     fn estimate_bytes(&self) -> usize {
-        size_of::<Entry<Self>>()
+        ENTRY_BYTES
+            + size_of::<Self>()
             + match self {
                 Self::Heartbeat(heartbeat) => size_of::<Heartbeat>() + size_of_val(&heartbeat.nonces[..]),
                 _ => 0,
             }
     }
 
-    fn may_flood(&self) -> bool {
-        !matches!(self, Self::Heartbeat(heartbeat) if heartbeat.nonces.len() > MAX_FLOODED_NONCES)
+    fn get_wire_bytes(&self) -> usize {
+        MAX_WIRE_BYTES + if let Self::Heartbeat(heartbeat) = self { size_of_val(&heartbeat.nonces[..]) } else { 0 }
+    }
+
+    /// Heartbeats are large and not urgent.
+    fn select_strategy(&self, configured_strategy: GossipStrategy) -> GossipStrategy {
+        if matches!(self, Self::Heartbeat(_)) { GossipStrategy::Tree } else { configured_strategy }
     }
 
     fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()> {

@@ -20,10 +20,12 @@ use nilvara_config::NetworkConfig;
 use nilvara_types::PeerId;
 use rand::{RngExt, seq::IteratorRandom};
 
+use super::address_book::{AddressBook, AddressRecord};
 use crate::{
-    address_book::{AddressBook, AddressRecord, AddressScope},
-    context::{Action, Context, Link, NodeKey, Slot},
-    frame::{ControlFrame, Frame},
+    address_scope::AddressScope,
+    context::{Action, Context, Link, Slot},
+    interface::NodeKey,
+    wire::frame::{ControlFrame, Frame},
 };
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(100);

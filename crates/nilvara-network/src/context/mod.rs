@@ -1,24 +1,38 @@
 //! The state that all parts of the protocol share: the time, the peers and the output.
 
+mod send_window;
+mod slot_set;
+
 use std::{net::IpAddr, time::Duration};
 
-use nilvara_types::PeerId;
+use nilvara_types::{PeerId, Transaction};
 use rand::rngs::StdRng;
+use send_window::{MarkReceiver, SendWindow, TOLERATED_DELAY};
+pub use slot_set::{Slot, SlotSet};
 
 use crate::{
-    AddressScope, Event, RequestError, RequestId, Statistics, frame::Frame, item_cache::ItemId, rate_limit::PeerLimits,
+    address_scope::AddressScope,
+    interface::{Event, NodeKey, RequestError, RequestId, Statistics},
+    rate_limit::PeerLimits,
+    wire::{
+        batch::{Batch, ItemId},
+        frame::{ControlFrame, Frame},
+        small_message::SmallMessage,
+        vote_codec::VoteCodec,
+    },
 };
 
 /// The size of the peer table.
 pub const MAX_PEERS: usize = 64;
 /// Timeouts assume at most this round-trip time, because a peer can inflate its own.
 const MAX_ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(400);
-
-/// The public key of a process in the handshake. A node draws a new one at every start.
-pub type NodeKey = [u8; 32];
-
-/// An index into the peer table. A later peer reuses it.
-pub type Slot = usize;
+/// The same for the queueing delay of one direction.
+const MAX_ASSUMED_QUEUEING_DELAY: Duration = Duration::from_millis(200);
+/// An overloaded node multiplies the margins of its timeouts by this. Its items are then late and not lost, so each
+/// repair would only add load. See `journal/fault-suite.md`.
+const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
+/// The limit on the time that a full downlink adds to a timeout.
+const MAX_DOWNLINK_ALLOWANCE: Duration = Duration::from_secs(3);
 
 /// Work for the driver of a [`Protocol`](crate::Protocol).
 #[derive(Debug)]
@@ -58,57 +72,9 @@ pub struct Peer {
     /// When the peer last gossiped a vote, an attestation or a heartbeat.
     pub last_gossip_time: Duration,
     pub limits: PeerLimits,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct SlotSet(u64);
-
-impl SlotSet {
-    pub fn insert(&mut self, slot: Slot) {
-        self.0 |= 1 << slot;
-    }
-
-    pub fn remove(&mut self, slot: Slot) {
-        self.0 &= !(1 << slot);
-    }
-
-    pub fn contains(self, slot: Slot) -> bool {
-        self.0 >> slot & 1 == 1
-    }
-
-    pub fn len(self) -> usize {
-        self.0.count_ones() as usize
-    }
-
-    pub fn is_empty(self) -> bool {
-        self.0 == 0
-    }
-
-    pub fn union(self, other: Self) -> Self {
-        Self(self.0 | other.0)
-    }
-
-    pub fn intersection(self, other: Self) -> Self {
-        Self(self.0 & other.0)
-    }
-
-    pub fn difference(self, other: Self) -> Self {
-        Self(self.0 & !other.0)
-    }
-
-    pub fn iter(mut self) -> impl Iterator<Item = Slot> + Clone {
-        std::iter::from_fn(move || {
-            let slot = (!self.is_empty()).then_some(self.0.trailing_zeros() as Slot)?;
-            self.remove(slot);
-            Some(slot)
-        })
-    }
-}
-
-impl FromIterator<Slot> for SlotSet {
-    fn from_iter<I: IntoIterator<Item = Slot>>(slots: I) -> Self {
-        Self(slots.into_iter().fold(0, |bits, slot| bits | 1 << slot))
-    }
+    pub send_window: SendWindow,
+    pub mark_receiver: MarkReceiver,
+    pub vote_codec: VoteCodec,
 }
 
 pub struct Context {
@@ -119,6 +85,8 @@ pub struct Context {
     pub statistics: Statistics,
     peers: Vec<Option<Peer>>,
     slots: SlotSet,
+    /// The median queueing delay of the data from all peers, which no minority of them can raise.
+    downlink_delay: Duration,
 }
 
 impl Context {
@@ -131,6 +99,7 @@ impl Context {
             statistics: Statistics::default(),
             peers: create_slot_table(),
             slots: SlotSet::default(),
+            downlink_delay: Duration::ZERO,
         }
     }
 
@@ -142,6 +111,9 @@ impl Context {
             round_trip_time: MAX_ASSUMED_ROUND_TRIP,
             last_gossip_time: Duration::ZERO,
             limits: PeerLimits::default(),
+            send_window: SendWindow::default(),
+            mark_receiver: MarkReceiver::default(),
+            vote_codec: VoteCodec::default(),
         });
         self.slots.insert(slot);
         slot
@@ -180,8 +152,73 @@ impl Context {
         self.get_peer(slot).round_trip_time.min(MAX_ASSUMED_ROUND_TRIP)
     }
 
+    /// Returns the time from a request to its response.
+    pub fn estimate_response_time(&self, slot: Slot) -> Duration {
+        let peer = self.get_peer(slot);
+        let delays = [&peer.send_window.delay, &peer.mark_receiver.delay];
+        self.get_round_trip(slot)
+            + delays.iter().map(|delay| delay.get_queueing_delay(self.now).min(MAX_ASSUMED_QUEUEING_DELAY)).sum()
+    }
+
+    /// Returns `margin`, extended while this node's thread or downlink is congested.
+    pub fn compute_deferral(&self, margin: Duration) -> Duration {
+        let factor = if self.is_overloaded { OVERLOAD_TIMEOUT_FACTOR } else { 1 };
+        factor * margin + (2 * self.downlink_delay.saturating_sub(TOLERATED_DELAY / 2)).min(MAX_DOWNLINK_ALLOWANCE)
+    }
+
+    pub fn compute_timeout(&self, slot: Slot, margin: Duration) -> Duration {
+        self.estimate_response_time(slot) + self.compute_deferral(margin)
+    }
+
+    pub fn is_congested(&self, slot: Slot) -> bool {
+        self.is_overloaded || self.get_peer(slot).send_window.delay.get_queueing_delay(self.now) > TOLERATED_DELAY
+    }
+
+    pub fn has_open_window(&self, slot: Slot) -> bool {
+        self.get_peer(slot).send_window.get_free_bytes() > 0
+    }
+
     pub fn send_frame(&mut self, slot: Slot, frame: Frame) {
         self.actions.push(Action::Send(self.get_peer(slot).link.peer, frame));
+    }
+
+    /// Sends the flooded votes of `batch` in their short encoding, and the rest unchanged.
+    pub fn send_messages(&mut self, slot: Slot, mut batch: Batch<SmallMessage>) {
+        let (codec, mut groups) = (&mut self.get_peer_mut(slot).vote_codec, Vec::new());
+        batch.items.retain(|item| {
+            let (0, SmallMessage::Vote { parent, solution }) = *item else { return true };
+            codec.append_vote(&mut groups, parent, solution);
+            false
+        });
+        if !groups.is_empty() {
+            self.send_frame(slot, Frame::Control(ControlFrame::Votes(groups)));
+        }
+        if !batch.is_empty() {
+            self.send_frame(slot, Frame::Control(ControlFrame::Gossip(batch)));
+        }
+    }
+
+    pub fn send_transactions(&mut self, slot: Slot, mut batch: Batch<Transaction>) {
+        let now = self.now;
+        batch.mark = Some(self.get_peer_mut(slot).send_window.create_mark(now));
+        self.send_frame(slot, Frame::Transactions(batch));
+    }
+
+    /// Sends the due marks and acknowledgements.
+    pub fn poll_windows(&mut self, is_flushing: bool, is_lagging: bool) {
+        let (now, mut delays) = (self.now, Vec::with_capacity(self.slots.len()));
+        for slot in self.slots.iter() {
+            if self.get_peer(slot).send_window.needs_mark(now) {
+                self.send_transactions(slot, Batch::default());
+            }
+            let receiver = &mut self.get_peer_mut(slot).mark_receiver;
+            delays.push(receiver.delay.get_queueing_delay(now));
+            if let Some(acknowledgement) = receiver.take_acknowledgement(now, is_flushing, is_lagging) {
+                self.send_frame(slot, Frame::Control(ControlFrame::Acknowledgement(acknowledgement)));
+            }
+        }
+        delays.sort_unstable();
+        self.downlink_delay = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     }
 
     pub fn deliver_event(&mut self, event: Event) {

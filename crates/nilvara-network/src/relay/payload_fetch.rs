@@ -9,14 +9,16 @@ use std::{collections::BTreeMap, time::Duration};
 use nilvara_types::{Hash, Transaction};
 use rand::seq::SliceRandom;
 
+use super::{assembly::Assembly, key_fetch::KeyFetch};
 use crate::{
-    Event,
-    assembly::Assembly,
     context::{Context, Slot, SlotSet},
-    frame::{ChunkRequest, Frame, PayloadFrame},
     gossip::Gossip,
-    item_cache::Item,
-    manifest::Availability,
+    interface::Event,
+    wire::{
+        batch::Item,
+        frame::{ChunkRequest, Frame, PayloadFrame},
+        manifest::Availability,
+    },
 };
 
 /// The initial limit on one peer's unanswered requests, over all payloads. A timely response raises it by one,
@@ -30,6 +32,8 @@ const QUEUEING_MARGIN: Duration = Duration::from_millis(40);
 pub const MAX_SMALL_REQUESTS: usize = 512;
 /// Added to two round trips to give the time after which a request is overdue.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
+/// After this time without its keys, a whole chunk is requested.
+const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time a request is dropped, and can be repeated to the same peer.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(12);
 /// A small request is repeated to a nearer peer if that saves at least this time.
@@ -68,6 +72,7 @@ struct ChunkTimes {
 
 pub struct PayloadFetch {
     pub assembly: Option<Assembly>,
+    pub key_fetch: KeyFetch,
     block: Hash,
     /// The peer that sent the manifest or, before that, the block.
     source: Option<Slot>,
@@ -85,6 +90,7 @@ impl PayloadFetch {
     pub fn new(now: Duration, block: Hash, source: Option<Slot>) -> Self {
         Self {
             assembly: None,
+            key_fetch: KeyFetch::default(),
             block,
             source,
             providers: BTreeMap::new(),
@@ -123,6 +129,7 @@ impl PayloadFetch {
     pub fn remove_peer(&mut self, slot: Slot) {
         self.providers.remove(&slot);
         self.queried_slots.remove(slot);
+        self.key_fetch.remove_peer(slot);
         self.source.take_if(|source| *source == slot);
     }
 
@@ -175,6 +182,12 @@ impl PayloadFetch {
 
     /// Sends the due requests. `request_counts` holds each peer's requests for the payloads of lower blocks.
     pub fn poll(&mut self, context: &mut Context, request_counts: &mut [usize]) {
+        if let Some(assembly) = self.assembly.as_ref().filter(|assembly| assembly.lacks_keys())
+            && let Some(slot) = self.key_fetch.poll(context)
+        {
+            context
+                .send_frame(slot, Frame::Payload(self.block, PayloadFrame::GetKeys(assembly.keyed_segments.clone())));
+        }
         let mut slots: Vec<Slot> = self.providers.keys().copied().collect();
         slots.sort_by_key(|slot| (self.providers[slot].response_count == 0, context.get_round_trip(*slot)));
         for slot in slots {
@@ -195,6 +208,7 @@ impl PayloadFetch {
         if provider.is_faulty || overdue_times.any(|overdue_time| now >= overdue_time) {
             return;
         }
+        let awaits_keys = now < self.manifest_time + context.compute_deferral(KEY_TIMEOUT);
         for (chunk_index, times) in &mut self.chunks {
             let is_full = if is_small {
                 provider.requests.len() >= MAX_SMALL_REQUESTS
@@ -208,6 +222,7 @@ impl PayloadFetch {
             if !(now >= times.overdue_time || is_faster)
                 || !assembly.needs_download(*chunk_index)
                 || provider.requests.contains_key(chunk_index)
+                || awaits_keys && !assembly.has_keys(*chunk_index)
             {
                 continue;
             }
@@ -215,7 +230,7 @@ impl PayloadFetch {
             let has_chunk = provider.availability.as_ref().is_some_and(|chunks| chunks.covers_range(&range));
             if has_chunk {
                 times.expected_time = now + round_trip;
-                times.overdue_time = now + 2 * round_trip + OVERDUE_MARGIN;
+                times.overdue_time = now + round_trip + context.compute_timeout(slot, OVERDUE_MARGIN);
                 self.query_time = self.query_time.max(times.overdue_time);
                 *request_count += usize::from(!is_small);
             } else if !(is_small && self.source == Some(slot) && assembly.has_keys(*chunk_index)) {

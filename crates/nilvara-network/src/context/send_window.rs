@@ -1,0 +1,154 @@
+//! Limits the transactions and chunks in flight to one peer, so that they leave the queues of the path nearly empty.
+//!
+//! Consensus frames bypass the window. All links through a full uplink or downlink measure its queue and yield, so those
+//! frames get their share first, across connections. See `journal/backpressure.md`.
+
+use std::time::Duration;
+
+use crate::{
+    base_delay::BaseDelay,
+    wire::batch::{Acknowledgement, Mark},
+};
+
+const INITIAL_WINDOW_BYTES: f64 = 128e3;
+const MIN_WINDOW_BYTES: f64 = 4e3;
+const MAX_WINDOW_BYTES: f64 = 6e6;
+/// A shorter delay may come from the receiver's poll interval, and from the batch itself.
+pub const TOLERATED_DELAY: Duration = Duration::from_millis(35);
+/// The bytes that each link keeps in a full queue beyond [`TOLERATED_DELAY`], as in FAST TCP.
+const QUEUED_BYTES: f64 = 8e3;
+/// Unacknowledged bytes are marked again after this time, in case the mark was dropped.
+const MARK_INTERVAL: Duration = Duration::from_secs(1);
+/// An acknowledgement waits for a flush of votes, but not for longer than this.
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
+const MAX_UNACKNOWLEDGED_BYTES: u64 = 32 << 10;
+
+/// The queueing delay of one direction. It is the lower of two samples, so that one retransmission does not raise it.
+#[derive(Default)]
+pub struct DelayEstimator {
+    queueing_delay: Duration,
+    sample_time: Duration,
+    previous_sample: Duration,
+    base_delay: BaseDelay,
+}
+
+impl DelayEstimator {
+    /// Returns zero for a link without recent samples.
+    pub fn get_queueing_delay(&self, now: Duration) -> Duration {
+        if now < self.sample_time + 2 * MARK_INTERVAL { self.queueing_delay } else { Duration::ZERO }
+    }
+
+    fn record_sample(&mut self, now: Duration, delay_ms: i32) {
+        let sample = self.base_delay.compute_queueing_delay(now, i64::from(delay_ms) * 1000);
+        self.sample_time = now;
+        self.queueing_delay = sample.min(std::mem::replace(&mut self.previous_sample, sample));
+    }
+}
+
+pub struct SendWindow {
+    pub delay: DelayEstimator,
+    /// Whether the peer's last acknowledgement said so.
+    pub is_peer_lagging: bool,
+    window_bytes: f64,
+    sent_bytes: u64,
+    marked_bytes: u64,
+    acknowledged_bytes: u64,
+    mark_time: Duration,
+}
+
+impl Default for SendWindow {
+    fn default() -> Self {
+        let (delay, is_peer_lagging, sent_bytes, marked_bytes, acknowledged_bytes, mark_time) = Default::default();
+        Self {
+            delay,
+            is_peer_lagging,
+            window_bytes: INITIAL_WINDOW_BYTES,
+            sent_bytes,
+            marked_bytes,
+            acknowledged_bytes,
+            mark_time,
+        }
+    }
+}
+
+impl SendWindow {
+    /// While this is positive, an item of any size may be sent.
+    pub fn get_free_bytes(&self) -> usize {
+        (self.window_bytes as u64).saturating_sub(self.sent_bytes - self.acknowledged_bytes) as usize
+    }
+
+    pub fn record_sent_bytes(&mut self, byte_count: usize) {
+        self.sent_bytes += byte_count as u64;
+    }
+
+    pub fn needs_mark(&self, now: Duration) -> bool {
+        self.sent_bytes
+            > if now >= self.mark_time + MARK_INTERVAL { self.acknowledged_bytes } else { self.marked_bytes }
+    }
+
+    pub fn create_mark(&mut self, now: Duration) -> Mark {
+        (self.marked_bytes, self.mark_time) = (self.sent_bytes, now);
+        Mark { sent_bytes: self.sent_bytes, time_ms: now.as_millis() as u32 }
+    }
+
+    pub fn handle_acknowledgement(&mut self, now: Duration, round_trip: Duration, acknowledgement: Acknowledgement) {
+        let Acknowledgement { sent_bytes, delay_ms, is_lagging } = acknowledgement;
+        self.is_peer_lagging = is_lagging;
+        if sent_bytes <= self.acknowledged_bytes || sent_bytes > self.sent_bytes {
+            return;
+        }
+        let [new_bytes, in_flight_bytes] =
+            [sent_bytes, self.sent_bytes].map(|total| (total - self.acknowledged_bytes) as f64);
+        self.acknowledged_bytes = sent_bytes;
+        self.delay.record_sample(now, delay_ms);
+        let excess = self.delay.queueing_delay.saturating_sub(TOLERATED_DELAY);
+        let window_bytes = if excess.is_zero() {
+            let max_bytes = (4.0 * in_flight_bytes).max(INITIAL_WINDOW_BYTES).max(self.window_bytes);
+            let gain = 1.0 - self.delay.queueing_delay.div_duration_f64(TOLERATED_DELAY);
+            (self.window_bytes + gain * new_bytes + QUEUED_BYTES * new_bytes / in_flight_bytes).min(max_bytes)
+        } else {
+            let queued_share =
+                excess.div_duration_f64(round_trip + MAX_ACKNOWLEDGEMENT_DELAY + self.delay.queueing_delay);
+            let target_bytes = self.window_bytes.min(2.0 * in_flight_bytes) * (1.0 - queued_share) + QUEUED_BYTES;
+            self.window_bytes + (target_bytes - self.window_bytes) * new_bytes / in_flight_bytes
+        };
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+}
+
+/// The receiving end of a peer's [`SendWindow`].
+#[derive(Default)]
+pub struct MarkReceiver {
+    pub delay: DelayEstimator,
+    latest: Acknowledgement,
+    acknowledged_bytes: u64,
+    /// Present while a mark is unacknowledged.
+    due_time: Option<Duration>,
+}
+
+impl MarkReceiver {
+    pub fn handle_mark(&mut self, now: Duration, mark: Mark) {
+        if mark.sent_bytes > self.latest.sent_bytes {
+            self.latest.sent_bytes = mark.sent_bytes;
+            self.latest.delay_ms = (now.as_millis() as u32).wrapping_sub(mark.time_ms) as i32;
+            self.delay.record_sample(now, self.latest.delay_ms);
+            self.due_time.get_or_insert(now + MAX_ACKNOWLEDGEMENT_DELAY);
+        }
+    }
+
+    /// `is_flushing` says that a packet leaves for the peer anyway.
+    pub fn take_acknowledgement(
+        &mut self,
+        now: Duration,
+        is_flushing: bool,
+        is_lagging: bool,
+    ) -> Option<Acknowledgement> {
+        let is_large = self.latest.sent_bytes - self.acknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES;
+        let is_due = self.due_time.is_some_and(|time| is_flushing || is_large || now >= time);
+        (is_due || is_lagging != self.latest.is_lagging).then(|| {
+            (self.latest.is_lagging, self.acknowledged_bytes, self.due_time) =
+                (is_lagging, self.latest.sent_bytes, None);
+            self.latest
+        })
+    }
+}

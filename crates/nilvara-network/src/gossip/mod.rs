@@ -1,0 +1,361 @@
+//! Spreads items by flooding, by announce-and-pull, or along one spanning tree per origin.
+//!
+//! Trees are built by their receivers. An item without a tree spreads by announce-and-pull, and each node subscribes to
+//! the origin's later items at the peer from which it pulled. A pushed item is also announced to a few random peers.
+//! A node whose parent has not pushed an announced item within [`REPAIR_DELAY`] pulls it and changes its parent.
+//!
+//! A transaction is pushed only into an open send window, and is otherwise announced. So a congested link carries only
+//! what its receiver requests. Local transactions wait in a queue until some window is open.
+
+pub mod item_cache;
+mod local_queue;
+mod outbox;
+mod tree_table;
+
+use std::{collections::VecDeque, mem, time::Duration};
+
+use foldhash::HashMap;
+use item_cache::{Arrival, Entry, ItemCache, PREFETCH_COUNT};
+use local_queue::LocalQueue;
+use nilvara_config::GossipStrategy;
+use nilvara_types::PeerId;
+use outbox::{Outbox, SendFunction};
+use rand::RngExt;
+use tree_table::TreeTable;
+
+use crate::{
+    context::{Context, Slot, SlotSet, create_slot_table},
+    pulls::{MAX_REQUEST_LIMIT, Pulls},
+    wire::batch::{Batch, Item, ItemId, RECEIVER_TREE, TreeId},
+};
+
+const REPAIR_DELAY: Duration = Duration::from_millis(150);
+/// How many peers outside the tree get the announcement of a pushed transaction that probes the tree. One peer gets that
+/// of any other pushed transaction.
+const PROBE_FANOUT: usize = 4;
+const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
+/// A new child gets the announcements of the items up to this age.
+const RECOVERY_AGE: Duration = Duration::from_secs(2);
+/// The node has validated an item of this age.
+const REDELIVERY_AGE: Duration = Duration::from_secs(3);
+/// A node lags while its new items have waited longer than this since their first announcement, on average.
+const MAX_MEAN_WAIT: Duration = Duration::from_millis(800);
+/// The number of items over which that average runs.
+const AVERAGED_ITEM_COUNT: u32 = 512;
+
+/// A new item for the node.
+pub struct Delivery<T> {
+    pub source: PeerId,
+    pub id: ItemId,
+    pub item: T,
+}
+
+pub struct Gossip<T> {
+    pub cache: ItemCache<T>,
+    pub deliveries: Vec<Delivery<T>>,
+    pub received_count: u64,
+    pub distinct_count: u64,
+    pub strategy: GossipStrategy,
+    own_tree: TreeId,
+    trees: TreeTable,
+    /// The peers that have subscribed since the last poll.
+    new_children: HashMap<TreeId, SlotSet>,
+    pulls: Pulls,
+    /// By slot, the requests that wait for the send window.
+    requested_ids: Vec<VecDeque<ItemId>>,
+    unsent_ids: Vec<ItemId>,
+    local_queue: LocalQueue,
+    outbox: Outbox<T>,
+    mean_wait: Duration,
+    arrival_time: Duration,
+}
+
+impl<T: Item> Gossip<T> {
+    pub fn new(
+        context: &mut Context,
+        strategy: GossipStrategy,
+        cache_bytes: usize,
+        send_batch: SendFunction<T>,
+    ) -> Self {
+        Self {
+            cache: ItemCache::new(cache_bytes),
+            deliveries: Vec::new(),
+            received_count: 0,
+            distinct_count: 0,
+            strategy,
+            own_tree: context.rng.random_range(1..RECEIVER_TREE),
+            trees: TreeTable::default(),
+            new_children: HashMap::default(),
+            pulls: Pulls::new(PULL_TIMEOUT_MARGIN),
+            requested_ids: create_slot_table(),
+            unsent_ids: Vec::new(),
+            local_queue: LocalQueue::default(),
+            outbox: Outbox::new(send_batch),
+            mean_wait: Duration::ZERO,
+            arrival_time: Duration::ZERO,
+        }
+    }
+
+    /// Queues a verified item for the next flush. Only a local item is sent a second time.
+    pub fn publish_item(&mut self, context: &mut Context, item: &T, is_local: bool) {
+        let (entry, _) = self.cache.get_or_insert(context.now, item);
+        if entry.is_published && (!is_local || entry.arrival == Arrival::Queued) {
+            return;
+        }
+        let (id, uses_trees) =
+            (entry.fingerprint as ItemId, item.select_strategy(self.strategy) == GossipStrategy::Tree);
+        if entry.is_published || !entry.is_delivered || entry.tree == RECEIVER_TREE {
+            let first_arrival = if T::IS_BULK { Arrival::Queued } else { Arrival::Local };
+            entry.arrival = if entry.is_published {
+                Arrival::Repeated
+            } else if entry.is_delivered {
+                Arrival::Local
+            } else {
+                first_arrival
+            };
+            entry.tree = if uses_trees { self.own_tree } else { 0 };
+            if entry.is_published {
+                entry.holders = SlotSet::default();
+            }
+        }
+        entry.mark_handled(context.now);
+        (entry.is_delivered, entry.is_published) = (true, true);
+        // The node's value carries the verified flag, which a copy decoded earlier lacks.
+        entry.item = item.clone();
+        if entry.arrival == Arrival::Queued {
+            return self.local_queue.push_item(context.now, id, item.get_wire_bytes());
+        }
+        self.unsent_ids.push(id);
+        let former_parent = self.trees.get_parent(entry.tree);
+        if let Arrival::Pulled { slot } = entry.arrival
+            && uses_trees
+            && context.get_slots().contains(slot.into())
+            && self.trees.change_parent(context.now, entry.tree, slot.into())
+        {
+            self.outbox.add_subscription(context, slot.into(), entry.tree, true);
+            if let Some(former_parent) = former_parent.filter(|&parent| parent != Slot::from(slot)) {
+                self.outbox.add_subscription(context, former_parent, entry.tree, false);
+            }
+        }
+    }
+
+    pub fn handle_batch(&mut self, context: &mut Context, slot: Slot, batch: Batch<T>) {
+        for (tree, item) in &batch.items {
+            self.handle_item(context, slot, *tree, item);
+        }
+        for (tree, id) in batch.announcements {
+            self.handle_announcement(context, slot, tree, id);
+        }
+        let free_count = MAX_REQUEST_LIMIT - self.requested_ids[slot].len();
+        self.requested_ids[slot].extend(batch.requests.into_iter().take(free_count));
+        for (tree, is_subscribed) in batch.subscriptions {
+            if self.trees.set_subscription(tree, slot, is_subscribed) {
+                self.new_children.entry(tree).or_default().insert(slot);
+            }
+        }
+    }
+
+    pub fn handle_item(&mut self, context: &mut Context, slot: Slot, tree: TreeId, item: &T) {
+        let (entry, is_new) = self.cache.get_or_insert(context.now, item);
+        self.received_count += 1;
+        self.distinct_count += u64::from(is_new);
+        entry.holders.insert(slot);
+        if needs_delivery(context, entry) {
+            entry.arrival = Arrival::Pushed { slot: slot as u8 };
+            let mut wait = Duration::ZERO;
+            if let Some(pull) = self.pulls.handle_arrival(context, slot, entry.fingerprint as ItemId) {
+                (entry.holders, wait) = (entry.holders.union(pull.announcers), context.now - pull.creation_time);
+                if pull.requested_slots.contains(slot) {
+                    entry.arrival = Arrival::Pulled { slot: slot as u8 };
+                }
+            }
+            self.mean_wait = (self.mean_wait * (AVERAGED_ITEM_COUNT - 1) + wait) / AVERAGED_ITEM_COUNT;
+            self.arrival_time = context.now;
+            self.deliveries.push(create_delivery(context, slot, tree, entry));
+        } else if let Arrival::Pushed { slot: first_slot } = entry.arrival
+            && let Some(parent) = self.trees.get_parent(tree)
+        {
+            // Batches can overtake each other, so a former parent may have missed the end of its subscription.
+            let senders = [Slot::from(first_slot), slot];
+            if senders.contains(&parent)
+                && let Some(&other) = senders.iter().find(|&&sender| sender != parent)
+                && context.get_slots().contains(other)
+            {
+                self.outbox.add_subscription(context, other, tree, false);
+            }
+        }
+    }
+
+    fn handle_announcement(&mut self, context: &Context, slot: Slot, tree: TreeId, id: ItemId) {
+        let Some(entry) = self.cache.get_mut(id) else {
+            let expects_push = self.trees.get_parent(tree).is_some_and(|parent| parent != slot);
+            let deferral = context.compute_deferral(REPAIR_DELAY) * u32::from(expects_push);
+            return self.pulls.handle_announcement(context.now, slot, id, deferral);
+        };
+        entry.holders.insert(slot);
+        if needs_delivery(context, entry) {
+            entry.arrival = Arrival::Pushed { slot: slot as u8 };
+            self.deliveries.push(create_delivery(context, slot, tree, entry));
+        } else if entry.get_idle_time(context.now) >= REDELIVERY_AGE && self.trees.get_parent(tree) == Some(slot) {
+            // A repeated announcement moves only down the tree, so that it ends at any delay.
+            (entry.tree, entry.arrival, entry.holders) = (tree, Arrival::Repeated, SlotSet::from_iter([slot]));
+            entry.mark_handled(context.now);
+            self.unsent_ids.push(id);
+        }
+    }
+
+    /// Makes the items deliverable again.
+    pub fn handle_dropped_items(&mut self, ids: &[ItemId]) {
+        for &id in ids {
+            if let Some(entry) = self.cache.get_mut(id) {
+                entry.is_delivered = entry.is_published;
+            }
+        }
+    }
+
+    /// Credits the unpublished items that `slot` was the first to send to their next sender. The node drops a faulty
+    /// peer's items unverified, so that peer could otherwise suppress valid items by sending them first.
+    pub fn redeliver_items(&mut self, context: &Context, slot: Slot) {
+        let first_arrivals = [Arrival::Pushed { slot: slot as u8 }, Arrival::Pulled { slot: slot as u8 }];
+        for entry in self.cache.iter_mut_since(0).take_while(|entry| entry.get_age(context.now) < REDELIVERY_AGE) {
+            entry.holders.remove(slot);
+            if !entry.is_published && first_arrivals.contains(&entry.arrival) {
+                (entry.is_delivered, entry.arrival) = (false, Arrival::Local);
+                if let Some(holder) = entry.holders.intersection(context.get_slots()).iter().next() {
+                    entry.arrival = Arrival::Pushed { slot: holder as u8 };
+                    self.deliveries.push(create_delivery(context, holder, entry.tree, entry));
+                }
+            }
+        }
+    }
+
+    pub fn remove_peer(&mut self, context: &Context, slot: Slot) {
+        self.redeliver_items(context, slot);
+        self.outbox.take_batch(slot);
+        self.trees.remove_peer(slot);
+        self.pulls.remove_peer(slot);
+        self.requested_ids[slot].clear();
+    }
+
+    pub fn has_unsent_items(&self) -> bool {
+        !self.unsent_ids.is_empty() || !self.local_queue.is_idle()
+    }
+
+    /// Returns how long the oldest local item has waited for a send window.
+    pub fn get_backlog(&self, now: Duration) -> Duration {
+        self.local_queue.get_backlog(now)
+    }
+
+    pub fn is_lagging(&self, now: Duration) -> bool {
+        self.mean_wait > MAX_MEAN_WAIT && now < self.arrival_time + MAX_MEAN_WAIT
+    }
+
+    /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.
+    pub fn poll(&mut self, context: &mut Context, should_flush: bool) {
+        if !self.new_children.is_empty() {
+            self.announce_recent_items(context);
+        }
+        self.serve_requests(context);
+        if should_flush {
+            for ids in mem::take(&mut self.unsent_ids).chunks(PREFETCH_COUNT) {
+                self.cache.prefetch_entries(ids.iter().copied());
+                ids.iter().for_each(|&id| self.route_item(context, id));
+            }
+            self.release_local_items(context);
+        }
+        for (slot, id) in self.pulls.poll(context, |id| self.cache.get(id).is_none()) {
+            self.outbox.add_request(context, slot, id);
+        }
+        self.outbox.send_batches(context);
+        self.cache.evict_entries(context.now);
+    }
+
+    fn serve_requests(&mut self, context: &mut Context) {
+        for slot in context.get_slots().iter() {
+            while (!T::IS_BULK || context.has_open_window(slot))
+                && let Some(id) = self.requested_ids[slot].pop_front()
+            {
+                if let Some(entry) = self.cache.get_mut(id).filter(|entry| entry.is_published) {
+                    entry.holders.insert(slot);
+                    self.outbox.add_item(context, slot, entry.tree, &entry.item);
+                }
+            }
+        }
+    }
+
+    fn release_local_items(&mut self, context: &mut Context) {
+        for (id, delegate) in self.local_queue.release_items(context) {
+            let Some(entry) = self.cache.get_mut(id) else { continue };
+            entry.arrival = if delegate.is_some() { Arrival::Repeated } else { Arrival::Local };
+            entry.mark_handled(context.now);
+            match delegate.filter(|_| !entry.is_included) {
+                Some(slot) => {
+                    entry.holders.insert(slot);
+                    self.outbox.add_item(context, slot, RECEIVER_TREE, &entry.item);
+                }
+                None => self.route_item(context, id),
+            }
+        }
+        // The delegate may have withheld or refused the item.
+        while let Some(id) = self.local_queue.pop_delegated_item(context.now) {
+            self.route_item(context, id);
+        }
+    }
+
+    /// Lets a new child recover the items that its former parent lost, and of which no announcement reached it.
+    fn announce_recent_items(&mut self, context: &mut Context) {
+        let (now, new_children) = (context.now, mem::take(&mut self.new_children));
+        for entry in self.cache.iter_mut_since(0).take_while(|entry| entry.get_age(now) < RECOVERY_AGE) {
+            // A renewed entry is not recent. The child would repeat its announcement to the whole subtree.
+            let is_recent = entry.get_idle_time(now) < RECOVERY_AGE
+                && !matches!(entry.arrival, Arrival::Repeated | Arrival::Queued);
+            let Some(children) = new_children.get(&entry.tree).filter(|_| entry.is_published && is_recent) else {
+                continue;
+            };
+            for slot in children.intersection(context.get_slots()).difference(entry.holders).iter() {
+                entry.holders.insert(slot);
+                self.outbox.add_announcement(context, slot, entry.tree, entry.fingerprint as ItemId);
+            }
+        }
+    }
+
+    fn route_item(&mut self, context: &mut Context, id: ItemId) {
+        let Some(entry) = self.cache.get(id).filter(|entry| !entry.is_final) else { return };
+        let (recipients, strategy) =
+            (context.get_slots().difference(entry.holders), entry.item.select_strategy(self.strategy));
+        let push_slots = match strategy {
+            _ if entry.arrival == Arrival::Repeated => SlotSet::default(),
+            GossipStrategy::Flood => recipients,
+            GossipStrategy::Tree => recipients.intersection(self.trees.use_tree(context.now, entry.tree)),
+            GossipStrategy::Pull => SlotSet::default(),
+        };
+        let mut other_slots = recipients.difference(push_slots);
+        if T::IS_BULK
+            && strategy == GossipStrategy::Tree
+            && matches!(entry.arrival, Arrival::Pushed { .. })
+            && !other_slots.is_empty()
+        {
+            let fanout = if self.trees.take_probe(context.now, entry.tree) { PROBE_FANOUT } else { 1 };
+            let offset = context.rng.random_range(..other_slots.len());
+            other_slots = other_slots.iter().cycle().skip(offset).take(fanout).collect();
+        }
+        for slot in push_slots.union(other_slots).iter() {
+            if push_slots.contains(slot) && (!T::IS_BULK || context.has_open_window(slot)) {
+                self.outbox.add_item(context, slot, entry.tree, &entry.item);
+            } else {
+                self.outbox.add_announcement(context, slot, entry.tree, id);
+            }
+        }
+    }
+}
+
+/// An item that the node refused some time ago, for example at a full mempool, is offered to it again.
+fn needs_delivery<T>(context: &Context, entry: &Entry<T>) -> bool {
+    !entry.is_delivered || !entry.is_published && entry.get_idle_time(context.now) >= REDELIVERY_AGE
+}
+
+fn create_delivery<T: Item>(context: &Context, slot: Slot, tree: TreeId, entry: &mut Entry<T>) -> Delivery<T> {
+    (entry.tree, entry.is_delivered) = (tree, true);
+    entry.mark_handled(context.now);
+    Delivery { source: context.get_peer(slot).link.peer, id: entry.fingerprint as ItemId, item: entry.item.clone() }
+}

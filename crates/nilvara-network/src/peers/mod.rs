@@ -1,0 +1,5 @@
+//! Peer discovery and the choice of links.
+
+pub mod address_book;
+pub mod address_file;
+pub mod peer_manager;

@@ -1,0 +1,54 @@
+//! Chooses the peers from which one payload's keys are requested.
+
+use std::time::Duration;
+
+use crate::context::{Context, Slot, SlotSet};
+
+/// A further peer is asked if it should answer this much earlier.
+const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
+/// Added to the expected time of the next segment to give the time at which a further peer is asked.
+const OVERDUE_MARGIN: Duration = Duration::from_millis(60);
+
+#[derive(Default)]
+pub struct KeyFetch {
+    /// The peers that have the manifest.
+    offering_slots: SlotSet,
+    /// The peers that push the keys, or were asked for them.
+    sending_slots: SlotSet,
+    /// When the next segment should arrive.
+    expected_time: Option<Duration>,
+}
+
+impl KeyFetch {
+    pub fn handle_offer(&mut self, now: Duration, slot: Slot, has_pushed_keys: bool) {
+        self.offering_slots.insert(slot);
+        if has_pushed_keys {
+            self.sending_slots.insert(slot);
+            self.expected_time.get_or_insert(now);
+        }
+    }
+
+    pub fn handle_new_segment(&mut self, now: Duration) {
+        self.expected_time = Some(now);
+    }
+
+    pub fn remove_peer(&mut self, slot: Slot) {
+        self.offering_slots.remove(slot);
+        self.sending_slots.remove(slot);
+    }
+
+    /// Returns the peer to ask now. Some segment is missing.
+    pub fn poll(&mut self, context: &Context) -> Option<Slot> {
+        let candidates = self.offering_slots.difference(self.sending_slots).iter();
+        let (response_time, slot) =
+            candidates.map(|slot| (context.now + context.estimate_response_time(slot), slot)).min()?;
+        let is_due = self.expected_time.is_none_or(|time| {
+            response_time + MIN_HEDGE_GAIN < time || context.now >= time + context.compute_deferral(OVERDUE_MARGIN)
+        });
+        is_due.then(|| {
+            self.sending_slots.insert(slot);
+            self.expected_time = Some(response_time);
+            slot
+        })
+    }
+}

@@ -1,0 +1,255 @@
+//! Spreads prepares and commits with few copies.
+//!
+//! A node asks the peers that have been fastest for a signer to push its signatures. All other peers only announce them,
+//! in one byte each, and the node requests those that no push has brought. See `journal/signature-gossip.md`.
+
+mod parents;
+pub mod table;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use nilvara_types::{Attestation, MAX_SIGNERS, Phase, Signature, SignerIndex, Statement};
+use parents::Parents;
+use table::{TableId, Tables};
+
+use crate::{
+    context::{Context, Slot, create_slot_table},
+    gossip::Gossip,
+    pulls::Pulls,
+    wire::{
+        batch::ItemId,
+        dictionary::Dictionary,
+        frame::{ControlFrame, Frame},
+        signature_batch::{PushFilter, SignatureBatch, SignerList},
+        small_message::SmallMessage,
+    },
+};
+
+/// How long an announced signature waits for its push.
+const PREPARE_DEFERRAL: Duration = Duration::from_millis(40);
+const COMMIT_DEFERRAL: Duration = Duration::from_millis(120);
+const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
+/// The shortest time between two filters for one peer.
+const FILTER_INTERVAL: Duration = Duration::from_millis(250);
+/// Keeps a frame below the limit of its stream.
+const MAX_BATCH_SIGNATURES: usize = 4096;
+
+#[derive(Default)]
+struct PeerState {
+    statements: Dictionary<Statement, 64>,
+    received_filter: PushFilter,
+    sent_filter: PushFilter,
+}
+
+#[derive(Default)]
+struct UnsentBatch {
+    signatures: Vec<(SignerIndex, Signature)>,
+    announcements: Vec<SignerIndex>,
+    requests: Vec<SignerIndex>,
+}
+
+pub struct SignatureGossip {
+    pub tables: Tables,
+    peers: Vec<PeerState>,
+    parents: Parents,
+    pulls: Pulls,
+    /// The signatures that were verified since the last flush, each with whether it is the node's own.
+    unsent_signers: BTreeMap<TableId, Vec<(SignerIndex, bool)>>,
+    outbox: BTreeMap<(Slot, TableId), UnsentBatch>,
+    filter_time: Duration,
+}
+
+fn compute_item_id(table: TableId, signer: SignerIndex) -> ItemId {
+    table << SignerIndex::BITS | ItemId::from(signer)
+}
+
+fn split_item_id(id: ItemId) -> (TableId, SignerIndex) {
+    (id >> SignerIndex::BITS, id as SignerIndex)
+}
+
+fn create_signer_list(mut signers: Vec<SignerIndex>) -> SignerList {
+    signers.sort_unstable();
+    signers.dedup();
+    SignerList(signers)
+}
+
+impl SignatureGossip {
+    pub fn new(parent_count: usize) -> Self {
+        let (tables, unsent_signers, outbox, filter_time) = Default::default();
+        let (parents, pulls) = (Parents::new(parent_count), Pulls::new(PULL_TIMEOUT_MARGIN));
+        Self { tables, peers: create_slot_table(), parents, pulls, unsent_signers, outbox, filter_time }
+    }
+
+    /// Queues a verified attestation for the next flush. `source` is `None` if it is local, or its peer has left.
+    pub fn publish_attestation(&mut self, now: Duration, attestation: &Attestation, source: Option<Slot>) {
+        let Attestation { statement, signer_index: signer, signature } = *attestation;
+        let Some(table) = self.tables.obtain_table(now, statement, None) else { return };
+        if usize::from(signer) >= MAX_SIGNERS || table.signatures.contains_key(&signer) {
+            return;
+        }
+        table.signatures.insert(signer, signature);
+        table.received.insert(signer.into());
+        self.unsent_signers.entry(table.id).or_default().push((signer, source.is_none()));
+        if let Some(slot) = source.filter(|_| statement.phase == Phase::Prepare) {
+            self.parents.record_first_sender(statement.epoch, signer, slot);
+        }
+    }
+
+    /// Passes the unverified signatures to `messages`, which filters duplicates and delivers the rest.
+    pub fn handle_batch(
+        &mut self,
+        context: &mut Context,
+        messages: &mut Gossip<SmallMessage>,
+        slot: Slot,
+        batch: SignatureBatch,
+    ) {
+        let Some(statement) = self.peers[slot].statements.decode_value(&batch.statement) else {
+            return context.penalize_peer(slot, "a statement index is undefined");
+        };
+        let mut table = self.tables.obtain_table(context.now, statement, Some(slot));
+        for (signer, signature) in batch.signatures {
+            if let Some(table) = &mut table {
+                table.get_view_mut(slot).held.insert(signer.into());
+                table.received.insert(signer.into());
+                self.pulls.handle_arrival(context, slot, compute_item_id(table.id, signer));
+                if let Some(verified) = table.signatures.get(&signer) {
+                    if *verified == signature {
+                        self.parents.record_later_sender(statement.epoch, signer, slot);
+                    }
+                    messages.received_count += 1;
+                    continue;
+                }
+            }
+            let attestation = Attestation { statement, signer_index: signer, signature };
+            messages.handle_item(context, slot, 0, &SmallMessage::Attestation(attestation));
+        }
+        let Some(table) = table else { return };
+        let deferral = context.compute_deferral(if statement.phase == Phase::Prepare {
+            PREPARE_DEFERRAL
+        } else {
+            COMMIT_DEFERRAL
+        });
+        for signer in batch.announcements.0 {
+            table.get_view_mut(slot).held.insert(signer.into());
+            if !table.received.contains(signer.into()) {
+                self.pulls.handle_announcement(context.now, slot, compute_item_id(table.id, signer), deferral);
+            }
+        }
+        for signer in batch.requests.0 {
+            if let Some(&signature) = table.signatures.get(&signer)
+                && table.get_view_mut(slot).served.insert(signer.into())
+            {
+                table.get_view_mut(slot).held.insert(signer.into());
+                self.outbox.entry((slot, table.id)).or_default().signatures.push((signer, signature));
+            }
+        }
+    }
+
+    pub fn handle_filter(&mut self, slot: Slot, filter: PushFilter) {
+        self.peers[slot].received_filter = filter;
+    }
+
+    /// Requests the signatures again that a penalized peer may have forged.
+    pub fn handle_penalty(&mut self, context: &Context, slot: Slot) {
+        for table in self.tables.by_id.values_mut() {
+            for index in table.get_view_mut(slot).held.clone().list_members() {
+                if table.signatures.contains_key(&(index as SignerIndex)) || !table.received.remove(index) {
+                    continue;
+                }
+                let id = compute_item_id(table.id, index as SignerIndex);
+                for holder in context.get_slots().iter() {
+                    if holder != slot && table.get_view_mut(holder).held.contains(index) {
+                        self.pulls.handle_announcement(context.now, holder, id, Duration::ZERO);
+                    }
+                }
+            }
+        }
+    }
+
+    /// The node cannot penalize a peer that has left, so its unverified signatures count as forged.
+    pub fn remove_peer(&mut self, context: &Context, slot: Slot) {
+        self.handle_penalty(context, slot);
+        self.peers[slot] = PeerState::default();
+        self.parents.remove_peer(slot);
+        self.pulls.remove_peer(slot);
+        self.outbox.retain(|&(recipient, _), _| recipient != slot);
+        self.tables.by_id.values_mut().for_each(|table| *table.get_view_mut(slot) = Default::default());
+    }
+
+    pub fn has_unsent_items(&self) -> bool {
+        !self.unsent_signers.is_empty()
+    }
+
+    /// Sends requests, responses and filters and, if `should_flush` is set, the published signatures.
+    pub fn poll(&mut self, context: &mut Context, should_flush: bool) {
+        if should_flush {
+            self.route_signatures(context);
+        }
+        let is_missing = |id| {
+            let (table, signer) = split_item_id(id);
+            self.tables.by_id.get(&table).is_some_and(|table| !table.received.contains(signer.into()))
+        };
+        for (slot, id) in self.pulls.poll(context, is_missing) {
+            let (table, signer) = split_item_id(id);
+            self.outbox.entry((slot, table)).or_default().requests.push(signer);
+        }
+        for ((slot, table), batch) in mem::take(&mut self.outbox) {
+            self.send_batch(context, slot, table, batch);
+        }
+        if context.now >= self.filter_time {
+            self.filter_time = context.now + FILTER_INTERVAL;
+            self.send_filters(context);
+            self.tables.evict_tables(context.now);
+        }
+    }
+
+    fn route_signatures(&mut self, context: &Context) {
+        for (id, signers) in mem::take(&mut self.unsent_signers) {
+            let Some(table) = self.tables.by_id.get_mut(&id) else { continue };
+            for slot in context.get_slots().iter() {
+                let filter = &self.peers[slot].received_filter;
+                let filtered_signers =
+                    if table.statement.phase == Phase::Prepare { &filter.prepares } else { &filter.commits };
+                let batch = self.outbox.entry((slot, id)).or_default();
+                for &(signer, is_own) in &signers {
+                    let is_filtered =
+                        !is_own && filter.epoch == table.statement.epoch && filtered_signers.contains(signer.into());
+                    // A holder gets the announcement too, so that its compact blocks can refer to the signature.
+                    if !is_filtered && table.get_view_mut(slot).held.insert(signer.into()) {
+                        table.get_view_mut(slot).served.insert(signer.into());
+                        batch.signatures.push((signer, table.signatures[&signer]));
+                    } else {
+                        batch.announcements.push(signer);
+                    }
+                }
+            }
+        }
+    }
+
+    fn send_batch(&mut self, context: &mut Context, slot: Slot, table: TableId, mut unsent: UnsentBatch) {
+        let Some(table) = self.tables.by_id.get(&table) else { return };
+        unsent.signatures.sort_unstable_by_key(|&(signer, _)| signer);
+        for _ in 0..unsent.signatures.len().div_ceil(MAX_BATCH_SIGNATURES).max(1) {
+            let batch = SignatureBatch {
+                statement: self.peers[slot].statements.encode_value(table.statement),
+                signatures: unsent.signatures.split_off(unsent.signatures.len().saturating_sub(MAX_BATCH_SIGNATURES)),
+                announcements: create_signer_list(mem::take(&mut unsent.announcements)),
+                requests: create_signer_list(mem::take(&mut unsent.requests)),
+            };
+            context.send_frame(slot, Frame::Control(ControlFrame::Signatures(Box::new(batch))));
+        }
+    }
+
+    fn send_filters(&mut self, context: &mut Context) {
+        let has_changed = mem::take(&mut self.parents.has_changed);
+        for slot in context.get_slots().iter() {
+            let sent_filter = &mut self.peers[slot].sent_filter;
+            if has_changed || *sent_filter == PushFilter::default() {
+                let filter = self.parents.build_filter(slot);
+                if mem::replace(sent_filter, filter.clone()) != filter {
+                    context.send_frame(slot, Frame::Control(ControlFrame::PushFilter(filter)));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! Encodings of blocks and certificates that refer to the votes and signatures that gossip has already carried.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{BlockHeader, Hash, Signature, SignerIndex, Statement};
+
+use super::{batch::ItemId, bitmap::Bitmap, small_message::Solution};
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompactCertificate {
+    pub statement: Statement,
+    pub referenced_signers: Bitmap,
+    pub other_signatures: Vec<(SignerIndex, Signature)>,
+    /// Of the whole certificate.
+    pub hash: Hash,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum CompactVote {
+    Reference(ItemId),
+    /// A vote on the block's parent.
+    Solution(Solution),
+    Full(Hash, Solution),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompactBlock {
+    pub header: BlockHeader,
+    pub signature: Signature,
+    pub votes: Arc<[CompactVote]>,
+    pub late_votes: Arc<[CompactVote]>,
+    pub uncle_headers: Vec<BlockHeader>,
+    pub certificates: Vec<CompactCertificate>,
+}
+
+impl CompactBlock {
+    /// Returns how many votes and signatures are not references.
+    pub(crate) fn count_inline_items(&self) -> usize {
+        let votes =
+            self.votes.iter().chain(&*self.late_votes).filter(|vote| !matches!(vote, CompactVote::Reference(_)));
+        votes.count() + self.certificates.iter().map(|certificate| certificate.other_signatures.len()).sum::<usize>()
+    }
+
+    /// Removes the body, so that a receiver requests the whole block unless it has it.
+    pub(crate) fn remove_body(&mut self) {
+        (self.votes, self.late_votes, self.uncle_headers, self.certificates) = Default::default();
+    }
+
+    pub(crate) fn compute_cost(&self) -> usize {
+        100 + (self.votes.len() + self.late_votes.len()) / 4 + 300 * self.certificates.len()
+    }
+}
