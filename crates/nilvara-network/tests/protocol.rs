@@ -322,7 +322,7 @@ fn blocks_and_certificates_refer_to_gossiped_messages_and_fall_back_without_them
             [ConsensusMessage::Certificate(certificate), ConsensusMessage::Block(create_block(1, body, &[]))];
         expected.iter().for_each(|message| broadcast_message(&mut simulation, 0, message.clone()));
         let trace = trace_run(&mut simulation, 2 * SECOND);
-        assert!(trace.list_messages(1).ends_with(&expected) && trace.has_payload(1, &[]));
+        assert!(expected.iter().all(|message| trace.list_messages(1).contains(message)) && trace.has_payload(1, &[]));
         let block_frames = trace.frames.iter().filter(|frame| matches!(frame, Frame::Block(_)));
         assert_eq!(block_frames.map(|frame| encode(frame).len()).sum::<usize>() > 9000, restarts_receiver);
     }
@@ -423,7 +423,7 @@ fn corrupt_short_ids(frame: &mut Frame) -> bool {
 }
 
 fn corrupt_roots(frame: &mut Frame) -> bool {
-    if let Frame::Payload(_, PayloadFrame::Manifest(manifest)) = frame {
+    if let Frame::Payload(_, PayloadFrame::Manifest { manifest, .. }) = frame {
         Arc::make_mut(manifest).chunk_roots[0] = Hash::ZERO;
     }
     true

@@ -87,7 +87,8 @@ struct Endpoint {
     peer: PeerId,
     /// By stream index, which is the priority.
     queues: BTreeMap<usize, StreamQueue>,
-    last_ordered_arrival: Duration,
+    /// By stream index. The first two streams share one order.
+    last_ordered_arrivals: [Duration; 5],
 }
 
 struct Connection {
@@ -140,7 +141,7 @@ impl Transport {
             let link = Link { peer, node_key, ip_address, address, is_outbound: local == index };
             let time = now + trip_count * get_one_way_delay(local, remote);
             self.hosts[local].schedule_event(time, TransportEvent::Connected(link));
-            Endpoint { index: local, key, peer, queues: BTreeMap::new(), last_ordered_arrival: now }
+            Endpoint { index: local, key, peer, queues: BTreeMap::new(), last_ordered_arrivals: [now; 5] }
         });
         self.connections.insert(self.connection_count, Connection { endpoints, unreachable_since: None });
     }
@@ -159,7 +160,7 @@ impl Transport {
         if let Some(time) = unreachable_since {
             return host.schedule_event(time + IDLE_TIMEOUT, TransportEvent::Disconnected(remote.peer));
         }
-        let time = local.last_ordered_arrival.max(now + get_one_way_delay(index, remote.index));
+        let time = local.last_ordered_arrivals[1].max(now + get_one_way_delay(index, remote.index));
         for queued in local.queues.remove(&0).unwrap_or_default().frames {
             host.schedule_event(time, TransportEvent::Frame(remote.peer, queued.frame));
         }
@@ -270,9 +271,10 @@ impl Endpoint {
             if let Some(QueuedFrame { frame, mut arrives_at, .. }) =
                 queue.frames.pop_front_if(|queued| queued.unsent_bytes == 0)
             {
-                if frame.get_stream().index < 2 {
-                    arrives_at = arrives_at.max(self.last_ordered_arrival);
-                    self.last_ordered_arrival = arrives_at;
+                if frame.is_ordered() {
+                    let last_arrival = &mut self.last_ordered_arrivals[frame.get_stream().index.max(1)];
+                    arrives_at = arrives_at.max(*last_arrival);
+                    *last_arrival = arrives_at;
                 }
                 deliver_frame(arrives_at, frame);
             }

@@ -48,7 +48,7 @@ const MAX_SEARCH_DIALS: usize = 32;
 const LINK_LIFETIME: Duration = Duration::from_secs(3600);
 /// An outbound peer whose last gossip is this much older than that of another peer is replaced.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
-const PING_INTERVAL: Duration = Duration::from_secs(5);
+const PING_INTERVAL: Duration = Duration::from_secs(2);
 const BAN_DURATION: Duration = Duration::from_secs(60);
 const MAX_BANS: usize = 1024;
 /// The limit on the new inbound links of one public IP address, or IPv6 /64 prefix, within `ACCEPT_WINDOW`.

@@ -133,10 +133,10 @@ impl BlockRelay {
             }
             BlockFrame::HaveCertificate(statement) => self.certificates.handle_announcement(context, slot, statement),
             BlockFrame::GetCertificate(statement, held_signers) => {
-                self.certificates.handle_request(context, gossip, slot, statement, &held_signers)
+                self.certificates.send_certificate(context, gossip, slot, statement, &held_signers)
             }
             BlockFrame::CompactCertificate(compact) => {
-                let certificate = self.certificates.handle_response(context, gossip, slot, &compact);
+                let certificate = self.certificates.handle_certificate(context, gossip, slot, &compact);
                 self.deliveries
                     .extend(certificate.map(|certificate| (peer, ConsensusMessage::Certificate(certificate))));
             }

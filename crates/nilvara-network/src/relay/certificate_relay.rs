@@ -1,4 +1,7 @@
 //! Announces each certificate to every peer, and fetches those that the node does not assemble itself.
+//!
+//! A fetch takes three trips instead of one, and rule F2 needs certificates in time. So a certificate is pushed over a
+//! slow link, and to every peer if this node has not gossiped most of its signatures.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -22,6 +25,7 @@ const MAX_FETCHES_PER_PEER: usize = 256;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(50);
 /// The time that the node gets to verify and broadcast a delivered certificate.
 const VERIFICATION_TIME: Duration = Duration::from_millis(100);
+const MAX_FETCH_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A fetch ends this long after its last request.
 const FETCH_LIFETIME: Duration = Duration::from_secs(12);
 
@@ -38,14 +42,16 @@ pub struct CertificateRelay {
     pub ambiguous_signers: AmbiguousSigners,
     /// The certificates that the node has broadcast, each with its hash once a peer has requested it.
     certificates: VecDeque<(Certificate, Option<Hash>)>,
-    unsent_statements: Vec<Statement>,
+    /// Each with the peers that have announced it.
+    unsent_statements: Vec<(Statement, SlotSet)>,
     fetches: Vec<Fetch>,
 }
 
 impl CertificateRelay {
     pub fn broadcast_certificate(&mut self, certificate: Certificate) {
-        self.fetches.retain(|fetch| fetch.statement != certificate.statement);
-        self.unsent_statements.push(certificate.statement);
+        let fetch = self.fetches.extract_if(.., |fetch| fetch.statement == certificate.statement).next();
+        let holders = fetch.map(|fetch| fetch.untried_slots.union(fetch.requested_slots));
+        self.unsent_statements.push((certificate.statement, holders.unwrap_or_default()));
         self.certificates.push_front((certificate, None));
         self.certificates.truncate(MAX_STORED_CERTIFICATES);
     }
@@ -81,7 +87,7 @@ impl CertificateRelay {
         }
     }
 
-    pub fn handle_request(
+    pub fn send_certificate(
         &mut self,
         context: &mut Context,
         gossip: GossipView,
@@ -102,17 +108,17 @@ impl CertificateRelay {
     }
 
     /// Returns the certificate to deliver. If its references fail, requests it without any.
-    pub fn handle_response(
+    pub fn handle_certificate(
         &mut self,
         context: &mut Context,
         gossip: GossipView,
         slot: Slot,
         compact: &CompactCertificate,
     ) -> Option<Certificate> {
-        let fetch = self
-            .fetches
-            .iter_mut()
-            .find(|fetch| fetch.statement == compact.statement && fetch.requested_slots.contains(slot))?;
+        self.handle_announcement(context, slot, compact.statement);
+        let fetch = self.fetches.iter_mut().find(|fetch| fetch.statement == compact.statement)?;
+        fetch.untried_slots.remove(slot);
+        fetch.requested_slots.insert(slot);
         let certificate = gossip.resolve_certificate(compact);
         if certificate.is_none() && compact.referenced_signers.count_ones() > 0 {
             context.send_frame(slot, Frame::Block(BlockFrame::GetCertificate(compact.statement, Bitmap::default())));
@@ -138,9 +144,19 @@ impl CertificateRelay {
     }
 
     pub fn poll(&mut self, context: &mut Context, gossip: GossipView) {
-        for statement in self.unsent_statements.drain(..) {
-            for slot in context.get_slots().iter() {
-                context.send_frame(slot, Frame::Block(BlockFrame::HaveCertificate(statement)));
+        for (statement, holders) in mem::take(&mut self.unsent_statements) {
+            let Some((certificate, _)) = self.certificates.iter().find(|entry| entry.0.statement == statement) else {
+                continue;
+            };
+            let table = gossip.find_recent_table(&statement);
+            let is_gossiped = table.is_some_and(|table| 2 * table.signatures.len() >= certificate.signatures.len());
+            for slot in context.get_slots().difference(holders).iter() {
+                if is_gossiped && context.get_peer(slot).round_trip_time <= MAX_FETCH_ROUND_TRIP {
+                    context.send_frame(slot, Frame::Block(BlockFrame::HaveCertificate(statement)));
+                } else {
+                    let held_signers = table.and_then(|table| table.get_view(slot)).map(|view| view.held.clone());
+                    self.send_certificate(context, gossip, slot, statement, &held_signers.unwrap_or_default());
+                }
             }
         }
         let now = context.now;
