@@ -1,11 +1,11 @@
 //! Checks one model, and exits with 0 only if it is safe.
 //!
-//! `cargo run --release -p nilvara-model-check --example check_model -- --fan-out 3,1,1,1`
+//! `cargo run --release -p nilvara-model-check --example check_model -- --height-counts 3,4 --epoch-length 2`
 
 use std::{process::ExitCode, time::Instant};
 
 use clap::Parser;
-use nilvara_model_check::{ModelConfig, Outcome, check_model};
+use nilvara_model_check::{ModelConfig, Outcome, Report, check_model};
 
 fn main() -> Result<ExitCode, String> {
     let started_at = Instant::now();
@@ -13,12 +13,17 @@ fn main() -> Result<ExitCode, String> {
     let verdict = match &report.outcome {
         Outcome::Safe => "safe".to_owned(),
         Outcome::Incomplete => "incomplete".to_owned(),
+        Outcome::Vacuous => "vacuous".to_owned(),
         Outcome::Conflict(trace) => {
-            trace.iter().for_each(|(signer_index, action)| println!("signer {signer_index}: {action:?}"));
+            trace.iter().for_each(|step| println!("{step}"));
             format!("conflict after {} steps", trace.len())
         }
     };
-    let (state_count, height, elapsed) = (report.state_count, report.max_final_height, started_at.elapsed());
-    println!("{verdict}: {state_count} states, highest final block {height}, {elapsed:.1?}");
+    let Report { signer_state_count, automaton_state_count, network_state_count, .. } = report;
+    println!(
+        "{verdict}: {signer_state_count} signer states, reduced to {automaton_state_count}; \
+         {network_state_count} network states; {:.1?}",
+        started_at.elapsed()
+    );
     Ok(if report.outcome == Outcome::Safe { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

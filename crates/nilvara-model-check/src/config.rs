@@ -1,60 +1,95 @@
-//! The size of a model, and the rule that it weakens.
+//! The size of a model, and the rules that it can weaken.
+
+pub(crate) const MAX_HONEST_COUNT: usize = 5;
+/// With the rival and two phases, the statements fit in 32 bits.
+const MAX_POSITION_COUNT: u64 = 15;
 
 #[derive(Clone, Debug, clap::Parser)]
-#[command(about = "Checks the certificate safety rules exhaustively")]
 pub struct ModelConfig {
-    /// The children of each block, by height from genesis. `3,1,1` is three branches of three heights.
-    #[arg(long, value_delimiter = ',', required = true)]
-    pub fan_out: Vec<usize>,
-    /// Heights per epoch. Without it the tree lies in one epoch.
-    #[arg(long)]
-    pub epoch_length: Option<std::num::NonZeroU64>,
-    /// Replaces one honest signer at the first epoch boundary.
-    #[arg(long)]
-    pub changes_table: bool,
-    /// How many of the honest signers restart.
-    #[arg(long, default_value_t = 0)]
-    pub restarting_signer_count: usize,
-    /// How often each restarting signer restarts.
+    /// All signers have the same weight, in every epoch.
+    #[arg(long, default_value_t = 3)]
+    pub honest_count: u8,
     #[arg(long, default_value_t = 1)]
-    pub restart_count: u8,
-    #[arg(long)]
+    pub faulty_count: u8,
+    /// The number of heights that each epoch can prepare, such as `3,4` for two epochs.
+    #[arg(long, value_delimiter = ',', default_value = "4")]
+    pub height_counts: Vec<u8>,
+    /// The number of heights up to an epoch's closing boundary. Further ones extend it (rule E2).
+    #[arg(long, default_value_t = 100)]
+    pub epoch_length: u8,
+    #[arg(long, value_enum, default_value_t = Restarts::AnyDisk)]
+    pub restarts: Restarts,
+    #[arg(long, value_enum)]
     pub weakening: Option<Weakening>,
-    /// The search gives up beyond this many states. A state takes about 50 bytes.
-    #[arg(long, default_value_t = 100_000_000)]
+    /// The limit for one search.
+    #[arg(long, default_value_t = 5_000_000)]
     pub max_state_count: u32,
 }
 
-/// A rule to disable. The model does that from outside `SafetyRules`, by falsifying its inputs, so the node contains no
-/// such switch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Weakening {
-    /// Prepares two blocks at one height.
-    RepeatHeight,
-    /// Prepares regardless of its commits.
-    IgnoreLock,
-    /// Accepts a justification one height below its highest commit.
-    LowerLock,
-    /// Commits without a prepare certificate.
-    CommitUncertified,
-    /// Commits regardless of its higher prepares.
-    IgnoreHigherPrepares,
-    /// Compares a commit with its highest prepare only.
-    IgnoreForkHeight,
-    /// Lets an epoch's certificates finalize blocks beyond its end.
-    FinalizePastBoundary,
-    /// Returns to an earlier epoch with a fresh state.
-    ReenterEpoch,
-    /// Takes any final block as the restart anchor.
-    AcceptOldAnchor,
-    /// Signs while its final block is below its anchor.
-    IgnoreAnchorHeight,
-    /// Resumes by timeout from an empty disk.
-    TimeoutOnEmptyDisk,
-    /// Resumes by timeout from an old disk. The node cannot prevent this, so such a signer counts as faulty.
-    TimeoutOnOldDisk,
+/// The restarts that each honest signer may have, any number of times.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Restarts {
+    None,
+    IntactDisk,
+    /// Also with an empty disk, or a copy of any earlier state.
+    AnyDisk,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the model is too large: the block count times the epoch count must be at most 64")]
-pub struct ConfigError;
+/// A deviation from one rule, which must yield a conflict.
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Weakening {
+    /// S1: prepares at the height of its own commit.
+    PrepareAfterCommit,
+    /// S1: a prepare may lower `prepared_height`.
+    DescendingPrepare,
+    /// S2: commits although it has prepared a rival.
+    CommitAfterRival,
+    /// S2: sends a commit before the next height is prepared.
+    EarlyCommit,
+    /// S3, R: an old or empty disk is trusted, as after a missing fsync.
+    UndetectedRollback,
+    /// R1: reports one height too few.
+    LowReport,
+    /// R2: counts the reports of untrusted disks.
+    UntrustedReports,
+    /// R2: resumes on one report fewer.
+    FewerReports,
+    /// R2: prepares at `H`.
+    PrepareAtResumeHeight,
+    /// R2: commits at `H + 2`.
+    CommitAtLimit,
+    /// R2, E1: resumes in an epoch before that of its stored state.
+    ResumeInEarlierEpoch,
+    /// R3: the disk becomes trusted with any prepare.
+    EarlyTrust,
+    /// R3: the disk can become trusted although `H` is at or above the boundary.
+    TrustAtBoundary,
+    /// R3, E3: an untrusted signer starts the next epoch without the limits of rule R2.
+    FreshEpochState,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum ConfigError {
+    #[error("honest_count must be from 1 to {MAX_HONEST_COUNT}, and at least faulty_count")]
+    SignerCount,
+    #[error("height_counts must be at least 2 each, and sum to at most {MAX_POSITION_COUNT}")]
+    HeightCount,
+    #[error("epoch_length must be positive, and below the height count of every epoch but the last")]
+    EpochLength,
+}
+
+impl ModelConfig {
+    pub(crate) fn check_ranges(&self) -> Result<(), ConfigError> {
+        if !(1..=MAX_HONEST_COUNT).contains(&self.honest_count.into()) || self.honest_count < self.faulty_count {
+            return Err(ConfigError::SignerCount);
+        }
+        let position_count = self.height_counts.iter().map(|&count| u64::from(count)).sum();
+        if !(1..=MAX_POSITION_COUNT).contains(&position_count) || self.height_counts.iter().any(|&count| count < 2) {
+            return Err(ConfigError::HeightCount);
+        }
+        if self.epoch_length == 0 || self.height_counts.iter().rev().skip(1).any(|&count| count <= self.epoch_length) {
+            return Err(ConfigError::EpochLength);
+        }
+        Ok(())
+    }
+}

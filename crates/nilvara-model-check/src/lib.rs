@@ -1,14 +1,17 @@
-//! Explores every interleaving of signatures and restarts that the node's own `SafetyRules` permit.
+//! Checks every interleaving of the node's own [`SigningRules`](nilvara_consensus::signing::SigningRules), through
+//! epochs, restarts and lost disks, for a commit certificate together with a rival's prepare certificate.
 //!
-//! Each epoch has four signers of equal weight. The Byzantine one has signed everything, so two honest signatures form
-//! a certificate. An honest signer may sign whatever its rules authorize, with any final block as its own, which
-//! covers every signing policy, every delay and the loss of stored blocks.
+//! 1. `signer` calls the signing rules in every way in which an engine may, given the certificates that exist.
+//! 2. `automaton` reduces that to the minimal automaton with the same signatures and reports.
+//! 3. `search` explores the product of one automaton per honest signer. Faulty signers sign and report anything.
+//! 4. `subsumption` lets it skip a state if another one can do all that it can.
 
-mod block_tree;
+mod automaton;
 mod config;
+mod model;
 mod search;
 mod signer;
+mod subsumption;
 
-pub use config::{ConfigError, ModelConfig, Weakening};
+pub use config::{ConfigError, ModelConfig, Restarts, Weakening};
 pub use search::{Outcome, Report, check_model};
-pub use signer::{Action, Disk};

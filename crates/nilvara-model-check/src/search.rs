@@ -1,143 +1,178 @@
-//! Breadth-first search over the signers' joint states.
+//! Breadth-first search over the states of all honest signers.
 
-use foldhash::{HashMap, fast::RandomState};
-use indexmap::IndexSet;
+use nilvara_types::is_quorum;
 
 use crate::{
-    Action, ConfigError, ModelConfig,
-    block_tree::{BlockTree, StatementSet},
-    signer::{Environment, Membership, Signer},
+    ConfigError, ModelConfig, Weakening,
+    automaton::{AutomatonState, Event, build_automaton},
+    model::{Model, Statements, list_statements},
+    subsumption::{NetworkState, SignerState, StateSet},
 };
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// Rule R2's share of the weight after its timeout.
+const REPORT_PERCENTAGE: u32 = 60;
+
+#[derive(Debug, PartialEq)]
 pub enum Outcome {
-    /// No reachable state has conflicting final blocks.
     Safe,
-    /// A shortest sequence of (signer index, action) that ends with conflicting final blocks.
-    Conflict(Vec<(usize, Action)>),
-    /// The search exceeded `max_state_count` without a conflict.
+    /// A sequence of signatures, disk replacements and reports that leads to a conflict.
+    Conflict(Vec<String>),
+    /// A search reached `max_state_count`.
     Incomplete,
+    /// A search never committed a block at its contested position, so it proves nothing.
+    Vacuous,
 }
 
-#[derive(Clone, Debug)]
+/// The counts are sums over the searches.
+#[derive(Debug)]
 pub struct Report {
     pub outcome: Outcome,
-    /// States that differ only in the order of the signers count once.
-    pub state_count: usize,
-    /// The highest final block in any state. Shows that the rules are not safe merely by refusing everything.
-    pub max_final_height: u64,
+    /// The states of one signer with the node's signing rules.
+    pub signer_state_count: usize,
+    pub automaton_state_count: usize,
+    pub network_state_count: usize,
 }
 
-/// The honest signers, as sorted indexes into [`Search::signers`].
-type JointState = [u32; 4];
+#[derive(Clone, Copy)]
+enum Action {
+    Sign(Statements),
+    ReplaceDisk,
+    ReceiveReport { reporter_index: usize },
+}
+
+/// How a state was first reached.
+#[derive(Clone, Copy)]
+struct Step {
+    state_index: usize,
+    signer_index: usize,
+    action: Action,
+}
 
 struct Search<'a> {
-    config: &'a ModelConfig,
-    tree: BlockTree,
-    signers: IndexSet<Signer, RandomState>,
-    /// Caches the successors of a signer under a set of certificates.
-    successors: HashMap<(u32, StatementSet), Vec<u32>>,
+    model: &'a Model<'a>,
+    automaton: Vec<AutomatonState>,
+    honest_count: usize,
+    /// How many honest signers must report, if all faulty ones do.
+    required_report_count: u32,
+}
+
+/// Runs one search for each position that can be contested, until one does not end as safe.
+pub fn check_model(config: &ModelConfig) -> Result<Report, ConfigError> {
+    config.check_ranges()?;
+    let mut report =
+        Report { outcome: Outcome::Safe, signer_state_count: 0, automaton_state_count: 0, network_state_count: 0 };
+    let report_count = (u32::from(config.honest_count + config.faulty_count) * REPORT_PERCENTAGE).div_ceil(100);
+    for model in &Model::list_models(config) {
+        let (automaton, signer_state_count) = build_automaton(model);
+        report.signer_state_count += signer_state_count;
+        report.automaton_state_count += automaton.len();
+        let required_report_count =
+            report_count - u32::from(config.faulty_count) - u32::from(model.is_weakened(Weakening::FewerReports));
+        let search = Search { model, automaton, honest_count: config.honest_count.into(), required_report_count };
+        let (outcome, state_count) = search.explore_states();
+        (report.outcome, report.network_state_count) = (outcome, report.network_state_count + state_count);
+        if report.outcome != Outcome::Safe {
+            break;
+        }
+    }
+    Ok(report)
 }
 
 impl Search<'_> {
-    fn build_initial_state(&mut self) -> JointState {
-        use Membership::{EveryEpoch, FirstEpoch, LaterEpochs, NoEpoch};
-        let memberships = match self.config.changes_table {
-            true => [EveryEpoch, EveryEpoch, FirstEpoch, LaterEpochs],
-            false => [EveryEpoch, EveryEpoch, EveryEpoch, NoEpoch],
-        };
-        sort_state(std::array::from_fn(|index| {
-            let restart_count = if index < self.config.restarting_signer_count { self.config.restart_count } else { 0 };
-            self.signers.insert_full(Signer::new(memberships[index], restart_count)).0 as u32
-        }))
-    }
-
-    /// Returns the statements that two honest signers have signed.
-    fn collect_certificates(&self, state: JointState) -> StatementSet {
-        let (mut once, mut twice) = (StatementSet::default(), StatementSet::default());
-        for signed in state.map(|index| self.signers[index as usize].signed) {
-            twice.prepares |= once.prepares & signed.prepares;
-            twice.commits |= once.commits & signed.commits;
-            once.prepares |= signed.prepares;
-            once.commits |= signed.commits;
+    fn explore_states(&self) -> (Outcome, usize) {
+        let (mut states, mut steps) = (StateSet::new(&self.automaton, self.honest_count), vec![None]);
+        let mut outcome = Outcome::Vacuous;
+        while let Some((state_index, state)) = states.take_unexplored() {
+            if self.model.has_conflict(state.certificates) {
+                let path = std::iter::successors(steps[state_index], |step: &Step| steps[step.state_index]);
+                let trace = Vec::from_iter(path).into_iter().rev().map(|step| self.describe_step(step));
+                return (Outcome::Conflict(trace.collect()), steps.len());
+            }
+            if steps.len() > self.model.config.max_state_count as usize {
+                return (Outcome::Incomplete, steps.len());
+            }
+            if self.model.has_committed_rival(state.certificates) {
+                outcome = Outcome::Safe;
+            }
+            self.visit_successors(&state, |signer_index, action, next| {
+                if states.insert_state(next) {
+                    steps.push(Some(Step { state_index, signer_index, action }));
+                }
+            });
         }
-        twice
+        (outcome, steps.len())
     }
 
-    fn list_steps(&mut self, signer: u32, certificates: StatementSet) -> Vec<(Action, u32)> {
-        let environment = Environment { tree: &self.tree, certificates, weakening: self.config.weakening };
-        let steps = self.signers[signer as usize].list_steps(environment);
-        steps.into_iter().map(|(action, next)| (action, self.signers.insert_full(next).0 as u32)).collect()
+    fn get_automaton_state(&self, signer: &SignerState) -> &AutomatonState {
+        &self.automaton[signer.automaton_index as usize]
     }
 
-    fn list_successors(&mut self, signer: u32, certificates: StatementSet) -> &[u32] {
-        if !self.successors.contains_key(&(signer, certificates)) {
-            let mut successors: Vec<_> = self.list_steps(signer, certificates).iter().map(|step| step.1).collect();
-            successors.sort_unstable();
-            successors.dedup();
-            self.successors.insert((signer, certificates), successors);
-        }
-        &self.successors[&(signer, certificates)]
-    }
-
-    /// Replays `path`, which starts at the initial state, without reordering the signers.
-    fn build_trace(&mut self, path: &[JointState]) -> Vec<(usize, Action)> {
-        let mut state = path[0];
-        let find_step = |expected: &JointState| {
-            let certificates = self.collect_certificates(state);
-            let (index, (action, next)) = (0..state.len())
-                .flat_map(|index| {
-                    self.list_steps(state[index], certificates).into_iter().map(move |step| (index, step))
-                })
-                .find(|&(index, (_, next))| replace_signer(state, index, next) == *expected)
-                .expect("consecutive states of a path differ by one step");
-            state[index] = next;
-            (index, action)
-        };
-        path[1..].iter().map(find_step).collect()
-    }
-}
-
-fn sort_state(mut state: JointState) -> JointState {
-    state.sort_unstable();
-    state
-}
-
-fn replace_signer(mut state: JointState, index: usize, signer: u32) -> JointState {
-    state[index] = signer;
-    sort_state(state)
-}
-
-pub fn check_model(config: &ModelConfig) -> Result<Report, ConfigError> {
-    let tree = BlockTree::new(config)?;
-    let mut search = Search { config, tree, signers: IndexSet::default(), successors: HashMap::default() };
-    let mut states: IndexSet<JointState, RandomState> = IndexSet::from_iter([search.build_initial_state()]);
-    let mut parent_indexes = vec![0];
-    let (mut outcome, mut max_final_height) = (Outcome::Safe, 0);
-    for state_index in 0_u32.. {
-        let Some(&state) = states.get_index(state_index as usize) else { break };
-        let certificates = search.collect_certificates(state);
-        let final_blocks = search.tree.collect_final_blocks(certificates);
-        if !search.tree.is_chain(final_blocks) {
-            let find_parent = |&index: &u32| (index > 0).then(|| parent_indexes[index as usize]);
-            let mut path: Vec<_> =
-                std::iter::successors(Some(state_index), find_parent).map(|index| states[index as usize]).collect();
-            path.reverse();
-            outcome = Outcome::Conflict(search.build_trace(&path));
-            break;
-        }
-        if states.len() > config.max_state_count as usize {
-            outcome = Outcome::Incomplete;
-            break;
-        }
-        max_final_height = max_final_height.max(u64::from(final_blocks.count_ones()) - 1);
-        for (index, signer) in state.into_iter().enumerate() {
-            for &next in search.list_successors(signer, certificates) {
-                if states.insert(replace_signer(state, index, next)) {
-                    parent_indexes.push(state_index);
+    fn visit_successors(&self, state: &NetworkState, mut visit: impl FnMut(usize, Action, NetworkState)) {
+        let signers = &state.signers[..self.honest_count];
+        for (signer_index, signer) in signers.iter().enumerate() {
+            let mut apply_change = |action, changed: SignerState| {
+                if changed != *signer {
+                    let mut next = *state;
+                    next.signers[signer_index] = changed;
+                    self.form_certificates(&mut next, changed.signatures & !signer.signatures);
+                    visit(signer_index, action, next);
+                }
+            };
+            let automaton_state = self.get_automaton_state(signer);
+            for &(event, automaton_index) in &automaton_state.transitions {
+                let (action, signatures) = match event {
+                    Event::Sign(new) => (Action::Sign(new), signer.signatures | (new & !state.certificates)),
+                    Event::ReplaceDisk => (Action::ReplaceDisk, signer.signatures),
+                    Event::Reports(_) | Event::Certificate(_) => continue,
+                };
+                apply_change(action, SignerState { automaton_index, signatures, ..SignerState::default() });
+            }
+            for (reporter_index, reporter) in signers.iter().enumerate().filter(|_| automaton_state.needs_reports) {
+                if let Some(changed) = self.receive_report(signer, reporter_index, reporter) {
+                    apply_change(Action::ReceiveReport { reporter_index }, changed);
                 }
             }
         }
     }
-    Ok(Report { outcome, state_count: states.len(), max_final_height })
+
+    fn receive_report(
+        &self,
+        signer: &SignerState,
+        reporter_index: usize,
+        reporter: &SignerState,
+    ) -> Option<SignerState> {
+        let reporters = signer.reporters | 1 << reporter_index;
+        let (epoch, height) = self.get_automaton_state(reporter).report.filter(|_| reporters != signer.reporters)?;
+        let highest_report = signer.highest_report.max((epoch as u8, height as u8));
+        if reporters.count_ones() < self.required_report_count {
+            return Some(SignerState { highest_report, reporters, ..*signer });
+        }
+        let event = Event::Reports((highest_report.0.into(), highest_report.1.into()));
+        let automaton_index = self.get_automaton_state(signer).follow_event(event);
+        Some(SignerState { automaton_index, signatures: signer.signatures, ..SignerState::default() })
+    }
+
+    fn form_certificates(&self, state: &mut NetworkState, new_signatures: Statements) {
+        let (signers, faulty_count) =
+            (&mut state.signers[..self.honest_count], u128::from(self.model.config.faulty_count));
+        for statement in list_statements(new_signatures) {
+            let signature_count = signers.iter().filter(|signer| signer.signatures & statement != 0).count();
+            if is_quorum(signature_count as u128 + faulty_count, signers.len() as u128 + faulty_count) {
+                state.certificates |= statement;
+                for signer in signers.iter_mut() {
+                    signer.signatures &= !statement;
+                    signer.automaton_index =
+                        self.get_automaton_state(signer).follow_event(Event::Certificate(statement));
+                }
+            }
+        }
+    }
+
+    fn describe_step(&self, Step { signer_index, action, .. }: Step) -> String {
+        match action {
+            Action::Sign(statements) => format!("signer {signer_index} {}", self.model.describe_statements(statements)),
+            Action::ReplaceDisk => format!("signer {signer_index} restarts with an old or empty disk"),
+            Action::ReceiveReport { reporter_index } => format!("signer {reporter_index} reports to {signer_index}"),
+        }
+    }
 }

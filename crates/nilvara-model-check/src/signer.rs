@@ -1,237 +1,156 @@
-//! One honest signer: the node's `SafetyRules`, its disk, and the record of what it has really signed.
+//! One honest signer: the node's signing rules, and every call that an engine may make to them.
+//!
+//! The model allows more than the engine does. A signer may use any certificate that exists, in any order. It reports
+//! the lowest position that the rules allow, and with a trusted disk it resumes without reports.
 
-use nilvara_consensus::finality::{BlockId, SafetyRules, SafetyView, SigningState};
-use nilvara_types::{Phase, Statement};
+use nilvara_consensus::signing::{DurableState, Position, SigningRules};
+use nilvara_types::Phase;
 
 use crate::{
-    Weakening,
-    block_tree::{BitSet, BlockTree, StatementSet, list_bits},
+    Restarts,
+    Weakening::*,
+    model::{Block, Model, Statements},
 };
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Disk {
-    Current,
-    Backup,
-    Empty,
-}
-
-/// One step of one signer. Every byte of a block's hash is the block's index, in breadth-first order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Action {
-    Sign(Statement),
-    TakeBackup,
-    Restart(Disk),
-    ReceiveOwnSignature(Statement),
-    ResumeAtAnchor(BlockId),
-    ResumeByTimeout,
-}
-
-/// The epochs in which a signer has weight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Membership {
-    EveryEpoch,
-    FirstEpoch,
-    LaterEpochs,
-    NoEpoch,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, PartialEq, Eq, Hash)]
 pub struct Signer {
-    pub signed: StatementSet,
-    membership: Membership,
-    rules: SafetyRules,
-    stored_state: Option<SigningState>,
-    /// Whether `stored_state` comes from a backup and lacks later signatures.
-    is_disk_old: bool,
-    backup: SigningState,
-    remaining_restart_count: u8,
-    /// The blocks that cannot be an anchor, because this signer's earlier signatures prove them older than its start.
-    old_blocks: BitSet,
-}
-
-/// What a signer's step depends on besides its own state.
-#[derive(Clone, Copy)]
-pub struct Environment<'a> {
-    pub tree: &'a BlockTree,
-    pub certificates: StatementSet,
-    pub weakening: Option<Weakening>,
-}
-
-/// Knowing fewer certificates or blocks only makes the rules stricter, so the view knows them all.
-struct ModelView<'a> {
-    tree: &'a BlockTree,
-    final_block: BlockId,
-    certified_slots: BitSet,
-}
-
-impl SafetyView for ModelView<'_> {
-    fn get_epoch(&self) -> u64 {
-        self.tree.get_epoch(self.final_block)
-    }
-
-    fn get_final_block(&self) -> BlockId {
-        self.final_block
-    }
-
-    fn is_descendant(&self, block: BlockId, ancestor: BlockId) -> bool {
-        self.tree.is_descendant(block, ancestor)
-    }
-
-    fn list_certified_blocks(&self) -> impl Iterator<Item = BlockId> {
-        list_bits(self.certified_slots)
-            .map(|slot| self.tree.build_statement(slot, Phase::Prepare))
-            .filter(|statement| statement.epoch == self.get_epoch())
-            .map(|statement| BlockId::from(&statement))
-    }
+    rules: SigningRules,
+    /// The epoch of the node's chain, which after a restart can be behind that of `rules`.
+    epoch: u64,
+    /// Once enough reports have arrived since the start, the highest of them.
+    highest_report: Option<Position>,
 }
 
 impl Signer {
-    /// Returns a running signer that has signed nothing.
-    pub fn new(membership: Membership, restart_count: u8) -> Self {
-        let stored_state = Some(SigningState::default());
-        Self {
-            signed: StatementSet::default(),
-            membership,
-            rules: build_resumed_rules(SigningState::default()),
-            stored_state,
-            is_disk_old: false,
-            backup: SigningState::default(),
-            remaining_restart_count: restart_count,
-            old_blocks: 0,
-        }
+    pub fn start(model: &Model, stored_state: Option<DurableState>, is_disk_trusted: bool) -> Self {
+        let mut rules = SigningRules::new(stored_state, is_disk_trusted || model.is_weakened(UndetectedRollback));
+        rules.enter_epoch(0, model.get_start_height(0));
+        Self { rules, epoch: 0, highest_report: None }
     }
 
-    pub fn list_steps(&self, environment: Environment) -> Vec<(Action, Self)> {
-        let mut steps = match self.rules.is_resumed() {
-            true => self.list_signing_steps(environment),
-            false => self.list_recovery_steps(environment),
-        };
-        if self.remaining_restart_count > 0 {
-            steps.extend(self.stored_state.map(|backup| (Action::TakeBackup, Self { backup, ..*self })));
-            let disks = [Disk::Current, Disk::Backup, Disk::Empty];
-            steps.extend(disks.map(|disk| (Action::Restart(disk), self.restart_from_disk(disk, environment))));
-        }
-        steps.retain(|(_, next)| next != self);
-        steps
+    /// Returns this signer after a restart with an empty disk, and with a copy of its present one.
+    pub fn replace_disk(&self, model: &Model) -> [Self; 2] {
+        [None, Some(*self.rules.state())].map(|stored_state| Self::start(model, stored_state, false))
     }
 
-    fn has_weight(&self, epoch: u64) -> bool {
-        match self.membership {
-            Membership::EveryEpoch => true,
-            Membership::FirstEpoch => epoch == 0,
-            Membership::LaterEpochs => epoch > 0,
-            Membership::NoEpoch => false,
-        }
+    pub fn needs_reports(&self) -> bool {
+        !self.rules.state().is_trusted && self.highest_report.is_none()
     }
 
-    fn list_signing_steps(&self, Environment { tree, certificates, weakening }: Environment) -> Vec<(Action, Self)> {
+    pub fn receive_reports(&self, highest_report: Position) -> Self {
+        Self { highest_report: Some(highest_report), ..self.clone() }
+    }
+
+    /// Returns `None` if other signers do not count this one's report.
+    pub fn get_report(&self, model: &Model) -> Option<Position> {
+        let (epoch, height) = self.rules.get_report_position();
+        let height = height.saturating_sub(model.is_weakened(LowReport).into()).max(model.get_start_height(epoch));
+        (self.rules.state().is_trusted || model.is_weakened(UntrustedReports)).then_some((epoch, height))
+    }
+
+    /// Returns the result of each step that needs no other signer, with the signatures that it sends.
+    pub fn list_steps(&self, model: &Model, certificates: Statements) -> Vec<(Statements, Self)> {
         let mut steps = Vec::new();
-        let final_blocks = list_bits(tree.collect_final_blocks(certificates)).map(|index| tree.get_block_id(index));
-        for final_block in final_blocks.filter(|&block| self.has_weight(tree.get_epoch(block))) {
-            let first_slot = tree.get_epoch(final_block) as usize * tree.count_blocks();
-            let slots = first_slot..(first_slot + tree.count_blocks()).min(BitSet::BITS as usize);
-            for (slot, phase) in slots.flat_map(|slot| [(slot, Phase::Prepare), (slot, Phase::Commit)]) {
-                let is_forged = phase == Phase::Commit && weakening == Some(Weakening::CommitUncertified);
-                let certified_slots = certificates.prepares | certificates.commits | BitSet::from(is_forged) << slot;
-                let view = ModelView { tree, final_block, certified_slots };
-                let statement = tree.build_statement(slot, phase);
-                let Some(rules) = authorize_statement(self.rules, &statement, &view, weakening) else { continue };
-                let mut next = Self { rules, stored_state: Some(rules.get_state()), is_disk_old: false, ..*self };
-                match phase {
-                    Phase::Prepare => next.signed.prepares |= 1 << slot,
-                    Phase::Commit => next.signed.commits |= 1 << slot,
-                }
-                steps.push((Action::Sign(statement), next));
-            }
+        let mut add_step = |apply_step: &dyn Fn(&mut Self) -> Statements| {
+            let mut next = self.clone();
+            steps.push((apply_step(&mut next), next));
+        };
+        let list_certified = |phase| model.list_certified(certificates, self.epoch, phase);
+        let start_height = model.get_start_height(self.epoch);
+        let tip_height = list_certified(Phase::Prepare).map(|block| block.height).max().unwrap_or(start_height);
+        for block in model.list_blocks(self.epoch).filter(|block| block.height <= tip_height + 1) {
+            add_step(&|signer| signer.prepare_block(model, block));
         }
+        for height in start_height..=tip_height {
+            add_step(&|signer| signer.send_commits(model, height));
+        }
+
+        let decisions = list_certified(Phase::Prepare).map(|block| self.clone().decide_commit(model, block));
+        let resume_heights = (start_height..=tip_height).filter(|&height| self.can_resume(model, height));
+        let resumptions = resume_heights.map(|height| self.clone().resume_signing(model, height));
+        let is_closed = list_certified(Phase::Commit).any(|block| model.closes_epoch(block));
+        let epoch_change = is_closed.then(|| self.clone().enter_next_epoch(model));
+        let can_restart = model.config.restarts != Restarts::None;
+        let restart = can_restart.then(|| Self::start(model, Some(*self.rules.state()), true));
+        steps.extend(decisions.chain(resumptions).chain(epoch_change).chain(restart).map(|next| (0, next)));
+        steps.retain(|(signatures, next)| *signatures != 0 || next != self);
         steps
     }
 
-    fn restart_from_disk(&self, disk: Disk, Environment { tree, weakening, .. }: Environment) -> Self {
-        let (stored_state, is_disk_old) = match disk {
-            Disk::Current => (self.stored_state, self.is_disk_old),
-            Disk::Backup => (Some(self.backup), self.is_disk_old || self.stored_state != Some(self.backup)),
-            Disk::Empty => ((weakening == Some(Weakening::TimeoutOnEmptyDisk)).then(SigningState::default), false),
-        };
-        let signed_slots = self.signed.prepares | self.signed.commits;
-        Self {
-            rules: SafetyRules::new(stored_state),
-            stored_state,
-            is_disk_old,
-            // Forgetting a backup that no restart can use merges equivalent states.
-            backup: if self.remaining_restart_count > 1 { self.backup } else { SigningState::default() },
-            remaining_restart_count: self.remaining_restart_count - 1,
-            old_blocks: tree.collect_ancestors(if weakening == Some(Weakening::AcceptOldAnchor) {
-                0
-            } else {
-                signed_slots
-            }),
-            ..*self
+    fn prepare_block(&mut self, model: &Model, block: Block) -> Statements {
+        let is_descending = block.height < self.rules.state().prepared_height;
+        if model.is_weakened(DescendingPrepare) && is_descending {
+            self.overwrite_state(|state| state.prepared_height = block.height);
         }
+        let is_forced = model.is_weakened(PrepareAfterCommit) && self.rules.is_resumed() && !is_descending;
+        let is_signed = self.rules.try_prepare(block.height, block.to_hash()) || is_forced;
+        if is_signed { block.to_statement(Phase::Prepare) } else { 0 }
     }
 
-    fn list_recovery_steps(&self, Environment { tree, certificates, weakening }: Environment) -> Vec<(Action, Self)> {
-        let mut steps = Vec::new();
-        let mut add_step = |action, update_rules: &dyn Fn(&mut SafetyRules)| {
-            let mut rules = self.rules;
-            update_rules(&mut rules);
-            steps.push((
-                action,
-                Self { rules, old_blocks: if rules.is_resumed() { 0 } else { self.old_blocks }, ..*self },
-            ));
-        };
-        for index in list_bits(tree.collect_final_blocks(certificates) & !self.old_blocks) {
-            let anchor = tree.get_block_id(index);
-            add_step(Action::ResumeAtAnchor(anchor), &|rules| rules.resume_at_anchor(anchor.height));
+    fn decide_commit(mut self, model: &Model, block: Block) -> Self {
+        if model.is_weakened(CommitAfterRival) && self.rules.state().prepared_height == block.height {
+            self.overwrite_state(|state| state.prepared_height -= 1);
         }
-        for (slots, phase) in [(self.signed.prepares, Phase::Prepare), (self.signed.commits, Phase::Commit)] {
-            for statement in list_bits(slots).map(|slot| tree.build_statement(slot, phase)) {
-                add_step(Action::ReceiveOwnSignature(statement), &|rules| rules.observe_own_signature(&statement));
+        self.rules.decide_commit(block.height, block.to_hash());
+        self
+    }
+
+    fn send_commits(&mut self, model: &Model, tip_height: u64) -> Statements {
+        let commits = self.rules.take_commits(tip_height + u64::from(model.is_weakened(EarlyCommit)));
+        commits.into_iter().fold(0, |signatures, (_, hash)| signatures | model.get_observed_commit(hash))
+    }
+
+    fn can_resume(&self, model: &Model, height: u64) -> bool {
+        let position = (self.epoch, height);
+        let is_forced = model.is_weakened(ResumeInEarlierEpoch) && self.epoch < self.rules.state().epoch;
+        !self.rules.is_resumed()
+            && !self.needs_reports()
+            && Some(position) >= self.highest_report
+            && (position >= self.rules.get_report_position() || is_forced)
+    }
+
+    fn resume_signing(mut self, model: &Model, height: u64) -> Self {
+        let stored = *self.rules.state();
+        let end_height =
+            if model.is_weakened(TrustAtBoundary) { u64::MAX } else { model.get_start_height(self.epoch + 1) };
+        self.rules.resume_signing(height, end_height);
+        // The reports count again in the next epoch, whose positions are above all of them.
+        self.highest_report = self.highest_report.map(|_| Position::default());
+        match model.config.weakening {
+            Some(PrepareAtResumeHeight) => {
+                self.overwrite_state(|state| state.committed_height = stored.committed_height.max(height - 1))
             }
+            Some(CommitAtLimit) => {
+                self.overwrite_state(|state| state.commit_limit = stored.commit_limit.max(height + 1))
+            }
+            Some(EarlyTrust) if height < end_height => self.rules.resume_signing(0, end_height),
+            _ => {}
         }
-        if !self.is_disk_old || weakening == Some(Weakening::TimeoutOnOldDisk) {
-            add_step(Action::ResumeByTimeout, &SafetyRules::resume_from_stored_state);
-        }
-        steps
+        self
     }
-}
 
-fn build_resumed_rules(state: SigningState) -> SafetyRules {
-    let mut rules = SafetyRules::new(Some(state));
-    rules.resume_from_stored_state();
-    rules
-}
-
-/// Returns the rules after `statement`, or `None` if they refuse it. A weakening hides part of the state from this one
-/// decision.
-fn authorize_statement(
-    mut rules: SafetyRules,
-    statement: &Statement,
-    view: &ModelView,
-    weakening: Option<Weakening>,
-) -> Option<SafetyRules> {
-    if rules.authorize_statement(statement, view).is_ok() {
-        return Some(rules);
+    fn enter_next_epoch(mut self, model: &Model) -> Self {
+        let was_resumed = self.rules.is_resumed();
+        self.epoch += 1;
+        self.rules.enter_epoch(self.epoch, model.get_start_height(self.epoch));
+        if model.is_weakened(FreshEpochState) && was_resumed {
+            self.resume_without_limits();
+        }
+        self
     }
-    let state = rules.get_state();
-    let falsified_state = match (weakening?, statement.phase) {
-        (Weakening::RepeatHeight, Phase::Prepare) if statement.height == state.prepared.height => {
-            SigningState { prepared: BlockId { height: statement.height.checked_sub(1)?, ..state.prepared }, ..state }
+
+    /// Equals a start long before the model's first height.
+    pub fn resume_without_limits(&mut self) {
+        self.rules.resume_signing(0, 0);
+    }
+
+    /// Lets a weakening change the limits of a resumed signer.
+    fn overwrite_state(&mut self, edit_state: impl FnOnce(&mut DurableState)) {
+        if self.rules.is_resumed() {
+            let mut state = *self.rules.state();
+            edit_state(&mut state);
+            self.rules = SigningRules::new(Some(state), true);
+            self.resume_without_limits();
         }
-        (Weakening::IgnoreLock, Phase::Prepare) => SigningState { commit_height: 0, ..state },
-        (Weakening::LowerLock, Phase::Prepare) => {
-            SigningState { commit_height: state.commit_height.checked_sub(1)?, ..state }
-        }
-        (Weakening::IgnoreHigherPrepares, Phase::Commit) => {
-            SigningState { prepared: BlockId::default(), fork_height: 0, ..state }
-        }
-        (Weakening::IgnoreForkHeight, Phase::Commit) => SigningState { fork_height: 0, ..state },
-        (Weakening::ReenterEpoch, _) if statement.epoch < state.epoch => SigningState::default(),
-        (Weakening::IgnoreAnchorHeight, _) => SigningState { anchor_height: 0, ..state },
-        _ => return None,
-    };
-    let mut falsified_rules = build_resumed_rules(falsified_state);
-    falsified_rules.authorize_statement(statement, view).ok()?;
-    rules.observe_own_signature(statement);
-    Some(if statement.epoch < state.epoch { falsified_rules } else { rules })
+    }
 }

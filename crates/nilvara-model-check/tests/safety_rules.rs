@@ -1,61 +1,66 @@
-//! The models that are small enough for every test run. `docs/protocol.md` lists the larger ones.
+//! Small models are safe, and each weakened rule yields a conflict in one of them.
 
 use clap::{Parser, ValueEnum};
 use nilvara_model_check::{ConfigError, ModelConfig, Outcome, Weakening, check_model};
 
-fn parse_config(arguments: &str) -> ModelConfig {
-    ModelConfig::parse_from(format!("check_model {arguments}").split(' '))
-}
+const NO_RESTARTS: &str = "--height-counts 3 --restarts none";
+const ONE_EPOCH: &str = "--height-counts 4";
+const TWO_EPOCHS: &str = "--height-counts 3,2 --epoch-length 1";
 
-fn assert_safe(arguments: &str) {
-    let config = parse_config(arguments);
-    let report = check_model(&config).unwrap();
-    assert_eq!(report.outcome, Outcome::Safe);
-    assert_eq!(report.max_final_height, config.fan_out.len() as u64);
-}
-
-#[test]
-fn three_branches_are_safe() {
-    assert_safe("--fan-out 3,1,1");
+fn find_outcome(arguments: &str, weakening: Option<Weakening>) -> Result<Outcome, ConfigError> {
+    let config = ModelConfig::parse_from(["check_model"].into_iter().chain(arguments.split(' ')));
+    Ok(check_model(&ModelConfig { weakening, ..config })?.outcome)
 }
 
 #[test]
-fn epoch_change_is_safe() {
-    assert_safe("--fan-out 2,1 --epoch-length 1 --changes-table");
-    assert_safe("--fan-out 1,2 --epoch-length 1 --restarting-signer-count 1");
-}
-
-#[test]
-fn repeated_restarts_are_safe() {
-    assert_safe("--fan-out 2,1 --restarting-signer-count 1 --restart-count 2");
-}
-
-#[test]
-fn restarts_of_two_signers_are_safe() {
-    assert_safe("--fan-out 1,2 --restarting-signer-count 2");
-}
-
-#[test]
-fn each_weakened_rule_yields_a_conflict() {
-    for &weakening in Weakening::value_variants() {
-        let arguments = match weakening {
-            Weakening::RepeatHeight | Weakening::CommitUncertified => "--fan-out 2",
-            Weakening::IgnoreLock | Weakening::IgnoreHigherPrepares => "--fan-out 2,1",
-            Weakening::LowerLock | Weakening::IgnoreForkHeight => "--fan-out 2,1,1",
-            Weakening::FinalizePastBoundary => "--fan-out 1,2 --epoch-length 1",
-            Weakening::ReenterEpoch => "--fan-out 2,1 --epoch-length 1",
-            Weakening::AcceptOldAnchor => "--fan-out 1,2 --restarting-signer-count 1",
-            Weakening::IgnoreAnchorHeight => "--fan-out 2,1 --restarting-signer-count 2",
-            Weakening::TimeoutOnEmptyDisk | Weakening::TimeoutOnOldDisk => "--fan-out 2 --restarting-signer-count 1",
-        };
-        let report = check_model(&ModelConfig { weakening: Some(weakening), ..parse_config(arguments) }).unwrap();
-        assert!(matches!(report.outcome, Outcome::Conflict(_)), "{weakening:?} gave {report:?}");
+fn signing_rules_are_safe() {
+    for arguments in [NO_RESTARTS, ONE_EPOCH, TWO_EPOCHS] {
+        assert_eq!(find_outcome(arguments, None), Ok(Outcome::Safe), "{arguments}");
     }
 }
 
 #[test]
-fn oversized_models_are_never_reported_safe() {
-    let report = check_model(&parse_config("--fan-out 3,1,1 --max-state-count 100")).unwrap();
-    assert_eq!(report.outcome, Outcome::Incomplete);
-    assert_eq!(check_model(&parse_config("--fan-out 8,8")).unwrap_err(), ConfigError);
+fn reports_of_three_among_five_signers_are_safe() {
+    assert_eq!(find_outcome("--height-counts 2 --honest-count 4", None), Ok(Outcome::Safe));
+}
+
+#[test]
+fn each_weakened_rule_yields_a_conflict() {
+    use Weakening::*;
+    for &weakening in Weakening::value_variants() {
+        let arguments = match weakening {
+            PrepareAfterCommit | DescendingPrepare | CommitAfterRival => NO_RESTARTS,
+            ResumeInEarlierEpoch | TrustAtBoundary | FreshEpochState => TWO_EPOCHS,
+            _ => ONE_EPOCH,
+        };
+        let outcome = find_outcome(arguments, Some(weakening));
+        assert!(matches!(outcome, Ok(Outcome::Conflict(_))), "{weakening:?} gives {outcome:?}");
+    }
+}
+
+#[test]
+fn faulty_half_yields_a_conflict_with_a_trace() {
+    let Ok(Outcome::Conflict(trace)) = find_outcome("--honest-count 2 --faulty-count 2 --restarts none", None) else {
+        panic!("expected a conflict");
+    };
+    for expected in ["prepares the block", "prepares the rival", "commits the"] {
+        assert!(trace.iter().any(|step| step.contains(expected)), "{trace:?}");
+    }
+}
+
+#[test]
+fn search_that_reaches_its_limit_is_not_safe() {
+    assert_eq!(find_outcome("--height-counts 2 --max-state-count 10", None), Ok(Outcome::Incomplete));
+}
+
+#[test]
+fn invalid_sizes_are_refused() {
+    for (arguments, expected) in [
+        ("--honest-count 6", ConfigError::SignerCount),
+        ("--height-counts 16", ConfigError::HeightCount),
+        ("--height-counts 1", ConfigError::HeightCount),
+        ("--height-counts 2,2 --epoch-length 2", ConfigError::EpochLength),
+    ] {
+        assert_eq!(find_outcome(arguments, None), Err(expected));
+    }
 }
