@@ -42,7 +42,7 @@ pub struct Model<'a> {
 }
 
 impl<'a> Model<'a> {
-    /// Returns a model for each position that can get a commit certificate.
+    /// Returns a model for each position that can get a commit certificate, from the highest down.
     pub fn list_models(config: &'a ModelConfig) -> Vec<Self> {
         let positions = (0..).zip(&config.height_counts).flat_map(|(epoch, &count)| {
             (1..=u64::from(count)).map(move |offset| (epoch, compute_start_height(config, epoch) + offset))
@@ -53,7 +53,7 @@ impl<'a> Model<'a> {
             let rival = Block { index: chain.len() as u8, ..pair[0] };
             Self { config, blocks: [&chain[..], &[rival]].concat(), rivals: [pair[0], rival] }
         };
-        chain.windows(2).filter(|pair| pair[0].epoch == pair[1].epoch).map(create_model).collect()
+        chain.windows(2).rev().filter(|pair| pair[0].epoch == pair[1].epoch).map(create_model).collect()
     }
 
     pub fn is_weakened(&self, weakening: Weakening) -> bool {

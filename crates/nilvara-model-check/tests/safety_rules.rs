@@ -4,7 +4,7 @@ use clap::{Parser, ValueEnum};
 use nilvara_model_check::{ConfigError, ModelConfig, Outcome, Weakening, check_model};
 
 const NO_RESTARTS: &str = "--height-counts 3 --restarts none";
-const ONE_EPOCH: &str = "--height-counts 4";
+const ONE_EPOCH: &str = "--height-counts 3";
 const TWO_EPOCHS: &str = "--height-counts 3,2 --epoch-length 1";
 
 fn find_outcome(arguments: &str, weakening: Option<Weakening>) -> Result<Outcome, ConfigError> {
@@ -14,7 +14,7 @@ fn find_outcome(arguments: &str, weakening: Option<Weakening>) -> Result<Outcome
 
 #[test]
 fn signing_rules_are_safe() {
-    for arguments in [NO_RESTARTS, ONE_EPOCH, TWO_EPOCHS] {
+    for arguments in [NO_RESTARTS, ONE_EPOCH, "--height-counts 4", TWO_EPOCHS] {
         assert_eq!(find_outcome(arguments, None), Ok(Outcome::Safe), "{arguments}");
     }
 }

@@ -210,10 +210,7 @@ mod tests {
     fn assignments_set_nested_fields_and_refuse_unknown_ones() {
         let assign = |text: &str| apply_assignments(NodeConfig::default(), &[text.parse().unwrap()]);
         assert_eq!(assign("network.outbound_peer_count=9").unwrap().network.outbound_peer_count, 9);
-        assert_eq!(
-            assign("consensus.restart_timeout=3s").unwrap().consensus.restart_timeout,
-            Some(Duration::from_secs(3))
-        );
+        assert_eq!(assign("ledger.verification_delay=3s").unwrap().ledger.verification_delay, Duration::from_secs(3));
         assert!(format!("{:#}", assign("network.degree=9").unwrap_err()).contains("unknown field `degree`"));
     }
 

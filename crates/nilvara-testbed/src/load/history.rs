@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use nilvara_api::{ErrorCode, Position, Reason, Status, TransactionStatus, list_legs};
+use nilvara_api::{ErrorCode, Position, Reason, Risk, Status, TransactionStatus, list_legs};
 use nilvara_types::{AssetId, ExecutedBlock, NATIVE_ASSET, Operation, Transaction, TransactionId};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -40,14 +40,36 @@ pub(super) struct Request {
 }
 
 #[derive(Serialize)]
+pub(super) struct RiskFigures {
+    risk: f64,
+    vote_risk: Option<f64>,
+    largest_key_share: f64,
+}
+
+impl From<&Risk> for RiskFigures {
+    fn from(&Risk { risk, vote_risk, largest_key_share, .. }: &Risk) -> Self {
+        Self { risk, vote_risk, largest_key_share }
+    }
+}
+
+/// The fields of a record, followed by its risk figures.
+#[derive(Serialize)]
+pub(super) struct BlockAnswer {
+    #[serde(flatten)]
+    pub fields: serde_json::Value,
+    #[serde(flatten)]
+    pub risk: Option<RiskFigures>,
+}
+
+#[derive(Serialize)]
 pub(super) struct StatusAnswer {
     id: TransactionId,
     status: Status,
     reason: Option<Reason>,
     #[serde(skip_serializing_if = "Option::is_none")]
     position: Option<Position>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    risk: Option<f64>,
+    #[serde(flatten)]
+    risk: Option<RiskFigures>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refusal: Option<ErrorCode>,
 }
@@ -56,7 +78,7 @@ impl From<&TransactionStatus> for StatusAnswer {
     fn from(answer: &TransactionStatus) -> Self {
         let TransactionStatus { id, status, reason, position, .. } = *answer;
         let (risk, refusal) =
-            (answer.risk.as_ref().map(|risk| risk.risk), answer.error.as_ref().map(|error| error.code));
+            (answer.risk.as_ref().map(RiskFigures::from), answer.error.as_ref().map(|error| error.code));
         Self { id, status, reason, position, risk, refusal }
     }
 }

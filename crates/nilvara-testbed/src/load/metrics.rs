@@ -107,7 +107,6 @@ impl MetricsCollector {
             ),
             vote_delay: self.summarize_histogram("nilvara_vote_delay_seconds_bucket"),
             block_delay: self.summarize_histogram("nilvara_block_delay_seconds_bucket"),
-            confirmation: self.summarize_histogram("nilvara_confirmation_seconds_bucket"),
             ..self.report.clone()
         }
     }

@@ -11,7 +11,11 @@ use serde_json::json;
 use tokio::{sync::Notify, time::sleep};
 
 use super::{
-    Run, blocks::record_conflicting_block, history::StatusAnswer, statistics::increase_count, tracker::SubmitResult,
+    Run,
+    blocks::record_conflicting_block,
+    history::{BlockAnswer, RiskFigures, StatusAnswer},
+    statistics::increase_count,
+    tracker::SubmitResult,
 };
 
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
@@ -141,8 +145,10 @@ async fn follow_final_blocks(run: &Run, node_index: usize, reported_height: &mut
     let mut blocks = run.clients[node_index].stream_final_blocks(Some(*reported_height + 1)).await?;
     while let Some(block) = blocks.try_next().await? {
         let (now, height, risk) = (run.get_elapsed_time(), block.height, block.risk.risk);
-        run.history
-            .record_event("final", || json!({"node": node_index, "height": height, "hash": block.hash, "risk": risk}));
+        run.history.record_event("final", || BlockAnswer {
+            fields: json!({"node": node_index, "height": height, "hash": block.hash}),
+            risk: Some(RiskFigures::from(&block.risk)),
+        });
         *reported_height = height;
         let is_conflicting = {
             let mut tracker = run.tracker.lock();
@@ -169,15 +175,16 @@ pub(super) async fn reread_block(run: &Run, node_index: usize) {
     }
     let request = run.history.start_request(node_index);
     let (status, hash, risk) = match run.clients[node_index].get_block(height).await {
-        Ok(block) if block.status == Status::Final => ("final", Some(block.hash), block.risk.map(|risk| risk.risk)),
+        Ok(block) if block.status == Status::Final => {
+            ("final", Some(block.hash), block.risk.as_ref().map(RiskFigures::from))
+        }
         Ok(block) => ("pending", Some(block.hash), None),
         Err(error) if error.get_code() == Some(ErrorCode::NotFound) => ("missing", None, None),
         Err(error) if error.get_code() == Some(ErrorCode::HistoryUnavailable) => ("pruned", None, None),
         Err(_) => return,
     };
-    run.history.record_answer(
-        "reread",
-        request,
-        || json!({"height": height, "status": status, "hash": hash, "risk": risk}),
-    );
+    run.history.record_answer("reread", request, || BlockAnswer {
+        fields: json!({"height": height, "status": status, "hash": hash}),
+        risk,
+    });
 }

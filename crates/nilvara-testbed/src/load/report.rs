@@ -92,10 +92,9 @@ pub struct NodeReport {
     pub resident_bytes_timeline: Vec<u64>,
     /// Transactions received per distinct transaction.
     pub transaction_copies: Option<f64>,
-    /// These three are upper bounds of histogram buckets, over all nodes.
+    /// These two are upper bounds of histogram buckets, over all nodes.
     pub vote_delay: Latency,
     pub block_delay: Latency,
-    pub confirmation: Latency,
 }
 
 impl fmt::Display for Latency {
@@ -143,12 +142,8 @@ impl fmt::Display for LoadReport {
             let entries: Vec<_> = counts.iter().map(|(name, count)| format!("{name} {count}")).collect();
             write_line(label, &entries.join(", "))?;
         }
-        let latencies = [
-            ("query latency", self.query),
-            ("vote delay", nodes.vote_delay),
-            ("block delay", nodes.block_delay),
-            ("confirmation", nodes.confirmation),
-        ];
+        let latencies =
+            [("query latency", self.query), ("vote delay", nodes.vote_delay), ("block delay", nodes.block_delay)];
         for (label, latency) in latencies.iter().filter(|entry| entry.1.p50_seconds.is_some()) {
             write_line(label, latency)?;
         }
