@@ -8,6 +8,10 @@ tests:
       - {series: 'up{job="nilvara"}', values: 1x10 0x20}
       - {series: 'nilvara_participating_weight_ratio', values: 0.85x10 0.75x20}
       - {series: 'nilvara_late_weight_ratio', values: 0.1x10 0.25x20}
+      - {series: 'nilvara_missing_signer_weight_ratio{signer="nv1large"}', values: _x11 0.25x20}
+      - {series: 'nilvara_missing_signer_weight_ratio{signer="nv1small"}', values: 0.001x31}
+      - {series: 'nilvara_largest_key_weight_ratio', values: 0.26x10 0.31x20}
+      - {series: 'nilvara_key_duplicated', values: 0x10 1x20}
       - {series: 'nilvara_signing', values: 1x10 0x20}
       - {series: 'nilvara_peers', values: 2x10 1x20}
       - {series: 'nilvara_mempool_usage_ratio', values: 0.5x10 0.9x20}
@@ -29,6 +33,7 @@ tests:
         eval_time: 11m
         exp_samples:
           - {labels: '{alertname="NilvaraHalted"}', value: 1}
+          - {labels: '{alertname="NilvaraKeyDuplicated"}', value: 1}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 25m
         exp_samples:
@@ -43,3 +48,12 @@ tests:
           - {labels: '{alertname="NilvaraMempoolNearlyFull"}', value: 1}
           - {labels: '{alertname="NilvaraLowDiskSpace"}', value: 1}
           - {labels: '{alertname="NilvaraDiskFilling"}', value: 1}
+          - {labels: '{alertname="NilvaraSignerMissing"}', value: 1}
+          - {labels: '{alertname="NilvaraDominantKey"}', value: 1}
+          - {labels: '{alertname="NilvaraKeyDuplicated"}', value: 1}
+    alert_rule_test:
+      - alertname: NilvaraSignerMissing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: {severity: warning, signer: nv1large}
+            exp_annotations: {summary: "Signer nv1large has 25% of the weight and does not sign"}

@@ -5,7 +5,7 @@ groups:
       - alert: NilvaraHalted
         expr: nilvara_halted == 1
         labels: {severity: critical}
-        annotations: {summary: "Two commit certificates conflict; stop acting on outcomes"}
+        annotations: {summary: "Two certificates conflict; stop acting on outcomes"}
       - alert: NilvaraNodeDown
         expr: up{job="nilvara"} == 0
         for: 1m
@@ -21,11 +21,27 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Over a fifth of the signer weight is absent; finality stops at a third"}
+      - alert: NilvaraSignerMissing
+        expr: nilvara_missing_signer_weight_ratio > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Signer {{ $labels.signer }} has {{ $value | humanizePercentage }} of the weight and does not sign"
+      - alert: NilvaraDominantKey
+        expr: nilvara_largest_key_weight_ratio > 0.3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "One key has {{ $value | humanizePercentage }} of the weight; at a third it can stop finality"
+      - alert: NilvaraKeyDuplicated
+        expr: nilvara_key_duplicated == 1
+        labels: {severity: critical}
+        annotations: {summary: "Another process uses this node's mining key; stop one of the two"}
       - alert: NilvaraLateSigners
         expr: nilvara_late_weight_ratio > 0.2
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Signers exceed the delay bound; check the clock and the network"}
+        annotations: {summary: "Signers exceed the delay bound; check the network"}
       - alert: NilvaraNotSigning
         expr: nilvara_signing == 0 and nilvara_own_weight_ratio > 0
         for: 5m
@@ -35,7 +51,7 @@ groups:
         expr: histogram_quantile(0.9, rate(nilvara_block_delay_seconds_bucket[5m])) > nilvara_delay_bound_seconds
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "Blocks take longer than the delay bound, on which vote_risk rests"}
+        annotations: {summary: "Blocks take longer than the delay bound"}
       - alert: NilvaraFewPeers
         expr: nilvara_peers < 2
         for: 5m

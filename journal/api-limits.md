@@ -31,3 +31,13 @@ One run with real processes on a busy 32-core AMD EPYC VM (load average 64): one
 Without a proxy, one node answered 20,000 status queries/s from one address for 30 s with no failure
 ([figures](../docs/performance.md#status-queries)). The limits are per node, and without `--query-rate` the load generator
 has about ten requests open at each at most, whatever the number of nodes (from its code, not measured).
+
+## File descriptors
+
+Under a hard limit of 1,024, the default of 4,096 connections let 1,500 waiting requests take every descriptor. The node stopped
+at the next epoch boundary, because it could not create the proof file (one run with real processes).
+
+Refusing to start below 5,000 descriptors would exclude a common default. The server instead leaves 512 to the rest of the node:
+the store caches 128 files, and each index run stays open. Lowering the connection limit alone is not enough, because refused
+connections (up to 256) and evicted ones that have not closed yet also hold descriptors. So the accept loop counts all of its
+sockets, and stops accepting at the limit. `tests/test_descriptor_limit.py` repeats the run.

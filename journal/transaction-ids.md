@@ -15,3 +15,22 @@ signature, so that a relay cannot corrupt one and make a valid block look invali
 
 Expiry is a height, not a time. A block's time is the median of its votes' timestamps, which an attacker sets freely in
 a privately mined block. One such block would have expired every pending transfer.
+
+## Mistyped ids
+
+**Problem.** Any 56 bytes are an id. With one wrong digit in the hash, a settled payment read as `rejected (conflict)`, after
+which the docs allow paying again. A wrong digit in the sequence number does the same whenever it names another used slot.
+
+| Option | Result |
+|---|---|
+| Append a checksum, or encode one in the letter case | Both SDKs compare a response's ids with their own, so every deployed client would fail. Ids in brokers' records would stay unprotected |
+| Put a checksum inside the hash of new transactions | An old id cannot be told from a mistyped new one |
+| Report `conflict` only to a request with the signed bytes | A recipient, who has only the id, never learns that a payment lost |
+| Search for a similar known id | Chosen. No format changes, and old ids are covered |
+
+Two real hashes within 16 edits of each other do not occur by chance. A sender who searched for such a pair would gain only an
+error in place of `rejected`. The search tries the 1,791 ids with one wrong digit or one swap, in memory unless a variant names
+a used slot. Submissions carry their bytes and skip it.
+
+It is weaker than a checksum: two wrong digits that both lie in the low bytes of the sequence number can still give `conflict`.
+That answer now names the winner.

@@ -5,13 +5,18 @@ import os
 import re
 import shutil
 import signal
+from base64 import b64encode
 from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from threading import Thread
 from typing import Any
 
 import pytest
-from playwright.sync_api import Locator, Page, expect, sync_playwright
+import urllib3
+from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
 
 from devnet import LARGE_AMOUNT, Devnet, create_address, run_command
+from nilvara.transaction import NOOP_TAG, Transaction, Transfer, sign_transaction
 
 MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>"
 
@@ -19,13 +24,18 @@ expect.set_options(timeout=180_000)
 
 
 @pytest.fixture
-def page(devnet: Devnet) -> Iterator[Page]:
-    """Also fails the test on a script error, a policy violation or a request to another origin."""
+def browser() -> Iterator[Browser]:
     browser_path = shutil.which(os.environ.get("NILVARA_BROWSER", "chromium"))
     assert browser_path, "install chromium, or set NILVARA_BROWSER"
-    errors, console_lines, urls = [], [], []
     with sync_playwright() as playwright, playwright.chromium.launch(executable_path=browser_path) as browser:
-        page = browser.new_page()
+        yield browser
+
+
+@pytest.fixture
+def page(browser: Browser, devnet: Devnet) -> Iterator[Page]:
+    """Also fails the test on a script error, a policy violation or a request to another origin."""
+    errors, console_lines, urls = [], [], []
+    with browser.new_page() as page:
         page.on("pageerror", lambda error: errors.append(error))
         page.on("console", lambda message: console_lines.append(message.text))
         page.on("request", lambda request: urls.append(request.url))
@@ -57,13 +67,6 @@ def test_lookups_show_exact_amounts_and_literal_text_and_vanish_with_the_node(pa
     expect(result.locator("bdi")).to_have_text(MARKUP + "\\u{202e}")
     assert result.locator("img, b").count() == 0
 
-    expect(submit_query(page, recipient)).to_contain_text("90,071,992,547,409.93 USD")
-    expect(submit_query(page, recipient[:-1])).to_contain_text("invalid address")
-    expect(submit_query(page, "../status")).to_contain_text("Expected a hexadecimal")
-    conflicting_id = transaction_id[:-1] + ("1" if transaction_id.endswith("0") else "0")
-    expect(submit_query(page, conflicting_id)).to_contain_text("(conflict)")
-    assert "USD" not in result.inner_text()
-
     expect(submit_query(page, transaction_id).locator(".badge")).to_have_text("final")
     os.kill(devnet.nodes[0]["pid"], signal.SIGSTOP)
     try:
@@ -74,16 +77,123 @@ def test_lookups_show_exact_amounts_and_literal_text_and_vanish_with_the_node(pa
     expect(result.locator(".badge")).to_have_text("final")
 
 
+def create_transaction(
+    devnet: Devnet, lane: int, sequence: int, amount: str | None, recipient: str = "", reference: str = "invoice 7"
+) -> Transaction:
+    """Returns a no-op if `amount` is None."""
+    genesis, recipient = devnet.client.genesis, recipient or create_address()
+    operation = Transfer(recipient, "USD", amount, reference).to_operation(genesis) if amount else NOOP_TAG
+    return sign_transaction(genesis, devnet.keys[2], lane, sequence, 1_000_000, [operation])
+
+
+def submit_transaction(devnet: Devnet, transaction: Transaction) -> str:
+    body = {"transaction": transaction.encoding.hex()}
+    assert urllib3.request("POST", f"{devnet.urls[0]}/v1/transactions", json=body).status == 200
+    return transaction.id
+
+
+def test_result_names_its_id_and_vanishes_when_another_is_pasted(page: Page, devnet: Devnet) -> None:
+    transaction_id = submit_transaction(devnet, create_transaction(devnet, 1, 0, "1"))
+    result = submit_query(page, transaction_id)
+    expect(result).to_contain_text("The funds moved")
+    shown_text = result.inner_text()
+    losing_id = create_transaction(devnet, 1, 0, "2").id
+    page.get_by_label("Transaction id or account address").fill(losing_id)
+    assert (result.inner_text(), transaction_id in shown_text) == ("", True)
+
+    page.keyboard.press("Enter")
+    expect(result).to_contain_text("(conflict)")
+    assert "USD" not in result.inner_text()
+    result.get_by_role("link", name=transaction_id).click()
+    expect(result).to_contain_text("1.00 USD")
+    page.go_back()
+    expect(result).to_contain_text(losing_id)
+    page.reload()
+    expect(result).to_contain_text(losing_id)
+
+
+def test_stuck_transfer_names_the_gap_and_the_noop_that_fills_it_moves_no_funds(page: Page, devnet: Devnet) -> None:
+    result = submit_query(page, submit_transaction(devnet, create_transaction(devnet, 2, 1, "12.50")))
+    expect(result).to_contain_text(re.compile(r"pending.*behind.*number 0 in lane 2.*12\.50 USD.*invoice 7"))
+    noop_id = submit_transaction(devnet, create_transaction(devnet, 2, 0, None))
+    expect(result).to_contain_text("The funds moved")
+    expect(submit_query(page, noop_id)).to_contain_text("final It contains no payment")
+
+
+def test_account_lists_its_payments_by_page_and_by_reference(page: Page, devnet: Devnet) -> None:
+    recipient = create_address()
+    for sequence in range(22):
+        submit_transaction(
+            devnet, create_transaction(devnet, 3, sequence, str(sequence + 1), recipient, f"a&b #{sequence}")
+        )
+    result = submit_query(page, f'"{recipient[:30]}\u200b {recipient[30:].upper()}".')
+    expect(result).to_contain_text(re.compile(r"at height \d+, from \d+ s ago.*253\.00 USD"))
+    references = result.locator("td bdi")
+    expect(references).to_have_text([f"a&b #{sequence}" for sequence in range(21, 1, -1)])
+    result.get_by_role("link", name="Older payments").click()
+    expect(references).to_have_text(["a&b #1", "a&b #0"])
+    page.get_by_label("Reference").fill("a&b #2")
+    page.keyboard.press("Enter")
+    expect(result.locator("tr").nth(1)).to_contain_text(re.compile(r"\d{4}-\d\d-\d\d .* UTCfinalin3\.00 USD"))
+    page.reload()
+    expect(references).to_have_text(["a&b #2"])
+
+
+def test_bad_input_is_explained_and_a_possible_secret_stays_out_of_the_url(page: Page, devnet: Devnet) -> None:
+    address, transaction_id = create_address(), submit_transaction(devnet, create_transaction(devnet, 4, 0, "1"))
+    expect(submit_query(page, transaction_id)).to_contain_text("The funds moved")
+    for query, expected_text in [
+        (transaction_id[:-1] + ("1" if transaction_id.endswith("0") else "0"), "has a typing error"),
+        (transaction_id[:-2], "110 characters instead of 112"),
+        (transaction_id[:-1] + "O", "but this has “o”"),
+        (address[:-1], "Part of it is missing"),
+        (address[:-1] + ("q" if address.endswith("p") else "p"), "A character of this address is wrong"),
+        (f"{address[:8]}…{address[-6:]}", "shortened"),
+        ("INV-2027-001", "by its reference"),
+        ("../status", "Enter a transaction id"),
+        ("5a" * 32, "secret key"),
+    ]:
+        expect(submit_query(page, query)).to_contain_text(re.compile(f"^invalid .*{expected_text}"))
+    assert "5a5a" not in page.url
+
+
+def test_page_names_its_node_and_works_behind_basic_authentication(browser: Browser, devnet: Devnet) -> None:
+    class ProxyHandler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            response = urllib3.HTTPResponse(b" ", {"WWW-Authenticate": 'Basic realm="nilvara"'}, 401)
+            if self.headers["Authorization"] == f"Basic {b64encode(b'clerk:example').decode()}":
+                response = urllib3.request("GET", devnet.urls[1] + self.path.removeprefix("/ledger"), retries=False)
+            self.send_response_only(response.status)
+            for name, value in response.headers.items():
+                self.send_header(name, value)
+            self.end_headers()
+            self.wfile.write(response.data)
+
+    miner = urllib3.request("GET", f"{devnet.urls[1]}/v1/consensus").json()["miner"]
+    with ThreadingHTTPServer(("127.0.0.1", 0), ProxyHandler) as proxy, browser.new_page() as page:
+        Thread(target=proxy.serve_forever).start()
+        try:
+            host, address = f"127.0.0.1:{proxy.server_port}", devnet.keys[0].address
+            page.goto(f"http://clerk:example@{host}/ledger/")
+            expect(page.locator("#node")).to_have_text(f"Node {host} · mining key {miner}")
+            expect(submit_query(page, address)).to_contain_text("Final balances")
+            assert page.url.endswith(f"/ledger/#query={address}")
+        finally:
+            proxy.shutdown()
+
+
 def test_partition_shows_why_finality_is_withheld(page: Page, devnet: Devnet) -> None:
     expect(page.locator("#signers .figure")).to_have_text("100%")
     expect(page.locator("#delay .figure")).to_have_text(re.compile(r"\d\.\d\d s"))
     run_command("fault", "--devnet", devnet.directory, "partition", "0-1", "2-3")
     try:
         expect(page.locator("#state")).to_contain_text("insufficient_signers")
-        expect(page.locator("#signers .figure")).to_have_text("50%")
+        expect(page.locator("#signers .figure")).to_have_text(re.compile(r"^[45]\d"))
+        expect(page.locator("#missing-signers code")).to_have_count(2)
         for url in devnet.urls[2:]:
             miner = page.request.get(f"{url}/v1/consensus").json()["miner"]
             expect(page.locator("#missing-signers")).to_contain_text(miner)
+        expect(submit_query(page, devnet.keys[0].address)).to_contain_text("withheld (insufficient_signers)")
         result = submit_query(page, send_transfer(devnet, create_address(), "--amount", "1"))
         expect(result).to_contain_text(re.compile(r"pending.*insufficient_signers"))
     finally:

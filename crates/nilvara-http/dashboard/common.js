@@ -1,6 +1,8 @@
 // Requests and elements. Strings enter the page only as text nodes.
 
-const REQUEST_TIMEOUT_MS = 3000;
+const REQUEST_TIMEOUT_MS = 5000;
+/** Of every currency that an account issues. */
+const ISSUED_DECIMALS = 6;
 
 export const REASONS = {
   awaiting_block: "The next block has not arrived.",
@@ -15,19 +17,37 @@ export const REASONS = {
 };
 
 /** An error response of the API, as opposed to no response. */
-export class ApiError extends Error {}
+export class ApiError extends Error {
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
+}
 
 export async function fetchJson(path) {
-  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-  const body = await response.json();
-  if (!response.ok) throw new ApiError(body.error.message);
-  return body;
+  // `fetch` refuses a URL with a user name and password, which a relative one would inherit from the page's.
+  const url = new URL(path, location.origin + location.pathname);
+  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (response.ok) return response.json();
+  const body = await response.json().catch(() => null);
+  if (body?.error?.code) throw new ApiError(body.error);
+  throw new Error(response.status === 401 ? "Reload the page and sign in again." : `HTTP status ${response.status}`);
 }
 
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (value) => Math.round(value).toLocaleString("en-US", { signDisplay: "negative" });
 export const formatShare = (share) => `${Number((share * 100).toFixed(1))}%`;
 export const formatRisk = (risk) => (risk === 0 ? "0" : (risk?.toExponential(1) ?? "not established"));
+export const formatTime = (timestampMs) =>
+  `${new Date(timestampMs).toLocaleString("sv-SE", { timeZone: "UTC" })} UTC`;
+
+/** Formats a decimal string of minor units without converting it to a floating-point number. */
+export function formatAmount(genesis, code, minorUnits) {
+  const decimals = genesis.currencies.find((currency) => currency.code === code)?.decimals ?? ISSUED_DECIMALS;
+  const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
+  const fraction = decimals > 0 ? `.${String(amount % scale).padStart(decimals, "0")}` : "";
+  return `${(amount / scale).toLocaleString("en-US")}${fraction} ${code}`;
+}
 
 export function createElement(tag, className, ...children) {
   const element = Object.assign(document.createElement(tag), { className });
@@ -40,10 +60,10 @@ export const createCode = (text) => createElement("code", "", text);
 export const createBadge = (severity, text) => createElement("span", `badge ${severity}`, text);
 export const createSummary = (severity, label, text) => createElement("p", "", createBadge(severity, label), " ", text);
 
-/** Shows control and direction characters as code points, so that they cannot hide or reorder text. */
+/** Shows control, direction and invisible characters as code points, so that they cannot hide or reorder text. */
 export function createUserText(text) {
   const formatCodePoint = (character) => `\\u{${character.codePointAt(0).toString(16)}}`;
-  return createElement("bdi", "", text.replace(/[\p{Control}\p{Bidi_Control}]/gu, formatCodePoint));
+  return createElement("bdi", "", text.replace(/[\p{Control}\p{Format}]/gu, formatCodePoint));
 }
 
 export function createField([name, value]) {
@@ -57,10 +77,22 @@ export function createTable(headings, rows) {
   return createElement("table", "", createRow("th", headings), rows.map((cells) => createRow("td", cells)));
 }
 
-/** Leaves equal content in place, which preserves the user's text selection. */
+/** A link that shows the look-up with `parameters`. */
+export function createLookupLink(parameters, ...children) {
+  return Object.assign(createElement("a", "", ...children), { href: `#${new URLSearchParams(parameters)}` });
+}
+
+/** A link to a transaction id or an address. */
+export const createQueryLink = (query, text = query) => createLookupLink({ query }, createCode(text));
+
+export const listOmissionNotes = (count, noun) =>
+  count > 0 ? [createNote(`${noun} not shown: ${formatCount(count)}`)] : [];
+
+/** Leaves equal children in place, which preserves the user's text selection and focus. */
 export function setContent(id, ...children) {
   const element = getElement(id);
-  const replacement = element.cloneNode();
-  replacement.append(...children.flat());
-  if (!element.isEqualNode(replacement)) element.replaceChildren(...replacement.childNodes);
+  const newNodes = [...createElement("div", "", ...children).childNodes];
+  const oldNodes = [...element.childNodes];
+  if (oldNodes.length !== newNodes.length) element.replaceChildren(...newNodes);
+  else oldNodes.forEach((node, index) => node.isEqualNode(newNodes[index]) || node.replaceWith(newNodes[index]));
 }

@@ -2,7 +2,7 @@
 
 import {
   createBadge, createCode, createElement, createField, createFields, createNote, createSummary, createTable,
-  formatCount, formatRisk, formatShare, setContent,
+  formatCount, formatRisk, formatShare, listOmissionNotes, setContent,
 } from "./common.js";
 
 const MAX_BLOCK_ROWS = 10;
@@ -11,7 +11,6 @@ const MAX_SIGNER_ROWS = 20;
 const QUORUM_SHARE = 2 / 3;
 
 const createShortHash = (hash) => Object.assign(createCode(hash.slice(0, 8)), { title: hash });
-const listOmissionNotes = (count, noun) => (count > 0 ? [createNote(`${noun} not shown: ${formatCount(count)}`)] : []);
 
 /** A bar from 0 to `maximum`, with a mark at `threshold` unless that is null. */
 function createMeter(severity, value, threshold, maximum) {

@@ -1,73 +1,75 @@
-// Looks up a transaction or an account.
+// The look-up form. The URL's fragment holds the look-up, and the result always belongs to the text in the form.
 
-import {
-  ApiError, REASONS, createCode, createFields, createSummary, createUserText, fetchJson, formatCount,
-  formatRisk, formatShare,
-} from "./common.js";
+import { describeAccount } from "./account.js";
+import { ApiError, createSummary, getElement, setContent } from "./common.js";
+import { cleanQuery, findQueryProblem, isAddress } from "./query.js";
+import { describeTransaction } from "./transaction.js";
 
-const SEVERITIES = { final: "success", rejected: "error", pending: "warning", unknown: "" };
-const TRANSACTION_REASONS = {
-  ...REASONS,
-  awaiting_block: "No block contains it yet.",
-  not_seen: "This node does not hold it. Another node may.",
-  history_unavailable: "Its sequence number is used in a block that this node does not store. Ask another node.",
-  insufficient_funds: "The balance was too low. Only the fee was paid.",
-  expired: "It expired before a block contained it. Only the fee was paid.",
-  conflict: "The transaction at this position used its sequence number. It moved no funds.",
-};
+const [queryInput, referenceInput] = ["lookup-query", "lookup-reference"].map(getElement);
 
-/** Formats a decimal string of minor units without converting it to a floating-point number. */
-function formatAmount(genesis, code, minorUnits) {
-  const { decimals } = genesis.currencies.find((currency) => currency.code === code);
-  const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
-  const fraction = decimals > 0 ? `.${String(amount % scale).padStart(decimals, "0")}` : "";
-  return `${(amount / scale).toLocaleString("en-US")}${fraction} ${code}`;
+/** The submitted look-up, or null. Replaced by a new object whenever an answer in flight becomes obsolete. */
+let lookup = null;
+/** Null while the node does not answer. */
+let genesis = null;
+
+function replaceLookup(request) {
+  lookup = request && { query: request.query, filter: request.filter, cache: {} };
+  setContent("lookup-result", lookup ? createSummary("", "waiting", "The node has not answered.") : []);
 }
 
-async function describeAccount(genesis, address) {
-  const account = await fetchJson(`v1/accounts/${address}`);
-  const balances = Object.entries(account.balances).map(([code, amount]) => [code, formatAmount(genesis, code, amount)]);
-  const ranges = account.lanes.flatMap((lane) => lane.pending_sequences);
-  const pendingCount = ranges.reduce((count, range) => count + range.last - range.first + 1, 0);
-  const text = `Final balances. Pending outgoing transactions: ${formatCount(pendingCount)}.`;
-  return [createSummary("", "account", text), createFields(balances)];
-}
-
-async function describeTransfers(genesis, { height, index }) {
-  const page = await fetchJson(`v1/blocks/${height}/transactions?from_index=${index}&limit=1`);
-  return page.events[0].transfers.map((transfer) =>
-    createFields([
-      ["Amount", formatAmount(genesis, transfer.asset, transfer.amount)],
-      ["From", createCode(transfer.sender)],
-      ["To", createCode(transfer.recipient)],
-      ["Reference", createUserText(transfer.reference)],
-    ]),
-  );
-}
-
-async function describeTransaction(genesis, id) {
-  const { status, reason, position, risk, assumptions } = await fetchJson(`v1/transactions/${id}`);
-  const text = reason === null ? "The funds moved." : `${TRANSACTION_REASONS[reason]} (${reason})`;
-  const summary = createSummary(SEVERITIES[status], status, text);
-  if (position === null) return [summary];
-  const conditions =
-    `if the attacker has at most ${formatShare(assumptions.attacker_share)} of the hash rate ` +
-    `and the delay is at most ${assumptions.delay_bound_seconds} s`;
-  const fields = createFields([
-    ["Position", `height ${formatCount(position.height)}, index ${formatCount(position.index)}`],
-    ["Risk", `${formatRisk(risk)}, ${conditions}`],
-  ]);
-  // The position of a conflict is that of the other transaction.
-  return [summary, fields, ...(reason === "conflict" ? [] : await describeTransfers(genesis, position))];
-}
-
-/** Returns the elements that describe `query`, or the reason why there is no answer. */
-export async function describeQuery(genesis, query) {
-  try {
-    if (/^nv1[a-z0-9]+$/i.test(query)) return await describeAccount(genesis, query);
-    if (/^[0-9a-f]+$/i.test(query)) return await describeTransaction(genesis, query);
-    return [createSummary("error", "invalid", "Expected a hexadecimal transaction id, or an address (nv1…).")];
-  } catch (error) {
-    return [createSummary("error", "error", error instanceof ApiError ? error.message : "The node does not answer.")];
+function describeError(error, query) {
+  if (!(error instanceof ApiError)) return createSummary("error", "error", "The node does not answer.");
+  if (error.code === "mistyped_id") {
+    const text = "This id has a typing error: it nearly matches that of another transaction. Copy it again, and do not pay again.";
+    return createSummary("error", "invalid", text);
   }
+  if (isAddress(query) && error.message.includes("invalid address")) {
+    return createSummary("error", "invalid", "A character of this address is wrong. Copy it again.");
+  }
+  return createSummary("error", error.code, `No answer: ${error.message}.`);
 }
+
+async function refreshResult() {
+  const current = lookup;
+  if (current === null || current.isLoading || genesis === null) return;
+  const { query, filter, cache } = current;
+  current.isLoading = true;
+  const answer = isAddress(query) ? describeAccount(genesis, query, filter, cache) : describeTransaction(genesis, query);
+  const elements = await answer.catch((error) => describeError(error, query));
+  current.isLoading = false;
+  if (current === lookup) setContent("lookup-result", elements);
+}
+
+/** Looks up the text in the form, and returns the look-up, or null if the text is empty or invalid. */
+function startLookup(before) {
+  const [query, reference] = [cleanQuery(queryInput.value), referenceInput.value.trim()];
+  const problem = findQueryProblem(query);
+  replaceLookup(problem ? null : { query, filter: { ...(reference && { reference }), ...(before && { before }) } });
+  if (problem && (queryInput.value || reference)) setContent("lookup-result", createSummary("error", "invalid", problem));
+  refreshResult();
+  return lookup;
+}
+
+function loadFragment() {
+  const parameters = new URLSearchParams(location.hash.slice(1));
+  [queryInput.value, referenceInput.value] = [parameters.get("query"), parameters.get("reference")];
+  startLookup(parameters.get("before"));
+}
+
+/** Reloads the result, given the node's genesis, or removes it if that is null. */
+export function updateLookup(currentGenesis) {
+  genesis = currentGenesis;
+  if (genesis === null && lookup !== null) replaceLookup(lookup);
+  refreshResult();
+}
+
+getElement("lookup-form").addEventListener("input", () => replaceLookup(null));
+getElement("lookup-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  // Invalid text stays out of the URL and the browser's history, because it may be a secret.
+  const started = startLookup(null);
+  const fragment = `#${new URLSearchParams(started ? { query: started.query, ...started.filter } : {})}`;
+  if (fragment !== (location.hash || "#")) history.pushState(null, "", fragment);
+});
+addEventListener("hashchange", loadFragment);
+loadFragment();

@@ -5,6 +5,7 @@ mod balances;
 mod context;
 mod cursor;
 mod dashboard;
+mod descriptors;
 mod error;
 mod extract;
 mod history;
@@ -22,4 +23,5 @@ mod visibility;
 mod worker_pool;
 
 pub use backend::*;
+pub use descriptors::check_descriptor_limit;
 pub use server::serve_api;

@@ -29,6 +29,7 @@ use tokio_io_timeout::TimeoutWriter;
 use crate::{
     Backend,
     context::Context,
+    descriptors::get_max_socket_count,
     error::{HttpError, Result},
     limits::{ActivityGuard, CONNECTION, ClientTable, Limit, Permit},
     response_body::limit_response,
@@ -63,9 +64,16 @@ struct Server {
 pub async fn serve_api(
     mut listener: TcpListener,
     backend: Arc<dyn Backend>,
-    config: ApiConfig,
+    mut config: ApiConfig,
     shutdown: impl Future<Output = ()>,
 ) {
+    // An eighth of the sockets is for refusals, and another for evicted connections that have not closed yet.
+    let max_socket_count = get_max_socket_count();
+    let max_refusal_count = MAX_REFUSAL_COUNT.min(max_socket_count / 8);
+    if max_socket_count / 4 * 3 < config.max_connection_count.into() {
+        config.max_connection_count = (max_socket_count / 4 * 3) as u16;
+        tracing::warn!(config.max_connection_count, "the limit on open files has lowered api.max_connection_count");
+    }
     let context = Arc::new(Context::new(backend, &config));
     let is_public = listener.local_addr().is_ok_and(|address| !address.ip().is_loopback());
     let server = Arc::new(Server {
@@ -78,13 +86,13 @@ pub async fn serve_api(
     let (mut clients, mut refusals) = (ClientTable::default(), VecDeque::new());
     loop {
         tokio::select! {
-            (stream, address) = Listener::accept(&mut listener) => {
+            (stream, address) = Listener::accept(&mut listener), if connections.len() < max_socket_count => {
                 let connection = clients.add_connection(address.ip());
                 let permit = CONNECTION.sync_scope(connection.clone(), || limit.acquire_permit(1));
                 let eviction = connection.eviction.clone();
                 if permit.is_err() {
                     refusals.push_back(eviction.clone());
-                    let excess_count = refusals.len().saturating_sub(MAX_REFUSAL_COUNT);
+                    let excess_count = refusals.len().saturating_sub(max_refusal_count);
                     refusals.drain(..excess_count).for_each(|eviction| eviction.cancel());
                 }
                 let task = CONNECTION.scope(connection, server.clone().serve_connection(stream, permit));

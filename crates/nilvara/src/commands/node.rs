@@ -23,6 +23,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, create_engine: EngineFactory, action_hook: Option<ActionHook>) -> anyhow::Result<()> {
+    nilvara_http::check_descriptor_limit()?;
     let (mut writer, flush_guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).lossy(true).finish(std::io::stderr());
     tracing_subscriber::fmt()

@@ -1,0 +1,104 @@
+// Describes one transaction, and what to do about it.
+
+import {
+  ApiError, REASONS, createCode, createFields, createQueryLink, createSummary, createUserText, fetchJson, formatAmount,
+  formatCount, formatRisk, formatShare, listOmissionNotes,
+} from "./common.js";
+
+const MAX_TRANSFER_COUNT = 50;
+const SEVERITIES = { final: "success", rejected: "error", pending: "warning", unknown: "" };
+const TRANSACTION_REASONS = {
+  ...REASONS,
+  awaiting_block: "No block contains it yet.",
+  not_seen: "This node does not hold it. Another node may.",
+  history_unavailable: "Its sequence number is used in a block that this node does not store.",
+  insufficient_funds: "The balance was too low. Only the fee was paid.",
+  expired: "It expired before a block contained it. Only the fee was paid.",
+  insufficient_reserve: "A payer's native balance would have fallen below its reserve. Only the fee was paid.",
+  supply_overflow: "The currency's supply would have exceeded its limit. Only the fee was paid.",
+  offer_withdrawn: "The maker had withdrawn the offer. Only the fee was paid.",
+  offer_unauthorized: "The keys that signed the offer do not control the maker's account. Only the fee was paid.",
+  offer_consumed: "The withdrawal came too late: look up the exchange itself. Only the fee was paid.",
+  conflict: "Another transaction of the sender used its sequence number. This one moved no funds.",
+};
+const RESEND_ADVICE = "The sender can safely repeat the same command, which resends this transaction.";
+const NO_NEW_PAYMENT = "Do not make a new payment for it: both could settle.";
+const ADVICE = {
+  halted: "Treat it as neither paid nor failed, and do not pay again. Tell the node's operator now.",
+  not_seen: `Check the id and the network's name above. ${RESEND_ADVICE} ${NO_NEW_PAYMENT}`,
+  history_unavailable: `Look it up on a node that stores the whole history. ${NO_NEW_PAYMENT}`,
+  conflict: "Open the transaction that won before you pay again: it may be the same payment.",
+};
+
+/** Returns null if the node refuses a request whose answer only adds detail. */
+const fetchDetail = (path) => fetchJson(path).catch((error) => (error instanceof ApiError ? null : Promise.reject(error)));
+
+async function describePendingAction(reason, content) {
+  if (!reason.startsWith("awaiting_")) {
+    return "This node finalizes nothing at present. Look it up on another node, or tell this node's operator.";
+  }
+  const account = reason === "awaiting_block" && content && (await fetchDetail(`v1/accounts/${content.sender}`));
+  if (account) {
+    const lane = account.lanes.find(({ lane }) => lane === content.lane);
+    const run = lane?.pending_sequences.find((range) => range.first === lane.next_sequence);
+    const missingSequence = run ? run.last + 1 : lane?.next_sequence;
+    if (missingSequence < content.sequence) {
+      return (
+        `It is stuck behind the sender's transaction number ${missingSequence} in lane ${content.lane}, which this ` +
+        "node has not received. The sender must resend or cancel that one."
+      );
+    }
+  }
+  return `Wait: this normally takes seconds. If it lasts, check the sender's balance. ${RESEND_ADVICE}`;
+}
+
+function listOutcomeFields({ position, conflicting_id, risk, vote_risk, signer_risk, largest_key_share, assumptions }) {
+  const share = formatShare(assumptions.attacker_share);
+  return [
+    ...(conflicting_id ? [["Won by", createQueryLink(conflicting_id)]] : []),
+    ["Position", `height ${formatCount(position.height)}, index ${formatCount(position.index)}`],
+    ["Risk", `${formatRisk(risk)}, if the attacker has at most ${share} of the hash rate`],
+    ["Vote risk", formatRisk(vote_risk)],
+    ["Signer risk", `${formatRisk(signer_risk)}; the largest key holds ${formatShare(largest_key_share)} of the weight`],
+  ];
+}
+
+function listContentFields(genesis, { sender, lane, sequence, fee, expiry_height }) {
+  return [
+    ["Sender", createQueryLink(sender)],
+    ["Sequence", `number ${sequence} in lane ${lane}`],
+    ["Fee", formatAmount(genesis, genesis.currencies[0].code, fee)],
+    ["Expires", expiry_height === null ? "never" : `after height ${formatCount(expiry_height)}`],
+  ];
+}
+
+function createTransferFields(genesis, transfer) {
+  return createFields([
+    ["Amount", formatAmount(genesis, transfer.asset, transfer.amount)],
+    ["From", createQueryLink(transfer.sender)],
+    ["To", createQueryLink(transfer.recipient)],
+    ["Reference", createUserText(transfer.reference)],
+  ]);
+}
+
+function describeState(reason, content) {
+  if (reason !== null) return `${TRANSACTION_REASONS[reason]} (${reason})`;
+  return content.transfers.length > 0 ? "The funds moved." : "It contains no payment. Only the fee was paid.";
+}
+
+export async function describeTransaction(genesis, id) {
+  const answer = await fetchJson(`v1/transactions/${id}`);
+  const { status, reason, position } = answer;
+  const fetchContent = status === "final" ? fetchJson : fetchDetail;
+  const content = status === "unknown" || reason === "conflict" ? null : await fetchContent(`v1/transactions/${id}/content`);
+  const advice = ADVICE[reason] ?? (position ? null : `${await describePendingAction(reason, content)} ${NO_NEW_PAYMENT}`);
+  const transfers = content?.transfers ?? [];
+  return [
+    createSummary(SEVERITIES[status], status, describeState(reason, content)),
+    createFields([["Transaction", createCode(answer.id)], ...(advice ? [["What to do", advice]] : [])]),
+    ...transfers.slice(0, MAX_TRANSFER_COUNT).map((transfer) => createTransferFields(genesis, transfer)),
+    ...listOmissionNotes(transfers.length - MAX_TRANSFER_COUNT, "Further transfers"),
+    ...(content ? [createFields(listContentFields(genesis, content))] : []),
+    ...(position ? [createFields(listOutcomeFields(answer))] : []),
+  ];
+}
