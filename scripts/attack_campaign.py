@@ -34,7 +34,8 @@ PARTITIONS = (
 # The simulated mempool has no limit, so an hour's backlog at the full rate would count as censorship.
 HOUR = "--nodes 9 --blocks 4000 --rate 100 --tick 50ms --fault '60s partition 0-3' --fault '61m heal'"
 FAULTY = "--delays ordinary --nodes 13 --duration 6m"
-SLOW_PROFILE = "--delays ordinary --nodes 13 --blocks 200 --tick 100ms --profile"
+# The load starts after the first commit, at the third height.
+SLOW_PROFILE = "--delays ordinary --nodes 13 --rate 0 --fault '3m load 4000' --blocks 200 --tick 100ms --profile"
 
 STALL, CENSORSHIP, RECOVERY, P99, WEIGHT = "Stall (s)", "Censorship (s)", "Recovery (s)", "p99 (s)", "Weight (%)"
 SUMMED_COLUMNS = {

@@ -100,6 +100,8 @@ pub(crate) struct Mempool {
     arrivals: [VecDeque<(Duration, usize)>; MAX_LANE_COUNT],
     /// In the links model: the received transfers of each lane that follow its complete batches.
     sequences: [BTreeSet<u64>; MAX_LANE_COUNT],
+    /// In the links model: own transfers that are newer than this have not been sent, so the node does not propose them.
+    pub backlog: Duration,
 }
 
 impl Mempool {
@@ -204,7 +206,11 @@ impl Workload {
             }
             PayloadContent::Mempool { max_bytes, extra_age } => {
                 let arrived_by = now.saturating_sub(*extra_age);
-                let known_counts: BatchCounts = std::array::from_fn(|index| mempool.count_batches(index, arrived_by));
+                let known_counts: BatchCounts = std::array::from_fn(|index| {
+                    let is_own = self.lanes.get(index).is_some_and(|lane| lane.entry_node == builder);
+                    mempool
+                        .count_batches(index, arrived_by.min(now.saturating_sub(mempool.backlog * u32::from(is_own))))
+                });
                 let max_count = u64::from(self.max_transaction_count).min(max_bytes / TRANSACTION_BYTES as u64);
                 while u64::from(payload.transaction_count) < max_count
                     && let Some((index, batch)) = (0..self.lanes.len())

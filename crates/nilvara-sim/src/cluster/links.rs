@@ -13,7 +13,7 @@ use crate::{
     transport::{Transport, format_address},
 };
 
-/// A node announces its own pending transfers again at this age, and with this period.
+/// A node announces its own pending transfers again at this age, and with this period while it has no backlog.
 const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_REGOSSIP_COUNT: usize = 16_384;
 /// The time in which a node verifies and admits a batch of transactions.
@@ -55,7 +55,7 @@ impl Cluster {
 
     /// Does nothing in the other network model.
     pub(super) fn poll_protocol(&mut self, index: usize) {
-        let Some(Process { stack: Some(stack), .. }) = &mut self.nodes[index].process else { return };
+        let Some(Process { stack: Some(stack), mempool, .. }) = &mut self.nodes[index].process else { return };
         let transport = self.transport.as_mut().expect("the network model is links");
         let time = self.now - stack.started_at;
         stack.protocol.set_time(time);
@@ -64,7 +64,11 @@ impl Cluster {
             stack.protocol.poll();
         }
         let actions = stack.protocol.take_actions();
-        if stack.regossip_at <= self.now {
+        let backlog = stack.protocol.get_backlog();
+        mempool.backlog = backlog;
+        if !backlog.is_zero() {
+            stack.regossip_at = self.now + REGOSSIP_INTERVAL;
+        } else if stack.regossip_at <= self.now {
             stack.regossip_at = self.now + REGOSSIP_INTERVAL;
             self.regossip_transactions(index);
         }

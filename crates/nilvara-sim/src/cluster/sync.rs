@@ -71,7 +71,6 @@ impl Cluster {
             SyncEffect::Request { id, peer, body, timeout } => self.send_sync_request(index, id, peer, body, timeout),
             SyncEffect::Penalize { peer, reason } => self.execute_command(index, Command::Penalize { peer, reason }),
             SyncEffect::Engine(input) => self.handle_input(index, input),
-            SyncEffect::ArchiveBatch { .. } => unreachable!("a simulated disk prunes, so it asks for no older blocks"),
             SyncEffect::StoreBatch(batch) => {
                 let blocks = Vec::from_iter(batch.blocks.into_iter().map(|(executed, _)| executed.block));
                 let certificate = Some(batch.proof.certificate.clone());
