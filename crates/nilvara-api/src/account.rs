@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nilvara_types::{Amount, PublicKey};
+use nilvara_types::{Amount, IssuedCurrency, PublicKey, SigningPolicy};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::{IntoParams, ToSchema};
@@ -24,10 +24,20 @@ pub struct Account {
     pub address: PublicKey,
     /// The final height at which the balances were read.
     pub height: u64,
-    /// Final balances in minor units, by currency code.
+    /// Final balances in minor units, by currency code, or by `CODE:ISSUER` for an issued currency.
     #[serde_as(as = "BTreeMap<_, DisplayFromStr>")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub balances: BTreeMap<String, Amount>,
+    /// The outstanding supply of each currency that this account issues, in minor units.
+    #[serde_as(as = "BTreeMap<_, DisplayFromStr>")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub supplies: BTreeMap<IssuedCurrency, Amount>,
+    /// The part of the native balance that can pay only fees, in minor units.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub reserve: Amount,
+    #[schema(value_type = SigningPolicySchema)]
+    pub signing_policy: SigningPolicy,
     /// The lanes in use. Every other lane starts at sequence number 0.
     pub lanes: Vec<Lane>,
     #[serde(flatten)]
@@ -71,4 +81,34 @@ pub struct Lane {
 pub struct SequenceRange {
     pub first: u64,
     pub last: u64,
+}
+
+/// Any `threshold` of `keys` can sign for the account.
+#[derive(ToSchema)]
+#[schema(as = SigningPolicy)]
+pub struct SigningPolicySchema {
+    pub threshold: u8,
+    pub keys: Vec<String>,
+}
+
+/// The prices after the final block, in minor units of the native asset.
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Prices {
+    /// Burned for each operation, and for each signature after the first.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub operation_fee: Amount,
+    /// Added to the sender's reserve for each account that it creates.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub account_reserve: Amount,
+    /// The same for each balance or lane after an account's first eight.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub cell_reserve: Amount,
+    /// The same for each currency.
+    #[serde_as(as = "DisplayFromStr")]
+    #[schema(value_type = String)]
+    pub currency_reserve: Amount,
 }

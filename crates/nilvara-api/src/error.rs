@@ -14,8 +14,10 @@ pub enum ErrorCode {
     InvalidSignature,
     /// The transaction breaks a rule of the network, such as the minimum fee. No node accepts it.
     InvalidTransaction,
-    /// The sender's native balance does not cover the fee.
+    /// The sender's native balance does not cover the fee, or the reserve for a new lane.
     UnfundedFee,
+    /// The signatures are valid, but their keys do not satisfy the sender's signing policy.
+    UnauthorizedSigner,
     /// The node holds too many pending transactions with this sequence number. Any of them may still become final.
     SequenceInUse,
     ForbiddenHost,
@@ -42,7 +44,8 @@ impl ErrorCode {
             | Self::MistypedId
             | Self::InvalidCursor
             | Self::InvalidSignature
-            | Self::InvalidTransaction => 400,
+            | Self::InvalidTransaction
+            | Self::UnauthorizedSigner => 400,
             Self::UnfundedFee => 402,
             Self::ForbiddenHost => 403,
             Self::NotFound => 404,

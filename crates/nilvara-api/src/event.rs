@@ -1,6 +1,6 @@
 //! The outcomes in final blocks.
 
-use nilvara_types::{Amount, AssetId, Genesis, Operation, PublicKey, TransactionBody, TransactionId};
+use nilvara_types::{Amount, Asset, Genesis, Operation, PublicKey, TransactionBody, TransactionId};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, StringWithSeparator, formats::CommaSeparator, serde_as};
 use utoipa::{IntoParams, ToSchema};
@@ -23,7 +23,7 @@ pub struct Leg<'a> {
     pub kind: TransferKind,
     pub sender: PublicKey,
     pub recipient: PublicKey,
-    pub asset: AssetId,
+    pub asset: &'a Asset,
     pub amount: Amount,
     pub reference: &'a str,
 }
@@ -32,7 +32,7 @@ impl Leg<'_> {
     /// Returns `None` if `genesis` does not define the asset.
     pub fn to_view(self, genesis: &Genesis) -> Option<TransferView> {
         let Self { operation_index, kind, sender, recipient, amount, .. } = self;
-        let asset = genesis.currencies.get(usize::from(self.asset))?.code.clone();
+        let asset = genesis.find_currency(self.asset)?.into_owned().code;
         Some(TransferView { operation_index, kind, sender, recipient, asset, amount, reference: self.reference.into() })
     }
 }
@@ -44,11 +44,11 @@ pub fn list_legs(body: &TransactionBody) -> impl Iterator<Item = Leg<'_>> {
             Some(Leg { operation_index, kind, sender, recipient, asset, amount, reference })
         };
         match operation {
-            Operation::Noop => [None, None],
+            Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => [None, None],
             Operation::Transfer(transfer) => {
                 let parties = (body.sender, transfer.recipient);
                 [
-                    create_leg(TransferKind::Transfer, parties, transfer.asset, transfer.amount, &transfer.reference),
+                    create_leg(TransferKind::Transfer, parties, &transfer.asset, transfer.amount, &transfer.reference),
                     None,
                 ]
             }
@@ -56,8 +56,8 @@ pub fn list_legs(body: &TransactionBody) -> impl Iterator<Item = Leg<'_>> {
                 let (terms, kind) = (&exchange.terms, TransferKind::Exchange);
                 let (maker, taker) = (terms.maker, terms.taker);
                 [
-                    create_leg(kind, (maker, taker), terms.maker_asset, terms.maker_amount, &terms.reference),
-                    create_leg(kind, (taker, maker), terms.taker_asset, terms.taker_amount, &terms.reference),
+                    create_leg(kind, (maker, taker), &terms.maker_asset, terms.maker_amount, &terms.reference),
+                    create_leg(kind, (taker, maker), &terms.taker_asset, terms.taker_amount, &terms.reference),
                 ]
             }
         }
@@ -83,7 +83,7 @@ pub struct TransferView {
     pub sender: PublicKey,
     #[schema(value_type = String)]
     pub recipient: PublicKey,
-    /// The currency code.
+    /// The currency code, or `CODE:ISSUER` for an issued currency.
     pub asset: String,
     /// In minor units.
     #[serde_as(as = "DisplayFromStr")]

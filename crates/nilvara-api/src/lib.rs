@@ -4,6 +4,7 @@
 
 mod account;
 mod block;
+mod currency;
 mod cursor;
 mod encoded;
 mod error;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 pub use account::*;
 pub use block::*;
+pub use currency::*;
 pub use cursor::*;
 pub use encoded::*;
 pub use error::*;

@@ -46,6 +46,11 @@ macro_rules! define_reason {
             InsufficientFunds,
             Expired,
             Conflict,
+            InsufficientReserve,
+            SupplyOverflow,
+            OfferWithdrawn,
+            OfferUnauthorized,
+            OfferConsumed,
         }
 
         impl From<PendingReason> for Reason {
@@ -65,6 +70,11 @@ impl From<RejectionReason> for Reason {
             RejectionReason::InsufficientFunds => Self::InsufficientFunds,
             RejectionReason::Expired => Self::Expired,
             RejectionReason::Conflict => Self::Conflict,
+            RejectionReason::InsufficientReserve => Self::InsufficientReserve,
+            RejectionReason::SupplyOverflow => Self::SupplyOverflow,
+            RejectionReason::OfferWithdrawn => Self::OfferWithdrawn,
+            RejectionReason::OfferUnauthorized => Self::OfferUnauthorized,
+            RejectionReason::OfferConsumed => Self::OfferConsumed,
         }
     }
 }

@@ -113,7 +113,7 @@ mod tests {
     fn is_match(indexed: &str, query: &str) -> bool {
         let create_transfer = |reference: &str| Transfer {
             recipient: PublicKey::default(),
-            asset: 1,
+            asset: 1.into(),
             amount: 1,
             reference: reference.into(),
         };

@@ -1,13 +1,13 @@
 //! The CSV file of payments, and the CSV file of their results.
 
-use std::{io::Write, path::Path};
+use std::{collections::BTreeMap, io::Write, path::Path};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use nilvara_api::Reason;
 use nilvara_client::{IdempotencyKey, PaymentKey};
 use nilvara_config::{TableFormat, TableRow, TextEncoding, parse_written_amount};
-use nilvara_types::{Amount, AssetId, Genesis, PublicKey, TransactionFormatError, TransactionId, Transfer};
+use nilvara_types::{Amount, Asset, Genesis, PublicKey, TransactionFormatError, TransactionId, Transfer};
 use serde::Serialize;
 
 use crate::{
@@ -162,11 +162,11 @@ impl PaymentFile {
         self.payments.iter().filter(|payment| payment.result.status == status).count()
     }
 
-    /// Returns the total of the payments with `status`, indexed by asset.
-    pub fn sum_amounts(&self, genesis: &Genesis, status: PaymentStatus) -> Vec<i128> {
-        let mut totals = vec![0; genesis.currencies.len()];
+    /// Returns the total of the payments with `status`, by asset.
+    pub fn sum_amounts(&self, status: PaymentStatus) -> BTreeMap<Asset, i128> {
+        let mut totals = BTreeMap::new();
         for Payment { transfer, .. } in self.payments.iter().filter(|payment| payment.result.status == status) {
-            totals[usize::from(transfer.asset)] += i128::from(transfer.amount);
+            *totals.entry(transfer.asset.clone()).or_default() += i128::from(transfer.amount);
         }
         totals
     }
@@ -174,7 +174,7 @@ impl PaymentFile {
     pub fn write_results(&self, output: impl Write, genesis: &Genesis, format: ReferenceFormat) -> Result<()> {
         let mut writer = create_csv_writer(output, format)?;
         for Payment { row_number, transfer, result, .. } in &self.payments {
-            let currency = &genesis.currencies[usize::from(transfer.asset)];
+            let currency = genesis.get_currency(&transfer.asset);
             writer.serialize(ResultRow {
                 row: *row_number,
                 status: result.status,
@@ -192,11 +192,11 @@ impl PaymentFile {
     }
 }
 
-fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(AssetId, Amount), String> {
+fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), String> {
     let text = row.get_text("amount");
     let (asset, amount) =
         parse_written_amount(genesis, row.get_text("asset"), text).map_err(|error| error.to_string())?;
-    let decimals = usize::from(genesis.currencies[usize::from(asset)].decimals);
+    let decimals = usize::from(genesis.get_currency(&asset).decimals);
     let has_all_decimals =
         text.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| decimals > 0 && fraction.len() >= decimals);
     if row.may_be_truncated("amount") && !has_all_decimals {

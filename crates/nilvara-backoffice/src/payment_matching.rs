@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use nilvara_client::{IdempotencyKey, PaymentKey, is_same_payment};
-use nilvara_types::Transfer;
+use nilvara_types::{Asset, ISSUED_DECIMALS, Transfer};
 
 use crate::{PaymentFile, PaymentResult, PaymentStatus, sent_history::SettledTransaction};
 
@@ -67,7 +67,7 @@ impl PaymentFile {
         if let Some(key) = key.truncate_digits() {
             let difference = "with further digits; restore the last digits, which a spreadsheet drops";
             let truncated =
-                list_payments(&key).filter(|(_, row)| (row.asset, row.amount) == (transfer.asset, transfer.amount));
+                list_payments(&key).filter(|(_, row)| (&row.asset, row.amount) == (&transfer.asset, transfer.amount));
             matches.extend(truncated.map(|(index, _)| (index, Some(difference))));
         }
         let difference = "in another text encoding; remove the row";
@@ -77,7 +77,10 @@ impl PaymentFile {
 
     fn has_same_major_amount(&self, left: &Transfer, right: &Transfer) -> bool {
         let scale_amount = |transfer: &Transfer, other: &Transfer| {
-            let decimals = self.decimals.get(usize::from(other.asset)).copied().unwrap_or_default();
+            let decimals = match other.asset {
+                Asset::Genesis(id) => self.decimals.get(usize::from(id)).copied().unwrap_or_default(),
+                Asset::Issued(_) => ISSUED_DECIMALS,
+            };
             u128::from(transfer.amount) * 10_u128.pow(decimals.into())
         };
         scale_amount(left, right) == scale_amount(right, left)

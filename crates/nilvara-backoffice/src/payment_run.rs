@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
-use nilvara_types::{MAX_OPERATIONS, NATIVE_ASSET, Operation, SecretKey, Transaction, TransactionBody};
+use nilvara_types::{Asset, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody};
 use tokio::time::Instant;
 
 use crate::{
@@ -65,8 +65,8 @@ impl PaymentRun {
         scope: HistoryScope,
         predecessors: &Predecessors,
     ) -> Result<Self> {
-        predecessors.check_coverage(client.genesis(), &key.public_key())?;
-        let mut account = client.get_account(&key.public_key()).await?;
+        predecessors.check_coverage(client.genesis(), &key.address())?;
+        let mut account = client.get_account(&key.address()).await?;
         let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
         let mut run = Self { client, key, file, scope, next_sequences: HashMap::default() };
@@ -115,7 +115,7 @@ impl PaymentRun {
             }
             result?;
             if self.file.count_payments(PaymentStatus::Unpaid) > 0 {
-                self.read_history(&self.client.get_account(&self.key.public_key()).await?, RowErrors::new()).await?;
+                self.read_history(&self.client.get_account(&self.key.address()).await?, RowErrors::new()).await?;
             }
         }
         if options.max_risk.is_some() {
@@ -133,7 +133,7 @@ impl PaymentRun {
                 batches.entry(payment.lane).or_default().push(index);
             }
         }
-        let (sender, mut transactions) = (self.key.public_key(), Vec::new());
+        let (sender, mut transactions) = (self.key.address(), Vec::new());
         for (&lane, indexes) in &mut batches {
             // A transaction has one nonce, so a row with an idempotency key is alone in it.
             let nonce = self.file.payments[indexes[0]].nonce;
@@ -187,11 +187,14 @@ impl PaymentRun {
 
     fn check_balances(&self, account: &Account) -> Result<()> {
         let genesis = self.client.genesis();
-        let mut totals = self.file.sum_amounts(genesis, PaymentStatus::Unpaid);
-        totals[usize::from(NATIVE_ASSET)] +=
+        let mut totals = self.file.sum_amounts(PaymentStatus::Unpaid);
+        // The reserve can pay fees, but no transfer.
+        totals.entry(Asset::NATIVE).and_modify(|total| *total += i128::from(account.reserve));
+        *totals.entry(Asset::NATIVE).or_default() +=
             i128::from(genesis.operation_fee) * self.file.count_payments(PaymentStatus::Unpaid) as i128;
         let mut shortfalls = Vec::new();
-        for (currency, total) in genesis.currencies.iter().zip(totals) {
+        for (asset, total) in totals.into_iter().filter(|(asset, _)| !asset.is_issued_by(&account.address)) {
+            let currency = genesis.get_currency(&asset);
             let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
             if total > balance.into() {
                 let (total, balance) = (currency.format_total(total), currency.format_amount(balance));

@@ -84,7 +84,7 @@ impl PredecessorHistory {
                 if transaction.body().sender == sender && rejections.find_reason(index).is_none() {
                     let transfers = transaction.body().operations.iter().filter_map(|operation| match operation {
                         Operation::Transfer(transfer) => Some(transfer.clone()),
-                        Operation::Noop | Operation::Exchange(_) => None,
+                        _ => None,
                     });
                     let (id, height) = (*transaction.id(), block.height());
                     transactions.push(SettledTransaction { id, height, transfers: transfers.collect() });

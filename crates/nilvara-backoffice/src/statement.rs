@@ -10,7 +10,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use nilvara_api::{Cursor, Event, Freshness, Reason, Status, TransferKind};
 use nilvara_client::{Client, NodeClient};
-use nilvara_types::{Amount, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey};
+use nilvara_types::{Amount, Asset, Genesis, ISSUED_ASSET_TAG, OpeningBalance, PublicKey};
 use serde::Serialize;
 
 use crate::{ReferenceFormat, payment_file::create_csv_writer};
@@ -21,13 +21,15 @@ const MAX_TIMESTAMP_MS: u64 = 253_402_300_799_000;
 /// A node derives a past balance from every later block.
 const PAST_BALANCE_TIMEOUT: Duration = Duration::from_secs(900);
 
-/// All vectors of amounts are indexed by asset.
+type Totals = BTreeMap<Asset, i128>;
+
 pub struct Statement {
     genesis: Genesis,
     address: PublicKey,
     heights: RangeInclusive<u64>,
     events: Vec<Event>,
-    opening_balances: Vec<i128>,
+    /// Has an entry for the asset of every row.
+    opening_balances: Totals,
     vote_rewards: i128,
     /// Whether every requested height is final, so that the statement never changes.
     pub is_closed: bool,
@@ -37,9 +39,9 @@ pub struct Statement {
 /// One fee, or one side of a transfer.
 struct Entry<'a> {
     kind: &'static str,
-    asset: usize,
+    asset: Asset,
     amount: Amount,
-    /// The effect on the balance, which is 0 for a rejected transfer.
+    /// The effect on the balance, which is 0 for a rejected transfer, and for an issuer in its own currency.
     change: i128,
     counterparty: Option<PublicKey>,
     reference: &'a str,
@@ -77,19 +79,15 @@ impl Statement {
                 node.with_request_timeout(PAST_BALANCE_TIMEOUT).get_balances(&address, height).await
             };
             let view = client.call_with_retries(read_node).await.context("cannot read the account's history")?;
-            anyhow::Ok(index_balances(&genesis, &view.balances))
+            parse_balances(&genesis, &view.balances)
         };
-        let opening_balances = read_balances(from_height - 1).await?;
-        let mut remainders: Vec<_> = read_balances(to_height)
-            .await?
-            .iter()
-            .zip(&opening_balances)
-            .map(|(closing, opening)| closing - opening)
-            .collect();
+        let mut opening_balances = read_balances(from_height - 1).await?;
+        let mut remainders = read_balances(to_height).await?;
+        opening_balances.iter().for_each(|(asset, amount)| add_amount(&mut remainders, asset, -amount));
         let (mut events, mut row_count) = (Vec::new(), 0);
         let scan = client.scan_history(&address, Cursor::from_height(from_height), to_height, |event| {
             let entries = list_entries(&genesis, address, &event)?;
-            entries.iter().for_each(|entry| remainders[entry.asset] -= entry.change);
+            entries.iter().for_each(|entry| add_amount(&mut remainders, &entry.asset, -entry.change));
             row_count += entries.len();
             ensure!(
                 row_count <= MAX_STATEMENT_ROW_COUNT,
@@ -100,8 +98,9 @@ impl Statement {
             Ok(())
         });
         scan.await.context("cannot read the account's history")?;
-        let vote_rewards = remainders[usize::from(NATIVE_ASSET)].max(0);
-        remainders[usize::from(NATIVE_ASSET)] -= vote_rewards;
+        let vote_rewards = remainders.get(&Asset::NATIVE).map_or(0, |&remainder| remainder.max(0));
+        add_amount(&mut remainders, &Asset::NATIVE, -vote_rewards);
+        remainders.keys().for_each(|asset| add_amount(&mut opening_balances, asset, 0));
         check_differences(
             &genesis,
             &remainders,
@@ -128,21 +127,23 @@ impl Statement {
         ensure!(*self.heights.start() == 1, "the statement starts at height {}, expected 1", self.heights.start());
         let mut differences = self.opening_balances.clone();
         for balance in balances.iter().filter(|balance| balance.account == self.address) {
-            differences[usize::from(balance.asset)] -= i128::from(balance.amount);
+            add_amount(&mut differences, &balance.asset.into(), -i128::from(balance.amount));
         }
+        // Only the ledger decodes the issued balances that a successor network inherits.
+        differences.retain(|asset, _| matches!(asset, Asset::Genesis(id) if *id != ISSUED_ASSET_TAG));
         check_differences(&self.genesis, &differences, "the balance differs from the genesis balance plus the history")
     }
 
     pub fn write_csv(&self, output: impl Write, format: ReferenceFormat) -> Result<()> {
         let (mut writer, mut balances) = (create_csv_writer(output, format)?, self.opening_balances.clone());
-        let mut write_row = |asset: usize, change: i128, row: StatementRow| {
-            let currency = &self.genesis.currencies[asset];
-            balances[asset] += change;
+        let mut write_row = |asset: &Asset, change: i128, row: StatementRow| {
+            let currency = self.genesis.get_currency(asset);
+            add_amount(&mut balances, asset, change);
             let (change, balance) = (&currency.format_total(change), &currency.format_total(balances[asset]));
             writer.serialize(StatementRow { asset: &currency.code, change, balance, ..row })
         };
         let create_row = |kind, height| StatementRow { kind, height, ..StatementRow::default() };
-        for asset in 0..self.opening_balances.len() {
+        for asset in self.opening_balances.keys() {
             write_row(asset, 0, create_row("opening_balance", self.heights.start() - 1))?;
         }
         for event in &self.events {
@@ -154,7 +155,7 @@ impl Statement {
                     kind: entry.kind,
                     status: Some(event.status),
                     reason: event.reason,
-                    amount: &self.genesis.currencies[entry.asset].format_amount(entry.amount),
+                    amount: &self.genesis.get_currency(&entry.asset).format_amount(entry.amount),
                     counterparty: entry.counterparty,
                     reference: &format.format_reference(entry.reference),
                     // A node's own figure keeps falling below the network's bound, and would change the statement.
@@ -162,14 +163,14 @@ impl Statement {
                     transaction_id,
                     ..StatementRow::default()
                 };
-                write_row(entry.asset, entry.change, row)?;
+                write_row(&entry.asset, entry.change, row)?;
             }
         }
         if self.vote_rewards > 0 {
-            write_row(NATIVE_ASSET.into(), self.vote_rewards, create_row("vote_rewards", *self.heights.end()))?;
+            write_row(&Asset::NATIVE, self.vote_rewards, create_row("vote_rewards", *self.heights.end()))?;
         }
         let reason = self.freshness.withheld_reason.filter(|_| !self.is_closed);
-        for asset in 0..self.opening_balances.len() {
+        for asset in self.opening_balances.keys() {
             write_row(asset, 0, StatementRow { reason, ..create_row("closing_balance", *self.heights.end()) })?;
         }
         Ok(writer.flush()?)
@@ -181,12 +182,17 @@ pub fn format_timestamp(timestamp_ms: u64) -> String {
         .to_string()
 }
 
-fn index_balances(genesis: &Genesis, balances: &BTreeMap<String, Amount>) -> Vec<i128> {
-    genesis.currencies.iter().map(|currency| balances.get(&currency.code).copied().unwrap_or_default().into()).collect()
+fn parse_balances(genesis: &Genesis, balances: &BTreeMap<String, Amount>) -> Result<Totals> {
+    balances.iter().map(|(name, &amount)| Ok((genesis.parse_asset(name)?, amount.into()))).collect()
 }
 
-fn check_differences(genesis: &Genesis, differences: &[i128], subject: &str) -> Result<()> {
-    for (currency, &difference) in genesis.currencies.iter().zip(differences) {
+fn add_amount(totals: &mut Totals, asset: &Asset, amount: i128) {
+    *totals.entry(asset.clone()).or_default() += amount;
+}
+
+fn check_differences(genesis: &Genesis, differences: &Totals, subject: &str) -> Result<()> {
+    for (asset, &difference) in differences {
+        let currency = genesis.get_currency(asset);
         ensure!(difference == 0, "{subject} by {} {}", currency.format_total(difference), currency.code);
     }
     Ok(())
@@ -195,9 +201,11 @@ fn check_differences(genesis: &Genesis, differences: &[i128], subject: &str) -> 
 fn list_entries<'a>(genesis: &Genesis, address: PublicKey, event: &'a Event) -> Result<Vec<Entry<'a>>> {
     let mut entries = Vec::new();
     for transfer in &event.transfers {
-        let (asset, amount) = (genesis.parse_asset(&transfer.asset)?.into(), transfer.amount);
-        let credit = if event.status == Status::Final { i128::from(amount) } else { 0 };
+        let (asset, amount) = (genesis.parse_asset(&transfer.asset)?, transfer.amount);
+        let is_issuer = asset.is_issued_by(&address);
+        let credit = if event.status == Status::Final && !is_issuer { i128::from(amount) } else { 0 };
         let (debit_kind, credit_kind) = match transfer.kind {
+            _ if is_issuer => ("issue", "redemption"),
             TransferKind::Transfer => ("outgoing", "incoming"),
             TransferKind::Exchange => ("exchange_outgoing", "exchange_incoming"),
         };
@@ -206,11 +214,18 @@ fn list_entries<'a>(genesis: &Genesis, address: PublicKey, event: &'a Event) -> 
             (transfer.recipient, credit_kind, credit, Some(transfer.sender)),
         ];
         for (_, kind, change, counterparty) in sides.into_iter().filter(|side| side.0 == address) {
-            entries.push(Entry { kind, asset, amount, change, counterparty, reference: &transfer.reference });
+            entries.push(Entry {
+                kind,
+                asset: asset.clone(),
+                amount,
+                change,
+                counterparty,
+                reference: &transfer.reference,
+            });
         }
     }
     if event.sender == address {
-        let (asset, change) = (NATIVE_ASSET.into(), -i128::from(event.fee));
+        let (asset, change) = (Asset::NATIVE, -i128::from(event.fee));
         entries.push(Entry { kind: "fee", asset, amount: event.fee, change, counterparty: None, reference: "" });
     }
     Ok(entries)

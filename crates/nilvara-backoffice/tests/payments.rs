@@ -239,7 +239,7 @@ async fn all_invalid_rows_and_shortfalls_are_reported() {
         ("USD,1.234,c", "ambiguous"),
         ("USD,1.2E+5,d", "invalid amount"),
         ("USD,0,e", "positive"),
-        ("XXX,1,", "expected one of NIL, USD, EUR; reference \"\" is empty"),
+        ("XXX,1,", "expected one of NIL, USD, EUR, or CODE:ISSUER_ADDRESS; reference \"\" is empty"),
         ("USD,2,A", "row 2 has the same recipient, asset and reference"),
     ];
     let rows: String = cases.iter().map(|(cells, _)| format!("{recipient},{cells}\n")).collect();
@@ -281,8 +281,8 @@ async fn statement_leads_from_the_genesis_to_the_balance() {
     let client = create_client(&[&node]);
     let request = OfferRequest {
         taker: derive_address(1),
-        maker_pays: (USD, 110),
-        taker_pays: (EUR, 100),
+        maker_pays: (USD.into(), 110),
+        taker_pays: (EUR.into(), 100),
         reference: "007".into(),
         validity: Duration::from_secs(60),
     };

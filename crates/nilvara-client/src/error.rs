@@ -5,7 +5,9 @@ use std::{io, path::PathBuf};
 use nilvara_api::{ApiError, ErrorCode};
 use nilvara_types::{InvalidKey, NetworkId, ParseError, TransactionFormatError, TransactionId};
 
-use crate::{FIRST_BULK_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError};
+use crate::{
+    CancellationError, DraftError, FIRST_BULK_LANE, MAX_GAP_LENGTH, OfferError, ReceiptError, SettlementError,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -21,6 +23,10 @@ pub enum Error {
     Receipt(#[from] ReceiptError),
     #[error(transparent)]
     Offer(#[from] OfferError),
+    #[error(transparent)]
+    Draft(#[from] DraftError),
+    #[error(transparent)]
+    Cancellation(#[from] CancellationError),
     #[error(transparent)]
     InvalidAddress(#[from] InvalidKey),
     #[error(transparent)]

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use nilvara_api::Encoded;
 use nilvara_types::{
-    Amount, AssetId, Exchange, ExchangeTerms, Genesis, NetworkId, Operation, PublicKey, SecretKey, Signature,
-    SignatureClaim, Transaction, TransactionBody,
+    Amount, ApprovalList, Approvals, Asset, Exchange, ExchangeTerms, Genesis, NetworkId, Operation, PublicKey,
+    SecretKey, Signature, SignatureClaim, Transaction, TransactionBody,
 };
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 
-use crate::{Client, Error, VersionedFile};
+use crate::{Client, Draft, DraftKind, Error, VersionedFile};
 
 /// The maker chooses the taker's lane. Confining that choice to the upper half of the lanes keeps an offer from
 /// competing with the taker's own payments.
@@ -20,10 +20,10 @@ pub const FIRST_EXCHANGE_LANE: u16 = 1 << 15;
 #[derive(Clone, Debug)]
 pub struct OfferRequest {
     pub taker: PublicKey,
-    pub maker_pays: (AssetId, Amount),
-    pub taker_pays: (AssetId, Amount),
+    pub maker_pays: (Asset, Amount),
+    pub taker_pays: (Asset, Amount),
     pub reference: String,
-    /// The maker cannot withdraw the offer during this time.
+    /// How long the taker can accept the offer.
     pub validity: Duration,
 }
 
@@ -41,6 +41,9 @@ pub struct Offer {
     pub taker_lane: u16,
     pub taker_sequence: u64,
     pub maker_signature: Encoded<Signature>,
+    /// Replaces `maker_signature`, which is then zero, if the keys of a signing policy have signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maker_approvals: Option<Encoded<ApprovalList>>,
 }
 
 /// One party, and what it pays to the other.
@@ -65,8 +68,8 @@ impl VersionedFile for Offer {
 pub enum OfferError {
     #[error("the offer is for network {actual}, expected {expected}")]
     WrongNetwork { actual: NetworkId, expected: NetworkId },
-    #[error("asset {0} is not defined in this network")]
-    UnknownAsset(AssetId),
+    #[error("asset {0:?} is not defined in this network")]
+    UnknownAsset(Asset),
     #[error("the maker's signature does not match the offer's terms")]
     InvalidSignature,
     #[error("the offer's taker_lane is {0}, expected at least {FIRST_EXCHANGE_LANE}")]
@@ -90,28 +93,50 @@ impl Offer {
         if actual != expected {
             return Err(OfferError::WrongNetwork { actual, expected }.into());
         }
-        let (terms, Encoded(signature)) = (self.build_terms(genesis)?, self.maker_signature.clone());
-        if !(SignatureClaim { key: terms.maker, message: terms.compute_signing_hash(&expected), signature }).is_valid()
-        {
+        let exchange = Exchange { terms: self.build_terms(genesis)?, maker_signature: self.maker_signature.0 };
+        if !exchange.list_maker_claims(&expected, &self.to_approvals().maker).iter().all(SignatureClaim::is_valid) {
             return Err(OfferError::InvalidSignature.into());
         }
+        let terms = &exchange.terms;
         if terms.taker_lane < FIRST_EXCHANGE_LANE {
             return Err(OfferError::PaymentLane(terms.taker_lane).into());
         }
-        let body = TransactionBody {
-            sender: terms.taker,
-            lane: terms.taker_lane,
-            sequence: terms.taker_sequence,
-            expiry_height: terms.expiry_height,
-            fee: genesis.operation_fee,
-            operations: vec![Operation::Exchange(Box::new(Exchange { terms, maker_signature: signature }))],
-            nonce: None,
-        };
+        let body = build_acceptance(genesis, exchange);
         body.check_format()?;
         Ok(body)
     }
 
-    fn build_terms(&self, genesis: &Genesis) -> Result<ExchangeTerms, Error> {
+    /// Returns the keys that have signed. The offer settles only if they satisfy the maker's signing policy.
+    pub fn list_signers(&self) -> Vec<PublicKey> {
+        let approvals = self.to_approvals().maker;
+        if approvals.is_empty() { vec![self.maker.address] } else { approvals.list_keys() }
+    }
+
+    /// Returns an offer without signatures.
+    pub(crate) fn from_terms(genesis: &Genesis, terms: &ExchangeTerms) -> Result<Self, OfferError> {
+        let create_leg = |address, asset: &Asset, pays_amount| {
+            let currency = genesis.find_currency(asset).ok_or_else(|| OfferError::UnknownAsset(asset.clone()))?;
+            Ok(OfferLeg { address, pays_asset: currency.into_owned().code, pays_amount })
+        };
+        Ok(Self {
+            version: Self::VERSION,
+            network_id: genesis.compute_network_id(),
+            maker: create_leg(terms.maker, &terms.maker_asset, terms.maker_amount)?,
+            taker: create_leg(terms.taker, &terms.taker_asset, terms.taker_amount)?,
+            reference: terms.reference.clone(),
+            expiry_height: terms.expiry_height,
+            taker_lane: terms.taker_lane,
+            taker_sequence: terms.taker_sequence,
+            maker_signature: Encoded(Signature::ZERO),
+            maker_approvals: None,
+        })
+    }
+
+    fn to_approvals(&self) -> Approvals {
+        Approvals { maker: self.maker_approvals.clone().map(|list| list.0).unwrap_or_default(), ..Approvals::default() }
+    }
+
+    pub(crate) fn build_terms(&self, genesis: &Genesis) -> Result<ExchangeTerms, Error> {
         [&self.maker, &self.taker].iter().try_for_each(|leg| leg.address.check_validity())?;
         Ok(ExchangeTerms {
             maker: self.maker.address,
@@ -128,39 +153,69 @@ impl Offer {
     }
 }
 
+fn build_acceptance(genesis: &Genesis, exchange: Exchange) -> TransactionBody {
+    TransactionBody {
+        sender: exchange.terms.taker,
+        lane: exchange.terms.taker_lane,
+        sequence: exchange.terms.taker_sequence,
+        expiry_height: exchange.terms.expiry_height,
+        fee: genesis.operation_fee,
+        operations: vec![Operation::Exchange(exchange.into())],
+        nonce: None,
+    }
+}
+
 impl Client {
     /// Signs an offer as the maker. Sends nothing and reserves no funds.
     pub async fn sign_offer(&self, maker_key: &SecretKey, request: OfferRequest) -> Result<Offer, Error> {
-        let create_leg = |address, (asset, pays_amount): (AssetId, Amount)| {
-            let currency = self.genesis().currencies.get(usize::from(asset)).ok_or(OfferError::UnknownAsset(asset))?;
-            Ok::<_, OfferError>(OfferLeg { address, pays_asset: currency.code.clone(), pays_amount })
-        };
-        let taker_lane = rand::random_range(FIRST_EXCHANGE_LANE..=u16::MAX);
-        let mut offer = Offer {
-            version: Offer::VERSION,
-            network_id: *self.network_id(),
-            maker: create_leg(maker_key.public_key(), request.maker_pays)?,
-            taker: create_leg(request.taker, request.taker_pays)?,
-            reference: request.reference,
-            expiry_height: self.compute_expiry_height(request.validity).await?,
-            taker_lane,
-            taker_sequence: self.get_lane_state(&request.taker, taker_lane).await?.next_free_sequence,
-            maker_signature: Encoded(Signature([0; 64])),
-        };
-        let message = offer.build_terms(self.genesis())?.compute_signing_hash(self.network_id());
-        offer.maker_signature = Encoded(maker_key.sign(&message));
-        offer.verify(self.genesis())?;
+        let mut draft = self.prepare_offer(maker_key.address(), request).await?;
+        draft.add_signature(maker_key)?;
+        let mut offer = draft.to_offer()?;
+        if maker_key.public_key() == maker_key.address() {
+            let message = offer.build_terms(self.genesis())?.compute_signing_hash(self.network_id());
+            (offer.maker_signature, offer.maker_approvals) = (Encoded(maker_key.sign(&message)), None);
+        }
         Ok(offer)
+    }
+
+    /// Like [`Self::sign_offer`], for keys on other machines.
+    pub async fn prepare_offer(&self, maker: PublicKey, request: OfferRequest) -> Result<Draft, Error> {
+        let OfferRequest { taker, maker_pays, taker_pays, reference, validity } = request;
+        let taker_lane = rand::random_range(FIRST_EXCHANGE_LANE..=u16::MAX);
+        let terms = ExchangeTerms {
+            maker,
+            maker_asset: maker_pays.0,
+            maker_amount: maker_pays.1,
+            taker,
+            taker_asset: taker_pays.0,
+            taker_amount: taker_pays.1,
+            taker_lane,
+            taker_sequence: self.get_lane_state(&taker, taker_lane).await?.next_free_sequence,
+            expiry_height: self.compute_expiry_height(validity).await?,
+            reference,
+        };
+        let body = build_acceptance(self.genesis(), Exchange { terms, maker_signature: Signature::ZERO });
+        self.create_draft(DraftKind::Offer, body, Approvals::default()).await
+    }
+
+    /// Like [`Self::sign_acceptance`], for keys on other machines.
+    pub async fn prepare_acceptance(&self, offer: &Offer) -> Result<Draft, Error> {
+        let body = offer.verify(self.genesis())?;
+        self.check_acceptance(&body).await?;
+        self.create_draft(DraftKind::Transaction, body, offer.to_approvals()).await
     }
 
     /// Signs the transaction that accepts `offer`, for [`Self::settle_transactions`]. Sends nothing. Accepting an offer
     /// again gives the same transaction. Fails with [`Error::UnresolvedAcceptance`] if an earlier acceptance may settle.
     pub async fn sign_acceptance(&self, taker_key: &SecretKey, offer: &Offer) -> Result<Transaction, Error> {
         let body = offer.verify(self.genesis())?;
-        if body.sender != taker_key.public_key() {
+        if body.sender != taker_key.address() {
             return Err(OfferError::WrongTaker(body.sender).into());
         }
         match self.check_acceptance(&body).await {
+            Ok(()) if offer.maker_approvals.is_some() => {
+                Ok(body.complete_approvals(self.network_id(), offer.to_approvals(), taker_key)?)
+            }
             Ok(()) => Ok(body.sign(self.network_id(), taker_key)?),
             Err(error @ Error::Offer(OfferError::Expired { .. })) => Err(error),
             Err(error) => Err(Error::UnresolvedAcceptance { id: body.compute_id(), cause: error.into() }),

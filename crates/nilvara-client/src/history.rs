@@ -99,7 +99,7 @@ impl Client {
     pub fn list_transfers(&self, event: &Event) -> impl Iterator<Item = Transfer> {
         event.transfers.iter().filter(|view| view.kind == TransferKind::Transfer).map(|view| Transfer {
             recipient: view.recipient,
-            asset: self.genesis().find_asset(&view.asset).unwrap_or(AssetId::MAX),
+            asset: self.genesis().parse_asset(&view.asset).unwrap_or(AssetId::MAX.into()),
             amount: view.amount,
             reference: view.reference.clone(),
         })

@@ -13,7 +13,10 @@
 //! # }
 //! ```
 
+mod cancellation;
 mod client;
+mod currency;
+mod draft;
 mod endpoint;
 mod error;
 mod exchange;
@@ -29,7 +32,10 @@ mod shared_lane;
 mod versioned_file;
 mod wallet;
 
+pub use cancellation::*;
 pub use client::*;
+pub use currency::*;
+pub use draft::*;
 pub use endpoint::*;
 pub use error::*;
 pub use exchange::*;

@@ -5,12 +5,13 @@ use std::{error::Error, sync::Arc, time::Duration};
 use futures::{StreamExt, future, stream::BoxStream};
 use nilvara_api::{
     Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, Balances, BalancesQuery, BlockPageQuery, BlockView,
-    CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, Cursor, EpochProofView, ErrorResponse, Event,
-    EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery, HeightRate, HeightView,
-    HistoryQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Progress,
-    RecentEventsQuery, StatusList, TransactionContent, TransactionProof, TransactionStatus, WaitQuery,
+    CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, CurrencySupply, Cursor, EpochProofView,
+    ErrorResponse, Event, EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery,
+    HeightRate, HeightView, HistoryQuery, HolderQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NetworkInfo,
+    NodeStatus, OUTCOME_MESSAGE, Prices, Progress, RecentEventsQuery, StatusList, TransactionContent, TransactionProof,
+    TransactionStatus, WaitQuery,
 };
-use nilvara_types::{EpochProof, ExecutedBlock, PublicKey, Transaction, TransactionId};
+use nilvara_types::{EpochProof, ExecutedBlock, IssuedCurrency, PublicKey, Transaction, TransactionId};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use sse_stream::SseByteStream;
@@ -150,6 +151,14 @@ impl NodeClient {
     /// Like [`Self::get_account`], but a syncing node answers too, with the state at its own final height.
     pub async fn get_stored_account(&self, address: &PublicKey) -> Result<Account> {
         self.fetch_json(self.build_get(&format!("accounts/{address}")).query(&AccountQuery { allow_stale: true })).await
+    }
+
+    pub async fn get_supply(&self, currency: &IssuedCurrency, query: HolderQuery) -> Result<CurrencySupply> {
+        self.fetch_json(self.build_get(&format!("currencies/{currency}")).query(&query)).await
+    }
+
+    pub async fn get_prices(&self) -> Result<Prices> {
+        self.fetch_json(self.build_get("prices")).await
     }
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {

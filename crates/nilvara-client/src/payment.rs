@@ -138,7 +138,11 @@ impl Payment<'_> {
             };
             self.is_resumed |= matches!(step, NextStep::Resend(_) | NextStep::ReportOutcome(_));
             let transaction = match step {
-                NextStep::Send(transaction) | NextStep::Resend(transaction) => transaction,
+                NextStep::Send(transaction) => transaction,
+                // The key that signed it may be replaced by now. A new signature keeps the id.
+                NextStep::Resend(transaction) => {
+                    transaction.body().clone().sign(wallet.client.network_id(), &wallet.key)?
+                }
                 NextStep::UseWalletLane => {
                     self.cursor = None;
                     wallet.sign_transfers(std::slice::from_ref(&self.transfer), 1).await?.remove(0)

@@ -10,7 +10,7 @@ use std::{
 };
 
 use nilvara_api::Encoded;
-use nilvara_types::{Domain, Hash, NetworkId, Operation, PublicKey, Transaction, Transfer};
+use nilvara_types::{Asset, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, Transfer};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, PaymentKey, VersionedFile, is_same_payment};
@@ -94,7 +94,11 @@ impl PaymentJournal {
         transfer: &Transfer,
     ) -> Result<JournalEntry, Error> {
         let prefix = format_prefix(sender, &PaymentKey::from_transfer(transfer));
-        let prefix = format!("{prefix}-{:.16}-{}-", network_id.to_string(), transfer.asset);
+        let asset = match &transfer.asset {
+            Asset::Genesis(id) => id.to_string(),
+            Asset::Issued(currency) => format!("{}_{}", currency.code(), currency.issuer()),
+        };
+        let prefix = format!("{prefix}-{:.16}-{asset}-", network_id.to_string());
         let claim_entry = || {
             let (_directory_lock, mut has_concurrent_call) = (self.lock_directory()?, false);
             for path in self.list_paths(&prefix)? {

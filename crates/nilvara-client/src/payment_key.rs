@@ -72,7 +72,7 @@ fn select_lane(hash: &Hash) -> u16 {
 
 /// Returns whether the transfers differ at most in the spelling of their references.
 pub fn is_same_payment(left: &Transfer, right: &Transfer) -> bool {
-    (left.asset, left.amount) == (right.asset, right.amount)
+    (&left.asset, left.amount) == (&right.asset, right.amount)
         && PaymentKey::from_transfer(left) == PaymentKey::from_transfer(right)
 }
 

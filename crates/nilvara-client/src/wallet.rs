@@ -38,7 +38,7 @@ pub struct Wallet {
     pub(crate) journal: PaymentJournal,
     pub(crate) from_height: u64,
     pub(crate) nonce_indexes: Mutex<HashMap<u16, NonceIndex>>,
-    key: SecretKey,
+    pub(crate) key: SecretKey,
     lane: u16,
     validity: Duration,
     next_sequence: Mutex<u64>,
@@ -55,7 +55,7 @@ impl Wallet {
         if lane >= FIRST_BULK_LANE {
             return Err(Error::ReservedLane(lane));
         }
-        let state = client.get_lane_state(&key.public_key(), lane).await?;
+        let state = client.get_lane_state(&key.address(), lane).await?;
         let length = state.gaps.iter().map(|gap| gap.end - gap.start).sum();
         if length > MAX_GAP_LENGTH {
             return Err(Error::GapTooLong { lane, length });
@@ -91,7 +91,7 @@ impl Wallet {
     }
 
     pub fn address(&self) -> PublicKey {
-        self.key.public_key()
+        self.key.address()
     }
 
     /// Signs `transfers` in order, 1 to 256 per transaction, and sends nothing. The transfers of one transaction settle
@@ -228,6 +228,13 @@ pub(crate) struct LaneState {
     pub next_free_sequence: u64,
     /// The lower sequence numbers that are neither final nor pending.
     pub gaps: Vec<Range<u64>>,
+}
+
+impl LaneState {
+    pub fn list_gaps_below(self, sequence: u64) -> Vec<Range<u64>> {
+        let gaps = self.gaps.into_iter().chain(std::iter::once(self.next_free_sequence..sequence));
+        gaps.map(|gap| gap.start..gap.end.min(sequence)).filter(|gap| !gap.is_empty()).collect()
+    }
 }
 
 impl Client {

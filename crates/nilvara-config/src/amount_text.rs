@@ -1,6 +1,6 @@
 //! Amounts as people and spreadsheets write them.
 
-use nilvara_types::{Amount, AssetId, Currency, Genesis, ParseError};
+use nilvara_types::{Amount, Asset, Currency, Genesis, ParseError};
 
 const GROUP_SEPARATORS: [char; 7] = [',', '.', ' ', '\'', '’', '\u{a0}', '\u{202f}'];
 /// Each symbol, with the currency codes for which it stands.
@@ -21,13 +21,14 @@ const SYMBOLS: [(&str, &str); 9] = [
 /// Accepts a decimal point or comma, and thousands separators: `1234.5`, `1,234.50`, `1.234,50` and `1 234,5` are
 /// equal. The currency's own code or symbol may precede or follow. Refuses text with two readings, such as `1,000`
 /// in a currency with decimals. Never rounds.
-pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result<(AssetId, Amount), ParseError> {
+pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result<(Asset, Amount), ParseError> {
     let asset = genesis.parse_asset(code)?;
-    Ok((asset, parse_major_units(&genesis.currencies[usize::from(asset)], text)?))
+    let amount = parse_major_units(&genesis.get_currency(&asset), text)?;
+    Ok((asset, amount))
 }
 
 fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
-    let text = strip_currency(&currency.code, text)?;
+    let text = strip_currency(currency.code.split_once(':').map_or(&currency.code, |(code, _issuer)| code), text)?;
     let plain = match (normalize_decimal(text, '.'), normalize_decimal(text, ',')) {
         (Some(point), _) if currency.decimals == 0 && !point.contains('.') => Some(point),
         (Some(point), Some(comma)) if point != comma => {

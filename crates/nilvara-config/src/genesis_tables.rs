@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use nilvara_types::{Amount, Genesis, OpeningBalance, PublicKey, Signer};
+use nilvara_types::{Amount, Asset, Genesis, OpeningBalance, PublicKey, Signer};
 
 use crate::{FileError, TableFormat, TableRow, TextEncoding, parse_written_amount};
 
@@ -49,6 +49,9 @@ pub fn read_balances_table(
         let (account, code) = (row.parse_address("address")?, row.get_text("asset"));
         let (asset, amount) =
             parse_written_amount(genesis, code, row.get_text("amount")).map_err(|error| error.to_string())?;
+        let Asset::Genesis(asset) = asset else {
+            return Err(format!("{code} is an issued currency, which only its issuer can create, after the genesis"));
+        };
         if let Some(earlier_number) = row_numbers.insert((account, asset), row.number) {
             return Err(format!("row {earlier_number} already gives the {code} balance of {account}"));
         }

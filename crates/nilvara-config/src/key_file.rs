@@ -18,14 +18,21 @@ const KEY_FILE_VERSION: u32 = 1;
 struct KeyFile {
     version: u32,
     address: PublicKey,
+    /// Present if the key signs for an account with another address.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    public_key: Option<PublicKey>,
     seed: String,
 }
 
 /// Creates `path` with mode 600, and makes it durable. Never overwrites a file.
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     access_file(path, || {
-        let content =
-            KeyFile { version: KEY_FILE_VERSION, address: key.public_key(), seed: hex::encode(key.to_seed()) };
+        let content = KeyFile {
+            version: KEY_FILE_VERSION,
+            address: key.address(),
+            public_key: Some(key.public_key()).filter(|public_key| *public_key != key.address()),
+            seed: hex::encode(key.to_seed()),
+        };
         let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
         writeln!(file, "{}", serde_json::to_string_pretty(&content)?)?;
         file.sync_all()?;
@@ -50,9 +57,9 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, FileError> {
         }
         let key =
             SecretKey::from_seed(hex::decode_to_array(&content.seed).map_err(|_| "seed is not 64 hexadecimal digits")?);
-        if key.public_key() != content.address {
+        if key.public_key() != content.public_key.unwrap_or(content.address) {
             return Err("key file is corrupt: address does not match seed".into());
         }
-        Ok(key)
+        Ok(key.with_address(content.address))
     })
 }

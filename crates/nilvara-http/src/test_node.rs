@@ -43,7 +43,12 @@ fn build_signer_table(epoch: u64) -> SignerTable {
 }
 
 pub fn create_transfer(recipient_index: u64, amount: Amount) -> Transfer {
-    Transfer { recipient: derive_address(recipient_index), asset: USD, amount, reference: "a\n\ndata: \"<b>\"".into() }
+    Transfer {
+        recipient: derive_address(recipient_index),
+        asset: USD.into(),
+        amount,
+        reference: "a\n\ndata: \"<b>\"".into(),
+    }
 }
 
 /// Replaces the admission of a transaction by returning `Some`. `Some(Ok(()))` loses the transaction.

@@ -24,7 +24,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const OPENING_AMOUNT: Amount = 1 << 40;
 const FILL_BLOCK_LENGTH: usize = 4_000;
-const OVERDUE_AGE: Duration = Duration::from_secs(4);
 const TENTATIVE_BLOCK_COUNT: usize = 8;
 
 #[derive(Parser)]
@@ -67,7 +66,7 @@ fn create_transaction(
 ) -> Transaction {
     let operations = (0..arguments.transfers_per_transaction).map(|_| {
         let recipient = rng.random_range(0..arguments.accounts);
-        let asset = rng.random_range(1..=arguments.currencies);
+        let asset = Asset::Genesis(rng.random_range(1..=arguments.currencies));
         let (amount, reference) = (rng.random_range(1..1000), "INVOICE-00000001".into());
         Operation::Transfer(Transfer { recipient: derive_key(recipient), asset, amount, reference })
     });
@@ -199,7 +198,6 @@ fn main() {
             timings.measure_stage("check", || {
                 for block in (1..=arguments.rivals).map(create_rival).chain([tip.clone()]) {
                     ledger.check_payload(&block, payload.clone(), now).unwrap();
-                    assert!(!ledger.omits_overdue(&block.hash(), now.saturating_sub(OVERDUE_AGE)));
                 }
             });
             tentative_blocks.push_back(tip.hash());

@@ -2,11 +2,16 @@
 
 use std::time::Duration;
 
-use nilvara_types::{Amount, AssetId, Genesis, InvalidKey, NATIVE_ASSET, Operation, Transaction, TransactionBody};
+use nilvara_types::{
+    Amount, Asset, AssetId, Genesis, InvalidKey, NATIVE_ASSET, Operation, Transaction, TransactionBody,
+};
 
 use crate::{
-    execution::{check_signer_order, compute_minimum_fee, find_unknown_asset, is_noncanonical_exchange, list_credits},
-    tables::{Field, Tables},
+    cell::TipDifferences,
+    execution::{check_signer_order, find_unknown_asset, is_noncanonical_exchange, list_credits},
+    policy::Policies,
+    pricing::{LanePrice, compute_minimum_fee},
+    tables::{CellKey, Field, Tables},
 };
 
 /// The limit on admitted transactions that compete for one slot.
@@ -49,7 +54,7 @@ pub enum Admission {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum AdmissionError {
-    #[error("fee is {fee}, the minimum for this number of operations is {minimum}")]
+    #[error("fee is {fee}, the minimum for this number of operations and signatures is {minimum}")]
     FeeTooLow { fee: Amount, minimum: u128 },
     #[error("an exchange must have a fee of exactly operation_fee, and the expiry_height of its terms")]
     NoncanonicalExchange,
@@ -65,6 +70,13 @@ pub enum AdmissionError {
          transfer the native currency to the sender first"
     )]
     CannotPayFee { balance: Amount, required: u128 },
+    #[error(
+        "the sender's native balance is {balance} minor units, but its fees and the reserve with this new lane total \
+         {required}; transfer the native currency to the sender first"
+    )]
+    CannotOpenLane { balance: Amount, required: u128 },
+    #[error("the signing keys do not satisfy the sender's signing policy; sign with the account's current keys")]
+    Unauthorized,
     #[error("{MAX_SLOT_CANDIDATES} other transactions with this sender, lane and sequence are pending")]
     TooManyConflicts,
     #[error("the sender's waiting transactions exceed its share of the mempool; retry later")]
@@ -81,42 +93,72 @@ impl AdmissionError {
 }
 
 /// What the state says about the sender of a transaction.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct SenderState {
     /// The next sequence of the transaction's lane in the final state.
     pub next_sequence: u64,
     pub native_balance: Amount,
+    /// Present if the transaction opens a lane.
+    pub lane_price: Option<LanePrice>,
+}
+
+impl SenderState {
+    /// With `tip`, the native balance is the larger of the final one and that at the tip.
+    #[inline]
+    pub fn read(genesis: &Genesis, tables: &Tables, tip: Option<&TipDifferences>, body: &TransactionBody) -> Self {
+        let Some(account) = tables.find_account(&body.sender) else { return Self::default() };
+        let read_balance = |index| {
+            let cell = &tables.cells[index];
+            tip.map_or(0, |tip| tip.compute_tip_value(index, cell)).max(cell.final_value)
+        };
+        Self {
+            next_sequence: tables.get_final_cell_value(CellKey { account, field: Field::Sequence(body.lane) }),
+            native_balance: tables
+                .find_cell(CellKey { account, field: Field::Balance(NATIVE_ASSET) })
+                .map_or(0, read_balance),
+            lane_price: (body.sequence == 0).then(|| LanePrice::new(genesis, tables, account)),
+        }
+    }
 }
 
 /// Returns an upper bound on the native units that the operations of `body` debit from its sender.
 pub fn sum_native_payments(body: &TransactionBody) -> u128 {
-    list_credits(body).filter(|&(_, asset, _)| asset == NATIVE_ASSET).map(|(_, _, amount)| u128::from(amount)).sum()
+    list_credits(body).filter(|&(_, asset, _)| *asset == Asset::NATIVE).map(|(_, _, amount)| u128::from(amount)).sum()
 }
 
 pub fn estimate_memory(transaction: &Transaction) -> usize {
     ENTRY_OVERHEAD_BYTES + transaction.encoded_length() + transaction.body().operations.len() * size_of::<Operation>()
 }
 
-/// Checks the rules whose violation is permanent: no honest leader will include the transaction. Returns the next
-/// sequence of its lane in the final state.
-pub fn check_includable(genesis: &Genesis, tables: &Tables, body: &TransactionBody) -> Result<u64, AdmissionError> {
+/// Checks the rules whose violation is permanent: no honest leader will include the transaction.
+pub fn check_includable(
+    genesis: &Genesis,
+    tables: &Tables,
+    tip: Option<&TipDifferences>,
+    transaction: &Transaction,
+) -> Result<SenderState, AdmissionError> {
+    let body = transaction.body();
     check_signer_order(body)?;
-    if let Some((recipient, ..)) = list_credits(body).find(|(recipient, ..)| recipient.has_small_order()) {
-        return Err(InvalidKey::SmallOrder(*recipient).into());
-    }
+    list_credits(body).try_for_each(|(recipient, ..)| recipient.check_order())?;
     if is_noncanonical_exchange(genesis, body) {
         return Err(AdmissionError::NoncanonicalExchange);
     }
     if let Some(asset) = find_unknown_asset(genesis, body) {
         return Err(AdmissionError::UnknownAsset(asset));
     }
-    let minimum = compute_minimum_fee(genesis, body);
+    let minimum = compute_minimum_fee(genesis, transaction);
     if u128::from(body.fee) < minimum {
         return Err(AdmissionError::FeeTooLow { fee: body.fee, minimum });
     }
-    let next_sequence = tables.get_final_value(&body.sender, Field::Sequence(body.lane));
-    if body.sequence < next_sequence {
-        return Err(AdmissionError::SequenceConsumed { sequence: body.sequence, next_sequence });
+    let state = SenderState::read(genesis, tables, tip, body);
+    if body.sequence < state.next_sequence {
+        return Err(AdmissionError::SequenceConsumed { sequence: body.sequence, next_sequence: state.next_sequence });
     }
-    Ok(next_sequence)
+    Ok(state)
+}
+
+/// Returns whether the signers control the sender in the final state or at the tip. A peer that relays the transaction
+/// may have finalized more blocks than this node, or fewer.
+pub fn is_admissible_signer(tables: &Tables, tip: &TipDifferences, transaction: &Transaction) -> bool {
+    [None, Some(tip)].into_iter().any(|tip| Policies { tables, tip }.is_sender_authorized(transaction))
 }

@@ -24,9 +24,6 @@ pub struct TentativeBlock {
     pub parent: Hash,
     pub height: u64,
     pub payload: ExecutedPayload,
-    pub payload_bytes: u64,
-    /// The size up to which an honest leader fills the block.
-    pub target_bytes: u64,
     pub delta: Delta,
     /// Present at snapshot heights.
     pub manifest: Option<SnapshotManifest>,
@@ -44,8 +41,6 @@ struct RivalFilter {
 pub struct BlockTree {
     pub final_hash: Hash,
     pub final_height: u64,
-    /// 0 for the block of a snapshot.
-    final_payload_bytes: u64,
     blocks: HashMap<Hash, TentativeBlock>,
     children: HashMap<Hash, Vec<Hash>>,
     /// The blocks that have transactions. A stall adds thousands of blocks that have none.
@@ -61,11 +56,6 @@ impl BlockTree {
 
     pub fn get_block(&self, hash: &Hash) -> Result<&TentativeBlock, PayloadError> {
         self.blocks.get(hash).ok_or(PayloadError::UnknownBlock(*hash))
-    }
-
-    /// `hash` is a tentative block or the final block.
-    pub fn get_payload_bytes(&self, hash: &Hash) -> u64 {
-        self.blocks.get(hash).map_or(self.final_payload_bytes, |block| block.payload_bytes)
     }
 
     /// Checks that `parent` is known and that its children have `height`.
@@ -133,7 +123,6 @@ impl BlockTree {
         let mut siblings = self.children.remove(&self.final_hash).unwrap_or_default();
         siblings.retain(|sibling| sibling != hash);
         (self.final_hash, self.final_height) = (block.hash, block.height);
-        self.final_payload_bytes = block.payload_bytes;
         Ok((block, self.remove_subtrees(siblings)))
     }
 

@@ -1,4 +1,4 @@
-//! A cell holds one balance or one lane's next sequence: its final value, and its difference at the tip if there is one.
+//! A cell holds one [`Field`] of an account: its final value, and its difference at the tip if there is one.
 
 use std::{
     hint::black_box,
@@ -10,9 +10,10 @@ use crate::{
     tables::{AccountIndex, CellIndex, CellKey, Field},
 };
 
-const SEQUENCE_FLAG: u16 = 1 << 15;
-/// This many consecutive cells share one list of differences, so an index into it fits below [`SEQUENCE_FLAG`].
-const SHARD_CELL_COUNT: usize = 1 << 14;
+const INDEX_BITS: u32 = 14;
+const INDEX_MASK: u16 = (1 << INDEX_BITS) - 1;
+/// This many consecutive cells share one list of differences, so an index into it fits in [`INDEX_BITS`].
+const SHARD_CELL_COUNT: usize = 1 << (INDEX_BITS - 1);
 /// Compaction scans the cells of a shard, so it waits until this many indexes are free.
 const MIN_COMPACTED_INDEX_COUNT: usize = SHARD_CELL_COUNT / 16;
 const PREFETCH_BATCH_LENGTH: usize = 256;
@@ -21,34 +22,31 @@ const PREFETCH_BATCH_LENGTH: usize = 256;
 pub struct Cell {
     pub final_value: u64,
     account: AccountIndex,
-    /// The asset or the lane.
+    /// The second of [`Field::to_parts`].
     number: u16,
-    /// [`SEQUENCE_FLAG`] and the index of the cell's difference. Only the ledger's thread uses the index. Atomic, so that
+    /// The kind of the field, and the index of the cell's difference. Only the ledger's thread uses the index. Atomic, so that
     /// this thread can change it without excluding readers.
-    flag_and_index: AtomicU16,
+    kind_and_index: AtomicU16,
 }
 
 impl Cell {
     pub fn new(CellKey { account, field }: CellKey) -> Self {
-        let (number, flag) = match field {
-            Field::Balance(asset) => (asset, 0),
-            Field::Sequence(lane) => (lane, SEQUENCE_FLAG),
-        };
-        Self { final_value: 0, account, number, flag_and_index: flag.into() }
+        let (kind, number) = field.to_parts();
+        Self { final_value: 0, account, number, kind_and_index: (kind << INDEX_BITS).into() }
     }
 
     pub fn get_key(&self) -> CellKey {
-        let is_sequence = self.flag_and_index.load(Relaxed) & SEQUENCE_FLAG != 0;
-        let field = if is_sequence { Field::Sequence(self.number) } else { Field::Balance(self.number) };
+        let field = Field::from_parts(self.kind_and_index.load(Relaxed) >> INDEX_BITS, self.number)
+            .expect("two bits hold a kind");
         CellKey { account: self.account, field }
     }
 
     fn get_difference_index(&self) -> u16 {
-        self.flag_and_index.load(Relaxed) & !SEQUENCE_FLAG
+        self.kind_and_index.load(Relaxed) & INDEX_MASK
     }
 
     fn set_difference_index(&self, index: u16) {
-        self.flag_and_index.store(self.flag_and_index.load(Relaxed) & SEQUENCE_FLAG | index, Relaxed);
+        self.kind_and_index.store(self.kind_and_index.load(Relaxed) & !INDEX_MASK | index, Relaxed);
     }
 }
 

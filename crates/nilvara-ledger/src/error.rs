@@ -10,6 +10,8 @@ pub enum GenesisError {
     UnknownAsset(AssetId),
     #[error("the opening balances of asset {0} sum to more than {max} minor units", max = Amount::MAX)]
     SupplyOverflow(AssetId),
+    #[error("the issued balances or signing policies after the opening balances are malformed")]
+    MalformedExtension,
 }
 
 /// Why a block cannot contain a transaction at a given position.
@@ -29,6 +31,16 @@ pub enum InclusionError {
     SequenceGap { sequence: u64, next_sequence: u64 },
     #[error("the sender's native balance is below the fee of {fee}")]
     CannotPayFee { fee: Amount },
+    #[error("the sender's native balance is below its reserve with this new lane")]
+    CannotOpenLane,
+    #[error("the signers do not satisfy the sender's signing policy")]
+    Unauthorized,
+    #[error("transaction version 3 needs block version 3")]
+    TransactionVersion,
+    #[error("the block exceeds its limit on new state")]
+    GrowthLimit,
+    #[error("the block exceeds its limit on operations")]
+    OperationLimit,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

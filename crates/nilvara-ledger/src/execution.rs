@@ -3,14 +3,19 @@
 use std::borrow::Borrow;
 
 use nilvara_types::{
-    Amount, AssetId, Genesis, InvalidKey, Operation, PublicKey, RejectionReason, Rejections, Transaction,
+    Amount, Asset, AssetId, Genesis, InvalidKey, Operation, PublicKey, RejectionReason, Rejections, Transaction,
     TransactionBody,
 };
 
 use crate::{
     InclusionError, PayloadError,
+    operations::Failure,
     prefetch::split_batches,
-    state::{Delta, DeltaWriter, State},
+    pricing::{
+        StatePrices, can_reward_create_account, compute_max_growth_units, compute_max_operation_count,
+        compute_minimum_fee,
+    },
+    state::{Delta, DeltaWriter, Savepoint, State},
     tables::{AccountIndex, CellKey, Field},
 };
 
@@ -19,15 +24,8 @@ const RULES_VERSION: u8 = 3;
 
 /// Checks that no account which authorizes `body` is one for which anyone can sign.
 pub fn check_signer_order(body: &TransactionBody) -> Result<(), InvalidKey> {
-    let check_key = |key: &PublicKey| if key.has_small_order() { Err(InvalidKey::SmallOrder(*key)) } else { Ok(()) };
-    if let [Operation::Exchange(exchange)] = body.operations.as_slice() {
-        check_key(&exchange.terms.maker)?;
-    }
-    check_key(&body.sender)
-}
-
-pub fn compute_minimum_fee(genesis: &Genesis, body: &TransactionBody) -> u128 {
-    u128::from(genesis.operation_fee) * body.operations.len() as u128
+    body.find_exchange().map_or(Ok(()), |exchange| exchange.terms.maker.check_order())?;
+    body.sender.check_order()
 }
 
 /// Returns whether `body` is an exchange that its terms do not fully determine. Such a variant has another id, so the
@@ -38,22 +36,25 @@ pub fn is_noncanonical_exchange(genesis: &Genesis, body: &TransactionBody) -> bo
 }
 
 pub fn find_unknown_asset(genesis: &Genesis, body: &TransactionBody) -> Option<AssetId> {
-    list_credits(body).map(|(_, asset, _)| asset).find(|&asset| usize::from(asset) >= genesis.currencies.len())
+    list_credits(body).find_map(|(_, asset, _)| match *asset {
+        Asset::Genesis(id) if usize::from(id) >= genesis.currencies.len() => Some(id),
+        _ => None,
+    })
 }
 
 /// Returns the (recipient, asset, amount) of every payment that `body` makes if it settles.
-pub fn list_credits(body: &TransactionBody) -> impl Iterator<Item = (&PublicKey, AssetId, Amount)> {
+pub fn list_credits(body: &TransactionBody) -> impl Iterator<Item = (&PublicKey, &Asset, Amount)> {
     let credits = body.operations.iter().flat_map(|operation| match operation {
-        Operation::Transfer(transfer) => [Some((&transfer.recipient, transfer.asset, transfer.amount)), None],
+        Operation::Transfer(transfer) => [Some((&transfer.recipient, &transfer.asset, transfer.amount)), None],
         Operation::Exchange(exchange) => {
             let terms = &exchange.terms;
             [
-                (&terms.taker, terms.maker_asset, terms.maker_amount),
-                (&terms.maker, terms.taker_asset, terms.taker_amount),
+                (&terms.taker, &terms.maker_asset, terms.maker_amount),
+                (&terms.maker, &terms.taker_asset, terms.taker_amount),
             ]
             .map(Some)
         }
-        Operation::Noop => [None, None],
+        Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => [None, None],
     });
     credits.flatten()
 }
@@ -76,15 +77,17 @@ pub enum Execution<'a> {
     Deferred { debtor: &'a PublicKey },
 }
 
-/// Why the operations of a transaction do not settle, and the account that is the cause.
-type Failure<'a> = (RejectionReason, &'a PublicKey);
-
 /// Executes one child of the tip.
 pub struct Executor<'a> {
     genesis: &'a Genesis,
     writer: DeltaWriter<'a>,
-    block_version: u8,
+    /// Whether the block's version is at least [`RULES_VERSION`].
+    has_current_rules: bool,
     height: u64,
+    prices: StatePrices,
+    /// The limit on [`DeltaWriter::growth_units`].
+    max_growth_units: u64,
+    free_operation_count: u64,
     transaction_count: u32,
     rejections: Rejections,
 }
@@ -98,11 +101,34 @@ impl<'a> Executor<'a> {
         height: u64,
         rewarded_miners: &[PublicKey],
     ) -> Self {
-        let mut writer = state.begin_delta();
+        let (mut writer, has_current_rules) = (state.begin_delta(), block_version >= RULES_VERSION);
+        let parent_counts = writer.tables().count_rows();
+        let can_create_account = !has_current_rules || can_reward_create_account(parent_counts);
         for miner in rewarded_miners {
-            writer.mint_reward(miner, genesis.vote_reward);
+            if can_create_account || writer.find_account(miner).is_some() {
+                writer.mint_reward(miner, genesis.vote_reward);
+            }
         }
-        Self { genesis, writer, block_version, height, transaction_count: 0, rejections: Rejections::default() }
+        let (max_growth_units, free_operation_count) = if has_current_rules {
+            (
+                writer.growth_units().saturating_add(compute_max_growth_units(genesis)),
+                compute_max_operation_count(genesis),
+            )
+        } else {
+            (u64::MAX, u64::MAX)
+        };
+        let prices = StatePrices::new(genesis, parent_counts);
+        Self {
+            genesis,
+            writer,
+            has_current_rules,
+            height,
+            prices,
+            max_growth_units,
+            free_operation_count,
+            transaction_count: 0,
+            rejections: Rejections::default(),
+        }
     }
 
     pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
@@ -128,55 +154,25 @@ impl<'a> Executor<'a> {
         transaction: &'t Transaction,
         overdraft: Overdraft,
     ) -> Result<Execution<'t>, InclusionError> {
-        let body = transaction.body();
-        if self.block_version >= RULES_VERSION {
-            check_signer_order(body)?;
-        }
-        let TransactionBody { sequence, fee, .. } = *body;
-        let minimum = compute_minimum_fee(self.genesis, body);
-        if u128::from(fee) < minimum {
-            return Err(InclusionError::FeeTooLow { fee, minimum });
-        }
-        if is_noncanonical_exchange(self.genesis, body) {
-            return Err(InclusionError::NoncanonicalExchange);
-        }
-        if let Some(asset) = find_unknown_asset(self.genesis, body) {
-            return Err(InclusionError::UnknownAsset(asset));
-        }
-        let sender = self.writer.find_account(&body.sender).ok_or(InclusionError::CannotPayFee { fee })?;
-        let lane = CellKey { account: sender, field: Field::Sequence(body.lane) };
-        let next_sequence = self.writer.get_value(lane);
-        if sequence < next_sequence {
-            return Err(InclusionError::SequenceConsumed { sequence, next_sequence });
-        }
-        if sequence > next_sequence {
-            return Err(InclusionError::SequenceGap { sequence, next_sequence });
-        }
+        self.check_stateless_rules(transaction)?;
         let before_fee = self.writer.create_savepoint();
-        if !self.writer.burn_fee(sender, fee) {
-            return Err(InclusionError::CannotPayFee { fee });
+        let result = self.apply_transaction(transaction, overdraft, before_fee);
+        if matches!(result, Ok(Execution::Included)) {
+            self.transaction_count += 1;
+            self.free_operation_count -= transaction.body().operations.len() as u64;
+            return result;
         }
-        self.writer.increase_value(lane, 1);
-
-        let savepoint = self.writer.create_savepoint();
-        if let Err((reason, debtor)) = self.execute_operations(sender, body) {
-            if (reason, overdraft) == (RejectionReason::InsufficientFunds, Overdraft::Defer) {
-                self.writer.roll_back(before_fee);
-                return Ok(Execution::Deferred { debtor });
-            }
-            self.writer.roll_back(savepoint);
-            self.rejections.0.push((self.transaction_count, reason));
+        self.writer.roll_back(before_fee);
+        if matches!(result, Err(InclusionError::GrowthLimit)) {
+            // A leader's later candidates then fail at their first new row, instead of after hundreds.
+            self.max_growth_units = self.writer.growth_units();
         }
-        self.transaction_count += 1;
-        Ok(Execution::Included)
+        result
     }
 
     /// Returns whether the sender's balances cover each transfer of `body` by itself.
     pub fn covers_each_debit(&self, body: &TransactionBody) -> bool {
-        let Some(account) = self.writer.find_account(&body.sender) else { return false };
-        list_credits(body).all(|(_, asset, amount)| {
-            self.writer.get_value(CellKey { account, field: Field::Balance(asset) }) >= amount
-        })
+        list_credits(body).all(|(_, asset, amount)| self.writer.covers_debit(&body.sender, asset, amount))
     }
 
     /// Returns the block's results. Its delta remains applied.
@@ -184,39 +180,110 @@ impl<'a> Executor<'a> {
         (self.writer.into_delta(), self.rejections)
     }
 
-    fn execute_operations<'t>(&mut self, sender: AccountIndex, body: &'t TransactionBody) -> Result<(), Failure<'t>> {
-        let blame_sender = |reason| (reason, &body.sender);
-        self.check_expiry(body.expiry_height).map_err(blame_sender)?;
-        for operation in &body.operations {
-            match operation {
-                Operation::Transfer(transfer) => {
-                    self.debit_account(sender, transfer.asset, transfer.amount).map_err(blame_sender)?;
-                    self.writer.credit_account(&transfer.recipient, transfer.asset, transfer.amount);
-                }
-                Operation::Exchange(exchange) => {
-                    let terms = &exchange.terms;
-                    let maker = self
-                        .writer
-                        .find_account(&terms.maker)
-                        .ok_or((RejectionReason::InsufficientFunds, &terms.maker))?;
-                    // Both debits precede both credits, so neither leg funds the other.
-                    self.debit_account(maker, terms.maker_asset, terms.maker_amount)
-                        .map_err(|reason| (reason, &terms.maker))?;
-                    self.debit_account(sender, terms.taker_asset, terms.taker_amount).map_err(blame_sender)?;
-                    self.writer.credit_account(&terms.taker, terms.maker_asset, terms.maker_amount);
-                    self.writer.credit_account(&terms.maker, terms.taker_asset, terms.taker_amount);
-                }
-                Operation::Noop => {}
-            }
+    fn check_stateless_rules(&self, transaction: &Transaction) -> Result<(), InclusionError> {
+        let body = transaction.body();
+        if self.has_current_rules {
+            check_signer_order(body)?;
+        } else if transaction.approvals().is_some() {
+            return Err(InclusionError::TransactionVersion);
         }
-        Ok(())
+        let minimum = compute_minimum_fee(self.genesis, transaction);
+        if u128::from(body.fee) < minimum {
+            return Err(InclusionError::FeeTooLow { fee: body.fee, minimum });
+        }
+        if is_noncanonical_exchange(self.genesis, body) {
+            return Err(InclusionError::NoncanonicalExchange);
+        }
+        if body.operations.len() as u64 > self.free_operation_count {
+            return Err(InclusionError::OperationLimit);
+        }
+        find_unknown_asset(self.genesis, body).map_or(Ok(()), |asset| Err(InclusionError::UnknownAsset(asset)))
     }
 
-    fn check_expiry(&self, expiry_height: u64) -> Result<(), RejectionReason> {
-        if self.height <= expiry_height { Ok(()) } else { Err(RejectionReason::Expired) }
+    /// Unless the transaction is included, the caller rolls back to `before_fee`.
+    fn apply_transaction<'t>(
+        &mut self,
+        transaction: &'t Transaction,
+        overdraft: Overdraft,
+        before_fee: Savepoint,
+    ) -> Result<Execution<'t>, InclusionError> {
+        let sender = self.consume_slot(transaction)?;
+        // A rejected transaction opens its lane too, so it cannot be included without that reserve.
+        if !self.raise_reserve(sender, before_fee) {
+            return Err(InclusionError::CannotOpenLane);
+        }
+        self.check_growth()?;
+        let before_operations = self.writer.create_savepoint();
+        if let Some((reason, debtor)) = self.execute_operations(transaction, sender, before_operations)? {
+            let is_unfunded =
+                matches!(reason, RejectionReason::InsufficientFunds | RejectionReason::InsufficientReserve);
+            if is_unfunded && overdraft == Overdraft::Defer {
+                return Ok(Execution::Deferred { debtor });
+            }
+            self.writer.roll_back(before_operations);
+            self.rejections.0.push((self.transaction_count, reason));
+        }
+        Ok(Execution::Included)
     }
 
-    fn debit_account(&mut self, account: AccountIndex, asset: AssetId, amount: Amount) -> Result<(), RejectionReason> {
-        if self.writer.debit_account(account, asset, amount) { Ok(()) } else { Err(RejectionReason::InsufficientFunds) }
+    /// Burns the fee and advances the lane. Returns the sender's row.
+    fn consume_slot(&mut self, transaction: &Transaction) -> Result<AccountIndex, InclusionError> {
+        let TransactionBody { ref sender, lane, sequence, fee, .. } = *transaction.body();
+        if !self.writer.policies().is_sender_authorized(transaction) {
+            return Err(InclusionError::Unauthorized);
+        }
+        let account = self.writer.find_account(sender).ok_or(InclusionError::CannotPayFee { fee })?;
+        let lane = CellKey { account, field: Field::Sequence(lane) };
+        let lane_cell = self.writer.tables().find_cell(lane);
+        let next_sequence = lane_cell.map_or(0, |cell| self.writer.get_cell_value(cell));
+        if sequence < next_sequence {
+            return Err(InclusionError::SequenceConsumed { sequence, next_sequence });
+        }
+        if sequence > next_sequence {
+            return Err(InclusionError::SequenceGap { sequence, next_sequence });
+        }
+        if !self.writer.burn_fee(account, fee) {
+            return Err(InclusionError::CannotPayFee { fee });
+        }
+        let lane_cell = lane_cell.unwrap_or_else(|| self.writer.find_or_create_cell(lane));
+        self.writer.record_difference(lane_cell, 1);
+        Ok(account)
+    }
+
+    /// Returns `None` if all operations settle.
+    fn execute_operations<'t>(
+        &mut self,
+        transaction: &'t Transaction,
+        sender: AccountIndex,
+        start: Savepoint,
+    ) -> Result<Option<Failure<'t>>, InclusionError> {
+        let body = transaction.body();
+        if self.height > body.expiry_height {
+            return Ok(Some((RejectionReason::Expired, &body.sender)));
+        }
+        for operation in &body.operations {
+            if let Err(failure) = self.writer.execute_operation(transaction, sender, operation) {
+                return Ok(Some(failure));
+            }
+            self.check_growth()?;
+        }
+        Ok((!self.raise_reserve(sender, start)).then_some((RejectionReason::InsufficientReserve, &body.sender)))
+    }
+
+    fn check_growth(&self) -> Result<(), InclusionError> {
+        if self.writer.growth_units() > self.max_growth_units { Err(InclusionError::GrowthLimit) } else { Ok(()) }
+    }
+
+    /// Adds the price of the rows since `start` to the reserve of `account`. Returns `false` if there are such rows and
+    /// its balance does not cover the reserve.
+    #[inline]
+    fn raise_reserve(&mut self, account: AccountIndex, start: Savepoint) -> bool {
+        let growth_units = self.writer.growth_units() - start.growth_units;
+        if growth_units == 0 || !self.has_current_rules {
+            return true;
+        }
+        let currency_count = self.writer.tables().count_rows().currencies - start.counts.currencies;
+        self.writer.increase_reserve(account, self.prices.compute_reserve(growth_units, currency_count as u64));
+        self.writer.covers_reserve(account)
     }
 }

@@ -1,6 +1,6 @@
 //! The writer's interface: admission, and the life cycle of a block's payload.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use nilvara_types::{
     BLOCK_VERSION, Block, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey, Transaction,
@@ -11,15 +11,16 @@ use parking_lot::RwLock;
 use crate::{
     Admission, AdmissionError, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin, PayloadError,
     Selection, SnapshotError, SnapshotExport, SnapshotImporter, SnapshotManifest,
-    admission::{SenderState, check_includable},
+    admission::{check_includable, is_admissible_signer},
     block_tree::{BlockTree, TentativeBlock},
     execution::{Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
-    omission::{compute_target_bytes, omits_candidate},
+    policy::Policies,
     prefetch::{prefetch_senders, split_batches},
     selection::{Candidates, SelectionLimits, select_transactions},
     snapshot::ManifestBuilder,
     state::{InitialState, State},
+    tables::Tables,
 };
 
 /// An executed payload whose block has no hash yet. Dropping it has no effect on the ledger.
@@ -98,7 +99,7 @@ impl Ledger {
             let (tables, mempool) = (self.state.tables.read(), self.mempool.read());
             let transactions = mempool.list_transactions();
             transactions
-                .filter(|entry| check_includable(&self.genesis, &tables, entry.body()).is_err())
+                .filter(|entry| check_includable(&self.genesis, &tables, None, entry).is_err())
                 .cloned()
                 .collect()
         };
@@ -130,13 +131,35 @@ impl Ledger {
         for batch in split_batches(transactions) {
             prefetch_senders(&tables, &self.state.tip, batch);
             self.update_mempool(batch, |mempool, transaction| {
-                results.push(check_includable(&self.genesis, &tables, transaction.body()).and_then(|next_sequence| {
-                    let native_balance = tables.get_fee_budget(&self.state.tip, &transaction.body().sender);
-                    mempool.admit_transaction(transaction, origin, SenderState { next_sequence, native_balance }, now)
-                }));
+                results.push(self.admit_transaction(&tables, mempool, transaction, origin, now));
             });
         }
         results
+    }
+
+    fn admit_transaction(
+        &self,
+        tables: &Tables,
+        mempool: &mut Mempool,
+        transaction: &Transaction,
+        origin: Origin,
+        now: Duration,
+    ) -> Result<Admission, AdmissionError> {
+        let tip = &self.state.tip;
+        let sender_state = check_includable(&self.genesis, tables, Some(tip), transaction)?;
+        if !is_admissible_signer(tables, tip, transaction) {
+            return Err(AdmissionError::Unauthorized);
+        }
+        if transaction.approvals().is_some() {
+            // After a key rotation, the same id with new signatures must not count as a duplicate.
+            let (id, policies) = (transaction.id(), Policies { tables, tip: Some(tip) });
+            let is_outdated = |other: &Transaction| other.id() == id && !policies.is_sender_authorized(other);
+            if mempool.list_waiting_in_slot(get_slot(id)).any(is_outdated) && policies.is_sender_authorized(transaction)
+            {
+                mempool.remove_transaction(id);
+            }
+        }
+        mempool.admit_transaction(transaction, origin, sender_state, now)
     }
 
     /// Returns, oldest first, up to `max_count` transactions of local clients that arrived by `arrived_by` and that no
@@ -153,10 +176,8 @@ impl Ledger {
         let timeout = self.mempool.read().limits.stale_timeout;
         let Some(arrived_by) = now.checked_sub(timeout).filter(|_| now >= self.next_eviction_time) else { return 0 };
         self.next_eviction_time = now + timeout / 4;
-        let stale = self.mempool.read().list_stale(&self.state, arrived_by);
-        self.update_mempool(&stale, |mempool, transaction| {
-            mempool.remove_entries(get_slot(transaction.id()), |id| id == transaction.id());
-        });
+        let stale = self.mempool.read().list_stale(&self.genesis, &self.state, arrived_by);
+        self.update_mempool(&stale, |mempool, transaction| mempool.remove_transaction(transaction.id()));
         stale.len()
     }
 
@@ -172,17 +193,14 @@ impl Ledger {
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let mempool = self.mempool.read();
-        let parameters = &self.genesis.parameters;
-        let target_bytes =
-            compute_target_bytes(parameters, self.tree.get_payload_bytes(&parent), rewarded_miners.len());
-        let (candidates, max_payload_bytes) = match selection {
-            Selection::Mempool { arrived_by, .. } => (mempool.list_candidates(&self.tree, arrived_by), target_bytes),
-            Selection::Given(transactions) => (Candidates::from_given(transactions), parameters.max_payload_bytes),
+        let candidates = match selection {
+            Selection::Mempool { arrived_by, .. } => mempool.list_candidates(&self.tree, arrived_by),
+            Selection::Given(transactions) => Candidates::from_given(transactions),
         };
+        let max_payload_bytes = self.genesis.parameters.max_payload_bytes;
         let limits = SelectionLimits::new(selection, &candidates, max_payload_bytes, mempool.limits.funding_timeout);
         let mut executor = Executor::new(&self.genesis, &mut self.state, BLOCK_VERSION, height, rewarded_miners);
         let transactions = select_transactions(&mut executor, &candidates, limits);
-        let payload_bytes = count_payload_bytes(&transactions);
         let (delta, rejections) = executor.into_results();
         drop(mempool);
         let manifest = self.build_manifest_if_due(height);
@@ -194,8 +212,7 @@ impl Ledger {
             state_root: manifest.as_ref().map(SnapshotManifest::compute_root),
         };
         let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
-        let block =
-            TentativeBlock { hash: Hash::ZERO, parent, height, payload, payload_bytes, target_bytes, delta, manifest };
+        let block = TentativeBlock { hash: Hash::ZERO, parent, height, payload, delta, manifest };
         Ok(BuiltPayload { commitment, rewarded_miners: rewarded_miners.to_vec(), block })
     }
 
@@ -261,18 +278,6 @@ impl Ledger {
         self.tree.get_block(block).ok().map(|block| block.payload.clone())
     }
 
-    /// Returns whether the tentative `block` omits a transaction that was admitted by `arrived_by`, that fits, and that
-    /// every honest leader which held it would have included.
-    pub fn omits_overdue(&mut self, block: &Hash, arrived_by: Duration) -> bool {
-        let Ok(tentative) = self.tree.get_block(block) else { return false };
-        let (payload, free_bytes) =
-            (tentative.payload.clone(), tentative.target_bytes.saturating_sub(tentative.payload_bytes));
-        self.tree.activate_branch(&mut self.state, block).expect("the block is in the tree");
-        let mempool = self.mempool.read();
-        let candidates = mempool.list_admitted_candidates(&self.tree, arrived_by);
-        omits_candidate(&self.state, &payload, candidates, free_bytes)
-    }
-
     /// Finalizes a validated child of the final block, and discards the blocks that conflict with it. Readers see the
     /// new balances at once and no longer find its transactions pending, so the block should be durable by now.
     pub fn finalize_block(&mut self, block: &Hash) -> Result<ExecutedPayload, PayloadError> {
@@ -280,6 +285,7 @@ impl Ledger {
         self.final_manifest = block.manifest;
         self.remove_slots(&block.payload.transactions);
         self.release_blocks(conflicting_blocks);
+        BTreeSet::from_iter(&block.delta.policy_changes).into_iter().for_each(|sender| self.evict_unauthorized(sender));
         Ok(block.payload)
     }
 
@@ -334,9 +340,7 @@ impl Ledger {
 
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
-        let (parent_bytes, rewarded_miners) =
-            (self.tree.get_payload_bytes(&parent), block.body().list_rewarded_miners());
-        let target_bytes = compute_target_bytes(&self.genesis.parameters, parent_bytes, rewarded_miners.len());
+        let rewarded_miners = block.body().list_rewarded_miners();
         let mut executor =
             Executor::new(&self.genesis, &mut self.state, block.header().version, height, &rewarded_miners);
         let result = executor.execute_transactions(&transactions);
@@ -345,16 +349,7 @@ impl Ledger {
             .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
-        Ok(TentativeBlock {
-            hash: block.hash(),
-            parent,
-            height,
-            payload,
-            payload_bytes: byte_count,
-            target_bytes,
-            delta,
-            manifest,
-        })
+        Ok(TentativeBlock { hash: block.hash(), parent, height, payload, delta, manifest })
     }
 
     /// Compares the results of the block at the tip with `stated`, and returns its manifest.
@@ -394,6 +389,15 @@ impl Ledger {
                 mempool.remove_inclusion(transaction.id(), &block.hash);
             });
         }
+    }
+
+    /// Keeps replaced keys from occupying the slots and the fee budget of `sender`.
+    fn evict_unauthorized(&self, sender: &PublicKey) {
+        let tables = self.state.tables.read();
+        let is_unauthorized = |transaction: &&Transaction| !is_admissible_signer(&tables, &self.state.tip, transaction);
+        let evicted: Vec<_> =
+            self.mempool.read().list_waiting_of_sender(sender).filter(is_unauthorized).cloned().collect();
+        self.update_mempool(&evicted, |mempool, transaction| mempool.remove_transaction(transaction.id()));
     }
 
     fn remove_slots(&self, transactions: &[Transaction]) {

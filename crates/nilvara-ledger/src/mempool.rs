@@ -6,12 +6,12 @@
 use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::{HashSet, quality::RandomState};
-use nilvara_types::{Hash, LaneKey, PublicKey, Transaction, TransactionId};
+use nilvara_types::{Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
 use smallvec::SmallVec;
 
 use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
-    admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, sum_native_payments},
+    admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, is_admissible_signer, sum_native_payments},
     block_tree::BlockTree,
     hashed_slab::HashedSlab,
     selection::Candidates,
@@ -102,8 +102,27 @@ struct Sender {
     waiting_bytes: usize,
     pending_fees: u128,
     pending_native_payments: u128,
+    /// The number of lanes whose sequence 0 is pending.
+    new_lane_count: usize,
     /// The (lane, sequence) of each pending slot.
     sequences: SequenceRuns,
+}
+
+impl Sender {
+    fn is_new_lane(&self, body: &TransactionBody) -> bool {
+        body.sequence == 0 && !self.sequences.contains_range(body.lane, 0..1)
+    }
+
+    /// Checks that the native balance covers the fees and the new lanes of `body` and of the pending transactions.
+    fn check_funds(&self, body: &TransactionBody, state: SenderState) -> Result<(), AdmissionError> {
+        let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(body.fee));
+        if fees > u128::from(balance) || balance == 0 {
+            return Err(AdmissionError::CannotPayFee { balance, required: fees });
+        }
+        let Some(price) = state.lane_price else { return Ok(()) };
+        let required = fees + price.compute_required_balance(self.new_lane_count + usize::from(self.is_new_lane(body)));
+        if required > u128::from(balance) { Err(AdmissionError::CannotOpenLane { balance, required }) } else { Ok(()) }
+    }
 }
 
 /// What is derived from the entries.
@@ -126,6 +145,7 @@ impl Indexes {
         sender.pending_fees += u128::from(body.fee);
         sender.pending_native_payments += sum_native_payments(body);
         let has_successors = sender.sequences.contains_at_or_after(body.lane, body.sequence);
+        sender.new_lane_count += usize::from(sender.is_new_lane(body));
         sender.sequences.insert(body.lane, body.sequence);
         if entry.blocks.is_empty() {
             self.add_waiting(index, entry);
@@ -148,6 +168,7 @@ impl Indexes {
         sender.pending_native_payments -= sum_native_payments(body);
         if is_last_of_slot {
             sender.sequences.remove(body.lane, body.sequence);
+            sender.new_lane_count -= usize::from(body.sequence == 0);
         }
     }
 
@@ -245,7 +266,9 @@ impl Mempool {
     pub fn check_capacity(&self, transaction: &Transaction, state: SenderState) -> Result<bool, AdmissionError> {
         let (body, new_sender) = (transaction.body(), Sender::default());
         let sender = self.find_sender(&body.sender).unwrap_or(&new_sender);
-        if self.list_entries(get_slot(transaction.id())).count() >= MAX_SLOT_CANDIDATES {
+        if self.list_entries(get_slot(transaction.id())).count()
+            >= MAX_SLOT_CANDIDATES + usize::from(body.is_cancellation())
+        {
             return Err(AdmissionError::TooManyConflicts);
         }
         let byte_count = estimate_memory(transaction);
@@ -280,13 +303,15 @@ impl Mempool {
             return Ok(Admission::Duplicate);
         }
         let body = transaction.body();
-        let pending_fees = self.find_sender(&body.sender).map_or(0, |sender| sender.pending_fees);
-        let required = pending_fees + u128::from(body.fee);
-        if required > u128::from(state.native_balance) || state.native_balance == 0 {
-            return Err(AdmissionError::CannotPayFee { balance: state.native_balance, required });
-        }
+        self.find_sender(&body.sender).unwrap_or(&Sender::default()).check_funds(body, state)?;
         let is_executable = self.check_capacity(transaction, state)?;
-        self.insert_entry(transaction, Some(origin), None, is_executable, now);
+        let mut arrival_time = now;
+        if body.is_cancellation() {
+            // Selection is oldest first, so this puts the cancellation before the transactions that it cancels.
+            let rival_times = self.list_entries(get_slot(transaction.id())).map(|(_, entry)| entry.arrival.to_time());
+            arrival_time = rival_times.fold(now, Duration::min).saturating_sub(Duration::from_micros(1));
+        }
+        self.insert_entry(transaction, Some(origin), None, is_executable, arrival_time);
         Ok(Admission::Admitted)
     }
 
@@ -308,12 +333,16 @@ impl Mempool {
         let Some(index) = self.find_entry_index(id) else { return };
         let entry = &mut self.entries[index];
         if entry.origin.is_none() && entry.blocks.len() == 1 {
-            return self.remove_entries(get_slot(id), |other| other == id);
+            return self.remove_transaction(id);
         }
         entry.blocks.retain(|reference| reference.1 != *block);
         if entry.blocks.is_empty() {
             self.indexes.add_waiting(index, entry);
         }
+    }
+
+    pub fn remove_transaction(&mut self, id: &TransactionId) {
+        self.remove_entries(get_slot(id), |other| other == id);
     }
 
     /// Removes the transactions of `slot` whose id satisfies `predicate`.
@@ -360,33 +389,28 @@ impl Mempool {
         Candidates { transactions, arrival_times, backlog_bytes: self.indexes.executable_payload_bytes as u64 }
     }
 
-    /// Yields the same transactions in no order, without those that only a block has delivered.
-    pub fn list_admitted_candidates<'a>(
-        &'a self,
-        tree: &BlockTree,
-        arrived_by: Duration,
-    ) -> impl Iterator<Item = &'a Transaction> {
-        let rival_entries = self.list_rival_entries(tree, arrived_by).filter(|entry| entry.origin.is_some());
-        self.list_waiting(arrived_by).chain(rival_entries.map(|entry| &entry.transaction))
-    }
-
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
         self.indexes.waiting.range(..=Arrival::last_at(arrived_by)).map(|(_, &index)| &self.entries[index].transaction)
     }
 
-    /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or an unpayable fee.
-    pub fn list_stale(&self, state: &State, arrived_by: Duration) -> Vec<Transaction> {
+    /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or a transaction that no block can contain.
+    pub fn list_stale(&self, genesis: &Genesis, state: &State, arrived_by: Duration) -> Vec<Transaction> {
         let tables = state.tables.read();
         let senders: HashSet<_> = self.list_waiting(arrived_by).map(|transaction| &transaction.body().sender).collect();
+        let is_includable = |transaction: &Transaction| {
+            let sender = SenderState::read(genesis, &tables, Some(&state.tip), transaction.body());
+            let reserve = sender.lane_price.map_or(0, |price| price.compute_required_balance(1));
+            u128::from(transaction.body().fee) + reserve <= sender.native_balance.into()
+                && is_admissible_signer(&tables, &state.tip, transaction)
+        };
         let mut stale_transactions = Vec::new();
         for sender in senders {
-            let fee_budget = tables.get_fee_budget(&state.tip, sender);
             for (lane, sequences) in self.list_pending_sequences(sender) {
                 let lane_key = LaneKey::new(sender, lane);
                 let mut is_reachable = *sequences.start() == tables.get_final_value(sender, Field::Sequence(lane));
                 for sequence in sequences {
                     let list_entries = || self.list_entries((lane_key, sequence)).map(|(_, entry)| entry);
-                    let is_executable = |entry: &Entry| is_reachable && entry.transaction.body().fee <= fee_budget;
+                    let is_executable = |entry: &Entry| is_reachable && is_includable(&entry.transaction);
                     let stale_entries = list_entries().filter(|entry| {
                         !is_executable(entry)
                             && entry.blocks.is_empty()
@@ -398,6 +422,18 @@ impl Mempool {
             }
         }
         stale_transactions
+    }
+
+    pub fn list_waiting_of_sender(&self, sender: &PublicKey) -> impl Iterator<Item = &Transaction> {
+        let list_slots = |(lane, sequences)| std::iter::repeat(LaneKey::new(sender, lane)).zip(sequences);
+        self.list_pending_sequences(sender)
+            .into_iter()
+            .flat_map(list_slots)
+            .flat_map(|slot| self.list_waiting_in_slot(slot))
+    }
+
+    pub fn list_waiting_in_slot(&self, slot: Slot) -> impl Iterator<Item = &Transaction> {
+        self.list_entries(slot).filter(|(_, entry)| entry.blocks.is_empty()).map(|(_, entry)| &entry.transaction)
     }
 
     pub fn list_pending_sequences(&self, sender: &PublicKey) -> Vec<(u16, RangeInclusive<u64>)> {

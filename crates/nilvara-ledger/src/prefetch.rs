@@ -54,7 +54,7 @@ pub fn prefetch_execution<T: Borrow<Transaction>>(tables: &Tables, tip: &TipDiff
     for body in batch.iter().map(|entry| entry.borrow().body()) {
         let mut sender_access = build_sender_access(body);
         list_credits(body).for_each(|(recipient, asset, _)| {
-            let tag_bit = compute_tag_bit(Field::Balance(asset));
+            let tag_bit = tables.find_balance_field(asset).map_or(0, compute_tag_bit);
             accesses.push((recipient, tag_bit));
             sender_access.1 |= tag_bit;
         });

@@ -1,10 +1,14 @@
 //! Queries from other threads. No query holds two locks at once.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
 use foldhash::HashSet;
 use nilvara_types::{
-    Amount, AssetId, Genesis, InvalidKey, LaneKey, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, TransactionId,
+    Amount, AssetId, Genesis, InvalidKey, IssuedCurrency, LaneKey, OpeningBalance, Operation, PublicKey, SigningPolicy,
+    Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
@@ -13,6 +17,9 @@ use crate::{
     admission::{SenderState, check_includable},
     execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
+    opening_state::list_opening_balances,
+    policy::Policies,
+    pricing::StatePrices,
     tables::{Field, Tables},
 };
 
@@ -24,6 +31,26 @@ pub struct AccountState {
     pub balances: Vec<(AssetId, Amount)>,
     /// The (lane, next sequence) of each used lane, by ascending lane. The next sequence of any other lane is 0.
     pub next_sequences: Vec<(u16, u64)>,
+    /// The positive balances in other accounts' currencies, in ascending order.
+    pub issued_balances: Vec<(IssuedCurrency, Amount)>,
+    /// The positive supplies of the account's own currencies, in ascending order.
+    pub supplies: Vec<(IssuedCurrency, Amount)>,
+    /// The part of the native balance that can pay only fees.
+    pub reserve: Amount,
+    /// `None` if the account has never set one.
+    pub policy: Option<SigningPolicy>,
+}
+
+/// One issued currency after the final block at `final_height`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CurrencyState {
+    pub final_height: u64,
+    /// Issued less redeemed, which equals the sum of all balances.
+    pub supply: Amount,
+    /// The number of accounts that have ever had a balance.
+    pub holder_count: usize,
+    /// The requested part of those accounts, with their balances.
+    pub holders: Vec<(PublicKey, Amount)>,
 }
 
 /// A handle on the final state and the mempool of a [`Ledger`](crate::Ledger).
@@ -43,27 +70,50 @@ impl LedgerReader {
             match cell.get_key().field {
                 Field::Balance(asset) => account.balances.push((asset, cell.final_value)),
                 Field::Sequence(lane) => account.next_sequences.push((lane, cell.final_value)),
+                Field::IssuedBalance(index) => {
+                    let currency = tables.currencies.get_currency(index);
+                    let amounts =
+                        if currency.issuer() == key { &mut account.supplies } else { &mut account.issued_balances };
+                    amounts.push((currency, cell.final_value));
+                }
+                Field::RESERVE => account.reserve = cell.final_value,
+                Field::POLICY => account.policy = Policies { tables: &tables, tip: None }.find_policy(key),
+                Field::Attribute(_) => {}
             }
         }
         drop(tables);
         account.balances.sort_unstable();
         account.next_sequences.sort_unstable();
+        account.issued_balances.sort_unstable();
+        account.supplies.sort_unstable();
         account
     }
 
-    /// Returns every positive final balance, by ascending account and asset. Blocks the ledger while it copies them.
+    /// Returns the opening balances of a network that continues the final state, with its issued currencies and signing
+    /// policies. Blocks the ledger while it copies them.
     pub fn list_balances(&self) -> Vec<OpeningBalance> {
+        list_opening_balances(&self.tables.read())
+    }
+
+    /// Returns the supply of `currency`, and the holders with `indexes` in the order of their first credit.
+    pub fn get_currency(&self, currency: &IssuedCurrency, indexes: Range<usize>) -> CurrencyState {
         let tables = self.tables.read();
-        let mut balances = Vec::new();
-        for cell in tables.cells.iter_from(0).filter(|cell| cell.final_value > 0) {
-            if let Field::Balance(asset) = cell.get_key().field {
-                let account = tables.accounts[cell.get_key().account].key;
-                balances.push(OpeningBalance { account, asset, amount: cell.final_value });
-            }
+        let row = tables.currencies.find_index(currency).map(|index| &tables.currencies.rows[usize::from(index)]);
+        let cells = row.map_or(&[][..], |row| &row.cells);
+        let final_cells = &cells[..cells.partition_point(|&cell| (cell as usize) < tables.final_counts.cells)];
+        let holder_cells =
+            final_cells.iter().skip(1).skip(indexes.start).take(indexes.len()).map(|&cell| &tables.cells[cell]);
+        CurrencyState {
+            final_height: tables.final_height,
+            supply: final_cells.first().map_or(0, |&cell| tables.cells[cell].final_value),
+            holder_count: final_cells.len().saturating_sub(1),
+            holders: holder_cells.map(|cell| (tables.accounts[cell.get_key().account].key, cell.final_value)).collect(),
         }
-        drop(tables);
-        balances.sort_unstable_by_key(|balance| (balance.account, balance.asset));
-        balances
+    }
+
+    /// Returns the prices in the child of the final block.
+    pub fn get_state_prices(&self) -> StatePrices {
+        StatePrices::new(&self.genesis, self.tables.read().final_counts)
     }
 
     /// Returns the lowest sequence of a lane that no final block has consumed.
@@ -105,12 +155,13 @@ impl LedgerReader {
         transaction: &Transaction,
         gapless_slots: &mut HashSet<Slot>,
     ) -> Result<Admission, AdmissionError> {
-        let (next_sequence, balance) = {
+        let SenderState { next_sequence, native_balance: balance, .. } = {
             let tables = self.tables.read();
-            let next_sequence = check_includable(&self.genesis, &tables, transaction.body())?;
-            (next_sequence, tables.get_final_value(&transaction.body().sender, Field::Balance(NATIVE_ASSET)))
+            let state = check_includable(&self.genesis, &tables, None, transaction)?;
+            let is_authorized = Policies { tables: &tables, tip: None }.is_sender_authorized(transaction);
+            is_authorized.then_some(state).ok_or(AdmissionError::Unauthorized)?
         };
-        self.check_recipients(transaction)?;
+        self.check_new_keys(transaction)?;
         let mempool = self.mempool.read();
         let (lane_key, sequence) = get_slot(transaction.id());
         let follows_gap =
@@ -128,7 +179,10 @@ impl LedgerReader {
                 return Err(AdmissionError::Full);
             }
             let next_sequence = if follows_gap { next_sequence } else { sequence };
-            mempool.check_capacity(transaction, SenderState { next_sequence, native_balance: balance })?;
+            mempool.check_capacity(
+                transaction,
+                SenderState { next_sequence, native_balance: balance, lane_price: None },
+            )?;
         }
         if !follows_gap {
             gapless_slots.insert((lane_key, sequence));
@@ -137,8 +191,11 @@ impl LedgerReader {
     }
 
     /// A decompression costs more than the execution of a transfer, so only the node that a client submits to checks,
-    /// and only the recipients that have no account.
-    fn check_recipients(&self, transaction: &Transaction) -> Result<(), InvalidKey> {
+    /// and only the keys of a policy and the recipients that have no account.
+    fn check_new_keys(&self, transaction: &Transaction) -> Result<(), InvalidKey> {
+        if let [Operation::SetPolicy(policy)] = transaction.body().operations.as_slice() {
+            return policy.keys.iter().try_for_each(PublicKey::check_validity);
+        }
         let recipients = list_credits(transaction.body()).map(|(recipient, ..)| recipient);
         recipients.filter(|key| self.tables.read().find_account(key).is_none()).try_for_each(PublicKey::check_validity)
     }

@@ -198,7 +198,9 @@ impl Selector<'_, '_> {
                     self.schedule_deadline(index, self.candidates.arrival_times[index]);
                 }
             }
-            Err(InclusionError::CannotPayFee { .. }) => self.wait_for_credit(index, sender),
+            Err(InclusionError::CannotPayFee { .. } | InclusionError::CannotOpenLane) => {
+                self.wait_for_credit(index, sender)
+            }
             Err(InclusionError::SequenceGap { .. }) => {
                 self.awaiting_predecessor.entry(get_slot(transaction.id())).or_default().push(index);
             }

@@ -1,13 +1,14 @@
 //! The state root, and the export and import of the chunks that it commits to.
 //!
-//! A snapshot is three columns in row order, each cut into chunks of [`MAX_CHUNK_BYTES`]: account keys, cell keys and
-//! cell values. Rows are never removed and keys never change, so a full chunk of final keys is hashed only once.
+//! A snapshot is four columns in row order, each cut into chunks of up to [`MAX_CHUNK_BYTES`]: account keys, issued
+//! currencies, cell keys and cell values.
+//! Rows are never removed and keys never change, so a full chunk of final keys is hashed only once.
 
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use nilvara_types::{Amount, AssetId, BlockHeader, Domain, Hash, NATIVE_ASSET, PublicKey};
+use nilvara_types::{Amount, BlockHeader, Domain, Hash, IssuedCurrency, NATIVE_ASSET, PublicKey, encode};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
@@ -18,15 +19,30 @@ use crate::{
 };
 
 pub const MAX_CHUNK_BYTES: usize = 1 << 20;
-pub const SNAPSHOT_VERSION: u8 = 1;
+/// A state without issued currencies has this version, whose manifest lacks `currency_count`.
+pub const FIRST_SNAPSHOT_VERSION: u8 = 1;
+const SNAPSHOT_VERSION: u8 = 2;
+const CURRENCY_BYTES: usize = 44;
+const CURRENCIES_PER_CHUNK: usize = 1 << 14;
 const ACCOUNTS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 32;
 pub const CELLS_PER_CHUNK: usize = MAX_CHUNK_BYTES / 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Column {
     AccountKeys,
+    Currencies,
     CellKeys,
     CellValues,
+}
+
+impl Column {
+    fn count_row_bytes(self) -> usize {
+        match self {
+            Self::AccountKeys => 32,
+            Self::Currencies => CURRENCY_BYTES,
+            Self::CellKeys | Self::CellValues => 8,
+        }
+    }
 }
 
 /// The column and the rows of one chunk.
@@ -35,6 +51,7 @@ type ChunkRange = (Column, Range<usize>);
 fn list_chunk_ranges(counts: RowCounts) -> impl Iterator<Item = ChunkRange> {
     let columns = [
         (Column::AccountKeys, counts.accounts, ACCOUNTS_PER_CHUNK),
+        (Column::Currencies, counts.currencies, CURRENCIES_PER_CHUNK),
         (Column::CellKeys, counts.cells, CELLS_PER_CHUNK),
         (Column::CellValues, counts.cells, CELLS_PER_CHUNK),
     ];
@@ -44,17 +61,13 @@ fn list_chunk_ranges(counts: RowCounts) -> impl Iterator<Item = ChunkRange> {
 }
 
 fn encode_cell_key(key: CellKey) -> [u8; 8] {
-    let (kind, number) = match key.field {
-        Field::Balance(asset) => (0, asset),
-        Field::Sequence(lane) => (1, lane),
-    };
-    (u64::from(key.account) | u64::from(number) << 32 | kind << 48).to_le_bytes()
+    let (kind, number) = key.field.to_parts();
+    (u64::from(key.account) | u64::from(number) << 32 | u64::from(kind) << 48).to_le_bytes()
 }
 
 fn decode_cell_key(bytes: [u8; 8]) -> Option<CellKey> {
     let word = u64::from_le_bytes(bytes);
-    let create_field = [Field::Balance, Field::Sequence].into_iter().nth((word >> 48) as usize)?;
-    Some(CellKey { account: word as u32, field: create_field((word >> 32) as u16) })
+    Some(CellKey { account: word as u32, field: Field::from_parts((word >> 48) as u16, (word >> 32) as u16)? })
 }
 
 fn encode_column<Row, const N: usize>(
@@ -72,6 +85,7 @@ fn encode_rows<I: IntoIterator<Item = u64>>(
 ) -> Vec<u8> {
     match column {
         Column::AccountKeys => encode_column(tables.accounts.get_slice(rows), |account| account.key.0),
+        Column::Currencies => tables.currencies.rows[rows].iter().flat_map(|row| encode(&row.currency)).collect(),
         Column::CellKeys => encode_column(tables.cells.get_slice(rows), |cell| encode_cell_key(cell.get_key())),
         Column::CellValues => encode_column(list_values(rows), u64::to_le_bytes),
     }
@@ -82,12 +96,32 @@ fn hash_chunk(bytes: &[u8]) -> Hash {
 }
 
 /// What a header's `state_root` is the hash of.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SnapshotManifest {
     pub version: u8,
     pub account_count: u32,
     pub cell_count: u32,
+    pub currency_count: u32,
     pub chunk_hashes: Vec<Hash>,
+}
+
+impl BorshSerialize for SnapshotManifest {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.version, self.account_count, self.cell_count, &self.chunk_hashes).serialize(writer)?;
+        if self.version == SNAPSHOT_VERSION { self.currency_count.serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for SnapshotManifest {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (version, account_count, cell_count, chunk_hashes) = BorshDeserialize::deserialize_reader(reader)?;
+        let currency_count = if version == SNAPSHOT_VERSION { u32::deserialize_reader(reader)? } else { 0 };
+        Ok(Self { version, account_count, cell_count, currency_count, chunk_hashes })
+    }
+}
+
+fn select_version(counts: RowCounts) -> u8 {
+    if counts.currencies == 0 { FIRST_SNAPSHOT_VERSION } else { SNAPSHOT_VERSION }
 }
 
 impl SnapshotManifest {
@@ -100,7 +134,11 @@ impl SnapshotManifest {
     }
 
     fn count_rows(&self) -> RowCounts {
-        RowCounts { accounts: self.account_count as usize, cells: self.cell_count as usize }
+        RowCounts {
+            accounts: self.account_count as usize,
+            cells: self.cell_count as usize,
+            currencies: self.currency_count as usize,
+        }
     }
 }
 
@@ -124,7 +162,7 @@ impl ManifestBuilder {
             let is_immutable = match column {
                 Column::AccountKeys => rows.start + ACCOUNTS_PER_CHUNK <= tables.final_counts.accounts,
                 Column::CellKeys => rows.start + CELLS_PER_CHUNK <= tables.final_counts.cells,
-                Column::CellValues => false,
+                Column::Currencies | Column::CellValues => false,
             };
             let compute_hash = || hash_chunk(&encode_rows(&tables, range.clone(), list_tip_values));
             if is_immutable {
@@ -134,7 +172,8 @@ impl ManifestBuilder {
             }
         });
         SnapshotManifest {
-            version: SNAPSHOT_VERSION,
+            version: select_version(counts),
+            currency_count: counts.currencies as u32,
             account_count: counts.accounts as u32,
             cell_count: counts.cells as u32,
             chunk_hashes: chunk_hashes.collect(),
@@ -183,7 +222,7 @@ impl SnapshotImporter {
         if header.payload.state_root != Some(manifest.compute_root()) {
             return Err(SnapshotError::ManifestRoot);
         }
-        if manifest.version != SNAPSHOT_VERSION {
+        if manifest.version != select_version(manifest.count_rows()) {
             return Err(SnapshotError::Version(manifest.version));
         }
         if list_chunk_ranges(manifest.count_rows()).count() != manifest.chunk_hashes.len() {
@@ -216,7 +255,7 @@ impl SnapshotImporter {
             return Err(SnapshotError::MissingChunk(index));
         }
         let counts = self.manifest.count_rows();
-        let count_bytes = |(column, rows): ChunkRange| rows.len() * if column == Column::AccountKeys { 32 } else { 8 };
+        let count_bytes = |(column, rows): ChunkRange| rows.len() * column.count_row_bytes();
         if !list_chunk_ranges(counts).map(count_bytes).eq(self.list_chunks().map(Vec::len)) {
             return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
         }
@@ -224,16 +263,28 @@ impl SnapshotImporter {
         for (range, bytes) in list_chunk_ranges(counts).zip(self.chunks.into_iter().flatten()) {
             decode_rows(&mut tables, range, &bytes)?;
         }
-        let mut supplies: HashMap<AssetId, Amount> = HashMap::default();
-        for cell in tables.cells.iter_from(0) {
-            if let Field::Balance(asset) = cell.get_key().field {
-                let supply = supplies.entry(asset).or_default();
-                *supply = supply.checked_add(cell.final_value).ok_or(SnapshotError::Malformed("a supply overflows"))?;
-            }
-        }
+        let native_supply = check_supplies(&tables)?;
         (tables.final_height, tables.final_counts) = (self.height, counts);
-        Ok(InitialState { tables, native_supply: supplies.get(&NATIVE_ASSET).copied().unwrap_or(0) })
+        Ok(InitialState { tables, native_supply })
     }
+}
+
+/// Checks the invariants that keep a credit from overflowing. Returns the native supply.
+fn check_supplies(tables: &Tables) -> Result<Amount, SnapshotError> {
+    let mut supplies: HashMap<_, Amount> = HashMap::default();
+    for cell in tables.cells.iter_from(0) {
+        if let Field::Balance(asset) = cell.get_key().field {
+            let supply = supplies.entry(asset).or_default();
+            *supply = supply.checked_add(cell.final_value).ok_or(SnapshotError::Malformed("a supply overflows"))?;
+        }
+    }
+    for row in &tables.currencies.rows {
+        let mut values = row.cells.iter().map(|&cell| u128::from(tables.cells[cell].final_value));
+        if values.next() != Some(values.sum()) {
+            return Err(SnapshotError::Malformed("the balances of an issued currency do not sum to its supply"));
+        }
+    }
+    Ok(supplies.get(&NATIVE_ASSET).copied().unwrap_or(0))
 }
 
 /// Adds a chunk to `tables`, which must hold all earlier chunks.
@@ -244,10 +295,25 @@ fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) ->
                 tables.push_account(PublicKey(key));
             }
         }
+        Column::Currencies => {
+            for row in bytes.chunks(CURRENCY_BYTES) {
+                let index = IssuedCurrency::try_from_slice(row)
+                    .ok()
+                    .and_then(|currency| tables.currencies.push_currency(currency));
+                index.ok_or(SnapshotError::Malformed("a currency has an invalid code or index"))?;
+            }
+        }
         Column::CellKeys => {
+            let counts = tables.count_rows();
+            let has_rows = |key: &CellKey| {
+                (key.account as usize) < counts.accounts
+                    && !matches!(key.field, Field::IssuedBalance(index) if usize::from(index) >= counts.currencies)
+            };
             for &key in bytes.as_chunks().0 {
-                let key = decode_cell_key(key).filter(|key| (key.account as usize) < tables.accounts.len());
-                tables.push_cell(key.ok_or(SnapshotError::Malformed("a cell key has an unknown kind or account"))?);
+                let key = decode_cell_key(key).filter(has_rows);
+                tables.push_cell(
+                    key.ok_or(SnapshotError::Malformed("a cell key has an unknown kind, account or currency"))?,
+                );
             }
             tables.insert_lane_entries(&tables.build_lane_entries(rows));
         }

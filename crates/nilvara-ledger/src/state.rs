@@ -8,15 +8,15 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use nilvara_types::{
-    Amount, AssetId, Genesis, NATIVE_ASSET, OpeningBalance, PublicKey, Transaction, compute_opening_balances_hash,
-};
+use nilvara_types::{Amount, IssuedCurrency, NATIVE_ASSET, PublicKey, Transaction};
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard};
 
 use crate::{
-    GenesisError,
     cell::TipDifferences,
+    currency_table::CurrencyIndex,
+    policy::Policies,
     prefetch::prefetch_execution,
+    pricing::ACCOUNT_UNITS,
     tables::{AccountIndex, CellIndex, CellKey, Field, RowCounts, Tables},
     value_capture::ValueCapture,
 };
@@ -28,9 +28,12 @@ const LOCK_BATCH_SIZE: usize = 1024;
 pub struct Delta {
     parent_counts: RowCounts,
     new_accounts: Vec<PublicKey>,
+    new_currencies: Vec<IssuedCurrency>,
     new_cells: Vec<CellKey>,
     differences: Vec<(CellIndex, u64)>,
     supply_difference: u64,
+    /// Includes every account whose signing policy has changed.
+    pub policy_changes: Vec<PublicKey>,
 }
 
 pub struct State {
@@ -46,26 +49,6 @@ pub struct State {
 pub struct InitialState {
     pub tables: Tables,
     pub native_supply: Amount,
-}
-
-impl InitialState {
-    pub fn from_genesis(genesis: &Genesis, balances: &[OpeningBalance]) -> Result<Self, GenesisError> {
-        if compute_opening_balances_hash(balances) != genesis.opening_balances_hash {
-            return Err(GenesisError::BalancesHash);
-        }
-        let mut supplies: Vec<Amount> = vec![0; genesis.currencies.len()];
-        let mut tables = Tables::with_capacity(balances.chunk_by(|left, right| left.account == right.account).count());
-        for &OpeningBalance { account, asset, amount } in balances {
-            let supply = supplies.get_mut(usize::from(asset)).ok_or(GenesisError::UnknownAsset(asset))?;
-            *supply = supply.checked_add(amount).ok_or(GenesisError::SupplyOverflow(asset))?;
-            let account = tables.find_account(&account).unwrap_or_else(|| tables.push_account(account));
-            let key = CellKey { account, field: Field::Balance(asset) };
-            let cell = tables.find_cell(key).unwrap_or_else(|| tables.push_cell(key));
-            tables.cells[cell].final_value += amount;
-        }
-        tables.final_counts = tables.count_rows();
-        Ok(Self { tables, native_supply: supplies.first().copied().unwrap_or(0) })
-    }
 }
 
 impl State {
@@ -107,6 +90,8 @@ impl State {
             tip: &mut self.tip,
             native_supply: &mut self.native_supply,
             differences: Vec::new(),
+            growth_units: 0,
+            policy_changes: Vec::new(),
         }
     }
 
@@ -117,6 +102,9 @@ impl State {
             for &key in batch {
                 tables.push_account(key);
             }
+        }
+        for &currency in &delta.new_currencies {
+            self.tables.write().currencies.push_currency(currency);
         }
         for batch in delta.new_cells.chunks(LOCK_BATCH_SIZE) {
             let mut tables = self.tables.write();
@@ -159,8 +147,10 @@ impl State {
 }
 
 /// A position in a delta that [`DeltaWriter::roll_back`] can return to.
+#[derive(Clone, Copy)]
 pub struct Savepoint {
-    counts: RowCounts,
+    pub counts: RowCounts,
+    pub growth_units: u64,
     difference_count: usize,
     native_supply: Amount,
 }
@@ -172,10 +162,20 @@ pub struct DeltaWriter<'a> {
     native_supply: &'a mut Amount,
     parent_counts: RowCounts,
     parent_supply: Amount,
+    growth_units: u64,
+    policy_changes: Vec<PublicKey>,
     differences: Vec<(CellIndex, u64)>,
 }
 
 impl DeltaWriter<'_> {
+    pub fn tables(&self) -> &Tables {
+        &self.tables
+    }
+
+    pub fn policies(&self) -> Policies<'_> {
+        Policies { tables: &self.tables, tip: Some(self.tip) }
+    }
+
     pub fn prefetch_batch<T: Borrow<Transaction>>(&self, batch: &[T]) {
         prefetch_execution(&self.tables, self.tip, batch);
     }
@@ -185,31 +185,72 @@ impl DeltaWriter<'_> {
     }
 
     pub fn get_value(&self, key: CellKey) -> u64 {
-        self.tables.find_cell(key).map_or(0, |cell| self.tip.compute_tip_value(cell, &self.tables.cells[cell]))
+        self.tables.find_cell(key).map_or(0, |cell| self.get_cell_value(cell))
+    }
+
+    pub fn get_cell_value(&self, cell: CellIndex) -> u64 {
+        self.tip.compute_tip_value(cell, &self.tables.cells[cell])
+    }
+
+    pub fn get_field(&self, address: &PublicKey, field: Field) -> u64 {
+        self.tables.get_tip_value(self.tip, address, field)
+    }
+
+    /// The units of state, as [`crate::pricing`] defines them, that this delta has added.
+    pub fn growth_units(&self) -> u64 {
+        self.growth_units
+    }
+
+    pub fn find_or_create_account(&mut self, key: &PublicKey) -> AccountIndex {
+        self.find_account(key).unwrap_or_else(|| {
+            self.growth_units += ACCOUNT_UNITS;
+            self.tables.with_upgraded(|tables| tables.push_account(*key))
+        })
+    }
+
+    /// Returns `None` if the table of currencies is full.
+    pub fn find_or_create_currency(&mut self, currency: &IssuedCurrency) -> Option<CurrencyIndex> {
+        self.tables.currencies.find_index(currency).or_else(|| {
+            self.growth_units += ACCOUNT_UNITS;
+            self.tables.with_upgraded(|tables| tables.currencies.push_currency(*currency))
+        })
+    }
+
+    pub fn find_or_create_cell(&mut self, key: CellKey) -> CellIndex {
+        self.tables.find_cell(key).unwrap_or_else(|| {
+            self.growth_units +=
+                u64::from(self.tables.count_unused_prepaid_cells(key.account, self.tables.count_rows()) == 0);
+            self.tables.with_upgraded(|tables| tables.push_cell(key))
+        })
+    }
+
+    pub fn set_value(&mut self, key: CellKey, value: u64) {
+        let cell = self.find_or_create_cell(key);
+        self.record_difference(cell, value.wrapping_sub(self.get_cell_value(cell)));
+        if key.field == Field::POLICY {
+            self.policy_changes.push(self.tables.accounts[key.account].key);
+        }
     }
 
     /// Adds `increment` to a cell, which it creates if necessary.
     pub fn increase_value(&mut self, key: CellKey, increment: u64) {
-        let cell = self.tables.find_cell(key);
-        let cell = cell.unwrap_or_else(|| self.tables.with_upgraded(|tables| tables.push_cell(key)));
-        let sum = self.tip.compute_tip_value(cell, &self.tables.cells[cell]).checked_add(increment);
+        let cell = self.find_or_create_cell(key);
+        let sum = self.get_cell_value(cell).checked_add(increment);
         assert!(sum.is_some(), "{key:?} overflows although the supply of every asset fits in 64 bits");
         self.record_difference(cell, increment);
     }
 
-    /// Credits funds that have been debited elsewhere. Creates the account if necessary.
-    pub fn credit_account(&mut self, key: &PublicKey, asset: AssetId, amount: Amount) {
-        let account = self.find_account(key);
-        let account = account.unwrap_or_else(|| self.tables.with_upgraded(|tables| tables.push_account(*key)));
-        self.increase_value(CellKey { account, field: Field::Balance(asset) }, amount);
+    /// The cell of the reserve does not count as growth.
+    pub fn increase_reserve(&mut self, account: AccountIndex, amount: Amount) {
+        let (key, growth_units) = (CellKey { account, field: Field::RESERVE }, self.growth_units);
+        self.set_value(key, self.get_value(key).saturating_add(amount));
+        self.growth_units = growth_units;
     }
 
-    /// Debits `amount` and returns `true`, or changes nothing if the balance is lower.
-    pub fn debit_account(&mut self, account: AccountIndex, asset: AssetId, amount: Amount) -> bool {
-        let Some(cell) = self.tables.find_cell(CellKey { account, field: Field::Balance(asset) }) else {
-            return amount == 0;
-        };
-        let is_covered = self.tip.compute_tip_value(cell, &self.tables.cells[cell]) >= amount;
+    /// Subtracts `amount` and returns `true`, or changes nothing if the value is lower.
+    pub fn decrease_value(&mut self, key: CellKey, amount: Amount) -> bool {
+        let Some(cell) = self.tables.find_cell(key) else { return amount == 0 };
+        let is_covered = self.get_cell_value(cell) >= amount;
         if is_covered {
             self.record_difference(cell, amount.wrapping_neg());
         }
@@ -218,7 +259,7 @@ impl DeltaWriter<'_> {
 
     /// Removes `fee` from the account and the supply and returns `true`, or changes nothing if the balance is lower.
     pub fn burn_fee(&mut self, account: AccountIndex, fee: Amount) -> bool {
-        let is_paid = self.debit_account(account, NATIVE_ASSET, fee);
+        let is_paid = self.decrease_value(CellKey { account, field: Field::Balance(NATIVE_ASSET) }, fee);
         if is_paid {
             *self.native_supply -= fee;
         }
@@ -229,13 +270,15 @@ impl DeltaWriter<'_> {
     pub fn mint_reward(&mut self, miner: &PublicKey, reward: Amount) {
         if let Some(supply) = self.native_supply.checked_add(reward).filter(|_| reward > 0) {
             *self.native_supply = supply;
-            self.credit_account(miner, NATIVE_ASSET, reward);
+            let account = self.find_or_create_account(miner);
+            self.increase_value(CellKey { account, field: Field::Balance(NATIVE_ASSET) }, reward);
         }
     }
 
     pub fn create_savepoint(&self) -> Savepoint {
         Savepoint {
             counts: self.tables.count_rows(),
+            growth_units: self.growth_units,
             difference_count: self.differences.len(),
             native_supply: *self.native_supply,
         }
@@ -245,7 +288,7 @@ impl DeltaWriter<'_> {
     pub fn roll_back(&mut self, savepoint: Savepoint) {
         self.tip.add_differences(&self.tables.cells, &self.differences[savepoint.difference_count..], -1);
         self.differences.truncate(savepoint.difference_count);
-        *self.native_supply = savepoint.native_supply;
+        (*self.native_supply, self.growth_units) = (savepoint.native_supply, savepoint.growth_units);
         if self.tables.count_rows() != savepoint.counts {
             self.tables.with_upgraded(|tables| tables.truncate_rows(savepoint.counts));
         }
@@ -257,13 +300,18 @@ impl DeltaWriter<'_> {
         Delta {
             parent_counts: self.parent_counts,
             new_accounts: self.tables.accounts.iter_from(self.parent_counts.accounts).map(|row| row.key).collect(),
+            new_currencies: self.tables.currencies.rows[self.parent_counts.currencies..]
+                .iter()
+                .map(|row| row.currency)
+                .collect(),
+            policy_changes: self.policy_changes,
             new_cells: self.tables.cells.iter_from(self.parent_counts.cells).map(|row| row.get_key()).collect(),
             differences: self.differences,
             supply_difference: self.native_supply.wrapping_sub(self.parent_supply),
         }
     }
 
-    fn record_difference(&mut self, cell: CellIndex, difference: u64) {
+    pub fn record_difference(&mut self, cell: CellIndex, difference: u64) {
         if difference != 0 {
             self.tip.add_difference(&self.tables.cells, cell, difference);
             self.differences.push((cell, difference));

@@ -1,17 +1,19 @@
-//! The two append-only tables that hold the state: accounts, and the cells that store their balances and sequences.
+//! The append-only tables that hold the state: accounts, issued currencies, and the cells with the accounts' fields.
 //!
 //! Execution appends rows in a deterministic order, so a row has the same index on every node. The rows of the final
 //! state are a prefix; the rows after it belong to the active tentative branch and have a `final_value` of 0.
 
 use std::{collections::BTreeMap, hash::BuildHasher, ops::Range};
 
-use foldhash::quality::RandomState;
-use nilvara_types::{Amount, AssetId, Hash, LaneKey, NATIVE_ASSET, PublicKey};
+use foldhash::{HashMap, quality::RandomState};
+use nilvara_types::{Asset, AssetId, Hash, LaneKey, PublicKey};
 
 use crate::{
     account_index::AccountHashTable,
     cell::{Cell, TipDifferences},
+    currency_table::{CurrencyIndex, CurrencyTable},
     hashed_slab::IndexTable,
+    pricing::PREPAID_CELL_COUNT,
     rows::Rows,
 };
 
@@ -31,14 +33,51 @@ pub enum Field {
     Balance(AssetId),
     /// The next sequence number of a lane.
     Sequence(u16),
+    /// In the issuer's own account, the supply.
+    IssuedBalance(CurrencyIndex),
+    Attribute(u16),
 }
 
 impl Field {
+    /// The part of the native balance that can pay only fees.
+    pub const RESERVE: Self = Self::Attribute(0);
+    /// 1 in the row that marks an offer as withdrawn.
+    pub const WITHDRAWAL: Self = Self::Attribute(1);
+    /// See [`crate::policy`].
+    pub const POLICY: Self = Self::Attribute(2);
+
+    /// Returns the field for the key at `position` in the account's signing policy.
+    pub fn from_key_position(position: u8) -> Self {
+        Self::Attribute(3 + u16::from(position))
+    }
+
+    /// Returns the kind and the number, as a snapshot stores them.
+    pub fn to_parts(self) -> (u16, u16) {
+        match self {
+            Self::Balance(asset) => (0, asset),
+            Self::Sequence(lane) => (1, lane),
+            Self::IssuedBalance(currency) => (2, currency),
+            Self::Attribute(number) => (3, number),
+        }
+    }
+
+    pub fn from_parts(kind: u16, number: u16) -> Option<Self> {
+        match kind {
+            0 => Some(Self::Balance(number)),
+            1 => Some(Self::Sequence(number)),
+            2 => Some(Self::IssuedBalance(number)),
+            3 => Some(Self::Attribute(number)),
+            _ => None,
+        }
+    }
+
     /// Returns a hash of [`TAG_BITS`] bits, which differs between consecutive assets or lanes.
     pub fn compute_tag(self) -> u32 {
         let code = match self {
             Self::Balance(asset) => 2 * u32::from(asset),
             Self::Sequence(lane) => 2 * u32::from(lane) + 1,
+            Self::IssuedBalance(currency) => !(2 * u32::from(currency) + 1),
+            Self::Attribute(_) => u32::MAX,
         };
         code % (1 << TAG_BITS)
     }
@@ -93,6 +132,7 @@ impl Account {
 pub struct RowCounts {
     pub accounts: usize,
     pub cells: usize,
+    pub currencies: usize,
 }
 
 pub struct LaneEntry {
@@ -105,6 +145,9 @@ pub struct LaneEntry {
 pub struct Tables {
     pub accounts: Rows<Account>,
     pub cells: Rows<Cell>,
+    pub currencies: CurrencyTable,
+    /// The accounts with a [`Field::POLICY`] cell. For all others, a look-up here is cheaper than one among the cells.
+    pub policy_accounts: HashMap<PublicKey, AccountIndex>,
     pub final_height: u64,
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
@@ -121,7 +164,7 @@ impl Tables {
     }
 
     pub fn count_rows(&self) -> RowCounts {
-        RowCounts { accounts: self.accounts.len(), cells: self.cells.len() }
+        RowCounts { accounts: self.accounts.len(), cells: self.cells.len(), currencies: self.currencies.rows.len() }
     }
 
     pub fn hash_key(&self, key: &PublicKey) -> u32 {
@@ -147,6 +190,21 @@ impl Tables {
         may_overflow.then(|| &self.overflow_cells[account as usize / OVERFLOW_GROUP_SIZE])
     }
 
+    /// Returns `None` for a currency that has never been issued.
+    #[inline]
+    pub fn find_balance_field(&self, asset: &Asset) -> Option<Field> {
+        match asset {
+            Asset::Genesis(id) => Some(Field::Balance(*id)),
+            Asset::Issued(currency) => self.currencies.find_index(currency).map(Field::IssuedBalance),
+        }
+    }
+
+    /// Returns how many more cells `account` can get without a reserve, in the state that has `counts`.
+    pub fn count_unused_prepaid_cells(&self, account: AccountIndex, counts: RowCounts) -> usize {
+        let cells = self.list_cell_indexes(account).take(PREPAID_CELL_COUNT);
+        PREPAID_CELL_COUNT - cells.filter(|&cell| (cell as usize) < counts.cells).count()
+    }
+
     fn find_field(&self, key: &PublicKey, field: Field) -> Option<CellIndex> {
         self.find_cell(CellKey { account: self.find_account(key)?, field })
     }
@@ -159,10 +217,8 @@ impl Tables {
         self.find_field(key, field).map_or(0, |cell| tip.compute_tip_value(cell, &self.cells[cell]))
     }
 
-    /// Returns the larger of the final and the tip's native balance of `key`.
-    pub fn get_fee_budget(&self, tip: &TipDifferences, key: &PublicKey) -> Amount {
-        let cell = self.find_field(key, Field::Balance(NATIVE_ASSET));
-        cell.map_or(0, |cell| tip.compute_tip_value(cell, &self.cells[cell]).max(self.cells[cell].final_value))
+    pub fn get_final_cell_value(&self, key: CellKey) -> u64 {
+        self.find_cell(key).map_or(0, |cell| self.cells[cell].final_value)
     }
 
     pub fn get_final_sequence(&self, lane_key: &LaneKey) -> u64 {
@@ -172,10 +228,14 @@ impl Tables {
     }
 
     pub fn list_cells(&self, account: AccountIndex) -> impl Iterator<Item = &Cell> {
-        let [first, last] = [Field::Balance(0), Field::Sequence(u16::MAX)].map(|field| CellKey { account, field });
+        self.list_cell_indexes(account).map(|cell| &self.cells[cell])
+    }
+
+    fn list_cell_indexes(&self, account: AccountIndex) -> impl Iterator<Item = CellIndex> {
+        let [first, last] = [Field::Balance(0), Field::Attribute(u16::MAX)].map(|field| CellKey { account, field });
         let overflow_cells = self.find_overflow_map(account).into_iter().flat_map(move |map| map.range(first..=last));
         let inline_cells = self.accounts[account].list_inline_cells().map(|reference| reference.get_cell());
-        inline_cells.chain(overflow_cells.map(|(_, &cell)| cell)).map(|cell| &self.cells[cell])
+        inline_cells.chain(overflow_cells.map(|(_, &cell)| cell))
     }
 
     /// Appends an account. `key` must be absent.
@@ -192,6 +252,11 @@ impl Tables {
         let insert_inline = |reference| self.accounts[key.account].replace_inline_cell(CellReference::NONE, reference);
         if !CellReference::new(index, key.field).is_some_and(insert_inline) {
             self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert(key, index);
+        }
+        match key.field {
+            Field::IssuedBalance(currency) => self.currencies.rows[usize::from(currency)].cells.push(index),
+            Field::POLICY => self.policy_accounts.extend([(self.accounts[key.account].key, key.account)]),
+            _ => {}
         }
         index
     }
@@ -223,7 +288,13 @@ impl Tables {
             if !CellReference::new(index, key.field).is_some_and(remove_inline) {
                 self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].remove(&key);
             }
+            if let Field::IssuedBalance(currency) = key.field {
+                self.currencies.rows[usize::from(currency)].cells.pop();
+            } else if key.field == Field::POLICY {
+                self.policy_accounts.remove(&self.accounts[key.account].key);
+            }
         }
+        self.currencies.truncate_rows(counts.currencies);
         while self.accounts.len() > counts.accounts
             && let Some(account) = self.accounts.pop()
         {
@@ -267,7 +338,7 @@ mod tests {
             }
             if step % 500 == 0 {
                 keys.truncate(keys.len() / 3);
-                tables.truncate_rows(RowCounts { accounts: accounts.len(), cells: keys.len() });
+                tables.truncate_rows(RowCounts { accounts: accounts.len(), cells: keys.len(), currencies: 0 });
             }
         }
     }

@@ -11,7 +11,7 @@ use std::{
 
 use foldhash::HashMap;
 use nilvara_consensus::{PayloadContent, PayloadRequest};
-use nilvara_ledger::{SNAPSHOT_VERSION, SnapshotManifest};
+use nilvara_ledger::{FIRST_SNAPSHOT_VERSION, SnapshotManifest};
 use nilvara_types::{
     Block, Domain, ExecutedBlock, Hash, NATIVE_ASSET, Operation, Parameters, PayloadCommitment, PublicKey,
     RejectionReason, Rejections, Signature, Transaction, TransactionBody, Transfer, compute_transactions_root,
@@ -26,8 +26,13 @@ const SIGNATURE_TIME: Duration = Duration::from_micros(12);
 const ARRIVAL_HORIZON: Duration = Duration::from_secs(16);
 
 /// The snapshot of a ledger without accounts.
-pub(crate) const LEDGER_MANIFEST: SnapshotManifest =
-    SnapshotManifest { version: SNAPSHOT_VERSION, account_count: 0, cell_count: 0, chunk_hashes: Vec::new() };
+pub(crate) const LEDGER_MANIFEST: SnapshotManifest = SnapshotManifest {
+    version: FIRST_SNAPSHOT_VERSION,
+    account_count: 0,
+    cell_count: 0,
+    currency_count: 0,
+    chunk_hashes: Vec::new(),
+};
 
 pub(crate) type BatchCounts = [usize; MAX_LANE_COUNT];
 
@@ -53,7 +58,7 @@ impl Batch {
 fn create_transaction(lane_index: usize, sequence: u64) -> Transaction {
     let lane = lane_index as u16;
     let sender = PublicKey(Hash::compute(Domain::KeyDerivation, &(lane, sequence)).0);
-    let transfer = Transfer { recipient: sender, asset: NATIVE_ASSET, amount: 1, reference: "simulated".into() };
+    let transfer = Transfer { recipient: sender, asset: NATIVE_ASSET.into(), amount: 1, reference: "simulated".into() };
     let operations = vec![Operation::Transfer(transfer)];
     let body = TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee: 1, operations, nonce: None };
     Transaction::new(body, Signature([0; 64])).expect("one transfer of a positive amount is well-formed")

@@ -51,7 +51,7 @@ impl KeyHasher {
             entries.extend(body.operations.iter().filter_map(|operation| match operation {
                 Operation::Transfer(transfer) => Some(create_account_entry(&transfer.recipient)),
                 Operation::Exchange(exchange) => Some(create_account_entry(&exchange.terms.maker)),
-                Operation::Noop => None,
+                Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => None,
             }));
         }
         entries.sort_unstable();

@@ -93,8 +93,12 @@ async fn settle_payments(devnet: &Devnet) -> Result<Vec<TransactionStatus>> {
 fn sign_payment(payment: &Payment, genesis: &Genesis, accounts: &AccountSet) -> Result<Transaction> {
     let (key, recipient) =
         (accounts.derive_key(payment.sender_index as u64), accounts.accounts[payment.recipient_index].address);
-    let transfer =
-        Transfer { recipient, asset: payment.asset, amount: payment.amount, reference: payment.reference.into() };
+    let transfer = Transfer {
+        recipient,
+        asset: payment.asset.into(),
+        amount: payment.amount,
+        reference: payment.reference.into(),
+    };
     let body = TransactionBody {
         sender: key.public_key(),
         lane: 0,

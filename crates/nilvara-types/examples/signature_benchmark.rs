@@ -11,7 +11,7 @@ const REPEAT_COUNT: usize = 5;
 fn create_transaction(sender_index: u64, sequence: u64) -> Transaction {
     let key = SecretKey::derive_insecure("benchmark", sender_index);
     let transfer =
-        Transfer { recipient: PublicKey([1; 32]), asset: 1, amount: 1, reference: "INVOICE-00000001".into() };
+        Transfer { recipient: PublicKey([1; 32]), asset: 1.into(), amount: 1, reference: "INVOICE-00000001".into() };
     let operations = vec![Operation::Transfer(transfer)];
     let body = TransactionBody {
         sender: key.public_key(),

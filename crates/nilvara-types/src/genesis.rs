@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amount, AssetId, Block, BlockBody, BlockHeader, Currency, Domain, FIRST_BLOCK_VERSION, NetworkId, Parameters,
-    ParseError, PublicKey, Signature, Signer, SignerTable, Version1Parameters,
+    PublicKey, Signature, Signer, SignerTable, Version1Parameters,
     genesis_document::{GenesisDocument, StoredParameters},
     hash::Hash,
 };
@@ -93,20 +93,6 @@ impl Genesis {
     /// Returns the asset whose code is `code`, in any letter case.
     pub fn find_asset(&self, code: &str) -> Option<AssetId> {
         self.currencies.iter().position(|currency| currency.code.eq_ignore_ascii_case(code))?.try_into().ok()
-    }
-
-    /// Like [`Self::find_asset`], with an error that lists the defined codes.
-    pub fn parse_asset(&self, code: &str) -> Result<AssetId, ParseError> {
-        self.find_asset(code).ok_or_else(|| {
-            let codes: Vec<_> = self.currencies.iter().map(|currency| currency.code.as_str()).collect();
-            ParseError::new("currency", format!("{code:?}, expected one of {:.200}", codes.join(", ")))
-        })
-    }
-
-    /// Converts a currency code and a decimal in major units, such as `12.50`, into an asset and minor units.
-    pub fn parse_amount(&self, code: &str, amount: &str) -> Result<(AssetId, Amount), ParseError> {
-        let asset = self.parse_asset(code)?;
-        Ok((asset, self.currencies[usize::from(asset)].parse_amount(amount)?))
     }
 
     /// Returns the table of epoch 0. The founding weights are an assumption, not a sample, so `signer_risk` is 0.

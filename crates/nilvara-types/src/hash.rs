@@ -42,6 +42,9 @@ pub enum Domain {
     Nonce = 36,
     BulkPaymentLane = 40,
     FileChecksum = 41,
+    TransactionApproval = 50,
+    ExchangeApproval = 51,
+    OfferWithdrawal = 52,
     IdempotencyKey = 42,
     PaymentJournal = 43,
 }

@@ -35,19 +35,21 @@ pub enum InvalidKey {
 impl PublicKey {
     /// Checks that this is the canonical encoding of a curve point of large order. Costs one point decompression.
     pub fn check_validity(&self) -> Result<(), InvalidKey> {
-        if self.has_small_order() {
-            return Err(InvalidKey::SmallOrder(*self));
-        }
+        self.check_order()?;
         if self.get_coordinate() >= FIELD_MODULUS {
             return Err(InvalidKey::Noncanonical(*self));
         }
         CompressedEdwardsY(self.0).decompress().map(drop).ok_or(InvalidKey::OffCurve(*self))
     }
 
-    /// Returns whether anyone can sign for this key under the ZIP 215 rules. Needs no decompression.
+    /// Refuses a key for which anyone can sign under the ZIP 215 rules. Needs no decompression.
     #[inline]
-    pub fn has_small_order(&self) -> bool {
-        SMALL_ORDER_COORDINATES.contains(&self.get_coordinate())
+    pub fn check_order(&self) -> Result<(), InvalidKey> {
+        if SMALL_ORDER_COORDINATES.contains(&self.get_coordinate()) {
+            Err(InvalidKey::SmallOrder(*self))
+        } else {
+            Ok(())
+        }
     }
 
     #[inline]

@@ -36,9 +36,16 @@ pub struct PublicKey(pub [u8; 32]);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Signature(pub [u8; 64]);
 
-/// An Ed25519 signing key. `Debug` prints only the public key.
+impl Signature {
+    pub const ZERO: Self = Self([0; 64]);
+}
+
+/// An Ed25519 signing key, and the account that it signs for. `Debug` prints only the public key.
 #[derive(Clone)]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey {
+    signing_key: SigningKey,
+    account: Option<PublicKey>,
+}
 
 impl SecretKey {
     pub fn generate() -> Self {
@@ -46,7 +53,17 @@ impl SecretKey {
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from(seed))
+        Self { signing_key: SigningKey::from(seed), account: None }
+    }
+
+    /// Makes this key sign for the account at `address`, whose signing policy must list it.
+    pub fn with_address(self, address: PublicKey) -> Self {
+        Self { account: Some(address), ..self }
+    }
+
+    /// The account that this key signs for. Default: its public key.
+    pub fn address(&self) -> PublicKey {
+        self.account.unwrap_or_else(|| self.public_key())
     }
 
     /// Derives a key that anyone can recompute from `label` and `index`. For devnets and tests only.
@@ -60,15 +77,15 @@ impl SecretKey {
     }
 
     pub fn to_seed(&self) -> [u8; 32] {
-        self.0.to_bytes()
+        self.signing_key.to_bytes()
     }
 
     pub fn public_key(&self) -> PublicKey {
-        PublicKey(VerificationKeyBytes::from(&self.0).into())
+        PublicKey(VerificationKeyBytes::from(&self.signing_key).into())
     }
 
     pub fn sign(&self, message: &Hash) -> Signature {
-        Signature(self.0.sign(&message.0).to_bytes())
+        Signature(self.signing_key.sign(&message.0).to_bytes())
     }
 
     /// Returns a valid signature that nobody can predict without `entropy`, not even with this key. Repeated or known

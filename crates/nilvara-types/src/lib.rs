@@ -4,8 +4,11 @@
 //! hashes when they are built or decoded, so a value of these types always matches its hash.
 
 mod amount;
+mod asset;
+mod authorization;
 mod block;
 mod certificate;
+mod decoding;
 mod finality;
 mod genesis;
 mod genesis_document;
@@ -15,6 +18,7 @@ mod key_validity;
 mod keys;
 pub mod merkle;
 mod message;
+mod operation;
 mod parameters;
 mod payload;
 mod proof;
@@ -23,6 +27,8 @@ mod transaction_id;
 mod vote;
 
 pub use amount::*;
+pub use asset::*;
+pub use authorization::*;
 pub use block::*;
 pub use certificate::*;
 pub use finality::*;
@@ -33,6 +39,7 @@ pub use history::*;
 pub use key_validity::InvalidKey;
 pub use keys::*;
 pub use message::*;
+pub use operation::*;
 pub use parameters::*;
 pub use payload::*;
 pub use proof::*;

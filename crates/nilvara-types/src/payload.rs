@@ -22,6 +22,16 @@ pub enum RejectionReason {
     Expired,
     /// Another transaction consumed the sequence number. No block contains the losing transaction.
     Conflict,
+    /// A payer's native balance would fall below the reserve for the state that it has created.
+    InsufficientReserve,
+    /// The supply of an issued currency would exceed 64 bits.
+    SupplyOverflow,
+    /// The maker has withdrawn the offer of this exchange.
+    OfferWithdrawn,
+    /// The keys that signed the offer of this exchange do not control the maker's account.
+    OfferUnauthorized,
+    /// The taker's slot was consumed before this withdrawal of an offer.
+    OfferConsumed,
 }
 
 /// The rejected transactions of one block as (index, reason), by ascending index. All others settled.

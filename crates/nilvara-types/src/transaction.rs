@@ -1,4 +1,4 @@
-//! Signed transactions and their operations.
+//! Signed transactions.
 
 use std::{
     io,
@@ -8,65 +8,18 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amount, AssetId, Domain, LaneKey, NetworkId, PublicKey, SecretKey, Signature, SignatureClaim, TransactionId,
-    hash::Hash, verify_batch,
+    Amount, ApprovalList, Approvals, Authorization, Domain, Exchange, InvalidKey, LaneKey, MAX_POLICY_KEYS,
+    MAX_REFERENCE_BYTES, NetworkId, Operation, PublicKey, SecretKey, Signature, SignatureClaim, TransactionId,
+    decoding::{convert_error, decode_list},
+    hash::Hash,
+    verify_batch,
 };
 
 const VERSION_WITHOUT_NONCE: u8 = 1;
 const VERSION_WITH_NONCE: u8 = 2;
+/// Precedes a body of version 1 or 2 that has [`Approvals`].
+const VERSION_WITH_APPROVALS: u8 = 3;
 pub const MAX_OPERATIONS: usize = 256;
-pub const MAX_REFERENCE_BYTES: usize = 140;
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Transfer {
-    pub recipient: PublicKey,
-    pub asset: AssetId,
-    pub amount: Amount,
-    #[borsh(deserialize_with = "decode_reference")]
-    pub reference: String,
-}
-
-/// What the `maker` of an exchange agrees to. Only the transaction in the slot (`taker`, `taker_lane`,
-/// `taker_sequence`) can carry these terms, as its only operation, so they settle at most once.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ExchangeTerms {
-    pub maker: PublicKey,
-    /// The asset that the maker pays to the taker.
-    pub maker_asset: AssetId,
-    pub maker_amount: Amount,
-    pub taker: PublicKey,
-    /// The asset that the taker pays to the maker.
-    pub taker_asset: AssetId,
-    pub taker_amount: Amount,
-    pub taker_lane: u16,
-    pub taker_sequence: u64,
-    /// The last height at which the exchange can settle.
-    pub expiry_height: u64,
-    #[borsh(deserialize_with = "decode_reference")]
-    pub reference: String,
-}
-
-impl ExchangeTerms {
-    /// Returns the message that the maker signs.
-    pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
-        Hash::compute(Domain::ExchangeAuthorization, &(network_id, self))
-    }
-}
-
-/// Exchange terms with the maker's authorization.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Exchange {
-    pub terms: ExchangeTerms,
-    pub maker_signature: Signature,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Operation {
-    Transfer(Transfer),
-    Exchange(Box<Exchange>),
-    /// Moves no funds. Consumes a sequence number, to fill a gap or to cancel an unsettled transaction.
-    Noop,
-}
 
 /// The signed part of a transaction. Either all of its operations settle or none does.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -88,8 +41,26 @@ pub struct TransactionBody {
 /// A rule that a transaction breaks regardless of the ledger's state.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum TransactionFormatError {
-    #[error("transaction version is {0}, expected {VERSION_WITHOUT_NONCE} or {VERSION_WITH_NONCE}")]
+    #[error(
+        "transaction version is {0}, expected {VERSION_WITHOUT_NONCE} or {VERSION_WITH_NONCE}, optionally after {VERSION_WITH_APPROVALS}"
+    )]
     Version(u8),
+    #[error("an issued currency, a withdrawal or a signing policy needs transaction version {VERSION_WITH_APPROVALS}")]
+    ApprovalsRequired,
+    #[error("key_count is {0}, expected 1 to {MAX_POLICY_KEYS}")]
+    KeyCount(usize),
+    #[error("keys must be distinct and in ascending order")]
+    KeyOrder,
+    #[error(transparent)]
+    InvalidKey(#[from] InvalidKey),
+    #[error("threshold is {threshold}, expected 1 to the key count of {key_count}")]
+    Threshold { threshold: u8, key_count: usize },
+    #[error("the maker's approvals need an exchange whose maker_signature is zero")]
+    UnusedMakerApprovals,
+    #[error("only the maker {0} can withdraw the offer")]
+    WithdrawalSender(PublicKey),
+    #[error("a withdrawal or a signing policy must be the only operation of its transaction")]
+    OperationNotAlone,
     #[error("transaction has {0} operations, expected 1 to {MAX_OPERATIONS}")]
     OperationCount(usize),
     #[error("reference has {0} bytes, the limit is {MAX_REFERENCE_BYTES}")]
@@ -112,6 +83,14 @@ impl TransactionBody {
         for operation in &self.operations {
             let (reference, smallest_amount) = match operation {
                 Operation::Noop => continue,
+                Operation::WithdrawOffer(_) | Operation::SetPolicy(_) if self.operations.len() > 1 => {
+                    return Err(TransactionFormatError::OperationNotAlone);
+                }
+                Operation::SetPolicy(policy) => return policy.check_format(),
+                Operation::WithdrawOffer(terms) if terms.maker != self.sender => {
+                    return Err(TransactionFormatError::WithdrawalSender(terms.maker));
+                }
+                Operation::WithdrawOffer(terms) => (&terms.reference, terms.maker_amount.min(terms.taker_amount)),
                 Operation::Transfer(transfer) => (&transfer.reference, transfer.amount),
                 Operation::Exchange(exchange) => {
                     let terms = &exchange.terms;
@@ -138,6 +117,30 @@ impl TransactionBody {
         Ok(())
     }
 
+    /// Returns the transaction that competes with a pending one for its slot. Its id depends only on the arguments.
+    pub fn create_cancellation(sender: PublicKey, lane: u16, sequence: u64, fee: Amount) -> Self {
+        Self { sender, lane, sequence, expiry_height: u64::MAX, fee, operations: vec![Operation::Noop], nonce: Some(0) }
+    }
+
+    /// Returns whether leaders prefer this transaction to others of its slot. A gap filler has no nonce.
+    pub fn is_cancellation(&self) -> bool {
+        self.nonce == Some(0) && self.operations == [Operation::Noop]
+    }
+
+    pub fn find_exchange(&self) -> Option<&Exchange> {
+        if let [Operation::Exchange(exchange)] = self.operations.as_slice() { Some(exchange) } else { None }
+    }
+
+    /// Returns the minimum fee in units of `operation_fee`, if `signature_count` keys sign for the sender. An offer
+    /// determines the id of its exchange, so that fee cannot depend on the taker's policy.
+    pub fn count_fee_units(&self, signature_count: usize) -> u64 {
+        if self.find_exchange().is_some() {
+            1
+        } else {
+            (self.operations.len() + signature_count.saturating_sub(1)) as u64
+        }
+    }
+
     pub fn compute_id(&self) -> TransactionId {
         TransactionId {
             lane_key: LaneKey::new(&self.sender, self.lane),
@@ -146,9 +149,24 @@ impl TransactionBody {
         }
     }
 
-    /// Signs the body for `network_id`. `key` must belong to `sender`.
+    /// Signs the body for `network_id`. Uses version 3 only if the operations or `key` need it.
     pub fn sign(self, network_id: &NetworkId, key: &SecretKey) -> Result<Transaction, TransactionFormatError> {
-        self.sign_with(network_id, |message| key.sign(message))
+        if key.public_key() == self.sender && !self.operations.iter().any(Operation::requires_approvals) {
+            return self.sign_with(network_id, |message| key.sign(message));
+        }
+        self.complete_approvals(network_id, Approvals::default(), key)
+    }
+
+    /// Returns the version 3 transaction with `approvals` and the signature of `key` for the sender.
+    pub fn complete_approvals(
+        self,
+        network_id: &NetworkId,
+        mut approvals: Approvals,
+        key: &SecretKey,
+    ) -> Result<Transaction, TransactionFormatError> {
+        let message = approvals.compute_signing_hash(network_id, &self.compute_id());
+        approvals.sender.add_signature(key, &message);
+        Transaction::new(self, approvals)
     }
 
     /// Signs the body for `network_id` with `sign_message`, which must return a signature of `sender`.
@@ -160,6 +178,20 @@ impl TransactionBody {
         let signature = sign_message(&compute_signing_hash(network_id, &self.compute_id()));
         Transaction::new(self, signature)
     }
+
+    fn check_authorization_format(&self, authorization: &Authorization) -> Result<(), TransactionFormatError> {
+        let Authorization::Approvals(approvals) = authorization else {
+            let requires_approvals = self.operations.iter().any(Operation::requires_approvals);
+            return if requires_approvals { Err(TransactionFormatError::ApprovalsRequired) } else { Ok(()) };
+        };
+        if !approvals.maker.is_empty() {
+            if self.find_exchange().is_none_or(|exchange| exchange.maker_signature != Signature::ZERO) {
+                return Err(TransactionFormatError::UnusedMakerApprovals);
+            }
+            approvals.maker.check_format()?;
+        }
+        approvals.sender.check_format()
+    }
 }
 
 fn compute_signing_hash(network_id: &NetworkId, id: &TransactionId) -> Hash {
@@ -169,48 +201,57 @@ fn compute_signing_hash(network_id: &NetworkId, id: &TransactionId) -> Hash {
 #[derive(Debug)]
 struct TransactionData {
     body: TransactionBody,
-    signature: Signature,
+    authorization: Authorization,
     id: TransactionId,
     witness_hash: Hash,
-    encoded_length: usize,
+    /// 32 bits keep the allocation at 320 bytes, a size class of the allocator.
+    encoded_length: u32,
     verified_network: OnceLock<NetworkId>,
 }
 
 /// A well-formed transaction whose signatures may not have been verified yet. Clones share one allocation.
 ///
-/// The encoding is the body and the signature.
+/// Valid signatures show which keys have signed. Only the ledger knows whether those keys control the accounts.
 #[derive(Clone, Debug)]
 pub struct Transaction(Arc<TransactionData>);
 
 impl Transaction {
-    pub fn new(body: TransactionBody, signature: Signature) -> Result<Self, TransactionFormatError> {
+    pub fn new(body: TransactionBody, authorization: impl Into<Authorization>) -> Result<Self, TransactionFormatError> {
+        let authorization = authorization.into();
         body.check_format()?;
+        body.check_authorization_format(&authorization)?;
         let id = body.compute_id();
-        let witness_hash = Hash::compute(Domain::TransactionWitness, &(id.digest, signature));
-        let encoded_length = borsh::object_length(&(&body, signature)).expect("a checked body has an encoding");
+        let witness_hash = Hash::compute(Domain::TransactionWitness, &(id.digest, &authorization));
+        let encoded_length =
+            borsh::object_length(&Encoding(&body, &authorization)).expect("a checked body has an encoding") as u32;
         let verified_network = OnceLock::new();
-        Ok(Self(Arc::new(TransactionData { body, signature, id, witness_hash, encoded_length, verified_network })))
+        Ok(Self(Arc::new(TransactionData { body, authorization, id, witness_hash, encoded_length, verified_network })))
     }
 
     pub fn body(&self) -> &TransactionBody {
         &self.0.body
     }
 
-    pub fn signature(&self) -> &Signature {
-        &self.0.signature
+    pub fn authorization(&self) -> &Authorization {
+        &self.0.authorization
+    }
+
+    /// Present exactly in version 3.
+    pub fn approvals(&self) -> Option<&Approvals> {
+        if let Authorization::Approvals(approvals) = self.authorization() { Some(approvals) } else { None }
     }
 
     pub fn id(&self) -> &TransactionId {
         &self.0.id
     }
 
-    /// The hash of the id's digest and the signature: the Merkle leaf in a block, and the identity in gossip.
+    /// The hash of the id's digest and the authorization: the Merkle leaf in a block, and the identity in gossip.
     pub fn witness_hash(&self) -> Hash {
         self.0.witness_hash
     }
 
     pub fn encoded_length(&self) -> usize {
-        self.0.encoded_length
+        self.0.encoded_length as usize
     }
 
     /// Returns whether [`verify_transactions`] has accepted this value or one of its clones.
@@ -218,18 +259,25 @@ impl Transaction {
         self.0.verified_network.get() == Some(network_id)
     }
 
-    fn list_claims(&self, network_id: &NetworkId) -> impl Iterator<Item = SignatureClaim> + use<> {
-        let message = compute_signing_hash(network_id, self.id());
-        let sender_claim = SignatureClaim { key: self.body().sender, message, signature: self.0.signature };
-        let maker_claim = match self.body().operations.as_slice() {
-            [Operation::Exchange(exchange)] => Some(SignatureClaim {
-                key: exchange.terms.maker,
-                message: exchange.terms.compute_signing_hash(network_id),
-                signature: exchange.maker_signature,
-            }),
-            _ => None,
-        };
-        std::iter::once(sender_claim).chain(maker_claim)
+    fn collect_claims(&self, network_id: &NetworkId, claims: &mut Vec<SignatureClaim>) {
+        match self.authorization() {
+            &Authorization::AddressKey(signature) => {
+                let message = compute_signing_hash(network_id, self.id());
+                claims.push(SignatureClaim { key: self.body().sender, message, signature });
+            }
+            Authorization::Approvals(approvals) => {
+                claims.extend(approvals.sender.list_claims(approvals.compute_signing_hash(network_id, self.id())));
+            }
+        }
+        if let Some(exchange) = self.body().find_exchange() {
+            let no_approvals = ApprovalList::default();
+            claims.extend(
+                exchange.list_maker_claims(
+                    network_id,
+                    self.approvals().map_or(&no_approvals, |approvals| &approvals.maker),
+                ),
+            );
+        }
     }
 }
 
@@ -237,7 +285,8 @@ impl Transaction {
 /// batch, and skips transactions that are already marked.
 pub fn verify_transactions(network_id: &NetworkId, transactions: &[Transaction]) -> bool {
     let unverified = || transactions.iter().filter(|transaction| !transaction.is_verified(network_id));
-    let claims: Vec<_> = unverified().flat_map(|transaction| transaction.list_claims(network_id)).collect();
+    let mut claims = Vec::with_capacity(unverified().count());
+    unverified().for_each(|transaction| transaction.collect_claims(network_id, &mut claims));
     let is_valid = verify_batch(&claims);
     if is_valid {
         for transaction in unverified() {
@@ -255,39 +304,21 @@ impl PartialEq for Transaction {
 
 impl Eq for Transaction {}
 
+struct Encoding<'a>(&'a TransactionBody, &'a Authorization);
+
+impl BorshSerialize for Encoding<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if let Authorization::Approvals(_) = self.1 {
+            VERSION_WITH_APPROVALS.serialize(writer)?;
+        }
+        (self.0, self.1).serialize(writer)
+    }
+}
+
 impl BorshSerialize for Transaction {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.body(), self.signature()).serialize(writer)
+        Encoding(self.body(), self.authorization()).serialize(writer)
     }
-}
-
-fn convert_error(error: impl std::error::Error + Send + Sync + 'static) -> io::Error {
-    io::Error::new(io::ErrorKind::InvalidData, error)
-}
-
-/// Decodes a length prefix, and refuses one above `limit` before anything is allocated for it.
-fn decode_length(
-    reader: &mut impl io::Read,
-    limit: usize,
-    create_error: fn(usize) -> TransactionFormatError,
-) -> io::Result<usize> {
-    let length = u32::deserialize_reader(reader)? as usize;
-    if length <= limit { Ok(length) } else { Err(convert_error(create_error(length))) }
-}
-
-fn decode_reference(reader: &mut impl io::Read) -> io::Result<String> {
-    let mut bytes = vec![0; decode_length(reader, MAX_REFERENCE_BYTES, TransactionFormatError::ReferenceLength)?];
-    reader.read_exact(&mut bytes)?;
-    String::from_utf8(bytes).map_err(convert_error)
-}
-
-fn decode_operations(reader: &mut impl io::Read) -> io::Result<Vec<Operation>> {
-    let operation_count = decode_length(reader, MAX_OPERATIONS, TransactionFormatError::OperationCount)?;
-    let mut operations = Vec::with_capacity(operation_count);
-    for _ in 0..operation_count {
-        operations.push(Operation::deserialize_reader(reader)?);
-    }
-    Ok(operations)
 }
 
 impl BorshSerialize for TransactionBody {
@@ -301,12 +332,17 @@ impl BorshSerialize for TransactionBody {
 
 impl BorshDeserialize for TransactionBody {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let version = u8::deserialize_reader(reader)?;
+        Self::decode_fields(u8::deserialize_reader(reader)?, reader)
+    }
+}
+
+impl TransactionBody {
+    fn decode_fields(version: u8, reader: &mut impl io::Read) -> io::Result<Self> {
         if !matches!(version, VERSION_WITHOUT_NONCE | VERSION_WITH_NONCE) {
             return Err(convert_error(TransactionFormatError::Version(version)));
         }
         let (sender, lane, sequence, expiry_height, fee) = BorshDeserialize::deserialize_reader(reader)?;
-        let operations = decode_operations(reader)?;
+        let operations = decode_list(reader, MAX_OPERATIONS, TransactionFormatError::OperationCount)?;
         let nonce = (version == VERSION_WITH_NONCE).then(|| u64::deserialize_reader(reader)).transpose()?;
         Ok(Self { sender, lane, sequence, expiry_height, fee, operations, nonce })
     }
@@ -314,7 +350,14 @@ impl BorshDeserialize for TransactionBody {
 
 impl BorshDeserialize for Transaction {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (body, signature) = BorshDeserialize::deserialize_reader(reader)?;
-        Self::new(body, signature).map_err(convert_error)
+        let transaction = match u8::deserialize_reader(reader)? {
+            VERSION_WITH_APPROVALS => {
+                Self::new(TransactionBody::deserialize_reader(reader)?, Approvals::deserialize_reader(reader)?)
+            }
+            version => {
+                Self::new(TransactionBody::decode_fields(version, reader)?, Signature::deserialize_reader(reader)?)
+            }
+        };
+        transaction.map_err(convert_error)
     }
 }

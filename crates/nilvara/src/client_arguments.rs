@@ -22,7 +22,7 @@ pub struct AccountArguments {
 impl AccountArguments {
     pub fn read_address(&self) -> Result<PublicKey> {
         let key = self.key_file.as_deref().map(read_key_file).transpose()?;
-        Ok(key.map(|key| key.public_key()).or(self.address).expect("clap requires one of the two"))
+        Ok(key.map(|key| key.address()).or(self.address).expect("clap requires one of the two"))
     }
 }
 

@@ -4,9 +4,12 @@ mod client_arguments;
 mod commands {
     pub mod attacker;
     pub mod balance;
+    pub mod cancel;
     pub mod check_history;
+    pub mod currency;
     pub mod demo;
     pub mod devnet;
+    pub mod draft;
     pub mod exchange;
     pub mod fault;
     pub mod fault_suite;
@@ -25,6 +28,7 @@ mod commands {
     pub mod transfer;
 }
 mod csv_output;
+mod draft_output;
 mod files;
 mod outcome;
 mod output;
@@ -62,7 +66,7 @@ enum Command {
     Attacker(commands::attacker::Arguments),
     /// Starts a small devnet, shows transfers turn final with their risk, and stops.
     Demo(commands::demo::Arguments),
-    /// Generates a key, or prints its address.
+    /// Generates a key, prints its address, or replaces an account's key.
     Key(commands::key::Arguments),
     /// Creates the genesis file of a new network.
     Genesis(commands::genesis::Arguments),
@@ -84,6 +88,12 @@ enum Command {
     Receipt(commands::receipt::Arguments),
     /// Swaps two currencies between two accounts, so that both legs settle or neither does.
     Exchange(commands::exchange::Arguments),
+    /// Cancels a pending transaction, and reports whether it settled first.
+    Cancel(commands::cancel::Arguments),
+    /// Prints or audits the supply of an issued currency.
+    Currency(commands::currency::Arguments),
+    /// Prepares, signs and sends a transaction that needs several keys, or a key on an offline machine.
+    Draft(commands::draft::Arguments),
     /// Runs a network of node processes until SIGTERM or Ctrl-C.
     Devnet(nilvara_testbed::DevnetOptions),
     /// Partitions, delays or heals the network of a running devnet.
@@ -117,6 +127,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Balance(arguments) => commands::balance::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),
         Command::Exchange(arguments) => commands::exchange::run(arguments),
+        Command::Cancel(arguments) => commands::cancel::run(arguments),
+        Command::Currency(arguments) => commands::currency::run(arguments),
+        Command::Draft(arguments) => commands::draft::run(arguments),
         Command::Devnet(options) => commands::devnet::run(options),
         Command::Fault(arguments) => commands::fault::run(arguments),
         Command::Load(arguments) => commands::load::run(arguments),

@@ -23,7 +23,7 @@ impl Output {
 
 /// Formats minor units of the currency `code` in major units, such as `12.50 USD`.
 pub fn format_amount(genesis: &Genesis, code: &str, amount: Amount) -> Result<String> {
-    let currency = &genesis.currencies[usize::from(genesis.parse_asset(code)?)];
+    let currency = genesis.get_currency(&genesis.parse_asset(code)?);
     Ok(format!("{} {}", currency.format_amount(amount), currency.code))
 }
 

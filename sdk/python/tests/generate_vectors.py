@@ -8,8 +8,9 @@ from typing import Any
 
 from devnet import LARGE_AMOUNT, VECTORS_FILE, Devnet, run_devnet, wait_until
 from nilvara import Genesis, SecretKey, Transfer, Wallet
+from nilvara._operations import NOOP_TAG
 from nilvara._signatures import ENCODED_BASE_POINT, GROUP_ORDER, PRIME
-from nilvara.transaction import NOOP_TAG, sign_transaction
+from nilvara.transaction import sign_transaction
 
 SEED = bytes(range(32))
 KEY = SecretKey(SEED)

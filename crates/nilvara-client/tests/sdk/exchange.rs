@@ -13,8 +13,8 @@ use crate::{WAIT, create_client, get_balance_change, receipt::list_alterations};
 async fn sign_offer(client: &Client, taker_amount: Amount, height_count: u64) -> Offer {
     let request = OfferRequest {
         taker: derive_address(1),
-        maker_pays: (USD, 100),
-        taker_pays: (EUR, taker_amount),
+        maker_pays: (USD.into(), 100),
+        taker_pays: (EUR.into(), taker_amount),
         reference: "deal 7".into(),
         validity: Duration::from_millis(client.genesis().parameters.block_interval_ms * height_count),
     };

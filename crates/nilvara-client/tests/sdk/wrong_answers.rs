@@ -18,8 +18,8 @@ async fn unspendable_and_unprotected_recipients_are_refused() {
         let transfer = Transfer { recipient, ..create_transfer(1, 1) };
         let request = OfferRequest {
             taker: recipient,
-            maker_pays: (USD, 1),
-            taker_pays: (EUR, 1),
+            maker_pays: (USD.into(), 1),
+            taker_pays: (EUR.into(), 1),
             reference: String::new(),
             validity: WAIT.timeout,
         };

@@ -7,11 +7,11 @@ use nilvara_api::{
     Account, AccountQuery, Balances, BalancesQuery, Cursor, ErrorResponse, EventPage, HistoryQuery, Lane,
     RecentEventsQuery, SequenceRange,
 };
-use nilvara_types::PublicKey;
+use nilvara_types::{PublicKey, SigningPolicy};
 
 use super::SharedContext;
 use crate::{
-    balances::{compute_past_balances, name_balances, read_reported_state},
+    balances::{compute_past_balances, list_balances, name_balances, read_reported_state},
     cursor::validate_cursor,
     error::Result,
     extract::{Path, Query},
@@ -35,7 +35,7 @@ pub async fn get_account(
     // The mempool is read first, so a sequence number that turns final between the two reads is in both.
     let pending_ranges = context.backend.ledger().list_pending_sequences(&address);
     let state = read_reported_state(&context, &address).await?;
-    let (height, balances) = (state.final_height, name_balances(&context, &state.balances));
+    let (height, balances) = (state.final_height, name_balances(&context, list_balances(&state)));
     let freshness = context.read_freshness(height).await?;
 
     let create_lane = |lane, next_sequence| Lane { lane, next_sequence, pending_sequences: Vec::new() };
@@ -48,7 +48,16 @@ pub async fn get_account(
             lane.pending_sequences.push(SequenceRange { first, last });
         }
     }
-    Ok(Json(Account { address, height, balances, lanes: lanes.into_values().collect(), freshness }))
+    Ok(Json(Account {
+        address,
+        height,
+        balances,
+        supplies: state.supplies.into_iter().collect(),
+        reserve: state.reserve,
+        signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
+        lanes: lanes.into_values().collect(),
+        freshness,
+    }))
 }
 
 /// The balances after a final block. They include the vote rewards up to that block, and never change.
@@ -61,7 +70,7 @@ pub async fn get_balances(
     Path(address): Path<PublicKey>,
     Query(BalancesQuery { height }): Query<BalancesQuery>,
 ) -> Result<Json<Balances>> {
-    let balances = name_balances(&context, &compute_past_balances(&context, address, height).await?);
+    let balances = name_balances(&context, compute_past_balances(&context, address, height).await?);
     let freshness = context.read_freshness(context.get_final_height()).await?;
     Ok(Json(Balances { address, height, balances, freshness }))
 }

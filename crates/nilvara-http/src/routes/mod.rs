@@ -2,6 +2,7 @@
 
 mod accounts;
 mod blocks;
+mod currencies;
 mod heights;
 mod lanes;
 mod node;
@@ -50,6 +51,8 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(accounts::get_recent_events))
         .routes(routes!(heights::find_height))
         .routes(routes!(lanes::get_lane_history))
+        .routes(routes!(currencies::get_supply))
+        .routes(routes!(currencies::get_prices))
         .routes(routes!(blocks::get_block))
         .routes(routes!(blocks::get_block_transactions))
         .routes(routes!(blocks::get_block_bytes))

@@ -241,7 +241,8 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
         SubmitError::Syncing => context.create_unavailable_error().0,
         SubmitError::Admission(error) => {
             let code = match error {
-                AdmissionError::CannotPayFee { .. } => ErrorCode::UnfundedFee,
+                AdmissionError::CannotPayFee { .. } | AdmissionError::CannotOpenLane { .. } => ErrorCode::UnfundedFee,
+                AdmissionError::Unauthorized => ErrorCode::UnauthorizedSigner,
                 AdmissionError::TooManyConflicts => ErrorCode::SequenceInUse,
                 _ if error.is_retryable() => ErrorCode::Overloaded,
                 _ => ErrorCode::InvalidTransaction,

@@ -16,7 +16,7 @@ async fn past_balances_equal_those_that_the_ledger_had_at_that_height() {
             expected_accounts.push(client.get_account(&address).await.unwrap());
         }
         node.finalize_transactions(&[
-            node.sign_transfer(0, sequence, Transfer { recipient: miner, asset: 0, ..create_transfer(0, 7) }),
+            node.sign_transfer(0, sequence, Transfer { recipient: miner, asset: 0.into(), ..create_transfer(0, 7) }),
             node.sign_transfer(1, sequence, create_transfer(sequence % 9, 1 + sequence)),
             node.sign_transfer(2, sequence, create_transfer(8, OPENING_BALANCE / 3)),
         ]);

@@ -71,7 +71,11 @@ async fn resend_never_fails_while_the_block_turns_final_or_afterwards() {
         (0..30).map(|sequence| node.sign_transfer(0, sequence, create_transfer(1, 7))).collect();
     // The last transfer leaves the sender unable to pay the fee of any resend.
     let remainder = OPENING_BALANCE - 31 * node.genesis().operation_fee;
-    transactions.push(node.sign_transfer(0, 30, Transfer { asset: NATIVE_ASSET, ..create_transfer(1, remainder) }));
+    transactions.push(node.sign_transfer(
+        0,
+        30,
+        Transfer { asset: NATIVE_ASSET.into(), ..create_transfer(1, remainder) },
+    ));
     for transaction in &transactions {
         let (client, batch) = (client.clone(), [transaction.clone()]);
         client.submit_transactions(&batch).await.unwrap();
@@ -100,7 +104,7 @@ async fn rejections_have_reasons_and_a_conflict_needs_only_the_id() {
     let overdraft = node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE + 1));
     let unseen_rival = node.sign_transfer(0, 0, create_transfer(2, 1));
     let expired_body = TransactionBody { sequence: 1, expiry_height: 0, ..unseen_rival.body().clone() };
-    let expired = Transaction::new(expired_body, *unseen_rival.signature()).unwrap();
+    let expired = Transaction::new(expired_body, unseen_rival.authorization().clone()).unwrap();
     let ids = [&overdraft, &unseen_rival, &expired].map(|transaction| *transaction.id());
     node.finalize_transactions(&[overdraft, expired]);
     let results = client.get_transactions(&ids, LONG_WAIT).await.unwrap();

@@ -102,7 +102,7 @@ fn one_of_two_long_stalled_branches_becomes_final() {
 #[test]
 fn concurrent_reader_sees_only_whole_final_blocks() {
     const BLOCK_COUNT: u64 = 300;
-    let mut chain = Setup::with_two_accounts().create_chain();
+    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 1 << 30)]).create_chain();
     let reader = chain.ledger.reader();
     let writer = thread::spawn(move || {
         for index in 0..BLOCK_COUNT {
@@ -114,7 +114,7 @@ fn concurrent_reader_sees_only_whole_final_blocks() {
     while !writer.is_finished() {
         let account = reader.get_account(&derive_key(0));
         let transaction_count = account.final_height * 20;
-        assert_eq!(account.balances[0].1, 1_000_000 - transaction_count * (FEE + 1));
+        assert_eq!(account.balances[0].1, (1 << 30) - transaction_count * (FEE + 1));
         assert_eq!(account.next_sequences.first().map_or(0, |lane| lane.1), transaction_count);
     }
     writer.join().unwrap();

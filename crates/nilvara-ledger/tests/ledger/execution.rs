@@ -7,10 +7,15 @@ use crate::fixture::*;
 fn funds_received_in_a_block_are_spendable_in_it() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let funding = create_transaction(0, 0, 0, &[create_transfer(2, USD, 60), create_transfer(2, NATIVE_ASSET, FEE)]);
-    assert_eq!(chain.settle_all(&[funding, create_transaction(2, 7, 0, &[create_transfer(3, USD, 50)])]), []);
-    let expected = AccountState { final_height: 1, balances: vec![(USD, 10)], next_sequences: vec![(7, 1)] };
+    assert_eq!(chain.settle_all(&[funding, create_transaction(2, 7, 0, &[create_transfer(1, USD, 50)])]), []);
+    let expected = AccountState {
+        final_height: 1,
+        balances: vec![(USD, 10)],
+        next_sequences: vec![(7, 1)],
+        ..AccountState::default()
+    };
     assert_eq!(chain.get_account(2), expected);
-    assert_eq!(chain.get_account(3).balances, [(USD, 50)]);
+    assert_eq!(chain.get_account(1).balances[1], (USD, 50));
 }
 
 #[test]
@@ -60,11 +65,11 @@ fn rewards_pause_at_the_supply_limit_and_resume_after_a_burn() {
 
 #[test]
 fn extreme_amounts_move_exactly() {
-    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 100), (0, USD, Amount::MAX)]).create_chain();
+    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 5_000), (0, USD, Amount::MAX)]).create_chain();
     let amount = (1 << 53) + 1;
     let operations = [create_transfer(0, USD, Amount::MAX), create_transfer(1, USD, amount)];
     assert_eq!(chain.settle_all(&[create_transaction(0, 0, 0, &operations)]), []);
-    assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 80), (USD, Amount::MAX - amount)]);
+    assert_eq!(chain.get_account(0).balances, [(NATIVE_ASSET, 4_980), (USD, Amount::MAX - amount)]);
     assert_eq!(chain.get_account(1).balances, [(USD, amount)]);
 }
 

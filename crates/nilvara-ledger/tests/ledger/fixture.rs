@@ -17,14 +17,45 @@ pub fn derive_key(account: u32) -> PublicKey {
     PublicKey(Hash::compute(Domain::KeyDerivation, &account).0)
 }
 
-pub fn create_transfer(recipient: u32, asset: AssetId, amount: Amount) -> Operation {
-    Operation::Transfer(Transfer { recipient: derive_key(recipient), asset, amount, reference: String::new() })
+pub fn create_transfer(recipient: u32, asset: impl Into<Asset>, amount: Amount) -> Operation {
+    Operation::Transfer(Transfer {
+        recipient: derive_key(recipient),
+        asset: asset.into(),
+        amount,
+        reference: String::new(),
+    })
 }
 
-pub fn create_transaction(sender: u32, lane: u16, sequence: u64, operations: &[Operation]) -> Transaction {
-    let (sender, fee, operations) = (derive_key(sender), FEE * operations.len() as u64, operations.to_vec());
+pub fn create_transaction(index: u32, lane: u16, sequence: u64, operations: &[Operation]) -> Transaction {
+    let (sender, fee, operations) = (derive_key(index), FEE * operations.len() as u64, operations.to_vec());
     let body = TransactionBody { sender, lane, sequence, expiry_height: u64::MAX, fee, operations, nonce: None };
-    Transaction::new(body, Signature([0; 64])).unwrap()
+    Transaction::new(body.clone(), Signature::ZERO).unwrap_or_else(|_| approve_body(body, &[index], &[]))
+}
+
+/// Returns a version 3 transaction with the approvals of the given accounts' keys.
+pub fn approve_body(body: TransactionBody, signers: &[u32], maker_signers: &[u32]) -> Transaction {
+    let [sender, maker] = [signers, maker_signers].map(|signers| {
+        ApprovalList(sort_keys(signers).into_iter().map(|key| Approval { key, signature: Signature::ZERO }).collect())
+    });
+    Transaction::new(body, Approvals { sender, maker }).unwrap()
+}
+
+/// Replaces the sender's signers, and sets the minimum fee for them.
+pub fn replace_signers(transaction: Transaction, signers: &[u32]) -> Transaction {
+    let body = transaction.body().clone();
+    approve_body(TransactionBody { fee: FEE * body.count_fee_units(signers.len()), ..body }, signers, &[])
+}
+
+fn sort_keys(accounts: &[u32]) -> Vec<PublicKey> {
+    std::collections::BTreeSet::from_iter(accounts.iter().copied().map(derive_key)).into_iter().collect()
+}
+
+pub fn create_policy(threshold: u8, signers: &[u32]) -> SigningPolicy {
+    SigningPolicy { threshold, keys: sort_keys(signers) }
+}
+
+pub fn create_currency(issuer: u32) -> IssuedCurrency {
+    IssuedCurrency::new("USD", derive_key(issuer)).unwrap()
 }
 
 pub fn create_noop(sender: u32, sequence: u64) -> Transaction {
@@ -35,10 +66,10 @@ pub fn create_noop(sender: u32, sequence: u64) -> Transaction {
 pub fn create_exchange(maker: (u32, Amount), taker: (u32, Amount), sequence: u64, expiry_height: u64) -> Transaction {
     let terms = ExchangeTerms {
         maker: derive_key(maker.0),
-        maker_asset: USD,
+        maker_asset: USD.into(),
         maker_amount: maker.1,
         taker: derive_key(taker.0),
-        taker_asset: EUR,
+        taker_asset: EUR.into(),
         taker_amount: taker.1,
         taker_lane: 0,
         taker_sequence: sequence,
@@ -53,7 +84,7 @@ pub fn create_exchange(maker: (u32, Amount), taker: (u32, Amount), sequence: u64
 pub fn edit_transaction(transaction: Transaction, edit: impl FnOnce(&mut TransactionBody)) -> Transaction {
     let mut body = transaction.body().clone();
     edit(&mut body);
-    Transaction::new(body, *transaction.signature()).unwrap()
+    Transaction::new(body, transaction.authorization().clone()).unwrap()
 }
 
 pub fn create_child(parent: &Block, miners: &[PublicKey], payload: PayloadCommitment) -> Block {
@@ -162,6 +193,21 @@ impl Chain {
 
     pub fn get_account(&self, account: u32) -> AccountState {
         self.ledger.reader().get_account(&derive_key(account))
+    }
+
+    /// Advances to a snapshot height, and replaces the ledger by one that has imported the snapshot.
+    pub fn restart_from_snapshot(&mut self, setup: &Setup) {
+        while !setup.genesis.parameters.is_snapshot_height(self.final_block.height()) {
+            self.settle_all(&[]);
+        }
+        self.ledger = Ledger::from_snapshot(setup.genesis.clone().into(), self.copy_snapshot(), setup.limits).unwrap();
+    }
+
+    /// Returns a new network whose opening balances continue the final state.
+    pub fn create_successor(&self) -> Chain {
+        let mut setup = Setup { balances: self.ledger.reader().list_balances(), ..Setup::new(&[]) };
+        setup.genesis.opening_balances_hash = compute_opening_balances_hash(&setup.balances);
+        setup.create_chain()
     }
 
     /// Returns an importer with every chunk of the final state, which must be at a snapshot height.

@@ -1,10 +1,14 @@
 //! Tests of the ledger through its public interface.
 
 mod blocks;
+mod cancellation;
+mod currencies;
 mod execution;
 mod fixture;
 mod invalid_keys;
 mod mempool;
 mod model;
+mod policies;
+mod reserves;
 mod selection;
 mod snapshots;

@@ -155,45 +155,16 @@ fn selection_is_oldest_first_within_the_age_and_size_limits() {
 }
 
 #[test]
-fn omissions_are_reported_before_the_mempool_records_the_block() {
-    let transactions = [create_noop(0, 0), create_noop(0, 1)];
-    for (included_count, expected_omission) in [(1, true), (2, false)] {
-        let setup = Setup::with_two_accounts();
-        let (mut leader, mut validator) = (setup.create_chain(), setup.create_chain());
-        validator.ledger.admit_transactions(&transactions, Origin::Peer, START);
-        let (block, executed) = leader.propose_block(Selection::Given(&transactions[..included_count]));
-        let (reader, mut report) = (validator.ledger.reader(), None);
-        let report_validity = |omits_arrival: &mut dyn FnMut(_) -> bool| {
-            report = Some((omits_arrival(START), reader.get_mempool_usage().waiting_count));
-        };
-        validator.ledger.check_and_report_payload(&block, executed.transactions, START, report_validity).unwrap();
-        assert_eq!(report, Some((expected_omission, 2)));
-        assert_eq!(reader.get_mempool_usage().waiting_count, 2 - included_count);
-    }
-}
-
-#[test]
-fn payloads_of_a_backlog_grow_after_fast_blocks_and_shrink_after_slow_ones() {
-    let mut setup = Setup::with_two_accounts();
-    let noop_bytes = create_noop(0, 0).encoded_length() as u64;
-    (setup.genesis.parameters.votes_per_block, setup.genesis.parameters.max_payload_bytes) = (4, 40_000 * noop_bytes);
-    let (mut leader, mut validator) = (setup.create_chain(), setup.create_chain());
-    let transactions: Vec<_> = (0..160_000).map(|index| create_noop(index % 2, (index / 2).into())).collect();
-    for chain in [&mut leader, &mut validator] {
-        assert!(chain.ledger.admit_transactions(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
-    }
-    for (vote_count, expected_count) in [(5, 10_000), (5, 20_000), (4, 40_000), (20, 20_000), (36, 10_000)] {
-        let (parent, miners) = (leader.final_block.clone(), vec![derive_key(9); vote_count]);
-        let (block, executed) = leader.propose_on(&parent, &miners, WHOLE_MEMPOOL);
-        assert_eq!(executed.transactions.len(), expected_count);
-        let shorter_payload = Selection::Given(&executed.transactions[..expected_count - 1]);
-        let (shorter_block, _) = validator.propose_on(&parent, &miners, shorter_payload);
-        assert!(validator.ledger.omits_overdue(&shorter_block.hash(), START));
-        validator.ledger.check_payload(&block, executed.transactions, START).unwrap();
-        assert!(!validator.ledger.omits_overdue(&block.hash(), START));
-        leader.finalize_block(&block);
-        validator.finalize_block(&block);
-    }
+fn validity_is_reported_before_the_mempool_records_the_block() {
+    let (setup, transactions) = (Setup::with_two_accounts(), [create_noop(0, 0)]);
+    let (block, executed) = setup.create_chain().propose_block(Selection::Given(&transactions));
+    let mut validator = setup.create_ledger().unwrap();
+    validator.admit_transactions(&transactions, Origin::Peer, START);
+    let (reader, mut report) = (validator.reader(), None);
+    let report_validity =
+        |payload: &ExecutedPayload| report = Some((payload.clone(), reader.get_mempool_usage().waiting_count));
+    validator.check_and_report_payload(&block, executed.transactions.clone(), START, report_validity).unwrap();
+    assert_eq!((report, reader.get_mempool_usage().waiting_count), (Some((executed, 1)), 0));
 }
 
 #[test]
@@ -216,12 +187,11 @@ fn reorganization_keeps_admitted_transactions_and_drops_the_others() {
 }
 
 #[test]
-fn selection_takes_the_transactions_of_a_rival_block_without_requiring_them() {
+fn selection_takes_the_transactions_of_a_rival_block() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let transactions = [0, 1].map(|sequence| create_noop(0, sequence));
     chain.propose_block(Selection::Given(&transactions));
     let (empty_block, _) = chain.propose_block(Selection::Given(&[]));
-    assert!(!chain.ledger.omits_overdue(&empty_block.hash(), SECOND));
     assert_eq!(*chain.propose_on(&empty_block, &[], WHOLE_MEMPOOL).1.transactions, transactions);
 }
 
@@ -238,7 +208,6 @@ fn rival_that_one_branch_has_superseded_still_counts_on_another() {
         assert!(chain.propose_on(&sibling, &[], WHOLE_MEMPOOL).1.transactions.is_empty());
     }
     let (empty_block, _) = chain.propose_block(Selection::Given(&[]));
-    assert!(chain.ledger.omits_overdue(&empty_block.hash(), SECOND));
     assert_eq!(*chain.propose_on(&empty_block, &[], WHOLE_MEMPOOL).1.transactions, transactions);
 }
 
@@ -266,42 +235,10 @@ fn eviction_removes_only_old_transactions_that_cannot_execute() {
         START,
     );
     chain.ledger.admit_transactions(&[create_noop(0, 4)], Origin::Local, SECOND);
-    chain.settle_all(&[create_transaction(1, 9, 0, &[create_transfer(2, NATIVE_ASSET, 1_000_000 - FEE)])]);
+    chain.settle_all(&[create_transaction(1, 9, 0, &[create_transfer(0, NATIVE_ASSET, 1_000_000 - FEE)])]);
     assert_eq!(chain.ledger.evict_stale(timeout - SECOND), 0);
     assert_eq!(chain.ledger.evict_stale(timeout), 4);
     assert_eq!(chain.ledger.reader().list_pending_sequences(&derive_key(0)), [(0, 0..=1), (0, 4..=4)]);
     assert_eq!(chain.ledger.evict_stale(timeout * 100), 1);
     assert_eq!(chain.ledger.reader().get_mempool_usage().pending_count, 2);
-}
-
-#[test]
-fn omission_requires_an_old_executable_transaction() {
-    let mut chain = Setup::with_two_accounts().create_chain();
-    let transactions = [create_noop(0, 0), create_noop(0, 1), create_noop(0, 3)];
-    chain.ledger.admit_transactions(&transactions, Origin::Peer, SECOND);
-    let conflict = [create_noop(0, 0), create_transaction(0, 0, 1, &[create_transfer(1, USD, 1)])];
-    let temporary_drain = [
-        create_transaction(0, 1, 0, &[create_transfer(1, NATIVE_ASSET, 1_000_000 - FEE)]),
-        create_transaction(1, 0, 0, &[create_transfer(0, NATIVE_ASSET, 1_000)]),
-    ];
-    for (payload, expected) in [
-        (&transactions[..2], false),
-        (&transactions[..1], true),
-        (&[], true),
-        (&conflict, false),
-        (&temporary_drain, false),
-    ] {
-        let hash = chain.propose_block(Selection::Given(payload)).0.hash();
-        assert_eq!(chain.ledger.omits_overdue(&hash, SECOND), expected);
-        assert!(!chain.ledger.omits_overdue(&hash, START));
-    }
-}
-
-#[test]
-fn rejected_credit_to_the_sender_does_not_hide_an_omission() {
-    let mut chain = Setup::with_two_accounts().create_chain();
-    chain.admit_one(&create_noop(0, 0)).unwrap();
-    let overdraft = create_transaction(1, 0, 0, &[create_transfer(0, NATIVE_ASSET, Amount::MAX)]);
-    let (block, _) = chain.propose_block(Selection::Given(&[overdraft]));
-    assert!(chain.ledger.omits_overdue(&block.hash(), START));
 }

@@ -10,69 +10,131 @@ use rand_chacha::ChaCha8Rng;
 use crate::fixture::*;
 
 const ACCOUNT_COUNT: u32 = 12;
-const LANE_COUNT: u16 = 5;
+const LANE_COUNT: u16 = 6;
+const CELL_PRICE: Amount = 100 * FEE;
+const ISSUER: u32 = 0;
 
 #[derive(Clone, Default)]
-struct ModelState {
-    balances: BTreeMap<(PublicKey, AssetId), Amount>,
-    sequences: BTreeMap<(PublicKey, u16), u64>,
+struct ModelAccount {
+    /// An issuer's entry for its own currency is always 0.
+    balances: BTreeMap<Asset, Amount>,
+    sequences: BTreeMap<u16, u64>,
+    reserve: Amount,
+    policy: Option<SigningPolicy>,
 }
 
-impl ModelState {
-    fn get_sequence(&self, sender: PublicKey, lane: u16) -> u64 {
-        self.sequences.get(&(sender, lane)).copied().unwrap_or(0)
+impl ModelAccount {
+    fn count_units(&self) -> u64 {
+        let attribute_count = usize::from(self.reserve > 0) + 2 * usize::from(self.policy.is_some());
+        4 + (self.balances.len() + self.sequences.len() + attribute_count).saturating_sub(8) as u64
     }
 
-    fn is_includable(&self, body: &TransactionBody) -> bool {
-        self.get_sequence(body.sender, body.lane) == body.sequence
-            && self.balances.get(&(body.sender, NATIVE_ASSET)).is_some_and(|&balance| balance >= body.fee)
+    fn check_reserve(&self) -> Result<(), RejectionReason> {
+        if self.balances[&Asset::NATIVE] < self.reserve { Err(RejectionReason::InsufficientReserve) } else { Ok(()) }
+    }
+}
+
+#[derive(Clone, Default)]
+struct ModelState(BTreeMap<PublicKey, ModelAccount>);
+
+impl ModelState {
+    fn open_account(&mut self, key: PublicKey) -> &mut ModelAccount {
+        self.0.entry(key).or_default()
+    }
+
+    fn get_sequence(&self, sender: PublicKey, lane: u16) -> u64 {
+        self.0.get(&sender).and_then(|account| account.sequences.get(&lane)).copied().unwrap_or(0)
+    }
+
+    fn get_signer(&self, address: PublicKey) -> PublicKey {
+        self.0.get(&address).and_then(|account| account.policy.as_ref()).map_or(address, |policy| policy.keys[0])
+    }
+
+    /// Returns the price of the whole state.
+    fn compute_price(&self) -> Amount {
+        let has_currency = self.0[&derive_key(ISSUER)].balances.contains_key(&create_currency(ISSUER).into());
+        CELL_PRICE * (self.0.values().map(ModelAccount::count_units).sum::<u64>() + 256 * u64::from(has_currency))
+    }
+
+    fn charge_growth(&mut self, sender: PublicKey, previous: &Self) -> Result<(), RejectionReason> {
+        let price = self.compute_price() - previous.compute_price();
+        self.open_account(sender).reserve += price;
+        if price > 0 { self.open_account(sender).check_reserve() } else { Ok(()) }
+    }
+
+    /// Returns `None` if no block can contain `transaction` here.
+    fn consume_slot(&self, transaction: &Transaction) -> Option<Self> {
+        let body = transaction.body();
+        let signer = transaction.approvals().map_or(body.sender, |approvals| approvals.sender.0[0].key);
+        let is_next = self.get_sequence(body.sender, body.lane) == body.sequence;
+        let mut next = (is_next && signer == self.get_signer(body.sender)).then(|| self.clone())?;
+        let balance = next.open_account(body.sender).balances.get_mut(&Asset::NATIVE)?;
+        *balance = balance.checked_sub(body.fee)?;
+        next.open_account(body.sender).sequences.insert(body.lane, body.sequence + 1);
+        next.charge_growth(body.sender, self).ok().map(|()| next)
     }
 
     fn move_funds(
         &mut self,
         from: PublicKey,
         to: PublicKey,
-        asset: AssetId,
+        asset: &Asset,
         amount: Amount,
     ) -> Result<(), RejectionReason> {
-        let balance = self.balances.entry((from, asset)).or_default();
-        *balance = balance.checked_sub(amount).ok_or(RejectionReason::InsufficientFunds)?;
-        *self.balances.entry((to, asset)).or_default() += amount;
+        let [debit, credit] = [from, to].map(|key| if asset.is_issued_by(&key) { 0 } else { amount });
+        let balance = self.open_account(from).balances.entry(asset.clone()).or_default();
+        *balance = balance.checked_sub(debit).ok_or(RejectionReason::InsufficientFunds)?;
+        if *asset == Asset::NATIVE {
+            self.open_account(from).check_reserve()?;
+        }
+        *self.open_account(to).balances.entry(asset.clone()).or_default() += credit;
         Ok(())
     }
 
-    fn execute_transaction(&mut self, body: &TransactionBody, height: u64) -> Result<(), RejectionReason> {
-        assert!(self.is_includable(body));
-        *self.balances.get_mut(&(body.sender, NATIVE_ASSET)).unwrap() -= body.fee;
-        self.sequences.insert((body.sender, body.lane), body.sequence + 1);
-        let mut next = self.clone();
+    fn execute_transaction(&mut self, transaction: &Transaction, height: u64) -> Result<(), RejectionReason> {
+        *self = self.consume_slot(transaction).unwrap();
+        let (body, mut next) = (transaction.body(), self.clone());
         for operation in &body.operations {
             match operation {
                 _ if height > body.expiry_height => return Err(RejectionReason::Expired),
-                Operation::Exchange(exchange) if height > exchange.terms.expiry_height => {
-                    return Err(RejectionReason::Expired);
+                Operation::Exchange(exchange) if self.get_signer(exchange.terms.maker) != exchange.terms.maker => {
+                    return Err(RejectionReason::OfferUnauthorized);
                 }
                 Operation::Exchange(exchange) => {
                     let terms = &exchange.terms;
-                    next.move_funds(terms.maker, terms.taker, terms.maker_asset, terms.maker_amount)?;
-                    next.move_funds(terms.taker, terms.maker, terms.taker_asset, terms.taker_amount)?;
+                    next.move_funds(terms.maker, terms.taker, &terms.maker_asset, terms.maker_amount)?;
+                    next.move_funds(terms.taker, terms.maker, &terms.taker_asset, terms.taker_amount)?;
                 }
                 Operation::Transfer(transfer) => {
-                    next.move_funds(body.sender, transfer.recipient, transfer.asset, transfer.amount)?
+                    next.move_funds(body.sender, transfer.recipient, &transfer.asset, transfer.amount)?
                 }
-                Operation::Noop => {}
+                Operation::SetPolicy(policy) => {
+                    next.open_account(policy.keys[0]);
+                    next.open_account(body.sender).policy = Some(policy.clone());
+                }
+                Operation::Noop | Operation::WithdrawOffer(_) => unreachable!("the simulation generates neither"),
             }
         }
+        next.charge_growth(body.sender, self)?;
         *self = next;
         Ok(())
     }
 
     fn get_account(&self, key: PublicKey, final_height: u64) -> AccountState {
-        let [balances, next_sequences] = [&self.balances, &self.sequences].map(|values| {
-            let entries = values.iter().filter(|&(field, &value)| field.0 == key && value > 0);
-            entries.map(|(field, &value)| (field.1, value)).collect()
-        });
-        AccountState { final_height, balances, next_sequences }
+        let ModelAccount { balances, sequences, reserve, policy } = self.0.get(&key).cloned().unwrap_or_default();
+        let next_sequences = sequences.into_iter().collect();
+        let mut state = AccountState { final_height, next_sequences, reserve, policy, ..AccountState::default() };
+        for (asset, amount) in balances {
+            match &asset {
+                Asset::Genesis(id) => state.balances.extend((amount > 0).then_some((*id, amount))),
+                Asset::Issued(currency) if *currency.issuer() == key => {
+                    let supply = self.0.values().filter_map(|account| account.balances.get(&asset)).sum();
+                    state.supplies.extend((supply > 0).then_some((**currency, supply)));
+                }
+                Asset::Issued(currency) => state.issued_balances.extend((amount > 0).then_some((**currency, amount))),
+            }
+        }
+        state
     }
 }
 
@@ -94,15 +156,20 @@ struct Simulation {
     /// The final block, then its descendants, parents first.
     blocks: Vec<ModelBlock>,
     admitted: Vec<Transaction>,
+    rotating_senders: HashSet<PublicKey>,
     outcomes: HashSet<Option<RejectionReason>>,
 }
 
 impl Simulation {
     fn new(seed: u64) -> Self {
-        let balances = (0..4).flat_map(|account| [NATIVE_ASSET, USD, EUR].map(|asset| (account, asset, 1_000)));
+        let balances =
+            (0..4).flat_map(|account| [(account, NATIVE_ASSET, 6_000), (account, USD, 1_000), (account, EUR, 1_000)]);
+        let balances = balances.chain([(ISSUER, NATIVE_ASSET, 1_000_000)]);
         let setup = Setup::new(&balances.collect::<Vec<_>>());
-        let balances = setup.balances.iter().map(|balance| ((balance.account, balance.asset), balance.amount));
-        let state = ModelState { balances: balances.collect(), ..ModelState::default() };
+        let mut state = ModelState::default();
+        for balance in &setup.balances {
+            *state.open_account(balance.account).balances.entry(balance.asset.into()).or_default() += balance.amount;
+        }
         Self {
             rng: ChaCha8Rng::seed_from_u64(seed),
             leader: setup.create_chain(),
@@ -110,6 +177,7 @@ impl Simulation {
             follower: setup.create_ledger().unwrap(),
             blocks: vec![ModelBlock { block: setup.genesis.build_block(), payload: ExecutedPayload::default(), state }],
             admitted: Vec::new(),
+            rotating_senders: HashSet::new(),
             outcomes: HashSet::new(),
         }
     }
@@ -123,12 +191,23 @@ impl Simulation {
         let transaction = if lane == 0 && rng.random() {
             let maker = (rng.random_range(0..ACCOUNT_COUNT), rng.random_range(1..300));
             create_exchange(maker, (sender, rng.random_range(1..300)), sequence, expiry_height)
+        } else if rng.random_bool(0.1) {
+            self.rotating_senders.insert(derive_key(sender));
+            let policy = create_policy(1, &[sender + rng.random_range(0..2)]);
+            create_transaction(sender, lane, sequence, &[Operation::SetPolicy(policy)])
         } else {
             let operations = (0..rng.random_range(1..4)).map(|_| {
-                create_transfer(rng.random_range(0..ACCOUNT_COUNT), rng.random_range(0..3), rng.random_range(1..300))
+                let asset = if rng.random_bool(0.3) {
+                    create_currency(ISSUER).into()
+                } else {
+                    Asset::Genesis(rng.random_range(0..3))
+                };
+                create_transfer(rng.random_range(0..ACCOUNT_COUNT), asset, rng.random_range(1..300))
             });
             create_transaction(sender, lane, sequence, &operations.collect::<Vec<_>>())
         };
+        let is_rotated = base.state.get_signer(derive_key(sender)) != derive_key(sender);
+        let transaction = if is_rotated { replace_signers(transaction, &[sender + 1]) } else { transaction };
         edit_transaction(transaction, |body| body.expiry_height = expiry_height)
     }
 
@@ -141,23 +220,19 @@ impl Simulation {
 
     fn add_block(&mut self) {
         let given: Vec<_> = (0..6).map(|_| self.generate_transaction()).collect();
-        let is_honest = self.rng.random();
-        let selection = if is_honest { WHOLE_MEMPOOL } else { Selection::Given(&given) };
+        let selection = if self.rng.random() { WHOLE_MEMPOOL } else { Selection::Given(&given) };
         let ModelBlock { block: parent, mut state, .. } = self.blocks.choose(&mut self.rng).unwrap().clone();
         let miners = [(); 6].map(|()| derive_key(self.rng.random_range(0..4 * ACCOUNT_COUNT)));
         let (block, payload) = self.leader.propose_on(&parent, &miners, selection);
         assert_eq!(self.validator.check_payload(&block, payload.transactions.clone(), START).unwrap(), payload);
 
         for miner in miners {
-            *state.balances.entry((miner, NATIVE_ASSET)).or_default() += REWARD;
+            *state.open_account(miner).balances.entry(Asset::NATIVE).or_default() += REWARD;
         }
         for (transaction, index) in payload.transactions.iter().zip(0..) {
-            let outcome = state.execute_transaction(transaction.body(), block.height()).err();
+            let outcome = state.execute_transaction(transaction, block.height()).err();
             assert_eq!(payload.rejections.find_reason(index), outcome);
             self.outcomes.insert(outcome);
-        }
-        if self.leader.ledger.omits_overdue(&block.hash(), START) {
-            assert!(!is_honest && self.admitted.iter().any(|transaction| state.is_includable(transaction.body())));
         }
         self.blocks.push(ModelBlock { block, payload, state });
     }
@@ -186,6 +261,11 @@ impl Simulation {
 
     /// Removes the blocks that do not descend from the final block, and the transactions whose slots are final.
     fn prune_model(&mut self) {
+        // `policies.rs` tests which transactions a change of policy evicts.
+        let (reader, rotating_senders) = (self.leader.ledger.reader(), &self.rotating_senders);
+        self.admitted.retain(|entry| {
+            !rotating_senders.contains(&entry.body().sender) || reader.find_pending(entry.id()).is_some()
+        });
         let mut hashes = HashSet::new();
         self.blocks.retain(|ModelBlock { block, .. }| {
             (hashes.is_empty() || hashes.contains(&block.parent())) && hashes.insert(block.hash())
@@ -232,6 +312,7 @@ impl Simulation {
 
 #[test]
 fn ledger_matches_the_model_on_random_block_trees() {
+    let (mut outcomes, mut issuing_seed_count) = (HashSet::new(), 0);
     for seed in 0..30 {
         let mut simulation = Simulation::new(seed);
         for _ in 0..400 {
@@ -245,7 +326,10 @@ fn ledger_matches_the_model_on_random_block_trees() {
             simulation.check_final_state();
             simulation.check_mempool();
         }
-        assert_eq!(simulation.outcomes.len(), 3, "seed {seed} covers settlement and both rejection reasons");
         assert!(simulation.follower.final_height() > SNAPSHOT_INTERVAL);
+        issuing_seed_count += simulation.leader.get_account(ISSUER).supplies.len();
+        outcomes.extend(simulation.outcomes);
     }
+    assert_eq!(outcomes.len(), 5, "expected settlement and four rejection reasons in {outcomes:?}");
+    assert!(issuing_seed_count >= 10);
 }

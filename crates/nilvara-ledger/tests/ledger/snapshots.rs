@@ -17,7 +17,7 @@ fn advance_to_snapshot(chain: &mut Chain) {
 
 #[test]
 fn export_outlives_later_blocks_and_each_chunk_verifies_alone() {
-    let setup = Setup::new(&(0..ACCOUNT_COUNT).map(|account| (account, NATIVE_ASSET, 1_000)).collect::<Vec<_>>());
+    let setup = Setup::new(&(0..ACCOUNT_COUNT).map(|account| (account, NATIVE_ASSET, 100_000)).collect::<Vec<_>>());
     let mut chain = setup.create_chain();
     advance_to_snapshot(&mut chain);
     let (export, final_block) = (chain.ledger.export_snapshot(), chain.final_block.clone());
@@ -36,7 +36,7 @@ fn export_outlives_later_blocks_and_each_chunk_verifies_alone() {
     }
     let ledger = Ledger::from_snapshot(setup.genesis.into(), importer, setup.limits).unwrap();
     let mut restored = Chain { ledger, final_block };
-    assert_eq!(restored.get_account(ACCOUNT_COUNT - 1).balances, [(NATIVE_ASSET, 1_004)]);
+    assert_eq!(restored.get_account(ACCOUNT_COUNT - 1).balances, [(NATIVE_ASSET, 100_004)]);
     advance_to_snapshot(&mut restored);
     assert_eq!(restored.final_block, chain.final_block);
 }

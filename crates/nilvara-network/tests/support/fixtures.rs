@@ -14,7 +14,8 @@ fn create_key(index: u64) -> PublicKey {
 /// Returns a transaction of about 180 bytes if `operation_count` is 1, and of about 46 kB if it is 256.
 pub fn create_transaction(sender_index: u64, sequence: u64, operation_count: usize) -> Transaction {
     let reference = "r".repeat(if operation_count == 1 { 8 } else { 136 });
-    let transfer = Operation::Transfer(Transfer { recipient: create_key(sequence), asset: 1, amount: 1, reference });
+    let transfer =
+        Operation::Transfer(Transfer { recipient: create_key(sequence), asset: 1.into(), amount: 1, reference });
     let (sender, operations) = (create_key(sender_index), vec![transfer; operation_count]);
     let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 1000, fee: 1, operations, nonce: None };
     Transaction::new(body, Signature([7; 64])).unwrap()

@@ -56,7 +56,7 @@ impl AttackerAccount {
 }
 
 fn build_body(recipient: PublicKey, amount: Amount) -> TransactionBody {
-    let transfer = Transfer { recipient, asset: NATIVE_ASSET, amount, reference: "attacker".into() };
+    let transfer = Transfer { recipient, asset: NATIVE_ASSET.into(), amount, reference: "attacker".into() };
     let operations = vec![Operation::Transfer(transfer)];
     TransactionBody {
         sender: PublicKey::default(),

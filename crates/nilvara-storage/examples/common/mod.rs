@@ -30,7 +30,8 @@ fn select_sender(sequence: u64) -> PublicKey {
 
 fn create_transaction(sequence: u64) -> Result<Transaction> {
     let (sender, recipient) = (select_sender(sequence), select_account(!sequence, ACCOUNT_COUNT));
-    let operations = vec![Operation::Transfer(Transfer { recipient, asset: 1, amount: 1, reference: String::new() })];
+    let operations =
+        vec![Operation::Transfer(Transfer { recipient, asset: 1.into(), amount: 1, reference: String::new() })];
     let body = TransactionBody { sender, lane: 0, sequence, expiry_height: u64::MAX, fee: 10, operations, nonce: None };
     Ok(Transaction::new(body, Signature([7; 64]))?)
 }

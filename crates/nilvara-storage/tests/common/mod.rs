@@ -54,7 +54,7 @@ pub fn create_block(parent: &Block, transaction_count: u32) -> ExecutedBlock {
     let height = parent.height() + 1;
     let create_transaction = |index: u32| {
         let (recipient, reference) = (create_account(1000 + height % 7), "r".repeat(index as usize % 100));
-        let operations = vec![Operation::Transfer(Transfer { recipient, asset: 0, amount: 1, reference })];
+        let operations = vec![Operation::Transfer(Transfer { recipient, asset: 0.into(), amount: 1, reference })];
         let sender = create_account(index.into());
         let body = TransactionBody {
             sender,

@@ -47,7 +47,7 @@ pub(super) fn plan_chains(environment: &Environment, chain_count: u32) -> Result
             };
             let (recipient, reference) =
                 (accounts[recipient_offset].address, format!("chain-{chain_index}.{payment_index}"));
-            let transfer = Operation::Transfer(Transfer { recipient, asset: ASSET, amount, reference });
+            let transfer = Operation::Transfer(Transfer { recipient, asset: ASSET.into(), amount, reference });
             let delivery = Delivery {
                 kind: Kind::Normal,
                 send_time: start_time + options.chain_spacing * payment_index,

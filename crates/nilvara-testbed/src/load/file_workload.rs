@@ -49,7 +49,11 @@ fn parse_row(row: &TableRow, environment: &Environment) -> Result<Row, String> {
     let code = row.get_text("asset");
     let transfer = Transfer {
         recipient: recipient.address,
-        asset: environment.genesis.find_asset(code).ok_or_else(|| format!("asset {code:?} is not in the genesis"))?,
+        asset: environment
+            .genesis
+            .find_asset(code)
+            .ok_or_else(|| format!("asset {code:?} is not in the genesis"))?
+            .into(),
         amount: row.parse_cell("amount").map_err(|cause| cause + "; expected an integer in minor units")?,
         reference: row.get_text("reference").to_owned(),
     };

@@ -134,7 +134,7 @@ impl GeneratedWorkload {
             };
             let reference = format!("load-{}", self.transfer_count);
             self.transfer_count += 1;
-            Operation::Transfer(Transfer { recipient: recipient.address, asset, amount, reference })
+            Operation::Transfer(Transfer { recipient: recipient.address, asset: asset.into(), amount, reference })
         };
         let operations = (0..self.environment.options.transfers_per_transaction).map(draw_transfer).collect();
         let nodes = self.environment.get_node_group(first_recipient.expect("a transaction has a transfer"));

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use nilvara_api::{ErrorCode, Position, Reason, Risk, Status, TransactionStatus, list_legs};
-use nilvara_types::{AssetId, ExecutedBlock, NATIVE_ASSET, Operation, Transaction, TransactionId};
+use nilvara_types::{Asset, ExecutedBlock, Operation, Transaction, TransactionId};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde_json::json;
@@ -109,7 +109,7 @@ impl History {
                 "version": HISTORY_VERSION,
                 "network_id": genesis.compute_network_id(),
                 "genesis_hash": genesis.build_block().hash(),
-                "native_asset": history.get_asset_code(NATIVE_ASSET),
+                "native_asset": history.get_asset_code(&Asset::NATIVE),
                 "risk_bound": genesis.parameters.risk_bound,
                 "delay_bound_ms": genesis.parameters.delay_bound_ms,
                 "block_interval_ms": genesis.parameters.block_interval_ms,
@@ -120,7 +120,8 @@ impl History {
         for account in &history.environment.account_set.accounts {
             history.record_event("opening_balance", || {
                 let balances = account.balances.iter();
-                let balances = balances.map(|&(asset, amount)| (history.get_asset_code(asset), amount.to_string()));
+                let balances =
+                    balances.map(|&(asset, amount)| (history.get_asset_code(&asset.into()), amount.to_string()));
                 json!({"address": account.address, "balances": balances.collect::<BTreeMap<_, _>>()})
             });
         }
@@ -136,8 +137,8 @@ impl History {
     }
 
     /// A faulty node could put an unknown asset in a block. Its code is empty.
-    fn get_asset_code(&self, asset: AssetId) -> &str {
-        self.environment.genesis.currencies.get(usize::from(asset)).map_or("", |currency| &currency.code)
+    fn get_asset_code(&self, asset: &Asset) -> String {
+        self.environment.genesis.find_currency(asset).map(|currency| currency.into_owned().code).unwrap_or_default()
     }
 
     pub fn start_request(&self, node_index: usize) -> Request {

@@ -1,6 +1,7 @@
 //! Encodings, signatures and proofs.
 
 mod amounts;
+mod approvals;
 mod finality_proofs;
 mod merkle;
 mod signatures;

@@ -9,7 +9,12 @@ fn create_key(seed_byte: u8) -> SecretKey {
 }
 
 fn create_transfer(amount: Amount, reference: &str) -> Operation {
-    Operation::Transfer(Transfer { recipient: PublicKey([2; 32]), asset: 1, amount, reference: reference.into() })
+    Operation::Transfer(Transfer {
+        recipient: PublicKey([2; 32]),
+        asset: 1.into(),
+        amount,
+        reference: reference.into(),
+    })
 }
 
 fn create_body(operations: Vec<Operation>) -> TransactionBody {
@@ -32,10 +37,10 @@ fn create_transaction(operation: Operation) -> Transaction {
 fn create_exchange(taker_sequence: u64, signer: &SecretKey) -> Operation {
     let terms = ExchangeTerms {
         maker: create_key(2).public_key(),
-        maker_asset: 1,
+        maker_asset: 1.into(),
         maker_amount: 6,
         taker: create_key(1).public_key(),
-        taker_asset: 2,
+        taker_asset: 2.into(),
         taker_amount: 7,
         taker_lane: 3,
         taker_sequence,
@@ -73,7 +78,7 @@ fn encodings_and_hashes_are_pinned() {
         let (bytes, id) = (encode(&transaction), format!("e6e7310f9e68385cbe65e8e1bf370e630400000000000000{digest}"));
         assert_eq!((bytes.len(), transaction.encoded_length()), (length, length));
         assert_eq!(Hash::compute_raw(Domain::TransactionBody, &bytes[..length - 64]).to_string(), digest);
-        assert_eq!(bytes[length - 64..], transaction.signature().0);
+        assert_eq!(bytes[length - 64..], encode(transaction.authorization()));
         assert_eq!(id.parse(), Ok(*transaction.id()));
         assert_eq!(transaction.id().to_string(), id);
         assert_eq!(transaction.witness_hash().to_string(), witness_hash);

@@ -6,11 +6,12 @@ use anyhow::Result;
 use clap::ArgAction;
 use nilvara_client::{Client, Error, Offer, OfferError, OfferRequest};
 use nilvara_config::{parse_written_amount, read_key_file};
-use nilvara_types::PublicKey;
+use nilvara_types::{Genesis, PublicKey};
 use serde_json::json;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
+    commands::cancel::{EXIT_CODES_HELP, report_cancellation},
     files::{create_versioned_file, read_versioned_file},
     outcome::{mark_unresolved, report_outcome},
     output::{Output, format_amount, format_fields, list_status_fields},
@@ -26,7 +27,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Signs an offer to one taker, and writes it to a file. It cannot be withdrawn before it expires.
+    /// Signs an offer to one taker, and writes it to a file.
     Offer(OfferArguments),
     /// Verifies an offer, and prints its terms and its status.
     Show {
@@ -48,6 +49,19 @@ enum Command {
         #[command(flatten)]
         nodes: NodeArguments,
     },
+    /// Withdraws an offer, as its maker, and reports whether the taker accepted it first.
+    #[command(after_help = EXIT_CODES_HELP)]
+    Withdraw {
+        /// The offer file.
+        file: PathBuf,
+        /// The maker's key file.
+        #[arg(long = "key", value_name = "FILE")]
+        key_file: PathBuf,
+        #[command(flatten)]
+        wait: WaitArguments,
+        #[command(flatten)]
+        nodes: NodeArguments,
+    },
 }
 
 #[derive(clap::Args)]
@@ -55,6 +69,17 @@ struct OfferArguments {
     /// The maker's key file.
     #[arg(long = "key", value_name = "FILE")]
     key_file: PathBuf,
+    #[command(flatten)]
+    terms: TermsArguments,
+    /// The offer file to create.
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: PathBuf,
+    #[command(flatten)]
+    nodes: NodeArguments,
+}
+
+#[derive(clap::Args)]
+pub struct TermsArguments {
     /// The only account that can accept the offer.
     #[arg(long, value_name = "ADDRESS")]
     taker: PublicKey,
@@ -70,11 +95,19 @@ struct OfferArguments {
     /// How long the taker can accept the offer.
     #[arg(long, value_parser = parse_validity, default_value = "10m")]
     expires_in: Duration,
-    /// The offer file to create.
-    #[arg(long = "output", value_name = "FILE")]
-    output_file: PathBuf,
-    #[command(flatten)]
-    nodes: NodeArguments,
+}
+
+impl TermsArguments {
+    pub fn to_request(&self, genesis: &Genesis) -> Result<OfferRequest> {
+        let parse_payment = |values: &[String]| parse_written_amount(genesis, &values[1], &values[0]);
+        Ok(OfferRequest {
+            taker: self.taker,
+            maker_pays: parse_payment(&self.pay)?,
+            taker_pays: parse_payment(&self.receive)?,
+            reference: self.reference.clone(),
+            validity: self.expires_in,
+        })
+    }
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -84,6 +117,13 @@ pub async fn run(Arguments { command, output }: Arguments) -> Result<()> {
         Command::Show { file, nodes } => {
             let offer = read_versioned_file(&file)?;
             print_offer(output, &nodes.connect_client().await?, &offer).await
+        }
+        Command::Withdraw { file, key_file, wait, nodes } => {
+            let withdraw_offer = async {
+                let (offer, key) = (read_versioned_file(&file)?, read_key_file(&key_file)?);
+                Ok(nodes.connect_client().await?.withdraw_offer(&key, &offer, wait.to_options()).await?)
+            };
+            report_cancellation(output, withdraw_offer.await)
         }
         Command::Accept { file, key_file, wait, nodes } => {
             let (offer, key) = (read_versioned_file(&file)?, read_key_file(&key_file)?);
@@ -111,15 +151,7 @@ fn is_offer_unusable(error: &anyhow::Error) -> bool {
 async fn create_offer(arguments: OfferArguments, output: Output) -> Result<()> {
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
-    let parse_payment = |values: &[String]| parse_written_amount(client.genesis(), &values[1], &values[0]);
-    let request = OfferRequest {
-        taker: arguments.taker,
-        maker_pays: parse_payment(&arguments.pay)?,
-        taker_pays: parse_payment(&arguments.receive)?,
-        reference: arguments.reference,
-        validity: arguments.expires_in,
-    };
-    let offer = client.sign_offer(&key, request).await?;
+    let offer = client.sign_offer(&key, arguments.terms.to_request(client.genesis())?).await?;
     create_versioned_file(&arguments.output_file, &offer)?;
     print_offer(output, &client, &offer).await
 }
@@ -141,7 +173,12 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     }
     fields.push(("Reference", format!("{:?}", offer.reference)));
     fields.push(("Expiry", format!("height {} ({expiry})", offer.expiry_height)));
+    let is_authorized =
+        client.get_account(&offer.maker.address).await?.signing_policy.is_satisfied_by(&offer.list_signers());
+    let signers =
+        if is_authorized { "the maker's current keys" } else { "keys that do NOT control the maker's account now" };
+    fields.push(("Signed by", signers.into()));
     fields.extend(list_status_fields(&status));
-    let result = json!({ "offer": offer, "is_expired": remaining_heights == 0, "transaction": status });
+    let result = json!({ "offer": offer, "is_expired": remaining_heights == 0, "is_authorized": is_authorized, "transaction": status });
     output.print_result(&result, &format_fields(&fields))
 }

@@ -2,13 +2,17 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use nilvara_api::Status;
 use nilvara_config::{read_key_file, write_key_file};
 use nilvara_storage::initialize_signing_state;
-use nilvara_types::SecretKey;
+use nilvara_types::{SecretKey, SigningPolicy};
 use serde_json::json;
 
-use crate::output::Output;
+use crate::{
+    client_arguments::{NodeArguments, WaitArguments},
+    output::Output,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -33,15 +37,36 @@ enum Command {
         /// The key file.
         file: PathBuf,
     },
+    /// Replaces an account's key with a new one. The address stays the same.
+    #[command(after_help = "Keep both files until the command succeeds. It is safe to repeat.")]
+    Rotate(RotateArguments),
+}
+
+#[derive(clap::Args)]
+struct RotateArguments {
+    /// The current key file.
+    #[arg(long = "key", value_name = "FILE")]
+    key_file: PathBuf,
+    /// The key file to create.
+    #[arg(long = "output", value_name = "FILE")]
+    output_file: PathBuf,
+    #[command(flatten)]
+    wait: WaitArguments,
+    #[command(flatten)]
+    nodes: NodeArguments,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let key = match arguments.command {
         Command::Generate { file, data_directory } => generate_key(&file, data_directory.as_deref())?,
         Command::Show { file } => read_key_file(&file)?,
+        Command::Rotate(arguments) => rotate_key(arguments)?,
     };
-    let address = key.public_key();
-    arguments.output.print_result(&json!({ "address": address }), &address.to_string())
+    let (address, public_key) = (key.address(), key.public_key());
+    if public_key != address {
+        eprintln!("The public key {public_key} signs for this address:");
+    }
+    arguments.output.print_result(&json!({ "address": address, "public_key": public_key }), &address.to_string())
 }
 
 fn generate_key(file: &Path, data_directory: Option<&Path>) -> Result<SecretKey> {
@@ -55,4 +80,30 @@ fn generate_key(file: &Path, data_directory: Option<&Path>) -> Result<SecretKey>
         return Err(error.into());
     }
     Ok(key)
+}
+
+/// The new key is durable before any transaction names it.
+#[tokio::main(flavor = "current_thread")]
+async fn rotate_key(RotateArguments { key_file, output_file, wait, nodes }: RotateArguments) -> Result<SecretKey> {
+    let (old_key, client) = (read_key_file(&key_file)?, nodes.connect_client().await?);
+    let address = old_key.address();
+    let policy = client.get_account(&address).await?.signing_policy;
+    let can_sign = policy.is_satisfied_by(&[old_key.public_key()]);
+    let refusal = format!("{} cannot sign for {address} alone; use `nilvara draft set-policy`", key_file.display());
+    if !output_file.try_exists()? {
+        ensure!(can_sign, refusal);
+        write_key_file(&output_file, &SecretKey::generate().with_address(address))?;
+    }
+    let new_key = read_key_file(&output_file)?;
+    let is_new_key = new_key.address() == address && ![address, old_key.public_key()].contains(&new_key.public_key());
+    ensure!(is_new_key, "{} exists, and is not a new key of {address}", output_file.display());
+    if policy.keys.contains(&new_key.public_key()) && !policy.keys.contains(&old_key.public_key()) {
+        return Ok(new_key);
+    }
+    ensure!(can_sign, refusal);
+    let keys = policy.keys.into_iter().filter(|key| *key != old_key.public_key()).chain([new_key.public_key()]);
+    let result = client.set_policy(&old_key, SigningPolicy::new(1, keys.collect())?, wait.to_options()).await;
+    let status = result.context("the rotation may still settle; keep both key files and repeat the command")?;
+    ensure!(status.status == Status::Final, "the rotation is {}; keep both key files", status.describe_state());
+    Ok(new_key)
 }

@@ -139,10 +139,10 @@ fn print_summary(arguments: &Arguments, file: &PaymentFile, genesis: &Genesis) -
         (PaymentStatus::Rejected, "rejected", "Rejected"),
         (PaymentStatus::Unpaid, "unpaid", if arguments.dry_run { "Would pay" } else { "Unpaid" }),
     ] {
-        let (count, totals) = (file.count_payments(status), file.sum_amounts(genesis, status));
-        let totals = genesis.currencies.iter().zip(totals).filter(|(_, total)| *total > 0);
+        let (count, totals) = (file.count_payments(status), file.sum_amounts(status));
+        let totals = totals.iter().map(|(asset, &total)| (genesis.get_currency(asset), total));
         let minor_totals: BTreeMap<_, _> =
-            totals.clone().map(|(currency, total)| (&currency.code, total.to_string())).collect();
+            totals.clone().map(|(currency, total)| (currency.into_owned().code, total.to_string())).collect();
         summary[format!("{name}_count")] = json!(count);
         summary[format!("{name}_totals")] = json!(minor_totals);
         let texts: Vec<_> =

@@ -35,7 +35,7 @@ pub struct Arguments {
     /// In major units, such as 1250.00.
     #[arg(long, allow_negative_numbers = true)]
     amount: String,
-    /// The currency code, such as USD.
+    /// A currency code of the genesis, such as USD, or an issued currency, such as USD:nv1...
     #[arg(long, value_name = "CODE")]
     asset: String,
     /// A payment reference of up to 140 bytes.
@@ -89,7 +89,7 @@ fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> boo
     }
     let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
     let has_journal_entry = read_key_file(&arguments.key_file)
-        .is_ok_and(|key| PaymentJournal::default().has_entry(&key.public_key(), &payment_key));
+        .is_ok_and(|key| PaymentJournal::default().has_entry(&key.address(), &payment_key));
     let is_input_valid =
         error.is::<RequestError>() || matches!(error.downcast_ref(), Some(Error::Request(_) | Error::Journal { .. }));
     is_input_valid && (arguments.idempotency_key.is_some() || has_journal_entry)

@@ -39,7 +39,7 @@ async fn pause_before_finalization(
     let (key, recipient) = (accounts.derive_key(2), accounts.accounts[3].address);
     for sequence in 0.. {
         let status = lost_node.get_status().await.unwrap();
-        let transfer = Transfer { recipient, asset: 0, amount: 7, reference: format!("adopted-{sequence}") };
+        let transfer = Transfer { recipient, asset: 0.into(), amount: 7, reference: format!("adopted-{sequence}") };
         let (sender, operations) = (key.public_key(), vec![Operation::Transfer(transfer)]);
         let body =
             TransactionBody { sender, lane: 0, sequence, expiry_height: u64::MAX, fee: 10, operations, nonce: None };
@@ -80,7 +80,7 @@ async fn export_payments(directory: &Path, devnet: &Devnet, accounts: &AccountSe
     let Operation::Transfer(Transfer { recipient, asset, amount, reference }) = &adopted.operations[0] else {
         panic!("the load sends only transfers")
     };
-    let currency = old_node.get_network().await.unwrap().genesis.currencies.remove(usize::from(*asset));
+    let currency = old_node.get_network().await.unwrap().genesis.get_currency(asset).into_owned();
     let cells = format!("{recipient},{},{}", currency.code, currency.format_amount(*amount));
     let rows = format!("recipient,asset,amount,reference\n{cells},{reference}\n{cells},unpaid\n");
     fs::write(directory.join("payments.csv"), rows).unwrap();

@@ -1,6 +1,9 @@
 """Signs locally, settles through any of several nodes, and verifies receipts offline."""
 
+from .account import Account, Cancellation
 from .client import Client
+from .currency import Supply, SupplyAudit
+from .draft import Draft
 from .errors import (
     InvalidInputError,
     NilvaraError,
@@ -13,16 +16,20 @@ from .exchange import Offer
 from .follower import EventFollower
 from .genesis import Amount, Currency, Genesis
 from .keys import SecretKey
+from .policy import SigningPolicy
 from .receipt import ReceiptSummary, TrustAnchor, verify_receipt
 from .status import Balances, Event, Freshness, Position, ReferenceMatches, Risk, TransactionStatus
 from .transaction import Leg, Transaction, Transfer
 from .wallet import Wallet
 
 __all__ = [
+    "Account",
     "Amount",
     "Balances",
+    "Cancellation",
     "Client",
     "Currency",
+    "Draft",
     "Event",
     "EventFollower",
     "Freshness",
@@ -38,6 +45,9 @@ __all__ = [
     "RequestError",
     "Risk",
     "SecretKey",
+    "SigningPolicy",
+    "Supply",
+    "SupplyAudit",
     "Transaction",
     "TransactionStatus",
     "Transfer",

@@ -34,6 +34,8 @@ class Domain(IntEnum):
     BULK_PAYMENT_LANE = 40
     IDEMPOTENCY_KEY = 42
     PAYMENT_JOURNAL = 43
+    TRANSACTION_APPROVAL = 50
+    EXCHANGE_APPROVAL = 51
 
 
 def compute_hash(domain: Domain, data: bytes) -> bytes:

@@ -76,10 +76,12 @@ class PaymentJournal:
     def claim_entry(self, sender_key: bytes, terms: PaymentTerms) -> Iterator[JournalEntry]:
         """Locks the entry of an abandoned payment with `terms`, or else a new entry."""
         key_hash = compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.key)
-        asset_id = self._genesis.get_currency(terms.asset).asset_id
+        asset = (
+            terms.asset.replace(":", "_") if ":" in terms.asset else self._genesis.get_currency(terms.asset).asset_id
+        )
         with ExitStack() as lock:
             with self._convert_errors(), self._lock_directory():
-                prefix = f"{key_hash[:16].hex()}-{self._genesis.network_id[:8].hex()}-{asset_id}-"
+                prefix = f"{key_hash[:16].hex()}-{self._genesis.network_id[:8].hex()}-{asset}-"
                 entry = self._select_entry(prefix, terms, lock)
             try:
                 yield entry

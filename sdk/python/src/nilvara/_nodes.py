@@ -164,7 +164,7 @@ class NodePool:
 
         return self._call_any_node(fetch_answer)
 
-    def fetch_from_all(self, path: str) -> list[Json]:
+    def fetch_from_all(self, path: str, query: Json | None = None) -> list[Json]:
         """Returns the answers of all nodes that respond promptly and are not syncing, and at least one.
 
         If the only nodes that respond are syncing, retries for `failover_timeout`.
@@ -172,7 +172,7 @@ class NodePool:
         deadline = time.monotonic() + self.failover_timeout
         while True:
             try:
-                answers = self._fetch_from_all_once(path)
+                answers = self._fetch_from_all_once(path, query)
                 if current_answers := [answer for answer in answers if answer.get("withheld_reason") != "syncing"]:
                     return current_answers
             except RequestError as error:
@@ -182,10 +182,10 @@ class NodePool:
                 raise RequestError("every reachable node is syncing; retry later", "syncing")
             time.sleep(SYNC_POLL_INTERVAL)
 
-    def _fetch_from_all_once(self, path: str) -> list[Json]:
+    def _fetch_from_all_once(self, path: str, query: Json | None = None) -> list[Json]:
         def fetch_answer(node: Node) -> Json | None:
             try:
-                return self._call_with_short_timeout(node, partial(self._fetch_json, path))
+                return self._call_with_short_timeout(node, partial(self._fetch_json, path, query))
             except RequestError as error:
                 if error.code in DECISIVE_CODES:
                     raise
@@ -198,14 +198,14 @@ class NodePool:
         for node in self._list_nodes_from_current():
             if not answers[node]:
                 self.switch_node(node)
-        return [answer for answer in answers.values() if answer] or [self.fetch_from_any(path)]
+        return [answer for answer in answers.values() if answer] or [self.fetch_from_any(path, query)]
 
     def _list_nodes_from_current(self) -> list[Node]:
         first_index = self.nodes.index(self.current_node)
         return self.nodes[first_index:] + self.nodes[:first_index]
 
-    def _fetch_json(self, path: str, node: Node, timeout: float) -> Json:
-        return node.confirm_network(self.genesis, timeout).fetch_json(path, timeout=timeout)
+    def _fetch_json(self, path: str, query: Json | None, node: Node, timeout: float) -> Json:
+        return node.confirm_network(self.genesis, timeout).fetch_json(path, query, timeout=timeout)
 
     def _call_with_short_timeout(self, node: Node, call: Callable[[Node, float], T]) -> T:
         start_time = time.monotonic()

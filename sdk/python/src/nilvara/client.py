@@ -3,13 +3,14 @@
 import re
 from collections.abc import Sequence
 
-from ._address import parse_address
-from ._encoding import MAX_FILE_BYTES, Json, decode_hex, format_json
+from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
 from ._history import scan_history
+from ._lanes import fetch_account
 from ._nodes import NodePool
 from ._payment_key import normalize_reference
 from ._proofs import FinalityProof
 from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
+from .currency import Supply, SupplyAudit, audit_supply, fetch_supply
 from .errors import InvalidInputError, RequestError, verify_condition
 from .follower import EventFollower
 from .genesis import Genesis
@@ -34,12 +35,20 @@ class Client:
 
     def get_balances(self, address: str) -> Balances:
         """Returns the final balances in major units, from the node with the highest final height."""
-        account, get_currency = self._get_account(address), self.genesis.get_currency
+        account, get_currency = fetch_account(self.pool, address), self.genesis.get_currency
         balances = Balances(
             {code: get_currency(code).to_major_units(amount) for code, amount in account["balances"].items()}
         )
         balances.freshness = Freshness.from_json(account)
         return balances
+
+    def get_supply(self, currency: str, *, from_index: int = 0) -> Supply:
+        """Returns the final supply of the currency `CODE:ISSUER`, and its holders from `from_index` on."""
+        return Supply.from_json(fetch_supply(self.pool, currency, from_index))
+
+    def audit_supply(self, currency: str) -> SupplyAudit:
+        """Sums every issue and redemption of `CODE:ISSUER`. Needs a node that stores the whole history."""
+        return audit_supply(self.pool, currency)
 
     def get_transaction(self, transaction_id: str) -> TransactionStatus:
         """Returns the most advanced status that any node reports, without waiting. `halted` overrides an outcome."""
@@ -56,7 +65,7 @@ class Client:
 
     def find_transfers(self, address: str, reference: str, *, from_height: int = 1) -> ReferenceMatches:
         """Scans the history of `address` for transfers, sent or received, with any spelling of `reference`."""
-        account, reference, events = self._get_account(address), normalize_reference(reference), []
+        account, reference, events = fetch_account(self.pool, address), normalize_reference(reference), []
         for view in scan_history(self.pool, address, from_height, account["height"]):
             if transfers := [leg for leg in view["transfers"] if normalize_reference(leg["reference"]) == reference]:
                 events.append(Event.from_json(view | {"transfers": transfers}, self.genesis))
@@ -106,10 +115,6 @@ class Client:
         for next_epoch in range(anchor.checkpoint.epoch, last_epoch):
             anchor = TrustAnchor(anchor.genesis, anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)]))
         return anchor
-
-    def _get_account(self, address: str) -> Json:
-        parse_address(address)
-        return max(self.pool.fetch_from_all(f"accounts/{address}"), key=lambda view: view["height"])
 
     def _get_epoch_proof(self, epoch: int) -> str:
         return str(self.pool.fetch_from_any(f"epochs/{epoch}/proof")["proof"])

@@ -4,20 +4,13 @@ from dataclasses import dataclass, field
 from decimal import Decimal
 from typing import NamedTuple, Self
 
-from ._address import parse_address
-from ._encoding import FORMAT_VERSION, Json, convert_errors, format_json, is_same_json, parse_versioned_json
-from ._signatures import is_valid_signature
+from ._address import format_address, parse_address
+from ._encoding import FORMAT_VERSION, Json, convert_errors, decode_hex, format_json, is_same_json, parse_versioned_json
+from ._operations import EXCHANGE_SLOT_LAYOUT, ZERO_SIGNATURE, Exchange, encode_funds, encode_reference
 from .errors import VerificationError, verify_condition
 from .genesis import Genesis
-from .transaction import (
-    EXCHANGE_SLOT_LAYOUT,
-    EXCHANGE_TAG,
-    compute_authorization_hash,
-    encode_body,
-    encode_funds,
-    encode_reference,
-    hash_body,
-)
+from .policy import Approvals, encode_approvals, read_approvals
+from .transaction import encode_body, hash_body
 
 # An offer may name only these lanes of the taker, so it never competes with the taker's own payments.
 EXCHANGE_LANES = range(1 << 15, 1 << 16)
@@ -51,7 +44,9 @@ class Offer:
     taker_lane: int
     taker_sequence: int
     expiry_height: int
-    maker_signature: bytes = field(repr=False)
+    maker_signature: bytes = field(default=ZERO_SIGNATURE, repr=False)
+    # Replace `maker_signature` if the keys of a signing policy have signed.
+    maker_approvals: Approvals = field(default_factory=dict, repr=False, hash=False)
 
     @classmethod
     def from_json(cls, text: str | bytes, genesis: Genesis) -> Self:
@@ -61,11 +56,10 @@ class Offer:
             genesis.verify_network_id(document["network_id"])
             maker, taker = (OfferLeg.from_json(document[party], genesis) for party in ("maker", "taker"))
             slot = (int(document["taker_lane"]), int(document["taker_sequence"]), int(document["expiry_height"]))
-            offer = cls(genesis, maker, taker, document["reference"], *slot, bytes.fromhex(document["maker_signature"]))
-            is_signed = is_valid_signature(
-                parse_address(maker.address), offer.compute_signing_hash(), offer.maker_signature
-            )
-            verify_condition(is_signed, "the maker's signature does not match the terms")
+            approvals = decode_hex(document["maker_approvals"], read_approvals) if "maker_approvals" in document else {}
+            signature = bytes.fromhex(document["maker_signature"])
+            offer = cls(genesis, maker, taker, document["reference"], *slot, signature, approvals)
+            offer.to_exchange().verify_maker(genesis, approvals)
             verify_condition(offer.taker_lane in EXCHANGE_LANES, f"taker_lane {offer.taker_lane} is a payment lane")
             verify_condition(is_same_json(document, offer._build_document()), "a field is unknown or not canonical")
             return offer
@@ -73,21 +67,28 @@ class Offer:
     def to_json(self) -> str:
         return format_json(self._build_document())
 
+    def list_signers(self) -> list[str]:
+        """The offer settles only if these keys satisfy the maker's signing policy."""
+        return list(map(format_address, self.maker_approvals)) or [self.maker.address]
+
     def to_operation(self) -> bytes:
-        return EXCHANGE_TAG + self._encode_terms() + self.maker_signature
+        return self.to_exchange().to_operation()
 
     def compute_signing_hash(self) -> bytes:
-        return compute_authorization_hash(self.genesis, self._encode_terms())
+        return self.to_exchange().compute_signing_hash(self.genesis)
 
     def compute_transaction_id(self) -> str:
         """Returns the id of the acceptance that the SDKs and the CLI sign, for which the maker can wait."""
-        slot = (parse_address(self.taker.address), self.taker_lane, self.taker_sequence)
-        return hash_body(self.genesis, encode_body(self.genesis, *slot, self.expiry_height, [self.to_operation()]))[0]
+        return hash_body(self.genesis, self.encode_acceptance())[0]
 
-    def _encode_terms(self) -> bytes:
+    def encode_acceptance(self) -> bytes:
+        slot = (parse_address(self.taker.address), self.taker_lane, self.taker_sequence)
+        return encode_body(self.genesis, *slot, self.expiry_height, [self.to_operation()])
+
+    def to_exchange(self) -> Exchange:
         funds = encode_funds(self.genesis, *self.maker) + encode_funds(self.genesis, *self.taker)
         slot = EXCHANGE_SLOT_LAYOUT.pack(self.taker_lane, self.taker_sequence, self.expiry_height)
-        return funds + slot + encode_reference(self.reference)
+        return Exchange(funds + slot + encode_reference(self.reference), self.maker_signature)
 
     def _build_document(self) -> Json:
         return {
@@ -100,4 +101,4 @@ class Offer:
             "taker_lane": self.taker_lane,
             "taker_sequence": self.taker_sequence,
             "maker_signature": self.maker_signature.hex(),
-        }
+        } | ({"maker_approvals": encode_approvals(self.maker_approvals).hex()} if self.maker_approvals else {})

@@ -8,11 +8,12 @@ from decimal import Decimal
 from pathlib import Path
 from typing import Self
 
-from ._address import parse_address
+from ._address import format_address, parse_address
 from ._encoding import (
     MAX_U64,
     Domain,
     Json,
+    Reader,
     check_version,
     compute_hash,
     convert_errors,
@@ -25,6 +26,10 @@ from .errors import InvalidInputError, verify_condition
 # Always in major units: 12, "12.00" and Decimal("12") are all twelve dollars.
 Amount = Decimal | str | int
 
+ISSUED_ASSET_ID, ISSUED_ASSET_TAG = 0xFFFF, b"\xff\xff"
+ISSUED_DECIMALS = 6
+MAX_CODE_BYTES = 12
+CODE_PATTERN = re.compile(f"[A-Za-z][A-Za-z0-9]{{0,{MAX_CODE_BYTES - 1}}}")
 MAX_AMOUNT_DIGITS = 100
 AMOUNT_PATTERN = re.compile(rf"([0-9]{{1,{MAX_AMOUNT_DIGITS}}})(?:\.([0-9]+))?")
 # The `struct` code of each consensus parameter, in the order of the canonical encoding, and its genesis versions.
@@ -56,6 +61,22 @@ class Currency:
     asset_id: int
     code: str
     decimals: int
+
+    @classmethod
+    def from_name(cls, name: str) -> Self:
+        """Returns the issued currency `CODE:ISSUER`, whose `code` is that whole name."""
+        code, separator, issuer = name.partition(":")
+        if not (separator and CODE_PATTERN.fullmatch(code)):
+            expected = f"CODE:ISSUER_ADDRESS with 1 to {MAX_CODE_BYTES} ASCII letters or digits, starting with a letter"
+            raise InvalidInputError(f"currency is {name!r:.100}, expected {expected}")
+        parse_address(issuer)
+        return cls(ISSUED_ASSET_ID, f"{code.upper()}:{issuer.lower()}", ISSUED_DECIMALS)
+
+    def to_bytes(self) -> bytes:
+        if self.asset_id != ISSUED_ASSET_ID:
+            return self.asset_id.to_bytes(2, "little")
+        code, issuer = self.code.split(":")
+        return ISSUED_ASSET_TAG + code.encode().ljust(MAX_CODE_BYTES, b"\0") + parse_address(issuer)
 
     def to_minor_units(self, amount: Amount) -> int:
         """Converts a positive amount. Never rounds, and refuses a float, which may already be rounded."""
@@ -118,12 +139,18 @@ class Genesis:
         verify_condition(network_id == expected, f"network_id is {network_id}, expected {expected}")
 
     def get_currency(self, code: str) -> Currency:
-        """`code` may have any letter case."""
+        """`code` is of this genesis, or is `CODE:ISSUER`. It may have any letter case."""
         if currency := self._currencies_by_code.get(str(code).upper()):
             return currency
+        if ":" in str(code):
+            return Currency.from_name(code)
         raise InvalidInputError(f"asset is {code!r}, expected one of {', '.join(self._currencies_by_code):.200}")
 
-    def get_currency_by_id(self, asset_id: int) -> Currency:
+    def read_currency(self, reader: Reader) -> Currency:
+        asset_id = reader.read_integer(2)
+        if asset_id == ISSUED_ASSET_ID:
+            code = reader.read_bytes(MAX_CODE_BYTES).rstrip(b"\0").decode()
+            return Currency.from_name(f"{code}:{format_address(reader.read_bytes(32))}")
         if asset_id >= len(self.currencies):
             raise InvalidInputError(f"asset {asset_id} is not defined in this network")
         return self.currencies[asset_id]

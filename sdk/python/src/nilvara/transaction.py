@@ -4,40 +4,34 @@ import struct
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from decimal import Decimal
-from typing import Any, Literal, NamedTuple, Self
+from typing import Literal, NamedTuple, Self
 
-from ._address import format_address, parse_recipient
-from ._encoding import (
-    Domain,
-    Json,
-    Reader,
-    compute_hash,
-    convert_errors,
-    decode_hex,
-    encode_list,
-    encode_string,
+from ._encoding import Domain, Json, Reader, compute_hash, convert_errors, decode_hex, encode_list
+from ._operations import (
+    TRANSFER_TAG,
+    Exchange,
+    Operation,
+    encode_funds,
+    encode_reference,
+    read_operation,
+    requires_approvals,
 )
-from ._signatures import is_valid_signature
 from .errors import InvalidInputError, verify_condition
 from .genesis import Amount, Genesis
 from .keys import SecretKey
+from .policy import SIGNATURE_LENGTH, Approvals, encode_approvals, read_approvals, verify_approvals
 
 VERSION_WITHOUT_NONCE, VERSION_WITH_NONCE = 1, 2
+# Precedes a body of version 1 or 2 that has approvals instead of a signature.
+VERSION_3_PREFIX = b"\3"
 NONCE_LENGTH = 8
 MAX_OPERATIONS = 256
-MAX_REFERENCE_BYTES = 140
-SIGNATURE_LENGTH = 64
-TRANSFER_TAG, EXCHANGE_TAG, NOOP_TAG = b"\0", b"\1", b"\2"
 # version, sender, lane, sequence, expiry_height, fee
 HEADER_LAYOUT = struct.Struct("<B32sHQQQ")
-# A public key, an asset and an amount.
-FUNDS_LAYOUT = struct.Struct("<32sHQ")
-# taker_lane, taker_sequence, expiry_height
-EXCHANGE_SLOT_LAYOUT = struct.Struct("<HQQ")
 
 
 class Transfer(NamedTuple):
-    """A payment to sign. `asset` is a currency code, and `amount` is in major units."""
+    """A payment to sign. `asset` is a currency code or `CODE:ISSUER`, and `amount` is in major units."""
 
     recipient: str
     asset: str
@@ -76,6 +70,7 @@ class Transaction:
     lane: int
     sequence: int
     encoding: bytes = field(repr=False)
+    signatures_offset: int = field(repr=False)
 
     @classmethod
     def from_hex(cls, text: str, genesis: Genesis) -> "Transaction":
@@ -85,38 +80,56 @@ class Transaction:
 
     @property
     def expiry_height(self) -> int:
-        return int(HEADER_LAYOUT.unpack_from(self.encoding)[4])
+        return int(HEADER_LAYOUT.unpack_from(self.get_body())[4])
 
     @property
     def nonce(self) -> int | None:
-        encoding = self.encoding[-SIGNATURE_LENGTH - NONCE_LENGTH : -SIGNATURE_LENGTH]
-        return int.from_bytes(encoding, "little") if self.encoding[0] == VERSION_WITH_NONCE else None
+        body = self.get_body()
+        return int.from_bytes(body[-NONCE_LENGTH:], "little") if body[0] == VERSION_WITH_NONCE else None
+
+    def get_body(self) -> bytes:
+        return self.encoding[: self.signatures_offset].removeprefix(VERSION_3_PREFIX)
 
     def to_hex(self) -> str:
         return self.encoding.hex()
 
     def compute_witness_hash(self) -> bytes:
         digest = bytes.fromhex(self.id[-64:])
-        return compute_hash(Domain.TRANSACTION_WITNESS, digest + self.encoding[-SIGNATURE_LENGTH:])
+        return compute_hash(Domain.TRANSACTION_WITNESS, digest + self.encoding[self.signatures_offset :])
 
 
-def encode_funds(genesis: Genesis, address: str, asset: str, amount: Amount) -> bytes:
-    currency = genesis.get_currency(asset)
-    return FUNDS_LAYOUT.pack(parse_recipient(address), currency.asset_id, currency.to_minor_units(amount))
+class Body(NamedTuple):
+    """The decoded signed part of a transaction."""
 
+    encoding: bytes
+    sender: bytes
+    lane: int
+    sequence: int
+    expiry_height: int
+    fee: int
+    operations: list[Operation]
 
-def encode_reference(reference: str) -> bytes:
-    if not isinstance(reference, str):
-        raise TypeError(f"reference is the {type(reference).__name__} {reference!r}, expected a str")
-    encoding = encode_string(reference)
-    if len(encoding) - 4 > MAX_REFERENCE_BYTES:
-        raise InvalidInputError(f"reference has {len(encoding) - 4} bytes, the limit is {MAX_REFERENCE_BYTES}")
-    return encoding
+    @classmethod
+    def from_reader(cls, reader: Reader, genesis: Genesis) -> Self:
+        start_offset = reader.offset
+        version, sender, lane, sequence, expiry_height, fee = reader.read_fields(HEADER_LAYOUT)
+        verify_condition(
+            version in (VERSION_WITHOUT_NONCE, VERSION_WITH_NONCE),
+            f"transaction version is {version}, expected 1 or 2, optionally after 3",
+        )
+        operation_count = reader.read_integer(4)
+        check_operation_count("operation_count", operation_count)
+        operations = [read_operation(reader, genesis, sender, index) for index in range(operation_count)]
+        if version == VERSION_WITH_NONCE:
+            reader.read_bytes(NONCE_LENGTH)
+        return cls(reader.get_bytes_since(start_offset), sender, lane, sequence, expiry_height, fee, operations)
 
+    @property
+    def exchange(self) -> Exchange | None:
+        return self.operations[0].exchange
 
-def compute_authorization_hash(genesis: Genesis, terms: bytes) -> bytes:
-    """Returns the message that the maker of an exchange signs."""
-    return compute_hash(Domain.EXCHANGE_AUTHORIZATION, genesis.network_id + terms)
+    def list_legs(self) -> list[Json]:
+        return [leg for operation in self.operations for leg in operation.legs]
 
 
 def encode_body(
@@ -127,9 +140,10 @@ def encode_body(
     expiry_height: int,
     operations: Sequence[bytes],
     nonce: int | None = None,
+    signature_count: int = 1,
 ) -> bytes:
     """Returns the signed part of a transaction with the minimum fee."""
-    fee = genesis.operation_fee * len(operations)
+    fee = genesis.operation_fee * (len(operations) + signature_count - 1)
     version = VERSION_WITHOUT_NONCE if nonce is None else VERSION_WITH_NONCE
     body = HEADER_LAYOUT.pack(version, sender, lane, sequence, expiry_height, fee) + encode_list(operations)
     return body if nonce is None else body + nonce.to_bytes(NONCE_LENGTH, "little")
@@ -143,30 +157,61 @@ def sign_transaction(
     expiry_height: int,
     operations: Sequence[bytes],
     nonce: int | None = None,
+    maker_approvals: Approvals | None = None,
 ) -> Transaction:
-    body = encode_body(genesis, key.public_key, lane, sequence, expiry_height, operations, nonce)
+    """Uses version 3 only if the operations, `key` or `maker_approvals` need it."""
+    body = encode_body(genesis, key.account_key, lane, sequence, expiry_height, operations, nonce)
     transaction_id, message = hash_body(genesis, body)
-    return Transaction(transaction_id, key.public_key, lane, sequence, body + key.sign_message(message))
+    if key.public_key == key.account_key and not (maker_approvals or any(map(requires_approvals, operations))):
+        return Transaction(transaction_id, key.account_key, lane, sequence, body + key.sign_message(message), len(body))
+    return _approve_alone(genesis, key, transaction_id, body, maker_approvals or {})
+
+
+def renew_signature(genesis: Genesis, key: SecretKey, transaction: Transaction) -> Transaction:
+    """Returns a payment with the same id that `key` has signed, because the key that signed it may be replaced."""
+    if key.public_key == key.account_key and not transaction.encoding.startswith(VERSION_3_PREFIX):
+        return transaction
+    return _approve_alone(genesis, key, transaction.id, transaction.get_body(), {})
+
+
+def _approve_alone(
+    genesis: Genesis, key: SecretKey, transaction_id: str, body: bytes, maker_approvals: Approvals
+) -> Transaction:
+    signature = key.sign_message(compute_approval_hash(genesis, transaction_id, maker_approvals))
+    return attach_approvals(transaction_id, body, {key.public_key: signature}, maker_approvals)
+
+
+def compute_approval_hash(genesis: Genesis, transaction_id: str, maker_approvals: Approvals) -> bytes:
+    """Returns the message that the sender's keys sign in version 3."""
+    digest = bytes.fromhex(transaction_id[-64:])
+    return compute_hash(Domain.TRANSACTION_APPROVAL, genesis.network_id + digest + encode_approvals(maker_approvals))
+
+
+def attach_approvals(transaction_id: str, body: bytes, approvals: Approvals, maker_approvals: Approvals) -> Transaction:
+    _, sender, lane, sequence, _, _ = HEADER_LAYOUT.unpack_from(body)
+    prefix, signatures = VERSION_3_PREFIX + body, encode_approvals(approvals) + encode_approvals(maker_approvals)
+    return Transaction(transaction_id, sender, lane, sequence, prefix + signatures, len(prefix))
 
 
 def read_transaction(reader: Reader, genesis: Genesis) -> tuple[Transaction, list[Json]]:
-    """Verifies the signatures, and also returns the JSON form of each leg."""
-    start_offset, views = reader.offset, []
-    version, sender, lane, sequence, _, _ = reader.read_fields(HEADER_LAYOUT)
-    verify_condition(
-        version in (VERSION_WITHOUT_NONCE, VERSION_WITH_NONCE),
-        f"transaction version is {version}, expected {VERSION_WITHOUT_NONCE} or {VERSION_WITH_NONCE}",
-    )
-    operation_count = reader.read_integer(4)
-    check_operation_count("operation_count", operation_count)
-    for index in range(operation_count):
-        views += [{"operation_index": index, **view} for view in _read_operation(reader, genesis, sender)]
-    if version == VERSION_WITH_NONCE:
-        reader.read_bytes(NONCE_LENGTH)
-    transaction_id, message = hash_body(genesis, reader.get_bytes_since(start_offset))
-    is_signed = is_valid_signature(sender, message, reader.read_bytes(SIGNATURE_LENGTH))
-    verify_condition(is_signed, "the sender's signature is invalid for this network")
-    return Transaction(transaction_id, sender, lane, sequence, reader.get_bytes_since(start_offset)), views
+    """Verifies the signatures, and also returns the JSON form of each leg.
+
+    Only the ledger knows whether the keys that have signed control the accounts.
+    """
+    start_offset, has_approvals = reader.offset, reader.data.startswith(VERSION_3_PREFIX, reader.offset)
+    reader.read_bytes(len(VERSION_3_PREFIX) if has_approvals else 0)
+    body, signatures_offset = Body.from_reader(reader, genesis), reader.offset - start_offset
+    transaction_id, message = hash_body(genesis, body.encoding)
+    if has_approvals:
+        approvals, maker_approvals = read_approvals(reader), read_approvals(reader)
+        message = compute_approval_hash(genesis, transaction_id, maker_approvals)
+    else:
+        approvals, maker_approvals = {body.sender: reader.read_bytes(SIGNATURE_LENGTH)}, {}
+    for exchange in filter(None, (operation.exchange for operation in body.operations)):
+        exchange.verify_maker(genesis, maker_approvals)
+    verify_approvals(approvals, message, "sender")
+    slot, encoding = (body.sender, body.lane, body.sequence), reader.get_bytes_since(start_offset)
+    return Transaction(transaction_id, *slot, encoding, signatures_offset), body.list_legs()
 
 
 def check_operation_count(name: str, count: int) -> None:
@@ -176,38 +221,11 @@ def check_operation_count(name: str, count: int) -> None:
 
 def hash_body(genesis: Genesis, body: bytes) -> tuple[str, bytes]:
     """Returns the transaction id, and the message that the sender signs."""
-    sender_and_lane, sequence, digest = body[1:35], body[35:43], compute_hash(Domain.TRANSACTION_BODY, body)
-    transaction_id = compute_hash(Domain.LANE, sender_and_lane)[:16] + sequence + digest
+    sender, lane, sequence = HEADER_LAYOUT.unpack_from(body)[1:4]
+    digest = compute_hash(Domain.TRANSACTION_BODY, body)
+    transaction_id: bytes = compute_lane_key(sender, lane) + sequence.to_bytes(8, "little") + digest
     return transaction_id.hex(), compute_hash(Domain.TRANSACTION_SIGNATURE, genesis.network_id + digest)
 
 
-def _read_operation(reader: Reader, genesis: Genesis, sender: bytes) -> list[Json]:
-    # The payer, recipient, asset id and amount of each leg.
-    legs: list[tuple[Any, ...]]
-    tag = reader.read_bytes(1)
-    if tag == TRANSFER_TAG:
-        kind, legs, reference = "transfer", [(sender, *reader.read_fields(FUNDS_LAYOUT))], reader.read_string()
-    elif tag == EXCHANGE_TAG:
-        start_offset = reader.offset
-        maker, *maker_funds = reader.read_fields(FUNDS_LAYOUT)
-        taker, *taker_funds = reader.read_fields(FUNDS_LAYOUT)
-        reader.read_fields(EXCHANGE_SLOT_LAYOUT)
-        reference = reader.read_string()
-        message = compute_authorization_hash(genesis, reader.get_bytes_since(start_offset))
-        is_signed = is_valid_signature(maker, message, reader.read_bytes(SIGNATURE_LENGTH))
-        verify_condition(is_signed, "the maker's signature is invalid for this network")
-        kind, legs = "exchange", [(maker, taker, *maker_funds), (taker, maker, *taker_funds)]
-    else:
-        verify_condition(tag == NOOP_TAG, f"operation tag is {tag[0]}, expected 0 to 2")
-        return []
-    return [
-        {
-            "kind": kind,
-            "sender": format_address(payer),
-            "recipient": format_address(recipient),
-            "asset": genesis.get_currency_by_id(asset_id).code,
-            "amount": str(amount),
-            "reference": reference,
-        }
-        for payer, recipient, asset_id, amount in legs
-    ]
+def compute_lane_key(sender: bytes, lane: int) -> bytes:
+    return compute_hash(Domain.LANE, sender + lane.to_bytes(2, "little"))[:16]

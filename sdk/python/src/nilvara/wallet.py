@@ -11,20 +11,22 @@ from dataclasses import replace
 from functools import partial
 from itertools import chain, islice, takewhile
 
-from ._address import parse_recipient
 from ._attempt import PaymentTerms
-from ._encoding import MAX_U64, Json
+from ._encoding import MAX_U64
 from ._journal import PaymentJournal
+from ._lanes import compute_expiry_height, get_lane_state, merge_lane_views
+from ._operations import NOOP_TAG
 from ._payment_key import SHARED_LANES, compute_reference_lane, hash_idempotency_key
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement, StatusCallback, check_max_risk
 from ._shared_lane import Action, LaneCursor, NextStep, NonceIndex
+from .account import Account
 from .client import Client
 from .errors import InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
-from .exchange import EXCHANGE_LANES, Offer, OfferLeg
+from .exchange import Offer
 from .genesis import Amount
 from .keys import SecretKey
 from .status import TransactionStatus
-from .transaction import NOOP_TAG, Transaction, Transfer, check_operation_count, sign_transaction
+from .transaction import Transaction, Transfer, check_operation_count, renew_signature, sign_transaction
 
 # Higher lanes are reserved for payments whose identity selects their lane, and for exchanges.
 WALLET_LANES = range(SHARED_LANES.start)
@@ -56,9 +58,10 @@ class Wallet:
             raise InvalidInputError(f"lane is {lane!r}, expected 0 to {WALLET_LANES[-1]}")
         self.address, self.lane = key.address, lane
         self._pool, self._genesis, self._key, self._validity = client.pool, client.genesis, key, validity
-        self._next_sequence, gaps = self._get_lane_state(key.address, lane)
+        self._next_sequence, gaps = get_lane_state(self._pool, key.address, lane)
         if (gap_length := sum(gap.stop - gap.start for gap in gaps)) > MAX_GAP_LENGTH:
             raise InvalidInputError(f"lane {lane} lacks {gap_length} sequence numbers, the limit is {MAX_GAP_LENGTH}")
+        self._account = Account(client, key.address)
         self._lock = threading.Lock()
         # The sequence numbers of each running settlement, which resends those itself.
         self._active_sequences: dict[Settlement, list[int]] = {}
@@ -89,7 +92,7 @@ class Wallet:
         if idempotency_key is not None:
             outcome = settle_payment(create_cursor(*hash_idempotency_key(idempotency_key), self._nonce_index))
         else:
-            with self._journal.claim_entry(self._key.public_key, terms) as entry:
+            with self._journal.claim_entry(self._key.account_key, terms) as entry:
                 saved, cursor = entry.transaction, None
                 if saved and saved.lane in SHARED_LANES and saved.nonce is not None:
                     cursor = create_cursor(saved.lane, saved.nonce)
@@ -159,7 +162,7 @@ class Wallet:
     def _settle_with_gap_filling(
         self, transactions: list[Transaction], timeout: float, max_risk: float, on_status: StatusCallback | None
     ) -> list[TransactionStatus]:
-        ids, own_lane = [transaction.id for transaction in transactions], (self._key.public_key, self.lane)
+        ids, own_lane = [transaction.id for transaction in transactions], (self._key.account_key, self.lane)
         settlement = Settlement(self._pool, ids, transactions, timeout, max_risk, on_status)
         sequences = [signed.sequence for signed in transactions if (signed.sender_key, signed.lane) == own_lane]
         with self._lock:
@@ -181,20 +184,12 @@ class Wallet:
         reference: str = "",
         validity: float = 600.0,
     ) -> Offer:
-        """Offers to swap `pay` for `receive`, each a currency code and an amount. Sends nothing, reserves no funds.
-
-        The offer cannot be withdrawn for `validity` seconds.
-        """
-
-        def create_leg(address: str, asset: str, amount: Amount) -> OfferLeg:
-            currency = self._genesis.get_currency(asset)
-            return OfferLeg(address.lower(), currency.code, currency.to_major_units(currency.to_minor_units(amount)))
-
-        parse_recipient(taker)
-        legs, lane = (create_leg(self.address, *pay), create_leg(taker, *receive)), secrets.choice(EXCHANGE_LANES)
-        expiry_height = self._compute_expiry_height(validity)
-        offer = Offer(self._genesis, *legs, reference, lane, self._get_lane_state(taker, lane)[0], expiry_height, b"")
-        return replace(offer, maker_signature=self._key.sign_message(offer.compute_signing_hash()))
+        """Offers to swap `pay` for `receive`, each a currency code and an amount. Sends nothing, reserves no funds."""
+        draft = self._account.prepare_offer(taker, pay=pay, receive=receive, reference=reference, validity=validity)
+        offer = draft.add_signature(self._key).to_offer()
+        if self._key.signer != self.address:
+            return offer
+        return replace(offer, maker_signature=self._key.sign_message(offer.compute_signing_hash()), maker_approvals={})
 
     def accept_offer(
         self,
@@ -209,7 +204,9 @@ class Wallet:
         verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
         lane, sequence, expiry_height = offer.taker_lane, offer.taker_sequence, offer.expiry_height
         self._check_acceptance(offer)
-        transaction = sign_transaction(self._genesis, self._key, lane, sequence, expiry_height, [offer.to_operation()])
+        transaction = sign_transaction(
+            self._genesis, self._key, lane, sequence, expiry_height, [offer.to_operation()], None, offer.maker_approvals
+        )
         return self._settle_transaction(transaction, timeout, max_risk, on_status)
 
     def _check_acceptance(self, offer: Offer) -> None:
@@ -225,7 +222,7 @@ class Wallet:
             accounts = self._pool.fetch_from_all(f"accounts/{self.address}")
         except RequestError as error:
             raise create_error(str(error)) from error
-        next_sequence, _ = _merge_lane_views(accounts, offer.taker_lane)
+        next_sequence, _ = merge_lane_views(accounts, offer.taker_lane)
         if offer.taker_sequence > next_sequence:
             raise create_error(f"taker_sequence is {offer.taker_sequence}, expected {next_sequence}")
         if offer.taker_sequence == next_sequence:
@@ -285,7 +282,7 @@ class Wallet:
                 return conflict
             if isinstance(step, Action):
                 cursor, step = None, self.sign_transfers([transfer])[0]
-            transaction = step
+            transaction = renew_signature(self._genesis, self._key, step)
             if save_transaction:
                 save_transaction(transaction)
             [outcome] = self._settle_with_gap_filling([transaction], timeout, max_risk, report_status)
@@ -300,7 +297,7 @@ class Wallet:
             self._gap_check_time = time.monotonic()
         # The calling settlement reports failures of the same nodes.
         with suppress(RequestError):
-            _, gaps = self._get_lane_state(self.address, self.lane)
+            _, gaps = get_lane_state(self._pool, self.address, self.lane)
             with self._lock:
                 active, next_sequence = set(chain(*self._active_sequences.values())), self._next_sequence
             missing = takewhile(lambda sequence: sequence < next_sequence, chain(*gaps))
@@ -309,21 +306,14 @@ class Wallet:
             if noops := [self._sign_operations(sequence, MAX_U64, [NOOP_TAG]).encoding for sequence in abandoned]:
                 self._pool.current_node.fetch_json("transactions", body=b"".join(noops), timeout=GAP_CHECK_INTERVAL)
 
-    def _get_lane_state(self, address: str, lane: int) -> tuple[int, list[range]]:
-        return _merge_lane_views(self._pool.fetch_from_all(f"accounts/{address}"), lane)
-
     def _get_expiry_height(self) -> int:
         with self._lock:
             if time.monotonic() - self._expiry_time > min(EXPIRY_CACHE_DURATION, self._validity / 10):
-                self._expiry_height, self._expiry_time = self._compute_expiry_height(self._validity), time.monotonic()
+                self._expiry_height, self._expiry_time = (
+                    compute_expiry_height(self._pool, self._validity),
+                    time.monotonic(),
+                )
             return self._expiry_height
-
-    def _compute_expiry_height(self, validity: float) -> int:
-        """Returns the height that the chain reaches after `validity` seconds, at the measured rate."""
-        if not 0 < validity < 2**32:
-            raise InvalidInputError(f"validity is {validity}, expected a positive number of seconds below 2^32")
-        rate = max(self._pool.fetch_from_all("height-rate"), key=lambda view: view["tip_height"])
-        return int(rate["tip_height"] + math.ceil(validity * 1000 / rate["height_interval_ms"]))
 
     def _sign_operations(
         self,
@@ -335,15 +325,3 @@ class Wallet:
     ) -> Transaction:
         lane = self.lane if lane is None else lane
         return sign_transaction(self._genesis, self._key, lane, sequence, expiry_height, operations, nonce)
-
-
-def _merge_lane_views(accounts: list[Json], lane: int) -> tuple[int, list[range]]:
-    """Returns the next free sequence number, and the lower ones that no reachable node has, final or pending."""
-    views = [view for account in accounts for view in account["lanes"] if view["lane"] == lane]
-    next_sequence, gaps = max((view["next_sequence"] for view in views), default=0), []
-    ranges = [(pending["first"], pending["last"]) for view in views for pending in view["pending_sequences"]]
-    for first, last in sorted(ranges):
-        if first > next_sequence:
-            gaps.append(range(next_sequence, first))
-        next_sequence = max(next_sequence, last + 1)
-    return next_sequence, gaps

@@ -1,0 +1,114 @@
+//! Cancels a pending transaction or withdraws an offer, and reports which side won. See `journal/cancellation.md`.
+
+use std::time::Duration;
+
+use nilvara_api::{MAX_BATCH_LENGTH, Reason, Status, TransactionStatus};
+use nilvara_types::{Approvals, LaneKey, Operation, PublicKey, SecretKey, TransactionBody, TransactionId};
+
+use crate::{
+    Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, Offer, WaitOptions,
+    draft::IMMEDIATE_VALIDITY,
+};
+
+/// The permanent result of a cancellation or a withdrawal.
+#[derive(Clone, Debug, PartialEq, serde::Serialize)]
+pub struct Cancellation {
+    /// If `true`, the transaction or the offer never moves funds. If `false`, it has settled.
+    pub is_cancelled: bool,
+    /// The outcome that shows this: that of the target, or of a settled withdrawal.
+    pub outcome: TransactionStatus,
+}
+
+impl Cancellation {
+    fn from_target(outcome: TransactionStatus) -> Self {
+        Self { is_cancelled: outcome.status == Status::Rejected, outcome }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CancellationError {
+    #[error("the id is mistyped, or the transaction's sender is not {0}")]
+    ForeignTransaction(PublicKey),
+    #[error("{0} earlier sequence numbers of the lane are missing, the limit is {MAX_BATCH_LENGTH}; check the id")]
+    GapTooLong(u64),
+    #[error(
+        "transaction {0} lost its slot to another payment, so its sender may have signed the same payment again; \
+         cancel the payment's latest transaction id"
+    )]
+    PaymentMayContinue(TransactionId),
+    #[error("the withdrawal is {0}, so the offer is still open")]
+    WithdrawalRejected(String),
+}
+
+impl Client {
+    /// Prepares the transaction that competes with `id` for its slot. If it settles, `id` never does.
+    pub async fn prepare_cancellation(&self, sender: PublicKey, id: &TransactionId) -> Result<Draft, Error> {
+        // Fails for a mistyped id, which could name the slot of another payment.
+        self.get_transaction(id).await?;
+        let lane = (0..=u16::MAX).find(|&lane| LaneKey::new(&sender, lane) == id.lane_key);
+        let body = TransactionBody::create_cancellation(
+            sender,
+            lane.ok_or(CancellationError::ForeignTransaction(sender))?,
+            id.sequence,
+            0,
+        );
+        self.create_draft(DraftKind::Transaction, body, Approvals::default()).await
+    }
+
+    /// Tries to cancel `id`, and waits for its outcome. Repeating the call gives the same result.
+    ///
+    /// Like a [`Wallet`](crate::Wallet), also sends a no-op for each lower sequence number that no node holds.
+    pub async fn cancel_transaction(
+        &self,
+        key: &SecretKey,
+        id: &TransactionId,
+        options: WaitOptions,
+    ) -> Result<Cancellation, Error> {
+        let cancellation = self.prepare_cancellation(key.address(), id).await?.sign_alone(key)?;
+        let body = cancellation.body();
+        let gaps = self.get_lane_state(&body.sender, body.lane).await?.list_gaps_below(id.sequence);
+        let gap_length = gaps.iter().map(|gap| gap.end - gap.start).sum();
+        if gap_length > MAX_BATCH_LENGTH as u64 {
+            return Err(CancellationError::GapTooLong(gap_length).into());
+        }
+        let mut transactions = vec![cancellation.clone()];
+        for sequence in gaps.into_iter().flatten() {
+            transactions.push(TransactionBody { sequence, nonce: None, ..body.clone() }.sign(self.network_id(), key)?);
+        }
+        self.settle_transactions(&transactions, options, |_| {}).await?;
+        let outcome = self.wait_for_outcomes(&[*id], options).await?.remove(0);
+        if (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane)
+            && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id())
+        {
+            return Err(CancellationError::PaymentMayContinue(*id).into());
+        }
+        Ok(Cancellation::from_target(outcome))
+    }
+
+    /// Prepares the maker's transaction that withdraws `offer`. If it settles, the offer never does.
+    pub async fn prepare_withdrawal(&self, offer: &Offer, validity: Duration) -> Result<Draft, Error> {
+        offer.verify(self.genesis())?;
+        let operation = Operation::WithdrawOffer(offer.build_terms(self.genesis())?.into());
+        self.prepare_draft(offer.maker.address, vec![operation], validity).await
+    }
+
+    /// Tries to withdraw `offer`, and waits for the result. Repeating the call gives the same `is_cancelled`.
+    pub async fn withdraw_offer(
+        &self,
+        maker_key: &SecretKey,
+        offer: &Offer,
+        options: WaitOptions,
+    ) -> Result<Cancellation, Error> {
+        let acceptance_id = offer.verify(self.genesis())?.compute_id();
+        if !self.get_transaction(&acceptance_id).await?.status.is_outcome() {
+            let withdrawal = self.prepare_withdrawal(offer, IMMEDIATE_VALIDITY).await?.sign_alone(maker_key)?;
+            let outcome = self.settle_transactions(&[withdrawal], options, |_| {}).await?.remove(0);
+            match outcome.reason {
+                None => return Ok(Cancellation { is_cancelled: true, outcome }),
+                Some(Reason::OfferConsumed) => {}
+                Some(_) => return Err(CancellationError::WithdrawalRejected(outcome.describe_state()).into()),
+            }
+        }
+        Ok(Cancellation::from_target(self.wait_for_outcomes(&[acceptance_id], options).await?.remove(0)))
+    }
+}

@@ -1,0 +1,41 @@
+//! Issued currencies, and the prices of transactions and state.
+
+use axum::{Json, extract::State};
+use nilvara_api::{CurrencySupply, ErrorResponse, Holder, HolderQuery, MAX_BATCH_LENGTH, Prices};
+use nilvara_ledger::{CurrencyState, StatePrices};
+use nilvara_types::IssuedCurrency;
+
+use super::SharedContext;
+use crate::{
+    error::Result,
+    extract::{Path, Query},
+};
+
+/// The final supply and the holders of the currency `CODE:ISSUER`. One that has never been issued has a supply of zero.
+#[utoipa::path(get, path = "/v1/currencies/{name}", params(("name" = String, Path), HolderQuery), responses(
+    (status = OK, body = CurrencySupply),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_supply(
+    State(context): SharedContext,
+    Path(name): Path<IssuedCurrency>,
+    Query(query): Query<HolderQuery>,
+) -> Result<Json<CurrencySupply>> {
+    context.check_current()?;
+    let indexes = query.from_index as usize..query.from_index as usize + MAX_BATCH_LENGTH;
+    let CurrencyState { final_height: height, supply, holder_count, holders } =
+        context.backend.ledger().get_currency(&name, indexes);
+    context.wait_until_reported(height).await?;
+    let holders = holders.into_iter().map(|(address, balance)| Holder { address, balance }).collect();
+    let freshness = context.read_freshness(height).await?;
+    Ok(Json(CurrencySupply { name, height, supply, holder_count, holders, freshness }))
+}
+
+/// The fee of an operation, and the reserves that new state costs.
+#[utoipa::path(get, path = "/v1/prices", responses((status = OK, body = Prices), (status = "default", body = ErrorResponse)))]
+pub async fn get_prices(State(context): SharedContext) -> Result<Json<Prices>> {
+    context.check_current()?;
+    let StatePrices { cell, account, currency } = context.backend.ledger().get_state_prices();
+    let operation_fee = context.backend.genesis().operation_fee;
+    Ok(Json(Prices { operation_fee, account_reserve: account, cell_reserve: cell, currency_reserve: currency }))
+}

@@ -1,0 +1,138 @@
+//! The effect of each operation on the state.
+
+use nilvara_types::{
+    Amount, ApprovalList, Asset, Domain, ExchangeTerms, Hash, NATIVE_ASSET, Operation, PublicKey, RejectionReason,
+    SigningPolicy, Transaction,
+};
+
+use crate::{
+    policy::encode_policy,
+    state::DeltaWriter,
+    tables::{AccountIndex, CellKey, Field},
+};
+
+/// Why an operation does not settle, and the account that is the cause.
+pub type Failure<'a> = (RejectionReason, &'a PublicKey);
+
+/// Returns the key of the account row that marks `terms` as withdrawn.
+fn derive_withdrawal_key(terms: &ExchangeTerms) -> PublicKey {
+    PublicKey(Hash::compute(Domain::OfferWithdrawal, terms).0)
+}
+
+impl DeltaWriter<'_> {
+    /// Executes one operation of `transaction`, whose sender has the row `sender`. The caller rolls a failure back.
+    pub fn execute_operation<'t>(
+        &mut self,
+        transaction: &'t Transaction,
+        sender: AccountIndex,
+        operation: &'t Operation,
+    ) -> Result<(), Failure<'t>> {
+        match operation {
+            Operation::Transfer(transfer) => {
+                self.debit_payer(&transaction.body().sender, sender, &transfer.asset, transfer.amount)?;
+                self.credit_recipient(&transfer.recipient, &transfer.asset, transfer.amount);
+            }
+            Operation::Exchange(exchange) => {
+                self.execute_exchange(
+                    &exchange.terms,
+                    sender,
+                    transaction.approvals().map(|approvals| &approvals.maker),
+                )?;
+            }
+            Operation::Noop => {}
+            Operation::WithdrawOffer(terms) => self.withdraw_offer(terms)?,
+            Operation::SetPolicy(policy) => self.set_policy(sender, policy),
+        }
+        Ok(())
+    }
+
+    /// Returns whether the native balance of `account` is at least its reserve.
+    pub fn covers_reserve(&self, account: AccountIndex) -> bool {
+        let get_value = |field| self.get_value(CellKey { account, field });
+        get_value(Field::Balance(NATIVE_ASSET)) >= get_value(Field::RESERVE)
+    }
+
+    pub fn covers_debit(&self, payer: &PublicKey, asset: &Asset, amount: Amount) -> bool {
+        asset.is_issued_by(payer)
+            || self.tables().find_balance_field(asset).is_some_and(|field| self.get_field(payer, field) >= amount)
+    }
+
+    fn execute_exchange<'t>(
+        &mut self,
+        terms: &'t ExchangeTerms,
+        taker: AccountIndex,
+        maker_approvals: Option<&ApprovalList>,
+    ) -> Result<(), Failure<'t>> {
+        if self.get_field(&derive_withdrawal_key(terms), Field::WITHDRAWAL) != 0 {
+            return Err((RejectionReason::OfferWithdrawn, &terms.maker));
+        }
+        if !self.policies().is_authorized(&terms.maker, maker_approvals) {
+            return Err((RejectionReason::OfferUnauthorized, &terms.maker));
+        }
+        let maker = self.find_account(&terms.maker).ok_or((RejectionReason::InsufficientFunds, &terms.maker))?;
+        // Both debits precede both credits, so neither leg funds the other.
+        self.debit_payer(&terms.maker, maker, &terms.maker_asset, terms.maker_amount)?;
+        self.debit_payer(&terms.taker, taker, &terms.taker_asset, terms.taker_amount)?;
+        self.credit_recipient(&terms.taker, &terms.maker_asset, terms.maker_amount);
+        self.credit_recipient(&terms.maker, &terms.taker_asset, terms.taker_amount);
+        Ok(())
+    }
+
+    fn withdraw_offer<'t>(&mut self, terms: &'t ExchangeTerms) -> Result<(), Failure<'t>> {
+        if self.get_field(&terms.taker, Field::Sequence(terms.taker_lane)) > terms.taker_sequence {
+            return Err((RejectionReason::OfferConsumed, &terms.taker));
+        }
+        let account = self.find_or_create_account(&derive_withdrawal_key(terms));
+        self.set_value(CellKey { account, field: Field::WITHDRAWAL }, 1);
+        Ok(())
+    }
+
+    fn set_policy(&mut self, account: AccountIndex, policy: &SigningPolicy) {
+        let key_indexes = policy.keys.iter().map(|key| self.find_or_create_account(key)).collect();
+        for (field, value) in encode_policy(policy, key_indexes) {
+            self.set_value(CellKey { account, field }, value);
+        }
+    }
+
+    /// `payer` has the row `account`. An issuer's debit raises the supply, which its own cell holds.
+    #[inline]
+    fn debit_payer<'t>(
+        &mut self,
+        payer: &'t PublicKey,
+        account: AccountIndex,
+        asset: &Asset,
+        amount: Amount,
+    ) -> Result<(), Failure<'t>> {
+        if let Asset::Issued(currency) = asset
+            && currency.issuer() == payer
+        {
+            let overflow = (RejectionReason::SupplyOverflow, payer);
+            let key = CellKey {
+                account,
+                field: Field::IssuedBalance(self.find_or_create_currency(currency).ok_or(overflow)?),
+            };
+            self.set_value(key, self.get_value(key).checked_add(amount).ok_or(overflow)?);
+            return Ok(());
+        }
+        let field = self.tables().find_balance_field(asset);
+        if !field.is_some_and(|field| self.decrease_value(CellKey { account, field }, amount)) {
+            return Err((RejectionReason::InsufficientFunds, payer));
+        }
+        if *asset == Asset::NATIVE && !self.covers_reserve(account) {
+            return Err((RejectionReason::InsufficientReserve, payer));
+        }
+        Ok(())
+    }
+
+    /// Credits funds that [`Self::debit_payer`] has debited. An issuer's credit lowers the supply.
+    #[inline]
+    fn credit_recipient(&mut self, recipient: &PublicKey, asset: &Asset, amount: Amount) {
+        let field = self.tables().find_balance_field(asset).expect("a debited currency exists");
+        let key = CellKey { account: self.find_or_create_account(recipient), field };
+        if asset.is_issued_by(recipient) {
+            assert!(self.decrease_value(key, amount), "the supply of {asset:?} is below the debited {amount}");
+        } else {
+            self.increase_value(key, amount);
+        }
+    }
+}

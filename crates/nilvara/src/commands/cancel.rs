@@ -1,0 +1,53 @@
+//! `nilvara cancel`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use nilvara_client::Cancellation;
+use nilvara_config::read_key_file;
+use nilvara_types::TransactionId;
+
+use crate::{
+    client_arguments::{NodeArguments, WaitArguments},
+    outcome::mark_unresolved,
+    output::{Output, format_fields, list_status_fields},
+};
+
+pub const EXIT_CODES_HELP: &str =
+    "Exit codes: 0 it never moves funds, 1 it has settled, 3 not known (repeat the command).";
+
+#[derive(clap::Args)]
+#[command(after_help = EXIT_CODES_HELP)]
+pub struct Arguments {
+    /// The id of the transaction to cancel.
+    id: TransactionId,
+    /// The sender's key file.
+    #[arg(long = "key", value_name = "FILE")]
+    key_file: PathBuf,
+    #[command(flatten)]
+    wait: WaitArguments,
+    #[command(flatten)]
+    nodes: NodeArguments,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[tokio::main(flavor = "current_thread")]
+pub async fn run(Arguments { id, key_file, wait, nodes, output }: Arguments) -> Result<()> {
+    let cancel_transaction = async {
+        let key = read_key_file(&key_file)?;
+        Ok(nodes.connect_client().await?.cancel_transaction(&key, &id, wait.to_options()).await?)
+    };
+    report_cancellation(output, cancel_transaction.await)
+}
+
+/// Every failure leaves the target's outcome open.
+pub fn report_cancellation(output: Output, result: Result<Cancellation>) -> Result<()> {
+    let cancellation = result.map_err(mark_unresolved)?;
+    let summary = if cancellation.is_cancelled { "yes, it never moves funds" } else { "no, the funds have moved" };
+    let fields = [vec![("Cancelled", summary.into())], list_status_fields(&cancellation.outcome)].concat();
+    // The exit code must reflect the result even if standard output is closed.
+    let _ = output.print_result(&cancellation, &format_fields(&fields));
+    ensure!(cancellation.is_cancelled, "transaction {} settled first", cancellation.outcome.id);
+    Ok(())
+}

@@ -1,0 +1,162 @@
+"""Prepares drafts for one account, cancels its transactions and replaces its keys."""
+
+import secrets
+from collections.abc import Iterable, Sequence
+from decimal import Decimal
+from itertools import chain, islice, takewhile
+from typing import NamedTuple
+
+from ._address import parse_address
+from ._encoding import MAX_U64, Reader
+from ._lanes import compute_expiry_height, create_unsigned_offer, fetch_account, get_lane_state
+from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
+from ._payment_key import SHARED_LANES
+from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
+from .client import Client
+from .draft import Draft, DraftKind
+from .errors import InvalidInputError, RejectedError, UnresolvedError, verify_condition
+from .exchange import EXCHANGE_LANES, Offer
+from .genesis import Amount
+from .keys import SecretKey
+from .policy import SigningPolicy
+from .status import TransactionStatus
+from .transaction import Body, Transaction, Transfer, compute_lane_key, encode_body, sign_transaction
+
+DEFAULT_VALIDITY = 86_400.0
+
+
+class Cancellation(NamedTuple):
+    """The permanent result of a cancellation or a withdrawal."""
+
+    # If true, the transaction or the offer never moves funds. If false, it has settled.
+    is_cancelled: bool
+    # The outcome that shows this: that of the target, or of a settled withdrawal.
+    outcome: TransactionStatus
+
+    def __bool__(self) -> bool:
+        return self.is_cancelled
+
+
+class Account:
+    """Needs no key, so it also serves an account whose keys are offline or several. Validities are in seconds."""
+
+    def __init__(self, client: Client, address: str) -> None:
+        self._client, self._pool, self._genesis = client, client.pool, client.genesis
+        self._sender, self.address = parse_address(address), address.lower()
+
+    def get_policy(self) -> SigningPolicy:
+        return SigningPolicy.from_json(fetch_account(self._pool, self.address)["signing_policy"])
+
+    def get_reserve(self) -> Decimal:
+        """Returns the part of the native balance that can pay only fees."""
+        return self._genesis.currencies[0].to_major_units(fetch_account(self._pool, self.address)["reserve"])
+
+    def prepare_transfers(self, transfers: Iterable[Transfer], *, validity: float = DEFAULT_VALIDITY) -> Draft:
+        """The 1 to 256 `transfers` settle together or not at all."""
+        return self._prepare_operations([transfer.to_operation(self._genesis) for transfer in transfers], validity)
+
+    def prepare_policy(self, policy: SigningPolicy, *, validity: float = DEFAULT_VALIDITY) -> Draft:
+        """Prepares the replacement of the keys that control the account."""
+        return self._prepare_operations([SET_POLICY_TAG + policy.to_bytes()], validity)
+
+    def prepare_cancellation(self, transaction_id: str) -> Draft:
+        """Prepares the transaction that competes for the slot of `transaction_id`. At most one of the two settles."""
+        # Fails for a mistyped id, which could name the slot of another payment.
+        slot = bytes.fromhex(self._client.get_transaction(transaction_id).id)
+        lane = next((lane for lane in range(1 << 16) if slot.startswith(compute_lane_key(self._sender, lane))), None)
+        if lane is None:
+            raise InvalidInputError(f"the id is mistyped, or the transaction's sender is not {self.address}")
+        return self._create_draft(lane, int.from_bytes(slot[16:24], "little"), MAX_U64, [NOOP_TAG], nonce=0)
+
+    def prepare_offer(
+        self,
+        taker: str,
+        *,
+        pay: tuple[str, Amount],
+        receive: tuple[str, Amount],
+        reference: str = "",
+        validity: float = 600.0,
+    ) -> Draft:
+        """Like `Wallet.sign_offer`. `Draft.to_offer` returns the signed offer."""
+        offer = create_unsigned_offer(self._pool, (self.address, *pay), (taker, *receive), reference, validity)
+        return self._create_exchange_draft("offer", offer)
+
+    def prepare_acceptance(self, offer: Offer) -> Draft:
+        verify_condition(offer.taker.address == self.address, f"only {offer.taker.address} can accept the offer")
+        return self._create_exchange_draft("transaction", Offer.from_json(offer.to_json(), self._genesis))
+
+    def prepare_withdrawal(self, offer: Offer, *, validity: float = DEFAULT_VALIDITY) -> Draft:
+        """If the withdrawal settles, the offer never does."""
+        offer = Offer.from_json(offer.to_json(), self._genesis)
+        verify_condition(offer.maker.address == self.address, f"only {offer.maker.address} can withdraw the offer")
+        return self._prepare_operations([WITHDRAW_OFFER_TAG + offer.to_exchange().terms], validity)
+
+    def submit_draft(
+        self, draft: Draft, *, timeout: float = DEFAULT_TIMEOUT, max_risk: float = 1.0
+    ) -> TransactionStatus:
+        """Returns once `draft` is final, or raises `RejectedError` or `UnresolvedError`. It is safe to repeat."""
+        self._genesis.verify_network_id(draft.genesis.network_id.hex())
+        outcome = self._settle_transactions([draft.to_transaction()], timeout, max_risk)[0]
+        if not outcome.is_final:
+            raise RejectedError(outcome)
+        return outcome
+
+    def cancel_transaction(
+        self, transaction_id: str, key: SecretKey, *, timeout: float = DEFAULT_TIMEOUT
+    ) -> Cancellation:
+        """Tries to cancel a transaction, and waits for its outcome. Repeating the call gives the same result.
+
+        Like a `Wallet`, also sends a no-op for each lower sequence number that no node holds.
+        """
+        cancellation = self.prepare_cancellation(transaction_id).add_signature(key).to_transaction()
+        lane, end_sequence = cancellation.lane, cancellation.sequence
+        next_sequence, gaps = get_lane_state(self._pool, self.address, lane)
+        missing = takewhile(lambda sequence: sequence < end_sequence, chain(*gaps, range(next_sequence, end_sequence)))
+        if len(sequences := list(islice(missing, MAX_BATCH_LENGTH + 1))) > MAX_BATCH_LENGTH:
+            raise InvalidInputError(f"over {MAX_BATCH_LENGTH} earlier sequence numbers are missing; check the id")
+        key = key.with_address(self.address)
+        fillers = [sign_transaction(self._genesis, key, lane, sequence, MAX_U64, [NOOP_TAG]) for sequence in sequences]
+        self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)
+        [outcome] = self._client.wait_for_outcomes([transaction_id], timeout=timeout)
+        if lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id):
+            message = (
+                f"transaction {outcome.id} lost its slot to another payment, so its sender may have signed the same "
+                "payment again; cancel the payment's latest transaction id"
+            )
+            raise UnresolvedError(message, [outcome], [])
+        return Cancellation(not outcome.is_final, outcome)
+
+    def withdraw_offer(self, offer: Offer, key: SecretKey, *, timeout: float = DEFAULT_TIMEOUT) -> Cancellation:
+        """Tries to withdraw `offer`, and waits for the result. After a `RejectedError`, the offer is still open."""
+        withdrawal, acceptance_id = self.prepare_withdrawal(offer).add_signature(key), offer.compute_transaction_id()
+        if not self._client.get_transaction(acceptance_id).is_outcome:
+            try:
+                return Cancellation(True, self.submit_draft(withdrawal, timeout=timeout))
+            except RejectedError as error:
+                if error.status.reason != "offer_consumed":
+                    raise
+        [outcome] = self._client.wait_for_outcomes([acceptance_id], timeout=timeout)
+        return Cancellation(not outcome.is_final, outcome)
+
+    def _settle_transactions(
+        self, transactions: list[Transaction], timeout: float, max_risk: float
+    ) -> list[TransactionStatus]:
+        ids = [transaction.id for transaction in transactions]
+        return Settlement(self._pool, ids, transactions, timeout, max_risk, None).wait_for_outcomes()
+
+    def _prepare_operations(self, operations: Sequence[bytes], validity: float) -> Draft:
+        """Like an offer, a draft takes a random lane that payments never use, so drafts can settle in any order."""
+        lane, expiry_height = secrets.choice(EXCHANGE_LANES), compute_expiry_height(self._pool, validity)
+        sequence, _ = get_lane_state(self._pool, self.address, lane)
+        return self._create_draft(lane, sequence, expiry_height, operations, secrets.randbits(64))
+
+    def _create_draft(
+        self, lane: int, sequence: int, expiry_height: int, operations: Sequence[bytes], nonce: int
+    ) -> Draft:
+        genesis, policy = self._genesis, self.get_policy()
+        body = encode_body(genesis, self._sender, lane, sequence, expiry_height, operations, nonce, policy.threshold)
+        return Draft(genesis, "transaction", policy, Body.from_reader(Reader(body), genesis))
+
+    def _create_exchange_draft(self, kind: DraftKind, offer: Offer) -> Draft:
+        body = Body.from_reader(Reader(offer.encode_acceptance()), self._genesis)
+        return Draft(self._genesis, kind, self.get_policy(), body, maker_approvals=dict(offer.maker_approvals))
