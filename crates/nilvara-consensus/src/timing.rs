@@ -14,6 +14,8 @@ pub(crate) struct Timing {
     pub backoff_step: Duration,
     /// The age of the committed block at which backoff starts.
     pub backoff_timeout: Duration,
+    /// A longer height counts toward backoff.
+    pub slow_height_duration: Duration,
     /// How long a block whose payload is being fetched delays worse ranks.
     pub payload_timeout: Duration,
     pub heartbeat_interval: Duration,
@@ -40,6 +42,7 @@ impl Timing {
             rank_step: delay_bound / 4,
             backoff_step: delay_bound * 5 / 2,
             backoff_timeout: (10 * delay_bound).max(8 * block_interval),
+            slow_height_duration: 2 * (delay_bound + block_interval),
             payload_timeout: delay_bound / 4,
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,

@@ -40,7 +40,7 @@ pub struct Heartbeat {
     pub height: u64,
     /// Whether the signer's disk records everything that the key has signed.
     pub is_trusted: bool,
-    /// Whether the signer would prepare a valid block now.
+    /// Whether the signer would prepare a valid block now, given enough other signers.
     pub is_signing: bool,
     /// Of the [`ReportRequest`]s since the previous heartbeat. Usually empty.
     pub nonces: Vec<u64>,

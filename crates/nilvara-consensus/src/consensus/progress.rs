@@ -98,7 +98,7 @@ impl Consensus {
         self.inbox.release_deferred();
     }
 
-    /// Stops fetching the rivals that have lost at the heights from `first_height` to the tip.
+    /// Records how the heights from `first_height` to the tip went, and stops fetching the rivals that have lost.
     fn close_heights(&mut self, first_height: u64) {
         let tip = self.tree.tip();
         let rivals = self.tree.list_blocks(first_height..=tip.height());
@@ -109,6 +109,13 @@ impl Consensus {
             .take_while(|key| *key != tip.block.header().leader)
             .any(|key| rivals.iter().any(|block| block.block.header().leader == key && block.has_transactions()));
         self.payload_limit.record_winner(&self.timing, tip, has_losing_payload);
+        if let Some(round) = self.round.as_ref().filter(|round| round.position == self.get_position())
+            && let Some(start_time) =
+                self.tree.find_block(&tip.block.parent()).and_then(|parent| parent.get_prepare_time())
+        {
+            let is_won = round.leaders().contains(&(tip.block.header().leader, 0));
+            self.backoff.record_height(&self.timing, self.now.monotonic - start_time, is_won);
+        }
         let unvalidated = rivals.iter().filter(|block| !block.is_validated() && !self.is_certified(&block.block));
         // A block from the disk may have this node's prepare, so it stays until its height is committed (rule S3).
         for hash in

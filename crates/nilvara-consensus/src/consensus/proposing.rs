@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, Phase, PublicKey, is_quorum};
+use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, Phase, PublicKey, is_quorum};
 
 use super::Consensus;
 use crate::{
@@ -60,8 +60,8 @@ impl Consensus {
     fn update_round(&mut self) {
         let (now, position) = (self.now.monotonic, (self.epoch(), self.tree.tip().height() + 1));
         let commit_time = self.tree.committed().get_prepare_time().expect("the committed block is prepared");
-        let is_in_backoff = self.backoff.update_state(&self.timing, position.1, now - commit_time)
-            && self.options.variant != Some(Variant::NoBackoff);
+        self.backoff.record_committed_age(&self.timing, now - commit_time);
+        let is_in_backoff = self.backoff.is_active() && self.options.variant != Some(Variant::NoBackoff);
         if self.round.take_if(|round| round.position != position).is_some() {
             self.proposal = None;
         }
@@ -85,9 +85,15 @@ impl Consensus {
         }
     }
 
-    /// Returns whether the node with `key` signs, as far as this node can tell.
+    /// Returns whether the node with `key` signs or only lacks other signers, as far as this node can tell.
     pub(super) fn is_signing(&self, key: &PublicKey) -> bool {
-        if *key == self.key { self.is_active() } else { self.monitor.is_signing(self.now.monotonic, key) }
+        if *key != self.key {
+            return self.monitor.is_signing(self.now.monotonic, key);
+        }
+        self.signing.is_resumed()
+            && !self.is_syncing
+            && self.finality.conflict.is_none()
+            && self.monitor.find_suspension_reason() != Some(PendingReason::DelayExceeded)
     }
 
     /// Returns the blocks of `leader` in the current round.

@@ -20,7 +20,7 @@ impl Consensus {
     }
 
     pub(super) fn send_heartbeat(&mut self) {
-        let is_signing = self.is_active() && self.find_signer_index().is_some();
+        let is_signing = self.is_signing(&self.key) && self.find_signer_index().is_some();
         let Some((sequence, nonces)) = self.reporter.poll_heartbeat(self.now.monotonic, is_signing) else { return };
         if self.find_signer_index().is_none() {
             return;

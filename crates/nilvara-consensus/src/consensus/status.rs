@@ -36,7 +36,7 @@ impl Consensus {
             vote_work,
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
             reference_vote_rate: self.get_reference_hash_rate() / vote_work as f64,
-            is_in_backoff: self.backoff.contains_height(tip.height() + 1),
+            is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),
         }

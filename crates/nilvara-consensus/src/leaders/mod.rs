@@ -1,10 +1,12 @@
 //! Who proposes a height, and when (section L). All of this is policy: no safety rule reads a rank.
 
+mod backoff;
 mod order;
 mod payload_limit;
 
 use std::time::Duration;
 
+pub(crate) use backoff::Backoff;
 use foldhash::HashMap;
 use nilvara_types::PublicKey;
 pub use order::draw_table_order;
@@ -15,8 +17,6 @@ use crate::{signing::Position, timing::Timing};
 
 /// Worse ranks propose no transactions (rule L3).
 pub const MAX_PAYLOAD_RANK: usize = 2;
-/// Backoff lasts for this many heights after the stall.
-const BACKOFF_HEIGHTS: u64 = 20;
 
 /// The attempt to prepare one height.
 pub struct Round {
@@ -75,25 +75,5 @@ impl Round {
             _ => self.timing.delay_bound,
         };
         self.start_time + self.timing.rank_step.mul_f64((1.0 + rank as f64).log2()) + wait
-    }
-}
-
-/// Rule L5.
-#[derive(Default)]
-pub(crate) struct Backoff {
-    end_height: u64,
-}
-
-impl Backoff {
-    /// Returns whether `height` is in backoff, given the age of the committed block.
-    pub fn update_state(&mut self, timing: &Timing, height: u64, committed_age: Duration) -> bool {
-        if committed_age > timing.backoff_timeout {
-            self.end_height = height + BACKOFF_HEIGHTS;
-        }
-        self.contains_height(height)
-    }
-
-    pub fn contains_height(&self, height: u64) -> bool {
-        height < self.end_height
     }
 }
