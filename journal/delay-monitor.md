@@ -112,3 +112,6 @@ stopped finality. Block version 3 also withholds finality while the monitor is s
 The third came from a failing test: with the first two, a clock 3 s behind stayed late at all peers for good. Stamping heartbeats with
 the network's median time instead would step a fast clock back, after peers had already adopted its lead. The rule's cost is that a
 signer on a slow uplink eventually counts as timely. No bound depends on the monitor.
+
+The fault suite then stalled for 64 s (real) when the clock of a node that the quorum needed stepped forward: no block was prepared, so it
+asked only after a minute. The engine now adds monotonic time to the wall clock of its start, and the rules only handle constant offsets.

@@ -62,6 +62,7 @@ impl DelayMonitor {
             heartbeat.sequence > sample.sequence
         } else {
             heartbeat.timestamp_ms > sample.timestamp_ms
+                || self.find_present_sample(now.monotonic, &heartbeat.key).is_none()
                 || heartbeat.timestamp_ms.abs_diff(now.wall_ms) < sample.timestamp_ms.abs_diff(now.wall_ms)
         };
         // Replayed heartbeats must not use up the rate limit of the signer's current ones.

@@ -36,10 +36,6 @@ impl ReportCollector {
         Self { timing, start_time, nonces: VecDeque::new(), attempt_count: 0, reports: HashMap::default() }
     }
 
-    pub fn start_time(&self) -> Duration {
-        self.start_time
-    }
-
     /// Returns whether a request is due. A repeated one also needs `can_succeed`.
     pub fn poll_request(&mut self, now: Duration, is_needed: bool, can_succeed: impl FnOnce() -> bool) -> bool {
         let age = self.get_request_age(now);

@@ -53,6 +53,7 @@ pub struct Consensus {
     timing: Timing,
     /// The seed, and the number of values drawn from it.
     entropy: ([u8; 32], u64),
+    start: Now,
     now: Now,
     /// The time of the next poll, and of the next run of the periodic tasks.
     deadline: Duration,
@@ -115,6 +116,7 @@ impl Consensus {
             options,
             timing,
             entropy: (seed, 0),
+            start: now,
             now,
             deadline: time,
             next_tick_time: time,
@@ -199,6 +201,12 @@ impl Consensus {
         self.is_syncing || self.monitor.find_suspension_reason().is_some()
     }
 
+    /// The engine reads the wall clock only at its start, so a later step has no effect.
+    fn set_time(&mut self, monotonic: Duration) {
+        self.now =
+            Now { monotonic, wall_ms: self.start.wall_ms + (monotonic - self.start.monotonic).as_millis() as u64 };
+    }
+
     fn draw_entropy(&mut self) -> Hash {
         self.entropy.1 += 1;
         Hash::compute(Domain::Nonce, &self.entropy)
@@ -260,7 +268,7 @@ fn to_remote_peer(source: PeerId) -> Option<PeerId> {
 
 impl Engine for Consensus {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.now = now;
+        self.set_time(now.monotonic);
         match input {
             Input::VoteMined(vote) => self.record_own_vote(vote),
             Input::Message { source, message } => self.queue_message(source, message),
@@ -279,7 +287,7 @@ impl Engine for Consensus {
     }
 
     fn poll_effects(&mut self, now: Now, effects: &mut Vec<Effect>) -> Duration {
-        self.now = now;
+        self.set_time(now.monotonic);
         if now.monotonic >= self.next_tick_time {
             self.run_periodic_tasks();
         }

@@ -61,8 +61,7 @@ impl Consensus {
             return;
         }
         // A heartbeat from before this engine's start is that of its predecessor.
-        let age = std::time::Duration::from_millis(self.now.wall_ms.saturating_sub(heartbeat.timestamp_ms));
-        if heartbeat.key == self.key && age < now - self.report_collector.start_time() {
+        if heartbeat.key == self.key && heartbeat.timestamp_ms > self.start.wall_ms {
             self.duplicate_key_time = Some(now);
         }
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
