@@ -120,7 +120,7 @@ impl Cluster {
             Some(Event::PeerConnected(peer)) => self.handle_sync_input(index, SyncInput::PeerConnected(peer)),
             Some(Event::PeerDisconnected(peer)) => self.handle_sync_input(index, SyncInput::PeerDisconnected(peer)),
             Some(Event::Request { peer, request_id, body }) => {
-                let body = self.answer_sync_request(index, &body);
+                let Some(body) = self.answer_sync_request(index, &body) else { return };
                 self.execute_command(index, Command::Respond { peer, request_id, body });
             }
             Some(Event::PayloadComplete { block, .. }) => {

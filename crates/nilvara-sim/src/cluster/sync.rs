@@ -45,8 +45,10 @@ impl Cluster {
         self.handle_sync_input(index, SyncInput::Response { id, body });
     }
 
-    pub(super) fn answer_sync_request(&self, index: usize, body: &[u8]) -> Vec<u8> {
-        answer_request(&self.genesis, &self.get_history(index), body).expect("a synchronizer has encoded the request")
+    /// The attacker never answers, since its history would reveal a fork to a cut-off node.
+    pub(super) fn answer_sync_request(&self, index: usize, body: &[u8]) -> Option<Vec<u8>> {
+        let response = self.is_honest(index).then(|| answer_request(&self.genesis, &self.get_history(index), body))?;
+        Some(response.expect("a synchronizer has encoded the request"))
     }
 
     pub(super) fn poll_sync(&mut self, index: usize) {
@@ -92,7 +94,7 @@ impl Cluster {
             let request_id = self.get_protocol(index).send_request(peer, body, timeout);
             self.get_sync_worker(index).request_ids.insert(request_id, id);
         } else {
-            let body = self.can_reach(index, peer_index).then(|| self.answer_sync_request(peer_index, &body));
+            let body = self.can_reach(index, peer_index).then(|| self.answer_sync_request(peer_index, &body)).flatten();
             let round_trip = 2 * (get_one_way_delay(index, peer_index) + self.get_extra_delay(index, peer_index));
             let delay = if body.is_some() { round_trip } else { timeout };
             self.schedule_event(index, delay, LocalEvent::SyncInput(SyncInput::Response { id, body }));

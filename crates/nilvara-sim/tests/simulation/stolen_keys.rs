@@ -27,7 +27,7 @@ fn feed_cut_off_node(share: f64, variant: Option<Variant>) -> Report {
     (options.delay_mode, options.faults) = (DelayMode::Ordinary, vec!["10s partition 0".parse().unwrap()]);
     options.parameters.risk_bound = 0.1;
     let report = run_seeds(&options, 2, 1).unwrap();
-    assert!(report.attacker_counters["secret_blocks"] > 40, "{report:?}");
+    assert!(report.attacker_counters["secret_blocks"] > 40 && report.halt_count == 0, "{report:?}");
     report
 }
 
