@@ -162,6 +162,12 @@ impl Ledger {
         mempool.admit_transaction(transaction, origin, sender_state, now)
     }
 
+    /// Keeps the transactions of local clients that arrived at or after `unsent_time` out of built payloads, because no peer
+    /// has them yet.
+    pub fn exclude_unsent(&mut self, unsent_time: Option<Duration>) {
+        self.mempool.write().unsent_time = unsent_time;
+    }
+
     /// Returns, oldest first, up to `max_count` transactions of local clients that arrived by `arrived_by` and that no
     /// validated block contains.
     pub fn list_local_waiting(&self, arrived_by: Duration, max_count: usize) -> Vec<Transaction> {

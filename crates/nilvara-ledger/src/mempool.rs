@@ -197,6 +197,8 @@ impl Indexes {
 #[derive(Default)]
 pub struct Mempool {
     pub limits: MempoolLimits,
+    /// Local transactions that arrived at or after this time are no candidates.
+    pub unsent_time: Option<Duration>,
     /// By the hash of the slot.
     entries: HashedSlab<Entry>,
     hasher: RandomState,
@@ -379,7 +381,10 @@ impl Mempool {
 
     /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks.
     pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Candidates<'_> {
-        let waiting = self.indexes.waiting.range(..=Arrival::last_at(arrived_by));
+        let waiting = self.indexes.waiting.range(..=Arrival::last_at(arrived_by)).filter(|&(arrival, &index)| {
+            self.unsent_time
+                .is_none_or(|time| arrival.to_time() < time || self.entries[index].origin != Some(Origin::Local))
+        });
         let mut candidates: Vec<_> =
             waiting.map(|(&arrival, &index)| (arrival, &self.entries[index].transaction)).collect();
         candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, &entry.transaction)));

@@ -13,6 +13,7 @@ use nilvara_types::{Block, Genesis, Hash, PendingReason, PublicKey, Transaction}
 use tokio::sync::{oneshot, watch};
 
 use crate::{
+    backpressure::MAX_BACKLOG,
     context::Context,
     metrics::encode_metrics,
     verifier::{Submission, Submitter},
@@ -24,10 +25,11 @@ pub struct NodeBackend {
 }
 
 impl NodeBackend {
-    /// Returns no results if the verifier's backlog is full.
+    /// Returns no results if the backlog of the network or of the verifier is at its limit.
     async fn verify_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
         let (reply, results) = oneshot::channel();
         if transactions.is_empty()
+            || self.network.get_backlog() > MAX_BACKLOG
             || !self.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) })
         {
             return Vec::new();
@@ -86,7 +88,9 @@ impl Backend for NodeBackend {
     }
 
     fn is_congested(&self) -> bool {
-        self.ledger().is_congested() || self.context.verifier.refuses_clients()
+        self.ledger().is_congested()
+            || self.context.verifier.refuses_clients()
+            || self.network.get_backlog() > MAX_BACKLOG
     }
 
     fn list_peers(&self) -> Vec<PeerView> {

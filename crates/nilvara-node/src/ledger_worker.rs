@@ -12,9 +12,10 @@ use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
 use nilvara_http::SubmitError;
 use nilvara_ledger::{Admission, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection};
 use nilvara_network::Network;
-use nilvara_types::{Block, CommittedBatch, Hash, Payload, PendingReason, Transaction};
+use nilvara_types::{Block, CommittedBatch, Hash, Payload, Transaction};
 
 use crate::{
+    backpressure::{MAX_REGOSSIP_COUNT, REGOSSIP_INTERVAL, RegossipPolicy, compute_regossip_count},
     consensus_worker::ConsensusTask,
     context::Context,
     engine_launcher::has_current_rules,
@@ -24,12 +25,7 @@ use crate::{
     verifier::{Submission, Submitter},
 };
 
-/// The interval at which a client's transaction that no block contains is gossiped again.
-const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
-/// The limit per interval for all nodes together, since each announcement crosses every link. A node's share is that of
-/// its clients among the waiting transactions. See `journal/fault-suite.md`.
-const MAX_REGOSSIP_COUNT: usize = 16_384;
-const MAX_OVERLOADED_REGOSSIP_COUNT: usize = 1_024;
+const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(strum::IntoStaticStr)]
 pub enum LedgerTask {
@@ -66,11 +62,19 @@ pub struct LedgerWorker {
     ledger: Ledger,
     snapshots: SnapshotAssembler,
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
+    regossip_policy: RegossipPolicy,
 }
 
 impl LedgerWorker {
     pub fn new(context: Arc<Context>, network: Network, ledger: Ledger, snapshots: SnapshotAssembler) -> Self {
-        Self { context, network, ledger, snapshots, unchecked_blocks: HashMap::default() }
+        Self {
+            context,
+            network,
+            ledger,
+            snapshots,
+            unchecked_blocks: HashMap::default(),
+            regossip_policy: RegossipPolicy::default(),
+        }
     }
 
     pub fn run_tasks(
@@ -79,12 +83,14 @@ impl LedgerWorker {
         submissions: &Receiver<Vec<Submission>>,
     ) -> anyhow::Result<()> {
         let ticker = crossbeam_channel::tick(REGOSSIP_INTERVAL);
+        let sample_ticker = crossbeam_channel::tick(CONGESTION_SAMPLE_INTERVAL);
         loop {
             select_biased! {
                 recv(tasks) -> task => {
                     let task = task?;
                     time_task((&task).into(), || self.handle_task(task))?;
                 }
+                recv(sample_ticker) -> _ => self.sample_congestion(),
                 recv(ticker) -> _ => time_task("MaintainMempool", || self.maintain_mempool()),
                 recv(submissions) -> batch => {
                     let batch = batch?.into_iter();
@@ -140,6 +146,8 @@ impl LedgerWorker {
                 max_bytes,
             },
         };
+        let backlog = self.network.get_backlog();
+        self.ledger.exclude_unsent((!backlog.is_zero()).then(|| self.get_time().saturating_sub(backlog)));
         let start_time = Instant::now();
         match self.ledger.build_payload(request.parent, request.height, &request.rewarded_miners, selection) {
             Ok(built) => {
@@ -278,18 +286,21 @@ impl LedgerWorker {
         }
     }
 
+    fn sample_congestion(&mut self) {
+        let is_withheld = self.context.consensus_status.read().withheld_reason.is_some();
+        if is_withheld || self.network.is_overloaded() || !self.network.get_backlog().is_zero() {
+            self.regossip_policy.record_congestion(self.get_time());
+        }
+    }
+
     fn maintain_mempool(&mut self) {
         let now = self.get_time();
         self.ledger.evict_stale(now);
         let expected_wait =
             REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
-        // Leaders propose no transactions during `DelayExceeded`, so a long wait is then no sign of lost gossip.
-        let is_delayed = self.context.consensus_status.read().withheld_reason == Some(PendingReason::DelayExceeded);
-        let max_count =
-            if is_delayed || self.network.is_overloaded() { MAX_OVERLOADED_REGOSSIP_COUNT } else { MAX_REGOSSIP_COUNT };
-        let mut waiting = self.ledger.list_local_waiting(now.saturating_sub(expected_wait), max_count);
-        let waiting_count = self.context.ledger.get_mempool_usage().waiting_count;
-        waiting.truncate((waiting.len() * max_count).div_ceil(waiting_count.max(1)));
+        let Some(arrived_by) = self.regossip_policy.find_arrival_limit(now, expected_wait) else { return };
+        let mut waiting = self.ledger.list_local_waiting(arrived_by, MAX_REGOSSIP_COUNT);
+        waiting.truncate(compute_regossip_count(waiting.len(), self.context.ledger.get_mempool_usage().waiting_count));
         if !waiting.is_empty() {
             self.network.publish_transactions(waiting, None);
         }

@@ -1,6 +1,7 @@
 //! The node: wires consensus, ledger, storage, network and HTTP together. `docs/architecture.md` shows the threads.
 
 mod backend;
+mod backpressure;
 mod consensus_worker;
 mod context;
 mod disk_monitor;

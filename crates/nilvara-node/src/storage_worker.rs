@@ -126,6 +126,7 @@ impl StorageWorker {
     fn release_results(&mut self) {
         if !self.held_messages.is_empty() {
             self.held_messages.iter().for_each(|message| self.network.broadcast_message(message.clone(), None));
+            tracing::debug!(signature_count = self.held_messages.len(), "sent signatures");
             let messages = self.held_messages.drain(..).map(|message| (LOCAL_PEER, message)).collect();
             self.context.send_to_consensus(ConsensusTask::Event(Event::Messages(messages)));
         }

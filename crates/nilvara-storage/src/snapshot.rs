@@ -173,7 +173,7 @@ impl SnapshotSet {
     }
 
     /// Deletes the oldest snapshot if there are more than `kept_count`.
-    fn remove_oldest(&self, kept_count: usize) -> Result<()> {
+    pub fn remove_oldest(&self, kept_count: usize) -> Result<()> {
         let mut snapshots = self.snapshots.write();
         let evicted = (snapshots.len() > kept_count).then(|| snapshots.remove(0));
         let mut replaced_snapshots = self.replaced_snapshots.lock();

@@ -24,7 +24,7 @@ use crate::{
     worker::{Worker, WriteFailure},
 };
 
-const SNAPSHOT_RESERVE_DIVISOR: u64 = 32;
+const SNAPSHOT_RESERVE_DIVISOR: u64 = 256;
 /// While the disk is short of space, segments end at this fraction of `segment_bytes`, so that they can be pruned sooner.
 const SHORT_SEGMENT_DIVISOR: u64 = 32;
 
@@ -368,22 +368,26 @@ impl Store {
     /// Applies `retained_heights`, and deletes the oldest segment if the disk has less than `min_free_bytes`. Must follow a
     /// commit.
     pub fn prune_history(&mut self) -> Result<()> {
-        let (options, history) = (&self.reader.options, &self.log.history);
+        let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
         let mut height = options.get_retained_height(self.log.state.final_height);
-        let available_bytes = read_available_bytes(&history.log_files.directory)?;
+        let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
+        let view = self.log.history.view.read();
+        let archived_end = view.archived_segments.values().next().map(|segment| segment.number + 1);
+        let logged_end = view.segments.get(1).map(|segment| segment.first_height);
+        let has_heights = !view.active_entries.is_empty();
+        drop(view);
         if available_bytes < options.min_free_bytes {
-            let view = history.view.read();
-            let archived_end = view.archived_segments.values().next().map(|segment| segment.number + 1);
-            let logged_end = view.segments.get(1).map(|segment| segment.first_height);
-            let has_heights = !view.active_entries.is_empty();
-            drop(view);
             height = height.max(archived_end.into_iter().chain(logged_end).min().unwrap_or(0));
-            // A rotation needs some space itself.
-            if has_heights
-                && self.log.segment.get_length().min(available_bytes) >= self.segment_bytes / SHORT_SEGMENT_DIVISOR
-            {
-                self.guard_write(|store| store.log.rotate_segment())?;
+            if snapshot_set.snapshots.read().first().is_some_and(|older| older.height() < height) {
+                snapshot_set.remove_oldest(1)?;
             }
+        }
+        // A rotation needs some space itself.
+        let can_rotate =
+            self.log.segment.get_length().min(available_bytes) >= self.segment_bytes / SHORT_SEGMENT_DIVISOR;
+        let is_short = available_bytes.saturating_sub(self.segment_bytes) < options.min_free_bytes;
+        if is_short && can_rotate && has_heights {
+            self.guard_write(|store| store.log.rotate_segment())?;
         }
         self.prune_below(height)
     }

@@ -25,6 +25,19 @@ fn create_setup() -> Setup {
 }
 
 #[test]
+fn a_leader_leaves_out_only_the_local_transactions_that_it_has_not_sent() {
+    let (mut chain, payments) =
+        (create_setup().create_chain(), [0, 1, 2].map(|sequence| create_payment(0, sequence, 1, 1)));
+    for (index, origin, seconds) in [(0, Origin::Local, 1), (1, Origin::Peer, 3), (2, Origin::Local, 3)] {
+        chain.ledger.admit_transactions(&payments[index..=index], origin, Duration::from_secs(seconds));
+    }
+    for (unsent_time, expected) in [(Some(Duration::from_secs(2)), &payments[..2]), (None, &payments[2..])] {
+        chain.ledger.exclude_unsent(unsent_time);
+        assert_eq!(*append_block(&mut chain, 4_000, u64::MAX).transactions, expected);
+    }
+}
+
+#[test]
 fn chain_of_eight_in_any_order_has_settled_in_the_first_block_after_its_last_arrival() {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     // With two or three accounts, the funds return to a lane that has later payments pending.
