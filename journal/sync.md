@@ -14,11 +14,11 @@ one-minute join.
 a flat snapshot every `snapshot_interval` heights. The cost is that no single balance has a proof, which receipts do not
 need: they prove a transfer and its result.
 
-**Claims are not trusted.** A peer's claimed height only triggers a request. The node reports `syncing`, and pauses its
-signatures, only once it holds a certificate at least 12 heights ahead. Otherwise one lying peer could silence a signer.
+**Claims are not trusted.** A peer's claimed height only triggers a request. Otherwise one lying peer could silence a signer.
+[The state machine](sync-state-machine.md) has the current triggers.
 
-**Test.** `crates/nilvara-node/src/sync/tests.rs` alters each byte of each response in turn. The leader's signature is
+**Test.** `crates/nilvara-core/src/sync/tests` alters each byte of each response in turn. The leader's signature is
 not covered by the block hash, so sync verifies it separately; without that a peer could plant a block that every later
 peer would refuse.
 
-`storage.replay_history` keeps the full replay for archive nodes.
+`storage.replay_history` keeps the full replay for audits.

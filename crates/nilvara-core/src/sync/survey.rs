@@ -15,7 +15,8 @@ use super::{
 
 /// The engine fetches blocks up to 32 heights behind a peer's tip, which is several heights above its stored height.
 const MAX_ENGINE_LAG: u64 = 24;
-/// How long the engine may take to reach a peer's stored height by itself.
+/// How long the engine may stay below a peer's stored height without a commit. While it advances, sync would only download
+/// the same transactions a second time.
 const ENGINE_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
@@ -39,6 +40,9 @@ struct SurveyedPeer {
 #[derive(Default)]
 pub struct Survey {
     peers: BTreeMap<PeerId, SurveyedPeer>,
+    own_height: u64,
+    /// When `own_height` last rose.
+    progress_time: Duration,
 }
 
 impl Survey {
@@ -92,12 +96,16 @@ impl Survey {
     /// Sets `Source::is_ahead`, which then lasts until `own_height` has reached the claim that caused it.
     pub fn compare_heights(&mut self, downloader: &mut Downloader, own_height: u64) {
         let now = downloader.now;
+        if own_height > self.own_height {
+            (self.own_height, self.progress_time) = (own_height, now);
+        }
         for (peer, source) in self.peers.values_mut().zip(downloader.sources.values_mut()) {
             let lag = source.status.stored_height.saturating_sub(own_height);
             if peer.claim.is_none_or(|(height, _)| height <= own_height || lag == 0) {
                 (peer.claim, source.is_ahead) = ((lag > 0).then_some((source.status.stored_height, now)), false);
             }
-            source.is_ahead |= lag > MAX_ENGINE_LAG || peer.claim.is_some_and(|(_, time)| now >= time + ENGINE_TIMEOUT);
+            source.is_ahead |= lag > MAX_ENGINE_LAG
+                || peer.claim.is_some_and(|(_, time)| now >= time.max(self.progress_time) + ENGINE_TIMEOUT);
         }
     }
 }

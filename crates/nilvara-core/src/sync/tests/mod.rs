@@ -107,11 +107,14 @@ fn a_false_claim_does_not_make_the_node_syncing() {
 }
 
 #[test]
-fn a_small_lag_is_left_to_the_engine_for_three_seconds() {
+fn a_small_lag_is_left_to_the_engine_until_three_seconds_after_its_last_commit() {
     let source = build_history(20);
-    let mut driver = Driver::new(build_history(18), vec![create_honest_peer(&source)], |_| ());
-    assert!(!driver.run_until(3, |driver| !driver.syncing_changes.is_empty()));
-    driver.reach_height(20, 4);
+    let mut driver = Driver::new(build_history(14), vec![create_honest_peer(&source)], |_| ());
+    for (committed_height, end_seconds) in [(14, 2), (15, 4), (16, 7)] {
+        driver.committed_height = committed_height;
+        assert!(!driver.run_until(end_seconds, |driver| driver.history.get_stored_height() > 14));
+    }
+    driver.reach_height(20, 9);
     assert_eq!(driver.syncing_changes, [true, false]);
 }
 
