@@ -37,6 +37,12 @@ pub enum ConsensusTask {
     /// Starts or replaces the engine at a block that the ledger has applied, or at the genesis block. Without an engine
     /// the node is `syncing`.
     StartEngine(Option<ChainSnapshot>),
+    /// Starts the first engine at the base of an upgrade, unless a later snapshot has started one.
+    StartUpgradedEngine {
+        snapshot: ChainSnapshot,
+        stored_blocks: Vec<Arc<Block>>,
+        is_disk_trusted: bool,
+    },
 }
 
 pub struct ConsensusWorker {
@@ -117,6 +123,12 @@ impl ConsensusWorker {
                     self.engine_height = self.applied_height;
                     self.core.handle_input(now, Input::CommittedBlocks { blocks, certificate: Some(certificate) });
                 }
+            }
+            ConsensusTask::StartUpgradedEngine { .. } if self.core.engine().is_some() => {}
+            ConsensusTask::StartUpgradedEngine { snapshot, stored_blocks, is_disk_trusted } => {
+                self.launcher.setup.is_disk_trusted |= is_disk_trusted && self.launcher.setup.signing_state.is_none();
+                self.handle_task(now, ConsensusTask::StartEngine(Some(snapshot)))?;
+                stored_blocks.into_iter().for_each(|block| self.core.handle_input(now, Input::StoredBlock(block)));
             }
             ConsensusTask::StartEngine(snapshot) => {
                 self.applied_height =

@@ -19,7 +19,7 @@ use tokio::sync::watch;
 
 use crate::{
     consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, storage_worker::StorageTask,
-    verifier::VerifierQueue,
+    upgrade::ServedItems, verifier::VerifierQueue,
 };
 
 /// Old certificates are dropped beyond this many queued sync inputs.
@@ -39,6 +39,7 @@ pub struct Context {
     /// The executed blocks above the stored block.
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
     pub histograms: Histograms,
+    pub upgrade_items: RwLock<ServedItems>,
 
     pub verifier: VerifierQueue,
     pub consensus_tasks: Sender<ConsensusTask>,

@@ -18,6 +18,7 @@ mod successor;
 mod sync_server;
 mod sync_worker;
 mod task_timer;
+mod upgrade;
 mod verifier;
 
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};

@@ -35,6 +35,7 @@ use crate::{
     stored_history::StoredHistory,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
+    upgrade::{LegacyRecord, UpgradeWorker},
     verifier::{Submission, Submitter, VerifierQueue, run_verifier},
 };
 
@@ -94,7 +95,8 @@ fn build_engine_setup(
         // A key without weight sends no heartbeat, so peers count the retired key as absent.
         return EngineSetup { keyring: Arc::new(SecretKey::generate()), ..setup };
     }
-    if !recovered.is_disk_trusted {
+    let is_upgrading = recovered.legacy_signing_state.is_some() && recovered.signing_state.is_none();
+    if !recovered.is_disk_trusted && !is_upgrading {
         tracing::warn!(
             "data_directory is new, moved, copied or restored, so it may lack signatures of this key; the node signs \
              only above the height that signers with trusted disks report"
@@ -120,7 +122,8 @@ pub fn run_node(
         initialize_thread: lower_thread_priority,
         ..StoreOptions::default()
     };
-    let (store, recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), store_options)?;
+    let (store, mut recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), store_options)?;
+    recovered.is_retired |= LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let setup = build_engine_setup(&config, genesis.clone(), key, &recovered);
     if recovered.is_retired {
@@ -144,6 +147,7 @@ pub fn run_node(
         consensus_status: RwLock::default(),
         tentative_blocks: RwLock::default(),
         histograms: Default::default(),
+        upgrade_items: RwLock::default(),
         verifier: VerifierQueue::new(config.ledger.verification_delay),
         consensus_tasks,
         ledger_tasks,
@@ -158,9 +162,12 @@ pub fn run_node(
         replays_history: config.storage.replay_history,
         ..SyncSetup::new(genesis.clone(), setup.keyring.clone())
     };
+    let upgrade = (!has_current_rules(&genesis, state.chain_snapshot.as_ref()))
+        .then(|| UpgradeWorker::new(context.clone(), sync_setup.clone(), &recovered))
+        .transpose()?;
     if sync_setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
         tracing::warn!("syncing until a peer has an epoch whose boundary hash equals consensus.checkpoint");
-    } else if has_current_rules(&genesis, state.chain_snapshot.as_ref()) {
+    } else if upgrade.is_none() {
         context.send_to_consensus(ConsensusTask::StartEngine(state.chain_snapshot));
     }
     recovered.tentative_blocks.into_iter().for_each(|executed| context.send_input(Input::StoredBlock(executed.block)));
@@ -215,6 +222,10 @@ pub fn run_node(
         lower_thread_priority();
         sync.run_tasks(&sync_receiver)
     })?;
+    if let Some(upgrade) = upgrade {
+        let (network, runtime) = (network.clone(), runtime.handle().clone());
+        spawn_worker("upgrade", &failures, move || upgrade.run_upgrade(&network, &runtime))?;
+    }
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
     let result = runtime.block_on(serve_until_stopped(&context, &network, failure_receiver));

@@ -13,11 +13,16 @@ use nilvara_consensus::decode_signing_state;
 use nilvara_core::sync::read_checkpoint;
 use nilvara_storage::{Recovered, Store, StoreOptions};
 use nilvara_types::{
-    BlockHeader, Certificate, Checkpoint, Domain, ExecutedBlock, Genesis, Hash, NetworkId, OpeningBalance, PublicKey,
-    SecretKey, Signature, SignatureClaim, Signer, Work, compute_opening_balances_hash, encode,
+    BLOCK_VERSION, BlockHeader, Certificate, Checkpoint, Domain, ExecutedBlock, Genesis, Hash, NetworkId,
+    OpeningBalance, PublicKey, SecretKey, Signature, SignatureClaim, Signer, Work, compute_opening_balances_hash,
+    encode,
 };
 
-use crate::{recovery::recover_state, stored_history::StoredHistory};
+use crate::{
+    recovery::recover_state,
+    stored_history::StoredHistory,
+    upgrade::{LegacyRecord, verify_legacy_certificate},
+};
 
 const REPORT_VERSION: u8 = 2;
 
@@ -59,7 +64,12 @@ impl RetirementReport {
             return Ok(&[]);
         };
         ensure!(certificate.statement.boundary == checkpoint.boundary, "the certificate names another epoch boundary");
-        certificate.verify(&checkpoint.table)?;
+        match self.blocks.last() {
+            Some(last) if last.block.header().version < BLOCK_VERSION => {
+                verify_legacy_certificate(checkpoint, certificate)?
+            }
+            _ => certificate.verify(&checkpoint.table)?,
+        }
         let last_hash = (self.blocks.iter())
             .try_fold(self.final_hash, |parent, next| (next.block.parent() == parent).then(|| next.block.hash()));
         ensure!(last_hash == Some(certificate.statement.block), "the blocks do not lead to the certified block");
@@ -112,14 +122,18 @@ impl StoppedNode {
 
     /// Durably ends this key's signing in this data directory, and returns its report. A second call changes nothing.
     pub fn retire_key(&mut self) -> Result<RetirementReport> {
-        let (state, evidence) = decode_signing_state(self.recovered.signing_state.as_deref())?;
+        let (state, mut evidence) = decode_signing_state(self.recovered.signing_state.as_deref())?;
+        let legacy_record = LegacyRecord::from_recovered(&self.recovered)?.filter(|_| state.is_none());
+        evidence.extend(legacy_record.as_ref().and_then(|record| record.certificate.clone()));
+        let is_upgrading = legacy_record.is_some() && self.read_final_header()?.version < BLOCK_VERSION;
         self.store.retire_key()?;
         self.store.commit()?;
 
         let find_block = |hash| self.recovered.tentative_blocks.iter().find(|executed| executed.block.hash() == hash);
         let carried = self.recovered.tentative_blocks.iter().flat_map(|executed| &executed.block.body().certificates);
-        let certificates = carried.chain(&evidence).filter(|found| find_block(found.statement.block).is_some());
-        let certificate = certificates.max_by_key(|found| found.statement.height).cloned();
+        let find_rank = |found: &Certificate| find_block(found.statement.block).map(get_block_rank);
+        let certificates = carried.chain(&evidence).filter(|found| find_rank(found).is_some());
+        let certificate = certificates.max_by_key(|found| find_rank(found)).cloned();
         let certified_block = certificate.as_ref().and_then(|found| find_block(found.statement.block));
         let mut blocks: Vec<_> =
             std::iter::successors(certified_block, |executed| find_block(executed.block.parent())).cloned().collect();
@@ -127,7 +141,8 @@ impl StoppedNode {
         Ok(RetirementReport {
             network_id: self.genesis.compute_network_id(),
             signer: self.key.public_key(),
-            is_disk_trusted: self.recovered.is_disk_trusted && state.is_none_or(|state| state.is_trusted),
+            is_disk_trusted: is_upgrading
+                || self.recovered.is_disk_trusted && state.is_none_or(|state| state.is_trusted),
             final_height: self.recovered.stored_height,
             final_hash: self.read_final_header()?.compute_hash(),
             certificate: certificate.filter(|_| !blocks.is_empty()),
@@ -161,14 +176,16 @@ impl StoppedNode {
         let branches: Vec<_> = (reports.iter())
             .map(|report| report.verify_branch(&checkpoint).with_context(|| describe_report(report)))
             .collect::<Result<_>>()?;
-        let highest_branch = branches.into_iter().max_by_key(|blocks| blocks.last().map(|last| last.block.height()));
+        let highest_branch = branches.into_iter().max_by_key(|blocks| blocks.last().map(get_block_rank));
+        let mut last_header = self.read_final_header()?;
+        let highest_branch = highest_branch
+            .filter(|blocks| blocks.last().is_some_and(|last| last.block.header().version >= last_header.version));
         // A certificate has no effect above the end of its epoch.
         let heights = self.recovered.stored_height + 1..=checkpoint.get_end_height();
         let mut adopted_blocks = highest_branch.unwrap_or_default().to_vec();
         adopted_blocks.retain(|executed| heights.contains(&executed.block.height()));
 
         let mut ledger = recover_state(&self.config, &self.genesis, &reader, &self.recovered)?.ledger;
-        let mut last_header = self.read_final_header()?;
         for ExecutedBlock { block, payload, rejections } in &mut adopted_blocks {
             let executed = (ledger.apply_final(block, payload.clone()))
                 .with_context(|| format!("the reported block at height {} does not execute", block.height()))?;
@@ -204,6 +221,11 @@ impl StoppedNode {
         works.sort_unstable();
         Ok(works[(works.len() - 1) / 2])
     }
+}
+
+/// Orders certified blocks. An upgrade abandons the blocks of the earlier version above its base.
+fn get_block_rank(executed: &ExecutedBlock) -> (u8, u64) {
+    (executed.block.header().version, executed.block.height())
 }
 
 /// The name contains the last block's hash, so the network id is new and no old signature is valid under it.

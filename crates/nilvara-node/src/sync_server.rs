@@ -8,7 +8,7 @@ use nilvara_network::{MAX_OPEN_REQUESTS, Network, RequestId};
 use nilvara_types::PeerId;
 use tokio::sync::mpsc;
 
-use crate::{context::Context, stored_history::StoredHistory};
+use crate::{context::Context, stored_history::StoredHistory, upgrade};
 
 const MAX_CONCURRENT_READS: usize = 2;
 const MAX_QUEUED_REQUESTS: usize = 256;
@@ -50,7 +50,11 @@ pub async fn serve_requests(context: Arc<Context>, network: Network, mut request
     let serve_request = |IncomingRequest { peer, request_id, body }| {
         let (context, network) = (context.clone(), network.clone());
         let task = tokio::task::spawn_blocking(move || {
-            match answer_request(&context.genesis, &StoredHistory(&context.store), &body) {
+            let response = match body.strip_prefix(&[upgrade::REQUEST_TAG]) {
+                Some(body) => context.upgrade_items.read().answer_request(body),
+                None => answer_request(&context.genesis, &StoredHistory(&context.store), &body),
+            };
+            match response {
                 Ok(response) => network.send_response(*peer, request_id, response),
                 Err(error) => network.penalize_peer(*peer, format!("malformed sync request: {error}")),
             }

@@ -21,6 +21,7 @@ mod segment;
 mod segment_files;
 mod snapshot;
 mod store;
+mod upgrade_record;
 mod worker;
 
 pub use archive::ArchiveWriter;

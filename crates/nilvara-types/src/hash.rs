@@ -40,6 +40,7 @@ pub enum Domain {
     ReportRequest = 34,
     LeaderDraw = 35,
     Nonce = 36,
+    UpgradeBallot = 39,
     BulkPaymentLane = 40,
     FileChecksum = 41,
     TransactionApproval = 50,

@@ -28,6 +28,7 @@ pub use protocol::{Item, Piece, Request};
 pub use server::answer_request;
 pub use snapshot::VerifiedSnapshot;
 pub use synchronizer::Synchronizer;
+pub use verification::verify_block;
 
 #[derive(Clone)]
 pub struct SyncSetup {

@@ -35,7 +35,7 @@ pub enum Item {
 }
 
 impl Item {
-    pub(super) fn get_max_length(self, max_payload_bytes: u64) -> u64 {
+    pub fn get_max_length(self, max_payload_bytes: u64) -> u64 {
         match self {
             Self::Status { .. } => MAX_STATUS_BYTES,
             Self::Proof { .. } | Self::EpochProof { .. } => MAX_PROOF_BYTES,

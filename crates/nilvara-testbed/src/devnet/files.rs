@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use nilvara_config::{NodeConfig, get_balances_path, read_genesis, write_genesis, write_key_file};
 use nilvara_sim::attack::derive_extra_keys;
-use nilvara_types::{Genesis, Parameters, SecretKey, Signer};
+use nilvara_types::{Genesis, SecretKey, Signer};
 use rand::{SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 
@@ -26,7 +26,10 @@ fn derive_node_key(options: &DevnetOptions, index: usize) -> SecretKey {
 
 /// Creates the genesis and the accounts, or checks that the existing genesis matches `options`.
 pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Result<Genesis> {
-    let parameters = options.build_parameters()?;
+    let path = directory.join(GENESIS_FILE);
+    let existing = path.exists().then(|| read_genesis(&path)).transpose()?;
+    let is_version1 = existing.as_ref().is_some_and(|existing| existing.version1_parameters.is_some());
+    let parameters = if is_version1 { options.profile.to_parameters() } else { options.build_parameters()? };
     let accounts = match &options.accounts_file {
         Some(path) => AccountSet::import_table(options.seed, path)?,
         None => AccountSet::generate(options.seed, options.account_count)?,
@@ -47,13 +50,9 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
     let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &balances);
     nilvara_risk::check_genesis(&genesis)?;
 
-    let path = directory.join(GENESIS_FILE);
-    if path.exists() {
-        let existing = read_genesis(&path)?;
-        // The default `snapshot_interval` depends on the release, so only an explicit value must match.
-        let parameters = Parameters { snapshot_interval: existing.parameters.snapshot_interval, ..genesis.parameters };
-        let genesis = Genesis { parameters: apply_assignments(parameters, &options.parameter_overrides)?, ..genesis };
-        check_same_network(&existing, &genesis).with_context(|| format!("cannot resume {}", directory.display()))?;
+    if let Some(existing) = existing {
+        check_same_network(options, &existing, &genesis)
+            .with_context(|| format!("cannot resume {}", directory.display()))?;
         return Ok(existing);
     }
     accounts.write(directory)?;
@@ -73,12 +72,17 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
     Ok(genesis)
 }
 
-fn check_same_network(existing: &Genesis, requested: &Genesis) -> Result<()> {
+fn check_same_network(options: &DevnetOptions, existing: &Genesis, requested: &Genesis) -> Result<()> {
+    let has_same_parameters = match (&existing.version1_parameters, &options.parameter_overrides[..]) {
+        (None, _) => existing.parameters == requested.parameters,
+        (Some(_), []) => existing.parameters.votes_per_block == requested.parameters.votes_per_block,
+        (Some(stored), overrides) => apply_assignments(stored.clone(), overrides)? == *stored,
+    };
     let has_same_accounts = existing.opening_balances_hash == requested.opening_balances_hash
         && existing.currencies == requested.currencies;
     for (is_same, option_names) in [
         (existing.founders == requested.founders, "--nodes, --attacker-share, --attacker-keys or --seed"),
-        (existing.parameters == requested.parameters, "--profile or --parameter"),
+        (has_same_parameters, "--profile or --parameter"),
         (has_same_accounts, "--accounts or --account-count"),
     ] {
         ensure!(is_same, "it was created with another {option_names}; repeat those options or use a new directory");

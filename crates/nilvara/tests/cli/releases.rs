@@ -1,9 +1,10 @@
-//! This build continues from the files of a released build. `tests/releases/create_fixture.sh` creates each archive.
+//! This build continues from the files of a released build. `tests/releases/create_fixture.sh` creates the archive.
 
 use std::{fs, path::Path, process::Stdio, time::Duration};
 
 use nilvara_client::NodeClient;
-use nilvara_config::{NodeConfig, read_key_file};
+use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use nilvara_testbed::Manifest;
 use serde_json::Value;
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
@@ -14,14 +15,22 @@ use crate::{process::build_command, run_command};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(240);
 const KEY_OPTION: &str = "--key devnet/account-keys/0.key";
+const DEVNET_COMMAND: &str = "devnet --nodes 4 --account-count 4 --data-directory devnet --parameter epoch_length=16 \
+                              --parameter snapshot_interval=12";
 
-/// Starts the archive's node on free ports, with `change` applied. Returns the process, the URL of its API and its peer
-/// address.
-async fn start_node(directory: &Path, change: impl FnOnce(&mut NodeConfig)) -> (Child, String, String) {
-    let mut config = NodeConfig::read(&directory.join("devnet/nodes/0/node.toml")).unwrap();
+/// Starts one of the archive's nodes on free ports, with `change` applied. Returns the process, the URL of its API and its
+/// peer address.
+async fn start_node(
+    directory: &Path,
+    index: usize,
+    peer_address: Option<&String>,
+    change: impl FnOnce(&mut NodeConfig),
+) -> (Child, String, String) {
+    let mut config = NodeConfig::read(&directory.join(format!("devnet/nodes/{index}/node.toml"))).unwrap();
     config.api.listen_address.set_port(0);
     config.network.listen_address.set_port(0);
     config.network.advertised_address = None;
+    config.network.bootstrap_addresses = Vec::from_iter(peer_address.cloned());
     change(&mut config);
     config.write(&directory.join("node.toml")).unwrap();
     let mut command = build_command(directory, "node --config node.toml");
@@ -47,20 +56,56 @@ fn read_statement(path: &Path) -> Vec<Vec<String>> {
     fs::read_to_string(path).unwrap().lines().map(parse_row).collect()
 }
 
-async fn check_archive(directory: &Path, archive_name: &str) {
-    let archive = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/releases").join(archive_name);
-    assert!(Command::new("tar").arg("-xzf").arg(archive).current_dir(directory).status().await.unwrap().success());
+async fn extract_archive() -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/9b2e6f3.tar.xz");
+    assert!(Command::new("tar").args(["-xJf", archive]).current_dir(&directory).status().await.unwrap().success());
+    directory
+}
+
+/// Waits until the node at `url` finalizes a block above `height`, and returns its final height.
+async fn wait_for_finality(url: &str, height: u64) -> u64 {
+    let node = NodeClient::new(url).unwrap();
+    loop {
+        match node.get_status().await {
+            Ok(status) if status.withheld_reason.is_none() && status.final_height > height => {
+                return status.final_height;
+            }
+            _ => tokio::time::sleep(Duration::from_millis(100)).await,
+        }
+    }
+}
+
+fn read_last_outcome(directory: &Path) -> Value {
+    fs::read_to_string(directory.join("last-outcome.json")).unwrap().parse().unwrap()
+}
+
+async fn check_upgrade(directory: &Path) {
     let verify_receipt = async |file: &str, anchor: &str| {
         run_command(directory, &format!("receipt verify {file} {anchor} --json")).await.parse_json(0)
     };
     let receipt = verify_receipt("receipt.json", "--genesis devnet/genesis.json").await;
     assert_eq!(verify_receipt("receipt.json", "--checkpoint checkpoint.json").await, receipt);
 
-    let (_process, url, peer_address) = start_node(directory, |_| ()).await;
+    // The quorum needs node 3, which is an epoch behind. Node 1 restarts while it waits for one.
+    let (_node_3, url, peer_address) = start_node(directory, 3, None, |_| ()).await;
     let node = NodeClient::new(&url).unwrap();
-    while node.get_status().await.unwrap().withheld_reason.is_some() {
+    let first_epoch = node.get_status().await.unwrap().final_height / 16;
+    let (mut process, waiting_url, _) = start_node(directory, 1, Some(&peer_address), |_| ()).await;
+    let status = NodeClient::new(&waiting_url).unwrap().get_status().await.unwrap();
+    assert!(status.withheld_reason.is_some() && status.final_height / 16 > first_epoch);
+    while node.get_status().await.unwrap().tip_height < status.final_height {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    process.kill().await.unwrap();
+    let (mut node_1, ..) = start_node(directory, 1, Some(&peer_address), |_| ()).await;
+    let _node_2 = start_node(directory, 2, Some(&peer_address), |_| ()).await;
+    let final_height = wait_for_finality(&url, status.final_height + 1).await;
+    // Node 0 has missed the agreement, and all later finality needs its signatures.
+    let (_node_0, late_url, _) = start_node(directory, 0, Some(&peer_address), |_| ()).await;
+    wait_for_finality(&late_url, final_height).await;
+    node_1.kill().await.unwrap();
+
     let run_on_node = async |arguments: &str| {
         let output = run_command(directory, &format!("{arguments} --node {url}")).await;
         assert_eq!(output.exit_code, 0, "{arguments}: {}", output.stderr);
@@ -75,16 +120,23 @@ async fn check_archive(directory: &Path, archive_name: &str) {
     let id = receipt["transaction_id"].as_str().unwrap();
     let outcome = fetch_json(&format!("{transfer} --transaction-file final.json")).await;
     assert_eq!([&outcome["id"], &outcome["position"]["height"]], [&receipt["transaction_id"], &receipt["height"]]);
+    let last_outcome = fetch_json(&format!("{transfer} --transaction-file last.json")).await;
+    assert_eq!(last_outcome["position"], read_last_outcome(directory)["position"]);
     run_on_node(&format!("receipt get {id} --output new-receipt.json")).await;
     assert_eq!(verify_receipt("new-receipt.json", "--checkpoint checkpoint.json").await, receipt);
 
-    run_on_node(&format!("{transfer} --transaction-file pending.json")).await;
+    let outcome = fetch_json(&format!("{transfer} --transaction-file pending.json")).await;
+    run_on_node(&format!("receipt get {} --output later-receipt.json", outcome["id"].as_str().unwrap())).await;
+    assert_eq!(
+        verify_receipt("later-receipt.json", "--checkpoint checkpoint.json").await["transaction_id"],
+        outcome["id"]
+    );
     let payment_run = format!("pay payments.csv {KEY_OPTION}");
     let acceptance = "exchange accept offer.json --key devnet/account-keys/1.key";
     let (summary, ..) = tokio::join!(fetch_json(&payment_run), run_on_node(&transfer), run_on_node(acceptance));
     assert!(summary["already_paid_count"] == 2 && summary["paid_count"] == 1, "{summary}");
-    // Three transfers, three rows and the exchange, on top of the opening balance that all accounts share.
-    let expected_balance = parse_balance(unused_account) + 3 * 500 + (100 + 200 + 400) + 1_000;
+    // Four transfers, three rows and the exchange, on top of the opening balance that all accounts share.
+    let expected_balance = parse_balance(unused_account) + 4 * 500 + (100 + 200 + 400) + 1_000;
     assert_eq!(parse_balance(fetch_json(&format!("balance {recipient}")).await), expected_balance);
 
     let expected_rows = read_statement(&directory.join("statement.csv"));
@@ -95,29 +147,55 @@ async fn check_archive(directory: &Path, archive_name: &str) {
     // Empty nodes cross the upgrade, by a replay from the genesis block and from a snapshot.
     let final_height = node.get_status().await.unwrap().final_height;
     for replay_history in [true, false] {
-        let (_follower, url, _) = start_node(directory, |config| {
+        let (_follower, url, _) = start_node(directory, 0, Some(&peer_address), |config| {
             config.data_directory = directory.join(format!("replay-{replay_history}"));
             config.key_file = directory.join(format!("devnet/account-keys/{}.key", 2 + u8::from(replay_history)));
-            config.network.bootstrap_addresses = vec![peer_address.clone()];
             (config.hash_rate, config.storage.replay_history) = (0.0, replay_history);
         })
         .await;
+        wait_for_finality(&url, final_height).await;
         let follower = NodeClient::new(&url).unwrap();
-        while follower.get_status().await.unwrap().final_height < final_height {
+        while follower.get_status().await.unwrap().first_stored_height > 1 {
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
-        assert_eq!(follower.get_status().await.unwrap().first_stored_height <= 1, replay_history);
     }
 }
 
 #[tokio::test]
-async fn chain_and_broker_files_of_release_36ba8d4_stay_usable() {
-    let directory = tempfile::tempdir().unwrap();
-    tokio::time::timeout(TEST_TIMEOUT, check_archive(directory.path(), "36ba8d4.tar.gz")).await.unwrap();
+async fn the_network_and_the_broker_files_of_release_9b2e6f3_continue() {
+    tokio::time::timeout(TEST_TIMEOUT, check_upgrade(extract_archive().await.path())).await.unwrap();
 }
 
 #[tokio::test]
-async fn chain_with_a_stall_and_broker_files_of_release_904a5de_stay_usable() {
-    let directory = tempfile::tempdir().unwrap();
-    tokio::time::timeout(TEST_TIMEOUT, check_archive(directory.path(), "904a5de.tar.gz")).await.unwrap();
+async fn a_devnet_of_release_9b2e6f3_resumes_with_its_command() {
+    let directory = extract_archive().await;
+    run_command(directory.path(), &DEVNET_COMMAND.replace("16", "17")).await.assert_failure("--parameter");
+    let mut process = build_command(directory.path(), DEVNET_COMMAND).spawn().unwrap();
+    let height = read_last_outcome(directory.path())["position"]["height"].as_u64().unwrap();
+    let wait_for_nodes = async {
+        while Manifest::read(&directory.path().join("devnet")).is_err() {
+            assert_eq!(process.try_wait().unwrap(), None);
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        for node in Manifest::read(&directory.path().join("devnet")).unwrap().nodes {
+            wait_for_finality(&node.api_url, height + 16).await;
+        }
+    };
+    let result = tokio::time::timeout(TEST_TIMEOUT, wait_for_nodes).await;
+    Command::new("sh").args(["-c", &format!("kill {}", process.id().unwrap())]).status().await.unwrap();
+    assert!(process.wait().await.unwrap().success() && result.is_ok());
+}
+
+#[tokio::test]
+async fn survivors_that_cannot_upgrade_found_a_successor() {
+    let directory = extract_archive().await;
+    let run = async |arguments: &str| {
+        run_command(directory.path(), &format!("successor {arguments} --json")).await.parse_json(0)
+    };
+    for index in [0, 3] {
+        run(&format!("retire --config devnet/nodes/{index}/node.toml --output {index}.report")).await;
+    }
+    let successor = run("create --config devnet/nodes/0/node.toml --output-directory next 0.report 3.report").await;
+    assert!(successor["last_height"].as_u64() > read_last_outcome(directory.path())["position"]["height"].as_u64());
+    assert_eq!(read_genesis(&directory.path().join("next/genesis.json")).unwrap().version1_parameters, None);
 }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: create_fixture.sh RELEASED_BINARY OUTPUT.tar.xz
-# Archives a four-node devnet and a broker's files, as that binary leaves them after SIGKILL. Node 3 is over an epoch
-# behind the others. See ../cli/releases.rs.
+# Archives a four-node devnet and a broker's files, as that binary leaves them after SIGKILL. Node 3 is still in the
+# previous epoch, and the commits of the others are in transit. See ../cli/releases.rs.
 set -euo pipefail
 binary=$(realpath "$1") output_file=$(realpath "$2") directory=$(mktemp -d)
 cd "$directory"
@@ -11,7 +11,6 @@ devnet_pid=$!
 trap 'kill "$devnet_pid" 2>/dev/null || true; wait; rm -rf "$directory"' EXIT
 until compgen -G 'devnet/nodes/3/data/snapshots/*.snapshot' >/dev/null; do kill -0 "$devnet_pid" && sleep 0.2 || exit 1; done
 mapfile -t node_pids < <(grep -oP '"pid": \K\d+' devnet/devnet.json)
-sleep 8
 
 run_client() { "$binary" "$@" --devnet devnet; }
 recipient=$("$binary" key show devnet/account-keys/1.key)
@@ -29,8 +28,10 @@ run_client exchange offer "${key[@]}" --taker "$recipient" --pay 10 USD --receiv
 kill -KILL "${node_pids[3]}"
 sleep 12
 run_client "${transfer[@]}" --transaction-file last.json --json >last-outcome.json
+"$binary" fault --devnet devnet delay 1500ms
+sleep 4
 kill -KILL "${node_pids[@]:1:2}"
 run_client "${transfer[@]}" --transaction-file pending.json --no-wait
 kill -KILL "${node_pids[0]}"
 
-tar --create --xz --owner=0 --group=0 --numeric-owner --exclude=devnet.json --exclude=node.log --file "$output_file" ./*
+tar --create --xz --owner=0 --group=0 --numeric-owner --exclude={devnet.json,node.log,peers} --file "$output_file" ./*

@@ -1,0 +1,199 @@
+//! One Byzantine agreement on the base, without a leader and without I/O. `journal/upgrade.md` has the argument.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use anyhow::{Context as _, Result, ensure};
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_consensus::Keyring;
+use nilvara_types::{
+    Certificate, CertificateError, Checkpoint, Domain, Hash, Phase, Signature, SignatureClaim, SignerIndex, Statement,
+    is_quorum,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Base {
+    pub height: u64,
+    pub hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Step {
+    /// For the base of the newest known quorum of proposals, or else for the signer's candidate.
+    Propose,
+    /// For a quorum of proposals of the signer's round. A quorum of these decides.
+    Accept,
+    /// An ordinary commit on the decided base, so that the store and sync treat it like any committed block.
+    Commit,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Ballot {
+    pub step: Step,
+    pub round: u32,
+    pub base: Base,
+}
+
+impl Ballot {
+    pub fn to_statement(self, checkpoint: &Checkpoint) -> Statement {
+        let boundary = match (self.step, self.round) {
+            (Step::Commit, 0) => checkpoint.boundary,
+            _ => Hash::compute(Domain::UpgradeBallot, &(checkpoint.boundary, self.step, self.round)),
+        };
+        let Base { height, hash } = self.base;
+        Statement { epoch: checkpoint.epoch, boundary, height, block: hash, phase: Phase::Commit }
+    }
+}
+
+type Signatures = Vec<(SignerIndex, Signature)>;
+
+/// What a node knows, stores and sends. Each entry is that of the highest round.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Ballots {
+    pub by_signer: BTreeMap<(SignerIndex, Step), (Ballot, Signature)>,
+    pub quorums: BTreeMap<Step, (Ballot, Signatures)>,
+}
+
+pub struct Agreement {
+    pub checkpoint: Checkpoint,
+    pub ballots: Ballots,
+    /// A round ends this long, times its number plus one, after a quorum has reached it.
+    round_timeout: Duration,
+    round_end: Option<(u32, Duration)>,
+}
+
+impl Agreement {
+    pub fn new(checkpoint: Checkpoint, ballots: Ballots, round_timeout: Duration) -> Self {
+        Self { checkpoint, ballots, round_timeout, round_end: None }
+    }
+
+    fn find_quorum(&self, step: Step) -> Option<Ballot> {
+        self.ballots.quorums.get(&step).map(|(ballot, _)| *ballot)
+    }
+
+    pub fn find_decision(&self) -> Option<Base> {
+        self.find_quorum(Step::Accept).map(|ballot| ballot.base)
+    }
+
+    pub fn find_commit_certificate(&self) -> Option<Certificate> {
+        self.ballots.quorums.get(&Step::Commit).map(|(ballot, signatures)| self.build_certificate(*ballot, signatures))
+    }
+
+    fn build_certificate(&self, ballot: Ballot, signatures: &Signatures) -> Certificate {
+        Certificate { statement: ballot.to_statement(&self.checkpoint), signatures: signatures.clone().into() }
+    }
+
+    /// Commits on other blocks exist from before the upgrade, and must not displace those on the decided base.
+    fn is_newer(&self, ballot: Ballot, known: Option<Ballot>) -> bool {
+        (ballot.step != Step::Commit || Some(ballot.base) == self.find_decision())
+            && known.is_none_or(|known| known.round < ballot.round)
+    }
+
+    fn find_ballot(&self, index: SignerIndex, step: Step) -> Option<Ballot> {
+        self.ballots.by_signer.get(&(index, step)).map(|(ballot, _)| *ballot)
+    }
+
+    /// Verifies and adopts the newer entries of a peer, up to the first invalid one.
+    pub fn merge_ballots(&mut self, keyring: &dyn Keyring, received: Ballots) -> Result<()> {
+        for (ballot, signatures) in received.quorums.into_values() {
+            if self.is_newer(ballot, self.find_quorum(ballot.step)) {
+                let claims = self.build_certificate(ballot, &signatures).list_claims(&self.checkpoint.table)?;
+                ensure!(keyring.verify_claims(&claims), CertificateError::InvalidSignature);
+                self.ballots.quorums.insert(ballot.step, (ballot, signatures));
+            }
+        }
+        for ((index, _), (ballot, signature)) in received.by_signer {
+            if self.is_newer(ballot, self.find_ballot(index, ballot.step)) {
+                let signer = self.checkpoint.table.signers.get(usize::from(index));
+                let key = signer.context(CertificateError::UnknownSigner(index))?.key;
+                let message = ballot.to_statement(&self.checkpoint).compute_signing_hash();
+                ensure!(
+                    keyring.verify_claims(&[SignatureClaim { key, message, signature }]),
+                    "invalid ballot signature"
+                );
+                self.ballots.by_signer.insert((index, ballot.step), (ballot, signature));
+            }
+        }
+        self.collect_quorums();
+        Ok(())
+    }
+
+    fn get_weight(&self, index: SignerIndex) -> u128 {
+        self.checkpoint.table.signers[usize::from(index)].weight.into()
+    }
+
+    fn collect_quorums(&mut self) {
+        let mut tallies = BTreeMap::<Ballot, Signatures>::new();
+        for ((index, _), (ballot, signature)) in &self.ballots.by_signer {
+            tallies.entry(*ballot).or_default().push((*index, *signature));
+        }
+        let total_weight = self.checkpoint.table.compute_total_weight();
+        for (ballot, signatures) in tallies {
+            let weight = signatures.iter().map(|(index, _)| self.get_weight(*index)).sum();
+            if is_quorum(weight, total_weight) && self.is_newer(ballot, self.find_quorum(ballot.step)) {
+                self.ballots.quorums.insert(ballot.step, (ballot, signatures));
+            }
+        }
+    }
+
+    fn find_round(&self, index: SignerIndex) -> Option<u32> {
+        [Step::Propose, Step::Accept].into_iter().filter_map(|step| Some(self.find_ballot(index, step)?.round)).max()
+    }
+
+    /// Returns the round and the weight of each signer that takes part, highest round first.
+    fn list_rounds(&self) -> Vec<(u32, u128)> {
+        let indexes = 0..self.checkpoint.table.signers.len() as SignerIndex;
+        let mut rounds: Vec<_> =
+            indexes.filter_map(|index| Some((self.find_round(index)?, self.get_weight(index)))).collect();
+        rounds.sort_unstable_by(|left, right| right.cmp(left));
+        rounds
+    }
+
+    pub fn compute_participating_share(&self) -> f64 {
+        let weight: u128 = self.list_rounds().iter().map(|(_, weight)| weight).sum();
+        weight as f64 / self.checkpoint.table.compute_total_weight() as f64
+    }
+
+    /// Returns the highest round that over `thirds / 3` of the weight has reached.
+    fn find_reached_round(&self, thirds: u128) -> Option<u32> {
+        let (total_weight, mut sum) = (self.checkpoint.table.compute_total_weight(), 0);
+        self.list_rounds().into_iter().find_map(|(round, weight)| {
+            sum += weight;
+            (sum * 3 > total_weight * thirds).then_some(round)
+        })
+    }
+
+    fn select_ballot(&mut self, now: Duration, index: SignerIndex, candidate: Option<Base>) -> Option<Ballot> {
+        if let Some(base) = self.find_decision() {
+            return self.find_ballot(index, Step::Commit).is_none().then_some(Ballot {
+                step: Step::Commit,
+                round: 0,
+                base,
+            });
+        }
+        let (own_round, proposed) = (self.find_round(index), self.find_quorum(Step::Propose));
+        if let Some(ballot) = proposed.map(|ballot| Ballot { step: Step::Accept, ..ballot })
+            && Some(ballot.round) >= own_round
+            && self.is_newer(ballot, self.find_ballot(index, Step::Accept))
+        {
+            return Some(ballot);
+        }
+        let mut round = self.find_reached_round(1).unwrap_or(0);
+        if let Some(own_round) = own_round.filter(|own_round| *own_round >= round) {
+            self.find_reached_round(2).filter(|reached| *reached >= own_round)?;
+            self.round_end.take_if(|(round, _)| *round != own_round);
+            let (_, end_time) = self.round_end.get_or_insert((own_round, now + self.round_timeout * (own_round + 1)));
+            round = (now >= *end_time).then_some(own_round + 1)?;
+        }
+        Some(Ballot { step: Step::Propose, round, base: proposed.map(|ballot| ballot.base).or(candidate)? })
+    }
+
+    /// Signs what is due. The caller makes `ballots` durable before it sends them.
+    pub fn sign_ballots(&mut self, now: Duration, keyring: &dyn Keyring, candidate: Option<Base>) {
+        let Some(index) = self.checkpoint.table.find_index(&keyring.public_key()) else { return };
+        while let Some(ballot) = self.select_ballot(now, index, candidate) {
+            let signature = keyring.sign(&ballot.to_statement(&self.checkpoint).compute_signing_hash());
+            self.ballots.by_signer.insert((index, ballot.step), (ballot, signature));
+            self.collect_quorums();
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! Continues a network of block version 2. Its signers agree on the *base*, a block that extends every final one, and the
+//! engine starts from it. A node that comes later finds the base below the first version 3 block that sync delivers.
+//! See `journal/upgrade.md`.
+
+mod agreement;
+mod exchange;
+mod legacy;
+#[cfg(test)]
+mod tests;
+
+use std::{sync::Arc, time::Duration};
+
+use agreement::{Agreement, Base};
+use anyhow::{Context as _, Result, ensure};
+use exchange::{PeerClient, UpgradeRecord};
+pub use exchange::{REQUEST_TAG, ServedItems};
+use foldhash::HashMap;
+pub use legacy::{LegacyRecord, verify_legacy_certificate};
+use nilvara_consensus::ChainSnapshot;
+use nilvara_core::sync::{SyncSetup, read_checkpoint, verify_block};
+use nilvara_network::Network;
+use nilvara_storage::Recovered;
+use nilvara_types::{
+    BLOCK_VERSION, Block, BlockRisk, Certificate, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash,
+    encode,
+};
+use rand::seq::IndexedRandom;
+use tokio::runtime::Handle;
+
+use crate::{
+    consensus_worker::ConsensusTask,
+    context::Context,
+    storage_worker::{BatchOrigin, StorageTask},
+    stored_history::StoredHistory,
+};
+
+/// Enough for a ballot to reach every node of a large network.
+const PULLS_PER_ROUND: u32 = 20;
+const LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A record has up to 650 bytes per signer, so a larger network pulls less often.
+fn get_pull_interval(checkpoint: &Checkpoint) -> Duration {
+    Duration::from_millis(100 + checkpoint.table.signers.len() as u64)
+}
+
+pub struct UpgradeWorker {
+    context: Arc<Context>,
+    setup: SyncSetup,
+    /// `None` if the disk may lack signatures of the key, which then signs no ballot.
+    legacy_record: Option<LegacyRecord>,
+    /// The stored and the fetched blocks of version 2 that were not committed.
+    old_blocks: HashMap<Hash, ExecutedBlock>,
+    /// The stored tentative blocks of version 3. `None` once the engine has them.
+    new_blocks: Option<Vec<Arc<Block>>>,
+}
+
+/// The agreement within the epoch that follows the stored block.
+struct EpochState {
+    agreement: Agreement,
+    /// The highest known certificate of block version 2.
+    certificate: Option<Certificate>,
+    has_requested_storage: bool,
+}
+
+impl EpochState {
+    fn add_certificate(&mut self, certificate: Certificate) -> Result<()> {
+        let (statement, checkpoint) = (certificate.statement, &self.agreement.checkpoint);
+        if statement.epoch == checkpoint.epoch
+            && self.certificate.as_ref().is_none_or(|known| known.statement.height < statement.height)
+        {
+            verify_legacy_certificate(checkpoint, &certificate)?;
+            self.certificate = Some(certificate);
+        }
+        Ok(())
+    }
+
+    /// Returns the block that the node must hold with its ancestors.
+    fn get_target(&self) -> Base {
+        let checkpoint = &self.agreement.checkpoint;
+        let certified = self.certificate.as_ref().map(|found| found.statement);
+        (self.agreement.find_decision())
+            .or(certified.map(|statement| Base { height: statement.height, hash: statement.block }))
+            .unwrap_or(Base { height: checkpoint.epoch * checkpoint.epoch_length, hash: checkpoint.boundary })
+    }
+}
+
+impl UpgradeWorker {
+    pub fn new(context: Arc<Context>, setup: SyncSetup, recovered: &Recovered) -> Result<Self> {
+        let legacy_record =
+            LegacyRecord::from_recovered(recovered)?.or(recovered.is_disk_trusted.then(Default::default));
+        let (old_blocks, new_blocks): (Vec<_>, Vec<_>) =
+            recovered.tentative_blocks.iter().partition(|executed| executed.block.header().version < BLOCK_VERSION);
+        let new_blocks = Some(new_blocks.into_iter().map(|executed| executed.block.clone()).collect());
+        let mut worker = Self { context, setup, legacy_record, old_blocks: HashMap::default(), new_blocks };
+        old_blocks.into_iter().for_each(|executed| worker.add_block(executed.clone()));
+        Ok(worker)
+    }
+
+    fn add_block(&mut self, executed: ExecutedBlock) {
+        self.context.upgrade_items.write().blocks.insert(executed.block.hash(), encode(&executed));
+        self.old_blocks.insert(executed.block.hash(), executed);
+    }
+
+    fn read_block(&self, height: u64) -> Result<Arc<Block>> {
+        if height == 0 {
+            return Ok(self.context.genesis.build_block().into());
+        }
+        let block = self.context.store.read_block(height)?.into_option();
+        block.with_context(|| format!("the store lacks the block at height {height}"))
+    }
+
+    /// Returns the checkpoint of the children of the stored block at `height`.
+    fn read_child_checkpoint(&self, height: u64) -> Result<Checkpoint> {
+        let epoch = height / self.context.genesis.parameters.epoch_length;
+        read_checkpoint(&self.context.genesis, &StoredHistory(&self.context.store), epoch)
+            .with_context(|| format!("the store lacks the signer table of epoch {epoch}"))
+    }
+
+    fn load_epoch(&self, stored_height: u64) -> Result<EpochState> {
+        let checkpoint = self.read_child_checkpoint(stored_height)?;
+        let record = self.context.store.read_upgrade_record::<UpgradeRecord>()?;
+        let record = record.filter(|record| record.epoch == checkpoint.epoch).unwrap_or_default();
+        let round_timeout = get_pull_interval(&checkpoint) * PULLS_PER_ROUND;
+        let agreement = Agreement::new(checkpoint, record.ballots, round_timeout);
+        Ok(EpochState { agreement, certificate: record.certificate, has_requested_storage: false })
+    }
+
+    /// Returns once the store has a block of version 3.
+    pub fn run_upgrade(mut self, network: &Network, runtime: &Handle) -> Result<()> {
+        let (context, mut log_time) = (self.context.clone(), LOG_INTERVAL);
+        while self.setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        let mut state = self.load_epoch(context.store.get_final_height())?;
+        loop {
+            let stored = self.read_block(context.store.get_final_height())?;
+            if stored.header().version == BLOCK_VERSION {
+                *context.upgrade_items.write() = ServedItems::default();
+                return self.start_below_stored_blocks();
+            }
+            if stored.height() >= state.agreement.checkpoint.get_end_height() {
+                state = self.load_epoch(stored.height())?;
+            }
+            if let Some(peer) = network.list_peers().choose(&mut rand::rng()).map(|info| info.id)
+                && let Err(error) = self.pull_items(&mut state, &stored, &PeerClient { network, runtime, peer })
+            {
+                network.penalize_peer(peer, format!("invalid upgrade response: {error}"));
+            }
+            self.sign_ballots(&mut state, &stored)?;
+            if let Some(base) = state.agreement.find_decision() {
+                self.apply_decision(&mut state, &stored, base)?;
+            } else if context.started_at.elapsed() >= log_time {
+                log_time = context.started_at.elapsed() + LOG_INTERVAL;
+                self.log_wait(&state.agreement);
+            }
+            std::thread::sleep(get_pull_interval(&state.agreement.checkpoint));
+        }
+    }
+
+    fn log_wait(&self, agreement: &Agreement) {
+        let (weight_share, height) = (agreement.compute_participating_share(), agreement.checkpoint.get_end_height());
+        tracing::warn!(weight_share, "the upgrade waits for signers with over two thirds of the weight");
+        if self.legacy_record.as_ref().is_some_and(|record| record.commit_height >= height) {
+            tracing::warn!(
+                height,
+                "this signer waits for a peer on which the epoch boundary is final; see docs/operations.md"
+            );
+        }
+    }
+
+    /// Returns the blocks from the height above `stored` up to `target`, or else the hash of the highest missing one.
+    fn list_branch(&self, stored: &Block, target: Base) -> Result<Vec<&ExecutedBlock>, Hash> {
+        let (mut blocks, mut hash) = (Vec::new(), target.hash);
+        for _ in stored.height()..target.height {
+            let executed = self.old_blocks.get(&hash).ok_or(hash)?;
+            hash = executed.block.parent();
+            blocks.push(executed);
+        }
+        blocks.reverse();
+        Ok(blocks)
+    }
+
+    fn pull_items(&mut self, state: &mut EpochState, stored: &Block, client: &PeerClient) -> Result<()> {
+        let Some(record) = client.fetch_record()? else { return Ok(()) };
+        if record.epoch == state.agreement.checkpoint.epoch {
+            record.certificate.map(|certificate| state.add_certificate(certificate)).transpose()?;
+            state.agreement.merge_ballots(&*self.setup.keyring, record.ballots)?;
+        }
+        while let Err(hash) = self.list_branch(stored, state.get_target())
+            && let Some(bytes) = client.fetch_block(hash, self.context.genesis.parameters.max_payload_bytes)?
+        {
+            let header = borsh::BorshDeserialize::deserialize(&mut &bytes[..])?;
+            let executed = verify_block(&*self.setup.keyring, &header, &bytes)?;
+            ensure!(executed.block.hash() == hash, "the block has hash {}, expected {hash}", executed.block.hash());
+            self.add_block(executed);
+        }
+        Ok(())
+    }
+
+    fn sign_ballots(&self, state: &mut EpochState, stored: &Block) -> Result<()> {
+        let (context, epoch) = (&self.context, state.agreement.checkpoint.epoch);
+        let stored_proof = context.store.read_finality_proof(stored.height())?.into_option();
+        let relied_certificate = self.legacy_record.as_ref().and_then(|record| record.certificate.clone());
+        for certificate in stored_proof.map(|proof| proof.certificate).into_iter().chain(relied_certificate) {
+            state.add_certificate(certificate)?;
+        }
+        if let Some(record) = self.legacy_record.as_ref().filter(|record| record.epoch <= epoch)
+            && context.consensus_status.read().conflict_height.is_none()
+        {
+            let branch = self.list_branch(stored, state.get_target()).ok();
+            let candidate = branch.and_then(|branch| {
+                let blocks = branch.into_iter().map(|executed| &*executed.block);
+                select_candidate(stored, blocks, record.commit_height..state.agreement.checkpoint.get_end_height())
+            });
+            state.agreement.sign_ballots(context.started_at.elapsed(), &*self.setup.keyring, candidate);
+        }
+        let record =
+            UpgradeRecord { epoch, certificate: state.certificate.clone(), ballots: state.agreement.ballots.clone() };
+        let bytes = encode(&record);
+        if bytes != context.upgrade_items.read().record {
+            context.store.write_upgrade_record(&record)?;
+            context.upgrade_items.write().record = bytes;
+        }
+        Ok(())
+    }
+
+    fn apply_decision(&mut self, state: &mut EpochState, stored: &Arc<Block>, base: Base) -> Result<()> {
+        if stored.height() >= base.height {
+            let height = base.height;
+            ensure!(
+                stored.hash() == base.hash,
+                "the upgrade's base at height {height} omits a committed block of this node"
+            );
+            if self.context.consensus_status.read().committed_height >= height {
+                self.start_engine(stored.clone(), self.legacy_record.is_some())?;
+            }
+        } else if let Some(certificate) = state.agreement.find_commit_certificate()
+            && let Ok(branch) = self.list_branch(stored, base)
+            && !std::mem::replace(&mut state.has_requested_storage, true)
+        {
+            let signer_risk = state.agreement.checkpoint.table.compute_reported_risk(&self.context.genesis);
+            let risk = BlockRisk { vote_risk: None, signer_risk };
+            let proof =
+                FinalityProof { headers: vec![self.old_blocks[&base.hash].block.header().clone()], certificate };
+            let blocks = branch.into_iter().map(|executed| (executed.clone(), risk)).collect();
+            let (batch, origin) =
+                (CommittedBatch { blocks, proof, next_table: None }, BatchOrigin::Engine { is_final: false });
+            self.context.send_to_storage(StorageTask::StoreBatch { batch, origin });
+        }
+        Ok(())
+    }
+
+    /// Starts at the last stored block of version 2, unless a later snapshot has started the engine. A disk that has missed
+    /// the agreement may be a restored backup, so it gains no trust.
+    fn start_below_stored_blocks(&mut self) -> Result<()> {
+        let mut base =
+            self.read_block(self.context.store.get_latest_snapshot().map_or(0, |snapshot| snapshot.height()))?;
+        while base.header().version < BLOCK_VERSION && self.new_blocks.is_some() {
+            let child = self.read_block(base.height() + 1)?;
+            if child.header().version < BLOCK_VERSION {
+                base = child;
+            } else if self.context.consensus_status.read().committed_height >= base.height() {
+                self.start_engine(base.clone(), false)?;
+            } else {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+        }
+        Ok(())
+    }
+
+    /// The ledger must have applied `base`.
+    fn start_engine(&mut self, base: Arc<Block>, is_disk_trusted: bool) -> Result<()> {
+        let Some(stored_blocks) = self.new_blocks.take() else { return Ok(()) };
+        tracing::info!(height = base.height(), hash = %base.hash(), "block version {BLOCK_VERSION} starts above this block");
+        let checkpoint = self.read_child_checkpoint(base.height())?;
+        let snapshot = ChainSnapshot::from_upgrade_base(base, &checkpoint);
+        self.context.send_to_consensus(ConsensusTask::StartUpgradedEngine { snapshot, stored_blocks, is_disk_trusted });
+        Ok(())
+    }
+}
+
+/// Returns the highest block within `heights`, of `stored` and of a certified `branch` that extends it. `heights` starts at
+/// the signer's highest commit, which may be final elsewhere. It excludes the epoch's end, because only the rules of
+/// version 2 yield the signer table that this block commits to.
+fn select_candidate<'a>(
+    stored: &'a Block,
+    branch: impl Iterator<Item = &'a Block>,
+    heights: std::ops::Range<u64>,
+) -> Option<Base> {
+    let mut below_end = branch.take_while(|block| block.height() < heights.end);
+    let last = below_end.try_fold(stored, |parent, block| (block.parent() == parent.hash()).then_some(block))?;
+    heights.contains(&last.height()).then(|| Base { height: last.height(), hash: last.hash() })
+}

@@ -1,0 +1,130 @@
+use std::collections::BTreeSet;
+
+use nilvara_consensus::{InsecureKeyring, Keyring};
+use nilvara_fuzz::{Format, fuzz_decoder};
+use nilvara_types::{BlockHeader, Genesis, Profile, Signer};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::{
+    agreement::{Ballot, Ballots, Step},
+    *,
+};
+
+const ATTACKER: u16 = 3;
+const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+
+fn create_checkpoint() -> Checkpoint {
+    let founders = (0..4).map(|index| Signer { key: InsecureKeyring::from_index(index).0, weight: 1 }).collect();
+    Checkpoint::from_genesis(&Genesis::new("upgrade", 0, Profile::Fast.to_parameters(), &[], founders, &[]))
+}
+
+fn create_agreement(ballots: Ballots) -> Agreement {
+    Agreement::new(create_checkpoint(), ballots, ROUND_TIMEOUT)
+}
+
+fn get_keyring(checkpoint: &Checkpoint, index: usize) -> InsecureKeyring {
+    InsecureKeyring(checkpoint.table.signers[index].key)
+}
+
+fn create_base(height: u64) -> Base {
+    Base { height, hash: Hash([height as u8; 32]) }
+}
+
+fn sign_ballot(checkpoint: &Checkpoint, index: u16, ballot: Ballot) -> Ballots {
+    let signature = get_keyring(checkpoint, index.into()).sign(&ballot.to_statement(checkpoint).compute_signing_hash());
+    Ballots { by_signer: [((index, ballot.step), (ballot, signature))].into(), ..Ballots::default() }
+}
+
+/// Runs three honest signers with changing candidates, restarts and partial deliveries, beside one that signs anything.
+/// Then the attacker is silent, and the others have one candidate and all ballots. Returns every base that a quorum accepted.
+fn run_schedule(seed: u64, forgets_ballots: bool) -> BTreeSet<Base> {
+    let (mut rng, checkpoint) = (StdRng::seed_from_u64(seed), create_checkpoint());
+    let mut nodes = [(); 3].map(|()| create_agreement(Ballots::default()));
+    let mut acceptances = BTreeSet::new();
+    for tick in 0..600 {
+        let (index, is_faulty) = (rng.random_range(0..3), tick < 150);
+        let (keyring, mut received) = (get_keyring(&checkpoint, index), nodes[rng.random_range(0..3)].ballots.clone());
+        let node = &mut nodes[index];
+        if is_faulty {
+            received.by_signer.retain(|(_, step), _| rng.random_bool(if *step == Step::Propose { 0.5 } else { 0.05 }));
+            received.quorums.retain(|_, _| rng.random_bool(0.05));
+            if let Some((ballot, _)) = node.ballots.by_signer.values().nth(rng.random_range(0..12)) {
+                received = sign_ballot(&checkpoint, ATTACKER, *ballot);
+            }
+            if rng.random_bool(0.1) {
+                *node = create_agreement(if forgets_ballots { Ballots::default() } else { node.ballots.clone() });
+            }
+        }
+        node.merge_ballots(&keyring, received).unwrap();
+        let candidate = create_base(if is_faulty { rng.random_range(1..4) } else { 4 });
+        node.sign_ballots(Duration::from_secs(tick), &keyring, Some(candidate));
+        acceptances
+            .extend(node.ballots.by_signer.get(&(index as u16, Step::Accept)).map(|(ballot, _)| (*ballot, index)));
+    }
+    for node in nodes.iter().filter(|_| !forgets_ballots) {
+        let statement = node.find_commit_certificate().unwrap_or_else(|| panic!("seed {seed} is undecided")).statement;
+        assert_eq!(
+            (statement.boundary, Some(statement.block)),
+            (checkpoint.boundary, node.find_decision().map(|base| base.hash))
+        );
+    }
+    // With the attacker's signature, two honest ones are a quorum.
+    let acceptances = Vec::from_iter(acceptances);
+    acceptances.windows(2).filter(|pair| pair[0].0 == pair[1].0).map(|pair| pair[0].0.base).collect()
+}
+
+#[test]
+fn signers_with_different_candidates_decide_one_base() {
+    for seed in 0..1_000 {
+        assert_eq!(run_schedule(seed, false).len(), 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn signers_that_forget_their_ballots_can_decide_two_bases() {
+    assert!((0..1_000).any(|seed| run_schedule(seed, true).len() > 1));
+}
+
+#[test]
+fn replayed_commits_on_an_earlier_block_do_not_count() {
+    let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
+    for (step, height, expected) in
+        [(Step::Commit, 1, None), (Step::Accept, 2, None), (Step::Commit, 1, None), (Step::Commit, 2, Some(2))]
+    {
+        for index in 0..3 {
+            let ballots = sign_ballot(&checkpoint, index, Ballot { step, round: 0, base: create_base(height) });
+            node.merge_ballots(&get_keyring(&checkpoint, 0), ballots).unwrap();
+        }
+        assert_eq!(node.find_commit_certificate().map(|certificate| certificate.statement.height), expected);
+    }
+}
+
+#[test]
+fn a_mutated_record_decides_no_other_base() {
+    let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
+    let (keyring, base) = (get_keyring(&checkpoint, 0), create_base(2));
+    for index in 0..3 {
+        node.merge_ballots(&keyring, sign_ballot(&checkpoint, index, Ballot { step: Step::Accept, round: 1, base }))
+            .unwrap();
+    }
+    fuzz_decoder("upgrade ballots", Format::Binary, &[encode(&node.ballots)], |bytes| {
+        let mut receiver = create_agreement(Ballots::default());
+        let is_valid = borsh::from_slice(bytes).is_ok_and(|ballots| receiver.merge_ballots(&keyring, ballots).is_ok());
+        assert!(receiver.find_decision().is_none_or(|decision| decision == base));
+        is_valid
+    });
+}
+
+#[test]
+fn a_candidate_covers_the_own_commits_and_stays_below_the_boundary() {
+    let create_block = |height, parent| Block::from_header(BlockHeader { height, parent, ..BlockHeader::default() });
+    let first_block = Some(create_block(0, Hash::ZERO));
+    let chain = std::iter::successors(first_block, |parent| Some(create_block(parent.height() + 1, parent.hash())));
+    let blocks: Vec<_> = chain.take(6).collect();
+    for (heights, expected) in
+        [(0..9, Some(5)), (5..9, Some(5)), (6..9, None), (3..4, Some(3)), (4..4, None), (0..2, Some(1))]
+    {
+        assert_eq!(select_candidate(&blocks[1], blocks[2..].iter(), heights).map(|base| base.height), expected);
+    }
+    assert_eq!(select_candidate(&create_block(1, Hash::ZERO), blocks[2..].iter(), 0..9), None);
+}
