@@ -18,6 +18,8 @@ use crate::{FileError, NetworkConfig, access_file};
 pub struct NodeConfig {
     pub genesis_file: PathBuf,
     pub key_file: PathBuf,
+    /// The key that `key_file` replaces. It hands its signer weight over, and signs until then.
+    pub previous_key_file: Option<PathBuf>,
     pub data_directory: PathBuf,
     /// Puzzle attempts per second. A node with 0 follows the ledger, and neither mines nor signs.
     pub hash_rate: f64,
@@ -118,7 +120,8 @@ impl NodeConfig {
                 return Err(format!("consensus.reference_hash_rate is {rate}, expected a finite number above 0").into());
             }
             let directory = path.parent().unwrap_or(Path::new(""));
-            for field in [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory] {
+            let fields = [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
+            for field in fields.into_iter().chain(&mut config.previous_key_file) {
                 *field = directory.join(&*field);
             }
             Ok(config)

@@ -44,7 +44,7 @@ pub(crate) struct Weights {
 
 pub(crate) struct DelayMonitor {
     timing: Timing,
-    key: PublicKey,
+    pub key: PublicKey,
     samples: HashMap<PublicKey, Sample>,
     weights: Weights,
 }

@@ -70,6 +70,8 @@ pub enum SetupError {
 pub struct EngineSetup {
     pub genesis: Arc<Genesis>,
     pub keyring: Arc<dyn Keyring>,
+    /// A key that hands its weight over to that of `keyring`, and signs until then.
+    pub previous_keyring: Option<Arc<dyn Keyring>>,
     /// Secret and new for each engine. Nonces and anchors derive from it.
     pub seed: [u8; 32],
     /// `None` starts at the genesis block.
@@ -90,6 +92,7 @@ impl EngineSetup {
         Self {
             genesis,
             keyring,
+            previous_keyring: None,
             seed,
             snapshot: None,
             final_block: None,

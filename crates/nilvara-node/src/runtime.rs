@@ -83,6 +83,7 @@ fn build_engine_setup(
     config: &NodeConfig,
     genesis: Arc<Genesis>,
     key: SecretKey,
+    previous_key: Option<SecretKey>,
     recovered: &Recovered,
 ) -> EngineSetup {
     let setup = EngineSetup {
@@ -102,7 +103,12 @@ fn build_engine_setup(
              only above the height that signers with trusted disks report"
         );
     }
-    EngineSetup { signing_state: recovered.signing_state.clone(), is_disk_trusted: recovered.is_disk_trusted, ..setup }
+    EngineSetup {
+        previous_keyring: previous_key.map(|key| Arc::new(key) as _),
+        signing_state: recovered.signing_state.clone(),
+        is_disk_trusted: recovered.is_disk_trusted,
+        ..setup
+    }
 }
 
 /// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that
@@ -115,17 +121,19 @@ pub fn run_node(
     let genesis = Arc::new(read_genesis(&config.genesis_file)?);
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
+    let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
     let min_free_bytes = config.storage.min_free_bytes.unwrap_or(compute_min_free_bytes(&config.data_directory)?);
     let store_options = StoreOptions {
         retained_heights: config.storage.retained_heights,
         min_free_bytes,
+        previous_key: previous_key.as_ref().map(SecretKey::public_key),
         initialize_thread: lower_thread_priority,
         ..StoreOptions::default()
     };
     let (store, mut recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), store_options)?;
     recovered.is_retired |= LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
-    let setup = build_engine_setup(&config, genesis.clone(), key, &recovered);
+    let setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
     if recovered.is_retired {
         config.hash_rate = 0.0;
     }

@@ -105,7 +105,10 @@ impl StoppedNode {
         nilvara_risk::check_genesis(&genesis)?;
         let directory = &config.data_directory;
         ensure!(directory.is_dir(), "data_directory {} does not exist", directory.display());
-        let (store, recovered) = Store::open(directory, &genesis, &key.public_key(), StoreOptions::default())?;
+        let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
+        let options =
+            StoreOptions { previous_key: previous_key.map(|key| key.public_key()), ..StoreOptions::default() };
+        let (store, recovered) = Store::open(directory, &genesis, &key.public_key(), options)?;
         Ok(Self { config, key, genesis, store, recovered })
     }
 

@@ -8,6 +8,7 @@ mod archive;
 mod block_record;
 mod directory;
 mod error;
+mod handover;
 mod history;
 mod identity;
 mod index;

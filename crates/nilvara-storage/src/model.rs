@@ -1,7 +1,7 @@
 //! The values that the store accepts and returns.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, RejectionReason, Transaction};
+use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, PublicKey, RejectionReason, Transaction};
 
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -20,6 +20,8 @@ pub struct StoreOptions {
     pub retained_heights: Option<u64>,
     /// It also deletes the oldest blocks while the file system has less free space than this.
     pub min_free_bytes: u64,
+    /// The key whose signing state the store's key takes over.
+    pub previous_key: Option<PublicKey>,
     /// Runs first in each background thread.
     pub initialize_thread: fn(),
 }
@@ -39,6 +41,7 @@ impl Default for StoreOptions {
             reserved_bytes: 256 << 20,
             retained_heights: None,
             min_free_bytes: 0,
+            previous_key: None,
             initialize_thread: || (),
         }
     }

@@ -14,6 +14,7 @@ use crate::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY,
         read_available_bytes,
     },
+    handover::transfer_signer,
     identity::{Marker, SignerRecord},
     index::Index,
     index_maintenance::IndexWriter,
@@ -80,9 +81,12 @@ impl Store {
             initialize_log(&log_directory, genesis)?;
             directory.write_format_file()?;
         }
-        let log = Log::open(log_directory, genesis.compute_network_id())?;
+        let mut log = Log::open(log_directory, genesis.compute_network_id())?;
         if directory.has_legacy_format {
             directory.upgrade_format()?;
+        }
+        if let Some(previous_key) = options.previous_key {
+            transfer_signer(&directory.path, &mut log, previous_key, *key)?;
         }
         let marker = Marker::open(&directory.path, *key, log.state.signers.get(key))?;
         let final_height = log.state.final_height;

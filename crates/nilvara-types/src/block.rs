@@ -6,8 +6,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Certificate, Domain, PayloadCommitment, PublicKey, Signature, SignatureClaim, Vote, Work, hash::Hash};
 
-/// The version of new blocks. All versions have one layout. Only a commit certificate validates an earlier version.
+/// The version of new blocks. All versions have one header layout. Only a commit certificate validates an earlier version.
 pub const BLOCK_VERSION: u8 = 3;
+
+/// The first version with [`BlockBody::handover`].
+const HANDOVER_BLOCK_VERSION: u8 = 3;
 
 /// The version of every genesis block.
 pub const FIRST_BLOCK_VERSION: u8 = 1;
@@ -53,11 +56,24 @@ pub struct BlockBody {
     /// The parent's prepare certificate, which names the block's epoch. The first block of an epoch has none, and neither
     /// has the child of a block of an earlier version.
     pub certificates: Vec<Certificate>,
+    /// Earlier versions lack this field, so [`Block`] encodes it.
+    #[borsh(skip)]
+    pub handover: Option<KeyHandover>,
+}
+
+/// Gives the signer weight of `previous_key`, the block's leader, to `next_key` from the next epoch on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct KeyHandover {
+    pub previous_key: PublicKey,
+    pub next_key: PublicKey,
 }
 
 impl BlockBody {
     pub fn compute_hash(&self) -> Hash {
-        Hash::compute(Domain::BlockBody, self)
+        match &self.handover {
+            None => Hash::compute(Domain::BlockBody, self),
+            Some(handover) => Hash::compute(Domain::BlockBody, &(self, handover)),
+        }
     }
 
     /// Returns the miner of each included vote. Each entry earns one vote reward.
@@ -67,12 +83,11 @@ impl BlockBody {
 }
 
 /// A header, the body that it commits to, and the leader's signature, which may not have been verified yet.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Block {
     header: BlockHeader,
     body: BlockBody,
     signature: Signature,
-    #[borsh(skip)]
     hash: Hash,
 }
 
@@ -132,9 +147,19 @@ impl Block {
     }
 }
 
+impl BorshSerialize for Block {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.header, &self.body, self.signature).serialize(writer)?;
+        if self.header.version >= HANDOVER_BLOCK_VERSION { self.body.handover.serialize(writer) } else { Ok(()) }
+    }
+}
+
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (header, body, signature) = BorshDeserialize::deserialize_reader(reader)?;
+        let (header, mut body, signature): (BlockHeader, BlockBody, _) = BorshDeserialize::deserialize_reader(reader)?;
+        if header.version >= HANDOVER_BLOCK_VERSION {
+            body.handover = BorshDeserialize::deserialize_reader(reader)?;
+        }
         Self::new(header, body, signature).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }
 }

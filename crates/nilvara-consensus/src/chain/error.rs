@@ -27,6 +27,8 @@ pub enum BlockError {
     Timestamp { actual: u64, expected: u64 },
     #[error("a block above the boundary of its epoch has {0} transactions, expected 0")]
     ExtensionPayload(u32),
+    #[error("the handover's previous_key is not the block's leader")]
+    HandoverKey,
     #[error("the leader's signature is invalid")]
     LeaderSignature,
 

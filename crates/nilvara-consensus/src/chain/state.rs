@@ -157,6 +157,11 @@ impl ChainState {
         state.block_epoch = Some(body.certificates.first().map_or(epoch, |certificate| certificate.statement.epoch));
         state.reference_rate.add_estimate(state.retarget.add_votes(parameters, self.height(), &groups));
         groups.iter().for_each(|group| state.weights.add_votes(epoch * parameters.epoch_length, group));
+        // Ignoring keys without weight bounds the number of handovers.
+        if let Some(handover) = body.handover.filter(|handover| self.table.find_index(&handover.previous_key).is_some())
+        {
+            state.weights.add_handover(handover);
+        }
         if parameters.is_epoch_boundary(height) {
             state.reference_rate.close_epoch(parameters);
             if let Some(table) = state.weights.close_epoch(parameters) {

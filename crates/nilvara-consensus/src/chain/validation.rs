@@ -42,6 +42,7 @@ pub fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Bloc
     }
     let (actual, expected) = (header.timestamp_ms, compute_median(body.votes.iter().map(Vote::timestamp_ms)));
     ensure!(actual == expected, BlockError::Timestamp { actual, expected });
+    ensure!(body.handover.is_none_or(|handover| handover.previous_key == header.leader), BlockError::HandoverKey);
     ensure!(keyring.verify_claims(&[block.to_signature_claim()]), BlockError::LeaderSignature);
     Ok(())
 }

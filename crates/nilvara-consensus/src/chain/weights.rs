@@ -1,11 +1,17 @@
 //! Rule W: the sliding window of mined work, and the signer table that it yields. See `journal/chain-state.md`.
 
-use std::{cmp::Reverse, collections::VecDeque, mem, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    mem,
+    ops::AddAssign,
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use nilvara_risk::{EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, SecurityBits, SignerSample};
-use nilvara_types::{MAX_SIGNERS, Parameters, PublicKey, Signer, SignerTable, VACANT_KEY, Work};
+use nilvara_types::{KeyHandover, MAX_SIGNERS, Parameters, PublicKey, Signer, SignerTable, VACANT_KEY, Work};
 
 use super::{push_bounded, recent_votes::VoteGroup};
 
@@ -47,6 +53,17 @@ fn retain_largest<T: Ord + Copy>(entries: &mut Vec<(PublicKey, T)>, count: usize
     }
 }
 
+/// Sorts `entries` by key, and sums the values of each key.
+fn merge_equal_keys<T: AddAssign + Copy>(entries: &mut Vec<(PublicKey, T)>) {
+    entries.sort_by_key(|entry| entry.0);
+    entries.dedup_by(|next, first| (next.0 == first.0).then(|| first.1 += next.1).is_some());
+}
+
+fn replace_keys<T: AddAssign + Copy>(entries: &mut Vec<(PublicKey, T)>, next_keys: &BTreeMap<PublicKey, PublicKey>) {
+    entries.iter_mut().for_each(|(key, _)| *key = *next_keys.get(key).unwrap_or(key));
+    merge_equal_keys(entries);
+}
+
 /// Returns `part / total` of `EPOCH_WEIGHT`, rounded down.
 fn to_epoch_weight(part: u128, total: u128) -> u32 {
     let shift = u32::BITS.saturating_sub(total.leading_zeros());
@@ -67,12 +84,7 @@ impl OpenEpoch {
             }
         }
         if entries.len() > known_count {
-            entries.sort_by_key(|entry| entry.0);
-            entries.dedup_by(|next, first| {
-                let is_same_key = next.0 == first.0;
-                first.1 += if is_same_key { next.1 } else { 0 };
-                is_same_key
-            });
+            merge_equal_keys(entries);
         }
         if entries.len() > MAX_OPEN_KEYS {
             retain_largest(entries, MAX_OPEN_KEYS / 2);
@@ -95,6 +107,8 @@ pub(super) struct WeightWindow {
     closed: Arc<VecDeque<Arc<ClosedEpoch>>>,
     previous: Option<OpenEpoch>,
     current: OpenEpoch,
+    /// The handovers of the current epoch, by previous key.
+    next_keys: Arc<BTreeMap<PublicKey, PublicKey>>,
 }
 
 impl WeightWindow {
@@ -102,7 +116,13 @@ impl WeightWindow {
         let total_weight = founders.compute_total_weight();
         let to_entry = |signer: &Signer| (signer.key, to_epoch_weight(signer.weight.into(), total_weight));
         let founder_weights = Arc::new(founders.signers.iter().map(to_entry).collect());
-        Self { founder_weights, closed: Arc::default(), previous: None, current: OpenEpoch::default() }
+        Self {
+            founder_weights,
+            closed: Arc::default(),
+            previous: None,
+            current: OpenEpoch::default(),
+            next_keys: Arc::default(),
+        }
     }
 
     /// A vote belongs to the epoch of its parent's children, so withholding cannot move it into a later window. The
@@ -112,9 +132,28 @@ impl WeightWindow {
         previous.unwrap_or(&mut self.current).add_votes(group);
     }
 
+    /// Replaces any earlier handover of the same key in this epoch.
+    pub fn add_handover(&mut self, handover: KeyHandover) {
+        Arc::make_mut(&mut self.next_keys).insert(handover.previous_key, handover.next_key);
+    }
+
+    fn apply_handovers(&mut self) {
+        let next_keys = mem::take(&mut self.next_keys);
+        replace_keys(Arc::make_mut(&mut self.founder_weights), &next_keys);
+        for epoch in Arc::make_mut(&mut self.closed) {
+            replace_keys(&mut Arc::make_mut(epoch).weights, &next_keys);
+        }
+        for epoch in self.previous.iter_mut().chain([&mut self.current]) {
+            replace_keys(Arc::make_mut(&mut epoch.work_by_miner), &next_keys);
+        }
+    }
+
     /// Ends the current epoch. Returns the table of the window, or `None` if its `signer_risk` exceeds `risk_bound` even
     /// with vacant weight.
     pub fn close_epoch(&mut self, parameters: &Parameters) -> Option<SignerTable> {
+        if !self.next_keys.is_empty() {
+            self.apply_handovers();
+        }
         let newest = self.current.to_closed(parameters);
         if let Some(epoch) = self.previous.replace(mem::take(&mut self.current)) {
             let epoch = Arc::new(epoch.to_closed(parameters));

@@ -93,7 +93,7 @@ impl Consensus {
             if relays_votes {
                 self.receive_vote(source, vote);
             } else if let Some(parent) = self.tree.find_block_mut(&vote.parent()) {
-                parent.insert_vote(vote, vote.miner() == self.key);
+                parent.insert_vote(vote, vote.miner() == self.miner);
             }
         }
         self.inbox.release_deferred();

@@ -13,6 +13,7 @@
 mod admission;
 mod attesting;
 mod finalizing;
+mod handover;
 mod intake;
 mod progress;
 mod proposing;
@@ -49,6 +50,9 @@ pub struct Consensus {
     genesis: Arc<Genesis>,
     keyring: Arc<dyn Keyring>,
     key: PublicKey,
+    /// During a key handover, the key that does not sign in this epoch, and the key in this node's votes.
+    other_keyring: Option<Arc<dyn Keyring>>,
+    miner: PublicKey,
     options: EngineOptions,
     timing: Timing,
     /// The seed, and the number of values drawn from it.
@@ -93,8 +97,17 @@ pub struct Consensus {
 
 impl Consensus {
     pub fn new(setup: EngineSetup, now: Now) -> Result<Self, SetupError> {
-        let EngineSetup { genesis, keyring, seed, snapshot, final_block, signing_state, is_disk_trusted, options } =
-            setup;
+        let EngineSetup {
+            genesis,
+            keyring,
+            previous_keyring,
+            seed,
+            snapshot,
+            final_block,
+            signing_state,
+            is_disk_trusted,
+            options,
+        } = setup;
         let (timing, key, time) = (Timing::new(&genesis.parameters), keyring.public_key(), now.monotonic);
         let (state, block) = match snapshot {
             Some(snapshot) => (ChainState::from_snapshot(&genesis, &snapshot)?, snapshot.block),
@@ -113,6 +126,8 @@ impl Consensus {
             genesis,
             keyring,
             key,
+            other_keyring: previous_keyring,
+            miner: key,
             options,
             timing,
             entropy: (seed, 0),
@@ -143,6 +158,7 @@ impl Consensus {
             vote_bound,
             repair: RepairSchedule::default(),
         };
+        consensus.select_signing_key();
         for certificate in signing_evidence {
             consensus.queue_message(LOCAL_PEER, ConsensusMessage::Certificate(certificate));
         }

@@ -94,6 +94,7 @@ impl Consensus {
         });
         self.signing.enter_epoch(checkpoint.epoch, boundary.height());
         self.pool.enter_epoch(checkpoint, boundary.height());
+        self.select_signing_key();
         self.orphans.retain_heights(|_| false);
         self.inbox.release_deferred();
     }

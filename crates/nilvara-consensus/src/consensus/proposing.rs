@@ -135,7 +135,9 @@ impl Consensus {
         let mut sources: Vec<_> =
             blocks.map(|block| VoteSource { block: &block.block, votes: block.votes() }).collect();
         sources.sort_by_key(|source| (source.block.height(), Reverse(source.votes.len())));
-        Some(BlockDraft::assemble(&self.genesis, &parent.state, &sources, certificate))
+        Some(
+            self.add_handover(&parent.state, BlockDraft::assemble(&self.genesis, &parent.state, &sources, certificate)),
+        )
     }
 
     /// Rule L3. Requests the payload, and publishes the block once that is built.

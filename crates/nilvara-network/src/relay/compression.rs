@@ -101,6 +101,7 @@ impl<'a> GossipView<'a> {
             late_votes: late_votes.iter().map(compress_vote).collect(),
             uncle_headers: uncle_headers.clone(),
             certificates: Vec::new(),
+            handover: block.body().handover,
         }
     }
 
@@ -118,6 +119,7 @@ impl<'a> GossipView<'a> {
             votes: compact.votes.iter().map(expand_vote).collect::<Option<_>>()?,
             late_votes: compact.late_votes.iter().map(expand_vote).collect::<Option<_>>()?,
             uncle_headers: compact.uncle_headers.clone(),
+            handover: compact.handover,
             certificates: compact
                 .certificates
                 .iter()

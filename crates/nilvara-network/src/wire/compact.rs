@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{BlockHeader, Hash, Signature, SignerIndex, Statement};
+use nilvara_types::{BlockHeader, Hash, KeyHandover, Signature, SignerIndex, Statement};
 
 use super::{batch::ItemId, bitmap::Bitmap, small_message::Solution};
 
@@ -32,6 +32,7 @@ pub struct CompactBlock {
     pub late_votes: Arc<[CompactVote]>,
     pub uncle_headers: Vec<BlockHeader>,
     pub certificates: Vec<CompactCertificate>,
+    pub handover: Option<KeyHandover>,
 }
 
 impl CompactBlock {

@@ -164,6 +164,7 @@ fn write_successor(
     let mut config = NodeConfig {
         genesis_file: "genesis.json".into(),
         key_file: node.config.key_file.canonicalize()?,
+        previous_key_file: None,
         data_directory: "data".into(),
         ..node.config.clone()
     };

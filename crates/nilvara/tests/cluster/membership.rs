@@ -3,9 +3,9 @@
 use std::{path::Path, time::Duration};
 
 use nilvara_client::NodeClient;
-use nilvara_config::NodeConfig;
+use nilvara_config::{NodeConfig, write_key_file};
 use nilvara_testbed::{AccountSet, Devnet, DevnetOptions, LoadOptions, run_load};
-use nilvara_types::{Operation, TransactionBody};
+use nilvara_types::{Operation, SecretKey, Signer, TransactionBody};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::{
@@ -125,4 +125,44 @@ async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
         client.get_account(&address).await.unwrap().balances,
         founder.get_account(&address).await.unwrap().balances
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_of_four_signers_replace_their_keys_at_once() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = DevnetOptions::new(directory.path(), 4);
+    options.parameter_overrides = vec!["epoch_length=20".parse().unwrap()];
+    let mut devnet = start_devnet(&options).await;
+    let clients = [0, 1].map(|index| devnet.create_client(index).unwrap());
+    let wait_for_finality = async || {
+        let height = clients[0].get_status().await.unwrap().tip_height;
+        let has_advanced = async || clients[0].get_status().await.unwrap().final_height > height + 5;
+        wait_until("new final blocks", TIMEOUT, has_advanced).await;
+    };
+    let keys = [(); 2].map(|()| SecretKey::generate());
+    let has_new_signers = async || {
+        let Some(epoch) = (clients[0].get_status().await.unwrap().final_height / 20).checked_sub(1) else {
+            return false;
+        };
+        let table = clients[0].get_epoch_proof(epoch).await.unwrap().next_table;
+        let is_new = |signer: &&Signer| keys.iter().any(|key| key.public_key() == signer.key);
+        let weight: u128 = table.signers.iter().filter(is_new).map(|signer| u128::from(signer.weight)).sum();
+        table.signers.len() == 4 && weight * 100 > table.compute_total_weight() * 45
+    };
+    wait_for_finality().await;
+    for is_handing_over in [true, false] {
+        for (index, key) in keys.iter().enumerate() {
+            let path = directory.path().join(format!("nodes/{index}/node.toml"));
+            let mut config = NodeConfig::read(&path).unwrap();
+            config.previous_key_file = is_handing_over.then(|| {
+                write_key_file(&path.with_file_name("new.key"), key).unwrap();
+                std::mem::replace(&mut config.key_file, "new.key".into())
+            });
+            config.write(&path).unwrap();
+            devnet.kill_node(index).unwrap();
+        }
+        devnet.restart_nodes(&[0, 1], &[]).await.unwrap();
+        wait_for_finality().await;
+        wait_until("a table with the new keys", TIMEOUT, has_new_signers).await;
+    }
 }

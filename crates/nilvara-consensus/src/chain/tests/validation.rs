@@ -156,6 +156,26 @@ fn assembly_is_valid_on_random_trees() {
 }
 
 #[test]
+fn a_leader_hands_its_own_weight_over_at_the_next_boundary() {
+    let handover = Some(KeyHandover { previous_key: create_key(0), next_key: create_key(2) });
+    assert_refused(&create_tip(1), "handover", |_, body| body.handover = handover);
+
+    let parameters = Parameters { initial_vote_work: 1, epoch_length: 10, ..Profile::Fast.to_parameters() };
+    let tip = Tip::new(parameters).extend_chain(1, 10).extend_chain(0, 25);
+    let body = BlockBody { handover, ..tip.assemble_child(2, &[]).body().clone() };
+    let draft = BlockDraft::from_body(&tip.genesis, &tip.state, body).unwrap();
+    let mut bytes = encode(&draft.sign_block(&InsecureKeyring(create_key(0)), PayloadCommitment::default()));
+    let next = tip.apply_block(borsh::from_slice(&bytes).unwrap()).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    assert!(borsh::from_slice::<Block>(&bytes).is_err());
+
+    let list_signers = |tip: &Tip| tip.state.build_checkpoint(&tip.genesis).table.signers;
+    assert_eq!(list_signers(&next), list_signers(&tip));
+    let expected = [(1, 1), (2, 23)].map(|(key, epochs)| Signer { key: create_key(key), weight: epochs << 31 });
+    assert_eq!([4, 14].map(|block_count| list_signers(&next.extend_chain(2, block_count))), [expected; 2]);
+}
+
+#[test]
 fn a_snapshot_restores_the_state_and_is_authenticated() {
     for Tip { genesis, block, state } in [25, 30].map(create_tip) {
         let mut snapshot =

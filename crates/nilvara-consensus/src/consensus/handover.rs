@@ -1,0 +1,32 @@
+//! Replaces a signer's key without a gap. The node mines with the new key at once, and signs with the previous one until a
+//! table gives the new one more weight. One signing state covers both. See `journal/key-handover.md`.
+
+use nilvara_types::{BlockBody, KeyHandover};
+
+use super::Consensus;
+use crate::chain::{BlockDraft, ChainState};
+
+impl Consensus {
+    /// Selects the key that signs in the current epoch.
+    pub(super) fn select_signing_key(&mut self) {
+        let Some(other_keyring) = &mut self.other_keyring else { return };
+        let table = &self.pool.checkpoint().table;
+        let get_rank =
+            |key| (table.find_index(&key).map(|index| table.signers[usize::from(index)].weight), key == self.miner);
+        if get_rank(other_keyring.public_key()) > get_rank(self.key) {
+            std::mem::swap(&mut self.keyring, other_keyring);
+            self.key = self.keyring.public_key();
+            self.monitor.key = self.key;
+        }
+    }
+
+    /// Adds the handover to `draft` while the previous key signs.
+    pub(super) fn add_handover(&self, parent: &ChainState, draft: BlockDraft) -> BlockDraft {
+        if self.key == self.miner {
+            return draft;
+        }
+        let handover = Some(KeyHandover { previous_key: self.key, next_key: self.miner });
+        BlockDraft::from_body(&self.genesis, parent, BlockBody { handover, ..draft.body().clone() })
+            .expect("the votes are those of a valid draft")
+    }
+}
