@@ -37,3 +37,34 @@ would multiply rewards, and a higher one would raise the variance of the signer 
 The chain cannot measure work that it never included, and timestamps do not reveal it once retargeting has adapted. A
 long gap between certified heights is visible to every node alike, so the work in such a gap is assumed to be the
 attacker's. This is conservative: a stall without any attacker can keep the old table until the gap leaves the window.
+
+## Block version 3
+
+The chain no longer grows without certificates, so the support counters and the estimate of lost work above are gone. A vote on an uncle
+must meet the work of the ancestor at its height, which replaces the rule on the uncle's own `vote_work`. More than `C` votes of one height
+are invalid, rather than weightless: one check then bounds weight, rewards and the stored fingerprints.
+
+### Size
+
+`9b2e6f3` kept 20,000 keys for each of 24 epochs, or 23 MB, and a 1% miner with single-use keys passed the 8 MiB of a response. Now the
+closed epochs divide 65,536 entries of 36 bytes, and drop keys below 1/40,000. Two open epochs keep up to 8,192 keys each. A floor alone
+was rejected: at 1/10,000 it allows 11.5 MB. The price is that only the 2,730 largest keys of an epoch earn weight.
+
+| Encoded weights of 800 miners, 24 epochs | Bytes |
+|---|---|
+| With a 25% attacker whose keys have one vote each | 0.86 million |
+| With keys just large enough to be kept | 2.49 million |
+
+With every list at its limit, including `C` votes on each of 32 heights, the whole state has about 7 MB (computed).
+
+### Time
+
+`cargo run --release -p nilvara-consensus --example validation_cost`, one run of 6,000 blocks with 600 votes of 800 miners, on one core of an
+overloaded 32-core VM. It excludes decoding and signatures.
+
+| | Median | p99 |
+|---|---|---|
+| Validation | 0.21 ms | 3 ms |
+| Assembly, on the leader only | 1 ms | 7 ms |
+
+The p99 includes preemption, and the 1.3% of these blocks that hash a snapshot or build a table.

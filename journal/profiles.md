@@ -80,3 +80,20 @@ time would cancel the larger gain. `T` = 0.5 s is the first thing to try on a ne
 
 A `leader_timeout` of 1 s gains at most 0.1 s, also against `censor`. With every delay at `Δ` it raises the blocks per
 height from 4.0 to 5.4, and p99 from 35 s to 39 s.
+
+## `vote_theta` in block version 3
+
+Everything above is of `9b2e6f3`. The example now computes rule V, at a delay of 0.25 s and a bound of 1e-9. Seconds from a block's prepare
+certificate to its finality, without an attacker / with a silent one:
+
+| `θ` | Lowest hash rate | `fast` | `one-block` | `k51` |
+|---|---|---|---|---|
+| 0.1 | 39% | 2.0 / 3.3 | 17.0 / 33.9 | 128 / 222 |
+| 0.2 | 41% | **2.0 / 2.8** | 16.0 / 31.2 | 72 / 131 |
+| 0.3 | 43% | 2.0 / 2.9 | 16.0 / 32.6 | 55 / 103 |
+| 0.5 | 48% | 2.0 / 3.4 | 16.5 / 40.1 | **43 / 90** |
+| 0.7 | 53% | 2.1 / 4.4 | 19.9 / 54.4 | 41 / 99 |
+
+`one-block` has 0.23, between the two rows that need 990 of its block's 1,024 votes. That margin is within the variance of the previous
+block's duration, so some blocks need a few more votes, unless the node has a newer anchor than its prepare. `k51` cannot reach 1e-9 with
+one block: it needs 144 votes.

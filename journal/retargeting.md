@@ -29,3 +29,32 @@ A falling work multiplies the vote traffic, and a rising one slows finality, bot
 The attacker can shift a midpoint within the honest timestamps of its window. By hoarding votes it may also hold the
 majority of a single window. Each interval starts where the last ended, so the next step undoes either. This is an
 argument, not a measurement. The first step now comes at about height 70 instead of 45.
+
+## Block version 3
+
+The rule above took one step of 9/8 per 32 certified blocks. After a tenfold miner had left, that is 640 slow blocks, and finality
+stopped for over 12 minutes. Rule C6 asks for a minute, which is 22 blocks at the lowered rate.
+
+Each height now has a time: the median timestamp of all votes on it that four blocks included. After every block, the 16 newest intervals
+between those times give the hash rate as their work divided by their duration. Intervals below zero or above twice the median are dropped
+with their work. The work moves to the estimate if that differs by a tenth, by at most a half down or a quarter up per height.
+
+| Rejected on paper | Reason |
+|---|---|
+| Header timestamps | The leader selects the quorum. At 1.2 s per height a 25% miner can fill one alone |
+| A controller on the accumulated schedule | An outage lowers the work in proportion to its length, and false times add up |
+| The median of the intervals' rates | A sawtooth of false times lengthens two of three intervals, for a bias of about 17%. In a sum they cancel |
+| Dropping intervals by their rate | A partition of up to 32 s passes as plausible, and halves the estimate |
+
+Measured in the model of `chain/tests/retarget.rs`, with Poisson votes, one seed and no network. A height lasts `k` votes plus the spread.
+
+| | Spread 50 ms | Spread 950 ms |
+|---|---|---|
+| Within 25% after a tenfold rise | 2 s | 18 s |
+| Within 25% after a tenfold fall | 34 s | 49 s |
+| Work under seven false clocks of a 25% attacker, 2,400 heights each | Unchanged | 0.88 to 1.15 |
+| Reference hash rate in those runs | Within 1% | Within 1% |
+| Work after an outage or a partition of 2 s to 1 hour | Unchanged | Not run |
+
+The window counts heights, so on the 15 s profiles a tenfold fall takes about 13 slow blocks, or half an hour. A miner with most of the
+votes controls the times, and can raise the work by a quarter per height for as long as it mines those blocks itself.
