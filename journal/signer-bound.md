@@ -23,7 +23,7 @@ The exponent is rational. It is rounded down to whole bits, at most 100, and the
 
 | Option | Result |
 |---|---|
-| Chernoff's bound with a fixed-point logarithm | 0.0174 nats per vote instead of 0.0139, for a logarithm routine in block validity. The default window has 11 million votes and needs about 20,000 |
+| Chernoff's bound with a fixed-point logarithm | 0.0174 nats per vote instead of 0.0139, for a logarithm routine in block validity. The default window has 11 million votes and needs under 20,000 |
 | A union over each epoch's start and length | Four times the cost of the mixture, which is 9.5 bits per epoch |
 | Remove `signer_risk` from the table | Changes the format of receipts |
 

@@ -61,6 +61,8 @@ pub struct SigningStatus {
     pub reported_weight_share: Option<f64>,
     /// Whether another process has recently sent a heartbeat with this node's key.
     pub is_key_duplicated: bool,
+    /// Whether the node still signs with its previous key.
+    pub is_handover_pending: bool,
     /// The height of this node's latest signature since start-up.
     pub last_signed_height: Option<u64>,
     /// The share of the weight whose heartbeats are timely and say that it signs.

@@ -113,6 +113,7 @@ fn convert_signing(consensus: &ConsensusStatus) -> SigningView {
         is_disk_trusted: signing.is_disk_trusted,
         reported_weight_share: signing.reported_weight_share,
         is_key_duplicated: signing.is_key_duplicated,
+        is_handover_pending: signing.is_handover_pending,
         last_signed_height: signing.last_signed_height,
         participating_weight_share: signing.participating_weight_share,
         missing_signers: signing.missing_signers.iter().map(convert_signer).collect(),

@@ -20,6 +20,7 @@ pub const EPOCH_LENGTH: u64 = 20;
 
 /// A few blocks per segment, and about one block per index run.
 pub const SMALL_FILES: StoreOptions = StoreOptions {
+    previous_key: None,
     segment_bytes: 16 << 10,
     index_flush_entry_count: 8,
     max_index_level: 4,

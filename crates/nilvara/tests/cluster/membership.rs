@@ -164,5 +164,6 @@ async fn two_of_four_signers_replace_their_keys_at_once() {
         devnet.restart_nodes(&[0, 1], &[]).await.unwrap();
         wait_for_finality().await;
         wait_until("a table with the new keys", TIMEOUT, has_new_signers).await;
+        assert!(!clients[1].get_consensus().await.unwrap().signing.is_handover_pending);
     }
 }
