@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use nilvara_api::Event;
 use nilvara_client::{IdempotencyKey, PaymentKey, is_same_payment};
 use nilvara_types::{Asset, ISSUED_DECIMALS, Transfer};
 
@@ -11,23 +12,26 @@ use crate::{PaymentFile, PaymentResult, PaymentStatus, sent_history::SettledTran
 pub(crate) type RowErrors = BTreeMap<usize, String>;
 
 impl PaymentFile {
-    /// Gives `status` and `risk` to each payment that `transaction` has settled.
+    /// Marks each payment that `transaction` has settled. `event` is `None` on a predecessor.
     pub(crate) fn record_transaction(
         &mut self,
         transaction: &SettledTransaction,
-        status: PaymentStatus,
-        risk: Option<f64>,
+        event: Option<&Event>,
         errors: &mut RowErrors,
     ) {
         let (transaction_id, height) = (Some(transaction.id), transaction.height);
-        let network = if status == PaymentStatus::PaidOnPredecessor { " of a predecessor" } else { "" };
+        let (status, risk, network) = match event {
+            Some(event) => (PaymentStatus::AlreadyPaid, Some(event.risk.risk), ""),
+            None => (PaymentStatus::PaidOnPredecessor, None, " of a predecessor"),
+        };
         for transfer in &transaction.transfers {
             for (index, difference) in self.list_matches(transfer) {
                 let payment = &mut self.payments[index];
                 if payment.result.status.is_settled() {
                     continue;
                 }
-                if let Some(difference) = difference {
+                let lacks_key = payment.nonce.is_some() && event.is_some_and(|event| event.nonce != payment.nonce);
+                if let Some(difference) = difference.or(lacks_key.then_some("without this key; remove the key")) {
                     let cause = format!(
                         "reference {:?} was paid to this recipient at height {height}{network} {difference}, or use a \
                          new reference for an additional payment",

@@ -72,7 +72,7 @@ impl PaymentRun {
         let mut run = Self { client, key, file, scope, next_sequences: HashMap::default() };
         let mut errors = RowErrors::new();
         for transaction in predecessors.histories.iter().flat_map(|history| &history.transactions) {
-            run.file.record_transaction(transaction, PaymentStatus::PaidOnPredecessor, None, &mut errors);
+            run.file.record_transaction(transaction, None, &mut errors);
         }
         run.read_history(&account, errors).await?;
         if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
@@ -166,12 +166,7 @@ impl PaymentRun {
             ranges.clone(),
             scope.from_height,
             |transaction, event| {
-                self.file.record_transaction(
-                    &transaction,
-                    PaymentStatus::AlreadyPaid,
-                    Some(event.risk.risk),
-                    &mut errors,
-                );
+                self.file.record_transaction(&transaction, Some(event), &mut errors);
                 if let Some(nonce) = event.nonce {
                     self.file.check_key(IdempotencyKey { lane: event.lane, nonce }, &transaction, &mut errors);
                 }

@@ -38,6 +38,11 @@ pub enum Error {
     Journal { directory: PathBuf, cause: io::Error },
     #[error("the idempotency key belongs to a different payment, transaction {0}")]
     KeyReuse(TransactionId),
+    #[error(
+        "this network has replaced another, on which the payment may have been made; check that, and set from_height \
+         to 1 to ignore the replaced network"
+    )]
+    ReplacedNetwork,
     #[error("the timeout has passed while another transaction was pending in lane {0}")]
     LaneTimeout(u16),
     /// An earlier attempt may have settled, or may still settle. Repeat the call.

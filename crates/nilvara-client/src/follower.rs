@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream::BoxStream};
 use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status};
 use nilvara_types::PublicKey;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{Client, RequestError, StreamMessage};
 
@@ -19,20 +19,31 @@ pub struct EventFollower {
     accounts: Vec<PublicKey>,
     cursor: Cursor,
     node_index: usize,
+    message_timeout: Duration,
+    /// Of the next message. It outlasts a cancelled call.
+    deadline: Option<Instant>,
     stream: Option<BoxStream<'static, Result<StreamMessage, RequestError>>>,
 }
 
 impl Client {
-    /// Returns the cursor after the current final block.
+    /// Returns the cursor after the highest final block of the nodes that are not syncing.
     pub async fn get_latest_cursor(&self) -> Result<Cursor, RequestError> {
-        let next_height = self.get_status().await?.final_height.saturating_add(1);
+        let next_height = self.find_height(u64::MAX).await?.freshness.final_height.saturating_add(1);
         Ok(Cursor::from_height(next_height).with_network(self.network_id()))
     }
 
     /// Follows up to 512 accounts from `cursor` on, or all accounts if there are none.
     pub fn follow_events(&self, accounts: &[PublicKey], cursor: Cursor) -> EventFollower {
         let node_index = self.get_current_index();
-        EventFollower { client: self.clone(), accounts: accounts.to_vec(), cursor, node_index, stream: None }
+        EventFollower {
+            client: self.clone(),
+            accounts: accounts.to_vec(),
+            cursor,
+            node_index,
+            message_timeout: MIN_MESSAGE_TIMEOUT,
+            deadline: None,
+            stream: None,
+        }
     }
 }
 
@@ -57,13 +68,16 @@ impl EventFollower {
     /// cursor is of another network, or if every node refuses permanently, as when none stores the history at the
     /// cursor. Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
-        let (mut refusal_count, mut message_timeout) = (0, MIN_MESSAGE_TIMEOUT);
+        let mut refusal_count = 0;
         loop {
-            message_timeout = message_timeout.min(self.client.failover_timeout);
-            match timeout(message_timeout, self.receive_message()).await {
+            self.message_timeout = self.message_timeout.min(self.client.failover_timeout);
+            let deadline = *self.deadline.get_or_insert(Instant::now() + self.message_timeout);
+            let result = timeout_at(deadline, self.receive_message()).await;
+            self.deadline = None;
+            match result {
                 Ok(Ok(Some(message))) => {
                     if message.get_cursor().height > self.cursor.height {
-                        message_timeout = MIN_MESSAGE_TIMEOUT;
+                        self.message_timeout = MIN_MESSAGE_TIMEOUT;
                     }
                     (self.cursor, refusal_count) = (message.get_cursor(), 0);
                     match message {
@@ -79,7 +93,7 @@ impl EventFollower {
                     }
                 }
                 Ok(_) => refusal_count = 0,
-                Err(_) => (refusal_count, message_timeout) = (0, message_timeout * 2),
+                Err(_) => (refusal_count, self.message_timeout) = (0, self.message_timeout * 2),
             }
             (self.node_index, self.stream) = ((self.node_index + 1) % self.client.count_nodes(), None);
             sleep(RECONNECT_DELAY).await;

@@ -56,6 +56,14 @@ impl Wallet {
     /// Signs and sends nothing.
     pub fn begin_payment(&self, transfer: Transfer, deduplication: Deduplication) -> Result<Payment<'_>, Error> {
         transfer.recipient.check_validity()?;
+        if self.from_height.is_none() && self.client.genesis().find_predecessor_hash().is_some() {
+            let (sender, key) = (self.address(), PaymentKey::from_transfer(&transfer));
+            if matches!(deduplication, Deduplication::Key(_))
+                || self.journal.has_foreign_entry(self.client.network_id(), &sender, &key)
+            {
+                return Err(Error::ReplacedNetwork);
+            }
+        }
         let (entry, transaction) = match &deduplication {
             Deduplication::Journal => {
                 let entry = self.journal.claim_entry(self.client.network_id(), &self.address(), &transfer)?;

@@ -86,6 +86,14 @@ impl PaymentJournal {
         self.list_paths(&format_prefix(sender, key)).is_ok_and(|paths| !paths.is_empty())
     }
 
+    /// Like [`Self::has_entry`], for the networks other than `network_id`.
+    pub(crate) fn has_foreign_entry(&self, network_id: &NetworkId, sender: &PublicKey, key: &PaymentKey) -> bool {
+        let prefix = format_prefix(sender, key);
+        let own_prefix = format!("{prefix}-{:.16}-", network_id.to_string());
+        self.list_paths(&prefix)
+            .is_ok_and(|paths| paths.iter().any(|path| !path.to_string_lossy().contains(&own_prefix)))
+    }
+
     /// Locks the entry of an abandoned payment that equals `transfer`, or else a new entry.
     pub(crate) fn claim_entry(
         &self,

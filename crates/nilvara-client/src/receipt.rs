@@ -168,7 +168,11 @@ fn verify_proof(
         block_hash: header.compute_hash(),
         timestamp_ms: header.timestamp_ms,
         risk_bound: genesis.get_declared_risk_bound(),
-        signer_risk: checkpoint.table.signer_risk,
+        signer_risk: match header.version {
+            // Existing receipts of these blocks state the table's figure, whatever its largest key.
+            ..3 => checkpoint.table.signer_risk,
+            _ => checkpoint.table.compute_reported_risk(genesis),
+        },
     })
 }
 

@@ -26,7 +26,7 @@ const MAX_BACKOFF: Duration = Duration::from_secs(1);
 pub struct WaitOptions {
     /// Default 5 minutes.
     pub timeout: Duration,
-    /// Also waits until the outcome's risk is at most this, from 1e-9 to 1.
+    /// Also waits until the outcome's risk is at most this, from 1e-30 to 1.
     pub max_risk: Option<f64>,
 }
 
@@ -69,7 +69,7 @@ pub enum SettlementFailure {
     /// No transaction has this id. That says nothing about the intended transaction.
     #[error(transparent)]
     MistypedId(ApiError),
-    /// Waiting lowers only `vote_risk`, and only to 1e-9.
+    /// Waiting lowers only `vote_risk`, and only to 1e-30.
     #[error("max_risk is {max_risk:e}, expected {smallest_risk:e} to 1")]
     UnreachableRisk { max_risk: f64, smallest_risk: f64 },
 }

@@ -159,7 +159,9 @@ impl Wallet {
         let add_entry = |event: Event| {
             entries.extend(event.nonce.filter(|_| event.status == Status::Final).map(|nonce| (nonce, event.sequence)));
         };
-        self.client.scan_lane(&self.address(), lane, first_sequence..end_sequence, self.from_height, add_entry).await?;
+        self.client
+            .scan_lane(&self.address(), lane, first_sequence..end_sequence, self.from_height.unwrap_or(1), add_entry)
+            .await?;
         let mut indexes = self.nonce_indexes.lock();
         let index = indexes.entry(lane).or_default();
         index.sequences.extend(entries);

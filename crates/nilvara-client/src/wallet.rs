@@ -36,7 +36,7 @@ const EXPIRY_CACHE_DURATION: Duration = Duration::from_secs(5);
 pub struct Wallet {
     pub(crate) client: Client,
     pub(crate) journal: PaymentJournal,
-    pub(crate) from_height: u64,
+    pub(crate) from_height: Option<u64>,
     pub(crate) nonce_indexes: Mutex<HashMap<u16, NonceIndex>>,
     pub(crate) key: SecretKey,
     lane: u16,
@@ -63,7 +63,7 @@ impl Wallet {
         Ok(Self {
             client,
             journal: PaymentJournal::default(),
-            from_height: 1,
+            from_height: None,
             nonce_indexes: Mutex::default(),
             key,
             lane,
@@ -85,9 +85,10 @@ impl Wallet {
         Self { journal: PaymentJournal::new(state_directory), ..self }
     }
 
-    /// Ignores the history below `from_height`, as a pruned node requires. An idempotency key from there pays again.
+    /// Ignores the history below `from_height`, as a pruned node requires, and that of any replaced network. An
+    /// idempotency key from there pays again.
     pub fn with_from_height(self, from_height: u64) -> Self {
-        Self { from_height, nonce_indexes: Mutex::default(), ..self }
+        Self { from_height: Some(from_height), nonce_indexes: Mutex::default(), ..self }
     }
 
     pub fn address(&self) -> PublicKey {

@@ -27,7 +27,7 @@ pub fn parse_written_amount(genesis: &Genesis, code: &str, text: &str) -> Result
     Ok((asset, amount))
 }
 
-fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
+pub(crate) fn parse_major_units(currency: &Currency, text: &str) -> Result<Amount, ParseError> {
     let text = strip_currency(currency.code.split_once(':').map_or(&currency.code, |(code, _issuer)| code), text)?;
     let plain = match (normalize_decimal(text, '.'), normalize_decimal(text, ',')) {
         (Some(point), _) if currency.decimals == 0 && !point.contains('.') => Some(point),

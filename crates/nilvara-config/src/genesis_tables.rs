@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, path::Path};
 
-use nilvara_types::{Amount, Asset, Genesis, OpeningBalance, PublicKey, Signer};
+use nilvara_types::{Amount, Asset, Currency, Genesis, OpeningBalance, PublicKey, Signer};
 
-use crate::{FileError, TableFormat, TableRow, TextEncoding, parse_written_amount};
+use crate::{FileError, TableFormat, TableRow, TextEncoding, amount_text::parse_major_units, parse_written_amount};
 
 impl TableRow<'_> {
     /// Parses the cell of `column` as an address that exactly one key can spend from.
@@ -22,7 +22,9 @@ pub fn read_founders_table(path: &Path, encoding: TextEncoding) -> Result<Vec<Si
 
 fn parse_weight(row: &TableRow) -> Result<u64, String> {
     if row.has_column("weight") {
-        return row.parse_cell("weight");
+        let text = row.get_text("weight");
+        let weight = parse_major_units(&Currency { code: "weight".into(), decimals: 0 }, text);
+        return weight.map_err(|_| format!("weight is {text:?}, expected a whole number such as 1000"));
     }
     let is_number = |cell: &str| cell.contains(char::is_numeric) && !cell.contains(char::is_alphabetic);
     let is_balances_table = row.list_ignored_cells().any(|(name, _)| name.eq_ignore_ascii_case("asset"));
@@ -59,6 +61,9 @@ pub fn read_balances_table(
         *supply = supply.checked_add(amount).ok_or_else(|| format!("the {code} total exceeds 2^64 - 1 minor units"))?;
         Ok(OpeningBalance { account, asset, amount })
     })?;
+    if balances.is_empty() {
+        return Err(FileError { path: path.into(), cause: "the file has no row below its header".into() });
+    }
     balances.retain(|balance| balance.amount > 0);
     balances.sort_unstable_by_key(|balance| (balance.account, balance.asset));
     Ok(balances)

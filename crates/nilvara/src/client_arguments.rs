@@ -64,7 +64,7 @@ pub struct WaitArguments {
     /// How long to wait for the outcome.
     #[arg(long, value_parser = humantime::parse_duration, default_value = "5m")]
     timeout: Duration,
-    /// Also waits until the risk is at most this, from 1e-9 to 1.
+    /// Also waits until the risk is at most this, from 1e-30 to 1.
     #[arg(long, value_name = "RISK", value_parser = parse_max_risk)]
     max_risk: Option<f64>,
 }

@@ -16,8 +16,8 @@ impl UnresolvedOutcome {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("the transaction is {0}, so the payment was not made")]
-pub struct Rejection(String);
+#[error("the transaction is {0}, {1}")]
+pub struct Rejection(String, &'static str);
 
 /// Converts the failure of a command whose transaction an earlier run may have delivered.
 pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
@@ -26,11 +26,18 @@ pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
 
 /// Prints the last known status. Fails if the transaction was rejected or refused, or if the wait failed.
 pub fn report_outcome(output: Output, result: Result<Vec<TransactionStatus>, SettlementError>) -> Result<()> {
+    if let Err(SettlementError { cause: SettlementFailure::MistypedId(error), .. }) = result {
+        bail!(UnresolvedOutcome(error.into()));
+    }
     let status = result.as_ref().unwrap_or_else(|error| &error.statuses)[0].clone();
     // The exit code must reflect the payment even if standard output is closed.
     let _ = output.print_result(&status, &format_fields(&list_status_fields(&status)));
     if status.status == Status::Rejected {
-        bail!(Rejection(status.describe_state()));
+        let consequence = match status.conflicting_id {
+            Some(_) => "so it moved no funds; `nilvara find` shows whether another one made the same payment",
+            None => "so the payment was not made",
+        };
+        bail!(Rejection(status.describe_state(), consequence));
     }
     match result {
         Ok(_) => Ok(()),

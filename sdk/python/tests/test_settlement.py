@@ -143,7 +143,7 @@ def test_invalid_requests_name_the_cause_and_leave_no_gap(devnet: Devnet) -> Non
     with pytest.raises(InvalidInputError, match=r"transfers\[1\]: reference has 142 bytes"):
         wallet.sign_transfers([transfer, transfer._replace(reference="é" * 71)])
     with pytest.raises(InvalidInputError, match="max_risk"):
-        wallet.send_transfer(transfer, max_risk=1e-10)
+        wallet.send_transfer(transfer, max_risk=1e-31)
     assert wallet.sign_transfers([transfer])[0].sequence == 0
     with pytest.raises(UnresolvedError, match="fee"):
         Wallet(devnet.client, SecretKey(os.urandom(32))).send_transfer(transfer)

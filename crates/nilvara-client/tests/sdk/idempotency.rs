@@ -137,3 +137,21 @@ async fn key_of_a_rejected_payment_can_pay_later_but_not_through_a_pruned_node()
     let result = wallet.send_transfer_once(create_transfer(1, 5), "a", WAIT).await;
     assert!(matches!(result, Err(Error::UnresolvedPayment(_))), "{result:?}");
 }
+
+#[tokio::test]
+async fn successor_network_refuses_a_payment_that_its_predecessor_may_have_made() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let block =
+        node.finalize_transactions(&[get_unresolved(wallet.send_transfer(create_transfer(1, 5), NO_WAIT).await)]);
+    let successor =
+        TestNode::start_with(&node.genesis().format_successor_name(&block.block.hash()), Default::default());
+    let wallet = TestWallet::open(&create_client(&[&successor]), 0, wallet.state_directory).await;
+    assert!(matches!(wallet.send_transfer(create_transfer(1, 5), NO_WAIT).await, Err(Error::ReplacedNetwork)));
+    assert!(matches!(
+        wallet.send_transfer_once(create_transfer(2, 5), "a", NO_WAIT).await,
+        Err(Error::ReplacedNetwork)
+    ));
+    get_unresolved(wallet.send_transfer(create_transfer(2, 5), NO_WAIT).await);
+    get_unresolved(wallet.wallet.with_from_height(1).send_transfer_once(create_transfer(2, 5), "a", NO_WAIT).await);
+}

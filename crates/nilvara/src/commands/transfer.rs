@@ -44,9 +44,10 @@ pub struct Arguments {
     /// Names the payment. Runs with one key pay at most once in total, on any machines and nodes.
     #[arg(long, value_name = "KEY", conflicts_with_all = ["transaction_file", "lane"])]
     idempotency_key: Option<IdempotencyKey>,
-    /// Ignores the history below this height, as a pruned node requires. An idempotency key from there pays again.
-    #[arg(long, value_name = "HEIGHT", default_value_t = 1, requires = "idempotency_key")]
-    from_height: u64,
+    /// Ignores the history below this height, as a pruned node requires, and that of any replaced network. An
+    /// idempotency key from there pays again.
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u64>,
     /// Saves the signed transaction here before sending it. If the file exists, resends that transaction instead, so
     /// repeating the command never pays twice.
     #[arg(long, value_name = "FILE")]
@@ -91,7 +92,7 @@ fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> boo
     let has_journal_entry = read_key_file(&arguments.key_file)
         .is_ok_and(|key| PaymentJournal::default().has_entry(&key.address(), &payment_key));
     let is_input_valid =
-        error.is::<RequestError>() || matches!(error.downcast_ref(), Some(Error::Request(_) | Error::Journal { .. }));
+        error.is::<RequestError>() || matches!(error.downcast_ref(), Some(Error::Request(_) | Error::Journal { .. } | Error::ReplacedNetwork));
     is_input_valid && (arguments.idempotency_key.is_some() || has_journal_entry)
 }
 
@@ -102,7 +103,10 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     // Concurrent commands with one key would otherwise sign the same sequence number.
     let mut key_lock = Some(lock_key_file(&arguments.key_file)?);
     let wallet = Wallet::open(client.clone(), key, arguments.lane.unwrap_or_default()).await?;
-    let wallet = wallet.with_validity(arguments.expires_in).with_from_height(arguments.from_height);
+    let mut wallet = wallet.with_validity(arguments.expires_in);
+    if let Some(from_height) = arguments.from_height {
+        wallet = wallet.with_from_height(from_height);
+    }
     let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
     let transfer = Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
     let deduplication = match (arguments.idempotency_key, &arguments.transaction_file) {

@@ -58,7 +58,11 @@ async fn genesis_refuses_a_misnamed_weight_and_prints_weights_and_supplies() {
     run_genesis(format!("address,stake\n{first},75%\n")).await.assert_failure("unknown column \"stake\"");
     run_genesis(format!("address,weight\n{first},3\n{second},\n")).await.assert_failure("row 3: weight");
     run_genesis(format!("address\n{}\n", PublicKey([2; 32]))).await.assert_failure("not a point");
-    let output = run_genesis(format!("address,weight,name\n{first},3,a\n{second},1,b\n")).await;
+    fs::write(directory.path().join("empty.csv"), "address,asset,amount\n").unwrap();
+    run_command(directory.path(), &format!("genesis --name a --founder {first} --balances empty.csv"))
+        .await
+        .assert_failure("no row");
+    let output = run_genesis(format!("address,weight,name\n{first},3.0,a\n{second},1,b\n")).await;
     assert!(output.stdout.contains(&format!("{first} weight 3 (75.00%)")), "{}", output.stderr);
     assert!(output.stdout.contains(" 3.50 USD"), "{}", output.stdout);
 }

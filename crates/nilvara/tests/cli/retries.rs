@@ -193,3 +193,20 @@ async fn pay_and_a_transfer_on_a_partitioned_node_settle_once() {
         assert_eq!(get_recipient_balance(&directory, &partitioned_node).await, "100");
     }
 }
+
+#[tokio::test]
+async fn pay_refuses_a_row_that_shares_only_its_key_or_only_its_reference() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    run_with_blocks(&directory, &node, &format!("{} --idempotency-key a", format_transfer_arguments()))
+        .await
+        .parse_json(0);
+    let run_pay = async |cells: &str| {
+        let content =
+            format!("recipient,asset,amount,reference,idempotency_key\n{},USD,1,{cells}\n", derive_address(10));
+        fs::write(directory.path().join("rows.csv"), content).unwrap();
+        run_on_node(&directory, &node, "pay rows.csv --key 0.key --dry-run").await
+    };
+    assert_eq!(run_pay("INV-1,a").await.parse_json(0)["already_paid_count"], 1);
+    run_pay("INV-2,a").await.assert_failure("different payment");
+    run_pay("INV-1,b").await.assert_failure("without this key");
+}

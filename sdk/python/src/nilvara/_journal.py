@@ -53,6 +53,10 @@ def _try_lock(file: BinaryIO, is_blocking: bool) -> bool:
     return True
 
 
+def _format_prefix(sender_key: bytes, terms: PaymentTerms) -> str:
+    return compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.key)[:16].hex()
+
+
 @dataclass
 class JournalEntry:
     """The locked file of one running payment."""
@@ -72,16 +76,20 @@ class PaymentJournal:
         state_directory = state_directory or os.environ.get("NILVARA_STATE_DIRECTORY") or Path(state_home, "nilvara")
         self._directory, self._genesis = Path(state_directory, "payments-v1").absolute(), genesis
 
+    def has_foreign_entry(self, sender_key: bytes, terms: PaymentTerms) -> bool:
+        """Returns whether a payment with this recipient and reference is unresolved on another network."""
+        paths = self._directory.glob(f"{_format_prefix(sender_key, terms)}-*.json")
+        return any(path.name.split("-")[1] != self._genesis.network_id[:8].hex() for path in paths)
+
     @contextmanager
     def claim_entry(self, sender_key: bytes, terms: PaymentTerms) -> Iterator[JournalEntry]:
         """Locks the entry of an abandoned payment with `terms`, or else a new entry."""
-        key_hash = compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.key)
         asset = (
             terms.asset.replace(":", "_") if ":" in terms.asset else self._genesis.get_currency(terms.asset).asset_id
         )
         with ExitStack() as lock:
             with self._convert_errors(), self._lock_directory():
-                prefix = f"{key_hash[:16].hex()}-{self._genesis.network_id[:8].hex()}-{asset}-"
+                prefix = f"{_format_prefix(sender_key, terms)}-{self._genesis.network_id[:8].hex()}-{asset}-"
                 entry = self._select_entry(prefix, terms, lock)
             try:
                 yield entry

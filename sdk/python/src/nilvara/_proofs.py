@@ -25,6 +25,7 @@ CHECKPOINT_LAYOUT = struct.Struct("<32sQQ32s")
 
 
 class BlockHeader(NamedTuple):
+    version: int
     hash: bytes
     height: int
     parent: bytes
@@ -37,10 +38,12 @@ class BlockHeader(NamedTuple):
     @classmethod
     def from_reader(cls, reader: Reader) -> Self:
         start_offset = reader.offset
-        _, height, parent, timestamp_ms, *_, count, root, rejections_hash = reader.read_fields(BLOCK_HEADER_LAYOUT)
+        version, height, parent, timestamp_ms, *_, count, root, rejections_hash = reader.read_fields(
+            BLOCK_HEADER_LAYOUT
+        )
         _state_root, _chain_state_hash, next_table_hash = (reader.read_optional_hash() for _ in range(3))
         block_hash = compute_hash(Domain.BLOCK_HEADER, reader.get_bytes_since(start_offset))
-        return cls(block_hash, height, parent, timestamp_ms, count, root, rejections_hash, next_table_hash)
+        return cls(version, block_hash, height, parent, timestamp_ms, count, root, rejections_hash, next_table_hash)
 
 
 class Statement(NamedTuple):

@@ -13,7 +13,7 @@ from .transaction import Transaction
 StatusCallback = Callable[[TransactionStatus], object]
 
 DEFAULT_TIMEOUT = 300.0
-MIN_RISK = 1e-9
+MIN_RISK = 1e-30
 MAX_BATCH_LENGTH = 4096
 MAX_BODY_BYTES = 4 << 20
 # How long one request waits for outcomes. A paused node is noticed after at most this and the response timeout.

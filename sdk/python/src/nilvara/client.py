@@ -85,7 +85,8 @@ class Client:
 
     def get_latest_cursor(self) -> str:
         """Returns the cursor after the current final block. The cursor of the whole history is `"1-0"`."""
-        return f"{self.pool.fetch_from_any('status')['final_height'] + 1}-0-{self.genesis.network_id[:4].hex()}"
+        final_height = max(status["final_height"] for status in self.pool.fetch_from_all("status"))
+        return f"{final_height + 1}-0-{self.genesis.network_id[:4].hex()}"
 
     def follow_payments(self, addresses: str | Sequence[str], cursor: str) -> EventFollower:
         """Follows the settled transactions that pay any of up to 512 addresses, with only those transfers."""

@@ -20,6 +20,7 @@ from .errors import VerificationError, verify_condition
 from .genesis import Genesis
 from .transaction import Leg, read_transaction
 
+VACANT_KEY = b"\2" + bytes(31)
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
 # transaction index, reason
 REJECTION_LAYOUT = struct.Struct("<IB")
@@ -102,6 +103,8 @@ def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proo
     verify_condition(rejections_hash == header.rejections_hash, "the rejections do not match the block")
     is_settled = all(rejected_index != index for rejected_index, _ in rejections)
     verify_condition(is_settled, "the transaction was rejected and moved no funds")
+    # Existing receipts of earlier block versions state the table's figure, whatever its largest key.
+    has_dominant_key = header.version >= 3 and _has_third(checkpoint.table.signers) and not _has_third(genesis.founders)
     return {
         "version": FORMAT_VERSION,
         "network_id": genesis.network_id.hex(),
@@ -113,9 +116,14 @@ def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proo
             "block_hash": header.hash.hex(),
             "timestamp_ms": header.timestamp_ms,
             "risk_bound": genesis.parameters["risk_bound"],
-            "signer_risk": checkpoint.table.signer_risk,
+            "signer_risk": 1.0 if has_dominant_key else checkpoint.table.signer_risk,
         },
         "proof": {name: proof[name] for name in PROOF_FIELDS} | {"transaction_index": index, "merkle_path": siblings},
         "first_epoch": first_epoch,
         "epoch_proofs": epoch_proofs,
     }
+
+
+def _has_third(signers: list[tuple[bytes, int]]) -> bool:
+    total_weight = sum(weight for _, weight in signers)
+    return any(weight / total_weight >= 1 / 3 for key, weight in signers if key != VACANT_KEY)

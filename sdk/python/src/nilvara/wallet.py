@@ -2,6 +2,7 @@
 
 import math
 import os
+import re
 import secrets
 import threading
 import time
@@ -41,7 +42,7 @@ class Wallet:
 
     Threads may share a wallet, but only one wallet at a time may use a lane. A signed transaction can settle for
     `validity` seconds. `state_directory` holds the journal of `send_transfer`. `from_height` ignores the history
-    below it, as a pruned node requires; an idempotency key from there pays again.
+    below it, as a pruned node requires, and that of any replaced network; an idempotency key from there pays again.
     """
 
     def __init__(
@@ -52,7 +53,7 @@ class Wallet:
         *,
         validity: float = 3600.0,
         state_directory: str | os.PathLike[str] | None = None,
-        from_height: int = 1,
+        from_height: int | None = None,
     ) -> None:
         if lane not in WALLET_LANES:
             raise InvalidInputError(f"lane is {lane!r}, expected 0 to {WALLET_LANES[-1]}")
@@ -67,7 +68,8 @@ class Wallet:
         self._active_sequences: dict[Settlement, list[int]] = {}
         self._expiry_height, self._expiry_time, self._gap_check_time = 0, -math.inf, -math.inf
         self._journal = PaymentJournal(state_directory, self._genesis)
-        self._nonce_index = NonceIndex(self._pool, self.address, from_height)
+        self._nonce_index = NonceIndex(self._pool, self.address, from_height or 1)
+        self._needs_predecessor = from_height is None and re.search(r" after [0-9a-f]{64}\Z", self._genesis.name)
 
     def send_transfer(
         self,
@@ -87,6 +89,13 @@ class Wallet:
         check_max_risk(max_risk)
         transfer.to_operation(self._genesis)
         terms, deadline = PaymentTerms.from_transfer(transfer, self._genesis), time.monotonic() + timeout
+        if self._needs_predecessor and (
+            idempotency_key or self._journal.has_foreign_entry(self._key.public_key, terms)
+        ):
+            raise InvalidInputError(
+                "this network has replaced another, on which the payment may have been made; check that, and set "
+                "from_height to 1 to ignore the replaced network"
+            )
         create_cursor = partial(LaneCursor, self._pool, self.address, terms)
         settle_payment = partial(self._settle_payment, transfer, deadline, max_risk, on_status)
         if idempotency_key is not None:
