@@ -73,6 +73,8 @@ pub struct PaymentFile {
     pub(crate) indexes: HashMap<PaymentKey, Vec<usize>>,
     pub(crate) key_indexes: HashMap<IdempotencyKey, usize>,
     pub(crate) damage_index: DamageIndex,
+    /// By their text. Validating an address costs more than the rest of a row.
+    recipients: HashMap<String, PublicKey>,
     /// Indexed by asset.
     pub(crate) decimals: Vec<u8>,
 }
@@ -118,7 +120,7 @@ impl PaymentFile {
 
     fn add_row(&mut self, row: &TableRow, genesis: &Genesis) -> Result<(), String> {
         let reference = row.get_text("reference");
-        let transfer = match (row.parse_address("recipient"), parse_funds(row, genesis), check_reference(reference)) {
+        let transfer = match (self.parse_recipient(row), parse_funds(row, genesis), check_reference(reference)) {
             (Ok(recipient), Ok((asset, amount)), Ok(())) => {
                 Transfer { recipient, asset, amount, reference: reference.into() }
             }
@@ -152,6 +154,15 @@ impl PaymentFile {
         self.damage_index.insert_payment(&transfer, index);
         self.payments.push(Payment { row_number: row.number, transfer, result: PaymentResult::UNPAID, lane, nonce });
         Ok(())
+    }
+
+    fn parse_recipient(&mut self, row: &TableRow) -> Result<PublicKey, String> {
+        if let Some(&recipient) = self.recipients.get(row.get_text("recipient")) {
+            return Ok(recipient);
+        }
+        let recipient = row.parse_address("recipient")?;
+        self.recipients.insert(row.get_text("recipient").into(), recipient);
+        Ok(recipient)
     }
 
     pub fn payments(&self) -> &[Payment] {

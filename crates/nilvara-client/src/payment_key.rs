@@ -80,11 +80,21 @@ pub fn is_same_payment(left: &Transfer, right: &Transfer) -> bool {
 /// typographic dashes and quotation marks, letter case, repeated whitespace, leading apostrophes and leading zeros.
 pub fn normalize_reference(reference: &str) -> String {
     let visible = reference.chars().filter(|&character| !is_invisible(character));
-    let text: String = visible.nfkc().map(replace_typographic_character).collect();
+    let text: String = if reference.is_ascii() {
+        visible.collect()
+    } else {
+        visible.nfkc().map(replace_typographic_character).collect()
+    };
     let words: Vec<_> = text.split_whitespace().collect();
     let text = words.join(" ").trim_start_matches(['\'', ' ']).to_lowercase();
-    // Some letters have a composed form in lower case only.
-    if is_number(&text) { text.trim_start_matches('0').into() } else { text.nfkc().collect() }
+    if is_number(&text) {
+        text.trim_start_matches('0').into()
+    } else if text.is_ascii() {
+        text
+    } else {
+        // Some letters have a composed form in lower case only.
+        text.nfkc().collect()
+    }
 }
 
 /// Matches Unicode's default ignorable code points, and the control characters that are not whitespace.

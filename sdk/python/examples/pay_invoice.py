@@ -10,7 +10,8 @@ client = Client(urls.split(","))
 wallet = Wallet(client, SecretKey.from_file(key_file))
 
 # Prints each pending reason, then the outcome with its risk. Raises an exception unless the transfer is final.
-outcome = wallet.send_transfer(Transfer(recipient, "USD", amount, reference), max_risk=1e-6, on_status=print)
+# After an interruption, running the script again resumes the payment.
+outcome = wallet.send_transfer(Transfer(recipient, "USD", amount, reference), max_risk=1e-9, on_status=print)
 
 receipt = client.get_receipt(outcome.id)
 Path(f"receipt-{outcome.id[-16:]}.json").write_text(receipt)

@@ -91,8 +91,8 @@ fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> boo
     let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
     let has_journal_entry = read_key_file(&arguments.key_file)
         .is_ok_and(|key| PaymentJournal::default().has_entry(&key.address(), &payment_key));
-    let is_input_valid =
-        error.is::<RequestError>() || matches!(error.downcast_ref(), Some(Error::Request(_) | Error::Journal { .. } | Error::ReplacedNetwork));
+    let is_input_valid = error.is::<RequestError>()
+        || matches!(error.downcast_ref(), Some(Error::Request(_) | Error::Journal { .. } | Error::ReplacedNetwork));
     is_input_valid && (arguments.idempotency_key.is_some() || has_journal_entry)
 }
 
