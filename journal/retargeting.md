@@ -58,3 +58,6 @@ Measured in the model of `chain/tests/retarget.rs`, with Poisson votes, one seed
 
 The window counts heights, so on the 15 s profiles a tenfold fall takes about 13 slow blocks, or half an hour. A miner with most of the
 votes controls the times, and can raise the work by a quarter per height for as long as it mines those blocks itself.
+
+With the engine (`nilvara simulate --nodes 8 --duration 5m --rate 50 --fault '30s miner 0 10x' --fault '210s miner 0 0x'`, one seed), the work
+was back within 50 s, the longest gap between final blocks was 5.3 s, and p99 was 7.0 s. With a 73-fold miner these were 135 s, 10.6 s and 19 s.

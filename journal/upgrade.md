@@ -51,3 +51,12 @@ could lose a final one, so the answer is `successor`, which needs no table.
 
 The unit test runs 1,000 random schedules with an equivocating signer, restarts and partial deliveries. Signers that forget their
 ballots decide two bases in it. `crates/nilvara/tests/cli/releases.rs` runs real processes on directories that `9b2e6f3` wrote.
+
+By hand, seven real `9b2e6f3` nodes on one busy machine were killed in random order, at 500 transfers/s and a delay of 0.4 or 0.9 s. The five with the
+lowest heights were upgraded first, with a debug build, and in five runs four more kills followed during the agreement.
+
+| `epoch_length` | Runs | Result |
+|---|---|---|
+| 16 | 10 | New final blocks after 6 to 15 s. All seven nodes then had every node's last old final block |
+| 2 | 2 | The same, with bases at a boundary and just below a certified one |
+| 2 | 1 | Waited, with commits on a boundary that was final nowhere. `successor create` then refused the old short window, and now lengthens it |

@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::decode_signing_state;
 use nilvara_core::sync::read_checkpoint;
+use nilvara_risk::{GenesisError, MAX_WINDOW_EPOCHS, check_parameters};
 use nilvara_storage::{Recovered, Store, StoreOptions};
 use nilvara_types::{
     BLOCK_VERSION, BlockHeader, Certificate, Checkpoint, Domain, ExecutedBlock, Genesis, Hash, NetworkId,
@@ -247,7 +248,13 @@ fn build_genesis(
         opening_balances_hash: compute_opening_balances_hash(balances),
         ..predecessor.clone()
     };
-    genesis.parameters.initial_vote_work = initial_vote_work;
+    let parameters = &mut genesis.parameters;
+    parameters.initial_vote_work = initial_vote_work;
+    // A genesis of version 1 may have a signer window that a new one cannot have.
+    parameters.window_epochs = parameters.window_epochs.min(MAX_WINDOW_EPOCHS);
+    while let Err(GenesisError::SignerWindow { .. }) = check_parameters(parameters) {
+        parameters.epoch_length *= 2;
+    }
     genesis
 }
 
@@ -300,6 +307,14 @@ mod tests {
             let expected = fixture.blocks.values().take(expected_height);
             assert!(node.derive_successor(&reports).unwrap().adopted_blocks.iter().eq(expected));
         }
+    }
+
+    #[test]
+    fn a_successor_has_a_valid_signer_window_even_if_its_predecessor_lacks_one() {
+        let mut predecessor = Genesis::clone(&create_fixture().genesis);
+        (predecessor.parameters.epoch_length, predecessor.parameters.window_epochs) = (1, 100);
+        let genesis = build_genesis(&predecessor, &BlockHeader::default(), predecessor.founders.clone(), 1, &[]);
+        assert_eq!(nilvara_risk::check_genesis(&genesis), Ok(()));
     }
 
     #[test]
