@@ -65,7 +65,7 @@ impl ConsensusWorker {
         let now = context.read_clocks();
         let mut worker = Self {
             miner: Miner::new(context.miner, context.config.hash_rate, now),
-            applied_height: context.store.get_final_height(),
+            applied_height: context.store.get_stored_height(),
             context,
             network,
             launcher,

@@ -5,7 +5,7 @@ use std::{
     time::{Instant, SystemTime},
 };
 
-use crossbeam_channel::Sender;
+use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use foldhash::HashMap;
 use nilvara_config::NodeConfig;
 use nilvara_consensus::{ConsensusStatus, Input, Now};
@@ -24,6 +24,7 @@ use crate::{
 
 /// Old certificates are dropped beyond this many queued sync inputs.
 const MAX_SYNC_INPUTS: usize = 64;
+const MAX_STORAGE_TASKS: usize = 256;
 
 pub struct Context {
     pub config: NodeConfig,
@@ -48,8 +49,48 @@ pub struct Context {
     pub sync_inputs: Sender<SyncInput>,
 }
 
+/// The receiving end of each thread's queue.
+pub struct Queues {
+    pub consensus: Receiver<ConsensusTask>,
+    pub ledger: Receiver<LedgerTask>,
+    pub storage: Receiver<StorageTask>,
+    pub sync: Receiver<SyncInput>,
+}
+
 /// A send fails only after its worker has ended, which stops the node, so the senders ignore the failure.
 impl Context {
+    pub fn new(
+        config: NodeConfig,
+        genesis: Arc<Genesis>,
+        miner: PublicKey,
+        store: StoreReader,
+        ledger: LedgerReader,
+        (final_height, final_hash): (u64, Hash),
+    ) -> (Arc<Self>, Queues) {
+        let ((consensus_tasks, consensus), (ledger_tasks, ledger_queue)) = (unbounded(), unbounded());
+        let ((storage_tasks, storage), (sync_inputs, sync)) = (bounded(MAX_STORAGE_TASKS), unbounded());
+        let context = Self {
+            network_id: genesis.compute_network_id(),
+            miner,
+            started_at: Instant::now(),
+            store,
+            ledger,
+            finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
+            consensus_status: RwLock::default(),
+            tentative_blocks: RwLock::default(),
+            histograms: Histograms::default(),
+            upgrade_items: RwLock::default(),
+            verifier: VerifierQueue::new(config.ledger.verification_delay),
+            consensus_tasks,
+            ledger_tasks,
+            storage_tasks,
+            sync_inputs,
+            genesis,
+            config,
+        };
+        (Arc::new(context), Queues { consensus, ledger: ledger_queue, storage, sync })
+    }
+
     pub fn read_clocks(&self) -> Now {
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now { monotonic: self.started_at.elapsed(), wall_ms: wall_time.as_millis() as u64 }
@@ -64,7 +105,7 @@ impl Context {
     pub fn find_unstored_block(&self, block: &Block) -> anyhow::Result<Option<ExecutedBlock>> {
         let (executed, height) = (self.tentative_blocks.read().get(&block.hash()).cloned(), block.height());
         anyhow::ensure!(
-            executed.is_some() || height <= self.store.get_final_height(),
+            executed.is_some() || height <= self.store.get_stored_height(),
             "the engine stores a block at height {height} whose payload has not been executed"
         );
         Ok(executed)

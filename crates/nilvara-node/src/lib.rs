@@ -20,6 +20,8 @@ mod sync_worker;
 mod task_timer;
 mod upgrade;
 mod verifier;
+#[cfg(test)]
+mod worker_tests;
 
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use nilvara_network::ActionHook;

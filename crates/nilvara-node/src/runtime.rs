@@ -1,25 +1,19 @@
 //! Start-up and shutdown of the node's threads.
 
-use std::{
-    sync::Arc,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, thread, time::Duration};
 
 use anyhow::Context as _;
-use crossbeam_channel::{bounded, unbounded};
+use crossbeam_channel::bounded;
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
-use nilvara_http::FinalityState;
 use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
 use nilvara_storage::{Recovered, Store, StoreOptions, compute_min_free_bytes, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
-use parking_lot::RwLock;
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
-    sync::{mpsc, oneshot, watch},
+    sync::{mpsc, oneshot},
 };
 
 use crate::{
@@ -36,12 +30,11 @@ use crate::{
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
     upgrade::{LegacyRecord, UpgradeWorker},
-    verifier::{Submission, Submitter, VerifierQueue, run_verifier},
+    verifier::{Submission, Submitter, run_verifier},
 };
 
 /// Network messages are dropped beyond this many queued consensus tasks.
 const MAX_CONSENSUS_TASKS: usize = 1024;
-const MAX_STORAGE_TASKS: usize = 256;
 const MAX_VERIFIED_BATCHES: usize = 16;
 const MAX_DEFAULT_THREADS: usize = 8;
 /// How long open HTTP requests may delay a shutdown.
@@ -138,32 +131,17 @@ pub fn run_node(
         config.hash_rate = 0.0;
     }
 
-    let (consensus_tasks, consensus_receiver) = unbounded();
-    let (ledger_tasks, ledger_receiver) = unbounded();
-    let (storage_tasks, storage_receiver) = bounded(MAX_STORAGE_TASKS);
+    let miner = setup.keyring.public_key();
+    let (context, queues) = Context::new(
+        config,
+        genesis.clone(),
+        miner,
+        store.create_reader(),
+        state.ledger.reader(),
+        recovered.final_block,
+    );
     let (submission_sender, submission_receiver) = bounded(MAX_VERIFIED_BATCHES);
     let (mut request_queue, request_receiver) = RequestQueue::new();
-    let (sync_inputs, sync_receiver) = unbounded();
-    let (final_height, final_hash) = recovered.final_block;
-    let context = Arc::new(Context {
-        network_id: genesis.compute_network_id(),
-        miner: setup.keyring.public_key(),
-        started_at: Instant::now(),
-        store: store.create_reader(),
-        ledger: state.ledger.reader(),
-        finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
-        consensus_status: RwLock::default(),
-        tentative_blocks: RwLock::default(),
-        histograms: Default::default(),
-        upgrade_items: RwLock::default(),
-        verifier: VerifierQueue::new(config.ledger.verification_delay),
-        consensus_tasks,
-        ledger_tasks,
-        storage_tasks,
-        sync_inputs,
-        genesis: genesis.clone(),
-        config,
-    });
     let config = &context.config;
     let sync_setup = SyncSetup {
         required_boundary: config.consensus.checkpoint,
@@ -202,9 +180,9 @@ pub fn run_node(
 
     let (failures, failure_receiver) = mpsc::unbounded_channel();
     let default_thread_count = thread::available_parallelism()?.get().min(MAX_DEFAULT_THREADS);
-    spawn_worker("consensus", &failures, move || consensus.run_tasks(&consensus_receiver))?;
-    spawn_worker("ledger", &failures, move || ledger.run_tasks(&ledger_receiver, &submission_receiver))?;
-    let storage_thread = spawn_worker("storage", &failures, move || storage.run_tasks(&storage_receiver))?;
+    spawn_worker("consensus", &failures, move || consensus.run_tasks(&queues.consensus))?;
+    spawn_worker("ledger", &failures, move || ledger.run_tasks(&queues.ledger, &submission_receiver))?;
+    let storage_thread = spawn_worker("storage", &failures, move || storage.run_tasks(&queues.storage))?;
     for _ in 0..config.ledger.verifier_thread_count.map_or(default_thread_count, usize::from) {
         let (context, submission_sender) = (context.clone(), submission_sender.clone());
         spawn_worker("verifier", &failures, move || {
@@ -228,7 +206,7 @@ pub fn run_node(
     };
     spawn_worker("sync", &failures, move || {
         lower_thread_priority();
-        sync.run_tasks(&sync_receiver)
+        sync.run_tasks(&queues.sync)
     })?;
     if let Some(upgrade) = upgrade {
         let (network, runtime) = (network.clone(), runtime.handle().clone());
@@ -241,7 +219,7 @@ pub fn run_node(
     runtime.shutdown_background();
     context.send_to_storage(StorageTask::Stop);
     storage_thread.join().ok();
-    tracing::info!(final_height = context.store.get_final_height(), "node stopped");
+    tracing::info!(final_height = context.finality.borrow().height, "node stopped");
     result
 }
 
@@ -273,7 +251,7 @@ async fn serve_until_stopped(
         api = %listener.local_addr()?,
         peers = %network.get_listen_address(),
         miner = %context.miner,
-        final_height = context.store.get_final_height(),
+        final_height = context.finality.borrow().height,
         "node started"
     );
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();

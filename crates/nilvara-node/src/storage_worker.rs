@@ -114,7 +114,7 @@ impl StorageWorker {
         self.store.commit()?;
         let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs } = &*snapshot;
         // The engine may have reached the snapshot's height during the download.
-        if metadata.block.height() <= self.context.store.get_final_height() {
+        if metadata.block.height() <= self.context.store.get_stored_height() {
             self.context.send_to_sync(SyncInput::Applied);
             return Ok(());
         }

@@ -14,7 +14,7 @@ fn log_failure<T>(result: Result<T>) -> Option<T> {
 
 impl History for StoredHistory<'_> {
     fn get_stored_height(&self) -> u64 {
-        self.0.get_final_height()
+        self.0.get_stored_height()
     }
 
     fn get_first_height(&self) -> u64 {

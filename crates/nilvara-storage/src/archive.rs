@@ -25,8 +25,8 @@ impl StoreReader {
     /// missing one that pruning would keep. A damaged height is returned again only after a further failed read.
     pub fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
         let (options, view) = (&self.options, self.history.view.read());
-        let (final_height, gap_height) = (view.get_final_height(), view.first_contiguous_height - 1);
-        let min_height = view.get_first_height().max(options.get_retained_height(final_height));
+        let (stored_height, gap_height) = (view.get_stored_height(), view.first_contiguous_height - 1);
+        let min_height = view.get_first_height().max(options.get_retained_height(stored_height));
         drop(view);
         let has_space = || {
             let available_bytes = read_available_bytes(&self.history.archive_files.directory).unwrap_or(0);
@@ -36,7 +36,7 @@ impl StoreReader {
         let height = damaged_height.or_else(|| (gap_height >= min_height && has_space()).then_some(gap_height))?;
         let first_height = height - (height - 1) % self.epoch_length % SEGMENT_HEIGHT_COUNT;
         let last_height = height.next_multiple_of(self.epoch_length).min(first_height + SEGMENT_HEIGHT_COUNT - 1);
-        Some(first_height..=last_height.min(final_height))
+        Some(first_height..=last_height.min(stored_height))
     }
 
     /// Makes the archive's complete segments readable.

@@ -31,7 +31,7 @@ impl HistoryView {
         *self.segments.last().expect("the active segment is never pruned")
     }
 
-    pub fn get_final_height(&self) -> u64 {
+    pub fn get_stored_height(&self) -> u64 {
         self.get_active_segment().first_height + self.active_entries.len() as u64 - 1
     }
 
@@ -70,7 +70,7 @@ impl History {
         height: u64,
         read: impl Fn(HeightEntry, &RecordFile) -> Result<Option<T>>,
     ) -> Result<Lookup<T>> {
-        if height > self.view.read().get_final_height() {
+        if height > self.view.read().get_stored_height() {
             return Ok(Lookup::NotFinal);
         }
         let read_entry = |files: &SegmentFiles, entry: Result<Option<HeightEntry>>| match entry? {
@@ -126,7 +126,7 @@ impl History {
     /// Returns the heights from `first_height` on that the log has, without the gaps of installed snapshots.
     pub fn list_log_heights(&self, first_height: u64) -> impl Iterator<Item = u64> {
         let find_next_height = |height: u64| {
-            (height <= self.view.read().get_final_height()).then_some(())?;
+            (height <= self.view.read().get_stored_height()).then_some(())?;
             if !matches!(self.find_log_entry(height), Ok(None)) {
                 return Some(height);
             }

@@ -3,6 +3,8 @@
 //! One thread writes through a [`Store`]: any number of `append_*` calls, then [`Store::commit`], which makes them
 //! durable together. Any number of threads read through a [`StoreReader`], which sees only committed data. All calls
 //! block.
+//!
+//! A *finalization* stores blocks that have a commit certificate. Which of them the node reports final is a separate record.
 
 mod archive;
 mod block_record;

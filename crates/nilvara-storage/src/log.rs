@@ -58,12 +58,12 @@ pub struct LogState {
     network_id: NetworkId,
     /// The secret key of the index's hash function.
     pub index_key: [u8; 16],
-    pub final_height: u64,
-    pub final_hash: Hash,
+    pub stored_height: u64,
+    pub stored_hash: Hash,
     installed_height: u64,
     pub legacy_signing_states: BTreeMap<PublicKey, Vec<u8>>,
     pub evidence: Option<Box<[Certificate; 2]>>,
-    /// The stored blocks above `final_height`.
+    /// The stored blocks above `stored_height`.
     tentative_blocks: BTreeMap<Hash, StoredBlock>,
     #[borsh(skip)]
     pub signers: BTreeMap<PublicKey, SignerRecord>,
@@ -79,7 +79,7 @@ impl LogState {
     }
 
     pub fn get_reported_block(&self) -> (u64, Hash) {
-        self.reporting.lagging_block.unwrap_or((self.final_height, self.final_hash))
+        self.reporting.lagging_block.unwrap_or((self.stored_height, self.stored_hash))
     }
 
     /// Returns the entries of the finalized heights, or `None` if `record` names a block that is not stored.
@@ -90,7 +90,7 @@ impl LogState {
             Some(HeightEntry { block, risk, finalization: location, proven_height: last.height })
         };
         let entries = record.blocks.iter().map(create_entry).collect();
-        (self.final_height, self.final_hash) = (last.height, last.hash);
+        (self.stored_height, self.stored_hash) = (last.height, last.hash);
         self.tentative_blocks.retain(|_, block| block.layout.height > last.height);
         entries
     }
@@ -138,8 +138,8 @@ pub fn initialize_log(directory: &Path, genesis: &Genesis) -> Result<()> {
     let state = LogState {
         network_id: genesis.compute_network_id(),
         index_key: rand::random(),
-        final_height: 0,
-        final_hash: genesis.build_block().hash(),
+        stored_height: 0,
+        stored_hash: genesis.build_block().hash(),
         installed_height: 0,
         legacy_signing_states: BTreeMap::new(),
         evidence: None,
@@ -200,7 +200,7 @@ impl Log {
     pub fn read_tentative_blocks(&self) -> Result<Vec<ExecutedBlock>> {
         let mut blocks: Vec<_> = self.state.tentative_blocks.values().collect();
         blocks.sort_by_key(|block| block.layout.height);
-        let mut connected = BTreeSet::from([self.state.final_hash]);
+        let mut connected = BTreeSet::from([self.state.stored_hash]);
         blocks
             .into_iter()
             .filter(|block| connected.contains(&block.layout.parent) && connected.insert(block.layout.hash))
@@ -209,7 +209,7 @@ impl Log {
     }
 
     /// Returns the hash of the block that is final at `height`, committed or not, if it is held.
-    pub fn find_final_hash(&self, height: u64) -> Result<Option<Hash>> {
+    pub fn find_stored_hash(&self, height: u64) -> Result<Option<Hash>> {
         match self.uncommitted_entries.iter().find(|entry| entry.block.layout.height == height) {
             Some(entry) => Ok(Some(entry.block.layout.hash)),
             None => Ok(self.history.read_height(height, |entry, _| Ok(Some(entry.block.layout.hash)))?.into_option()),
@@ -218,7 +218,7 @@ impl Log {
 
     pub fn append_block(&mut self, executed: &ExecutedBlock) -> Result<()> {
         let block = &executed.block;
-        if block.height() > self.state.final_height && !self.state.tentative_blocks.contains_key(&block.hash()) {
+        if block.height() > self.state.stored_height && !self.state.tentative_blocks.contains_key(&block.hash()) {
             let (layout, content) = encode_record(executed)?;
             let location = self.segment.append_record(RecordKind::Block, &content)?;
             self.state.tentative_blocks.insert(block.hash(), StoredBlock { layout, location });
@@ -265,7 +265,7 @@ impl Log {
 
     /// Continues the committed log in a new segment.
     pub fn rotate_segment(&mut self) -> Result<()> {
-        self.start_segment(self.state.final_height + 1, &self.state.to_records())
+        self.start_segment(self.state.stored_height + 1, &self.state.to_records())
     }
 
     /// Continues the committed log at `block`, with a gap below it. The new segment's rename is the atomic step.

@@ -27,8 +27,8 @@ pub struct StoreOptions {
 }
 
 impl StoreOptions {
-    pub(crate) fn get_retained_height(&self, final_height: u64) -> u64 {
-        self.retained_heights.map_or(0, |height_count| final_height.saturating_sub(height_count))
+    pub(crate) fn get_retained_height(&self, stored_height: u64) -> u64 {
+        self.retained_heights.map_or(0, |height_count| stored_height.saturating_sub(height_count))
     }
 }
 

@@ -27,8 +27,8 @@ pub struct StoreReader {
 }
 
 impl StoreReader {
-    pub fn get_final_height(&self) -> u64 {
-        self.history.view.read().get_final_height()
+    pub fn get_stored_height(&self) -> u64 {
+        self.history.view.read().get_stored_height()
     }
 
     /// Returns the lowest height from which every final block is held with its payload. Blocks below the gap of an
@@ -84,7 +84,7 @@ impl StoreReader {
 
     /// Returns the proof that closes `epoch`, or `None` if its closing boundary is not final.
     pub fn read_epoch_proof(&self, epoch: u64) -> Result<Option<EpochProof>> {
-        (epoch < self.get_final_height() / self.epoch_length)
+        (epoch < self.get_stored_height() / self.epoch_length)
             .then(|| read_value_file(&self.get_epoch_path(epoch)))
             .transpose()
     }
@@ -114,7 +114,7 @@ impl StoreReader {
         max_count: usize,
     ) -> Result<Vec<u64>> {
         let view = self.history.view.read();
-        let heights = view.get_first_height().max(*heights.start())..=view.get_final_height().min(*heights.end());
+        let heights = view.get_first_height().max(*heights.start())..=view.get_stored_height().min(*heights.end());
         drop(view);
         let logged = self.index.find_account_heights(account, heights.clone(), max_count)?;
         let archived = self.archive_index.find_account_heights(account, heights, max_count)?;

@@ -93,7 +93,7 @@ pub struct SnapshotSet {
 }
 
 impl SnapshotSet {
-    pub fn open(directory: PathBuf, final_height: u64) -> Result<Self> {
+    pub fn open(directory: PathBuf, stored_height: u64) -> Result<Self> {
         let set = Self { directory, snapshots: RwLock::default(), replaced_snapshots: Mutex::default() };
         for path in list_files(&set.directory, SNAPSHOT_EXTENSION)? {
             let snapshot = match Snapshot::open(&path) {
@@ -104,7 +104,7 @@ impl SnapshotSet {
                 }
                 snapshot => snapshot?,
             };
-            if snapshot.height <= final_height {
+            if snapshot.height <= stored_height {
                 set.publish_snapshot(snapshot)?;
             } else {
                 // A crash interrupted its installation.

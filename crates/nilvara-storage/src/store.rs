@@ -89,12 +89,12 @@ impl Store {
             transfer_signer(&directory.path, &mut log, previous_key, *key)?;
         }
         let marker = Marker::open(&directory.path, *key, log.state.signers.get(key))?;
-        let final_height = log.state.final_height;
-        let heights = log.history.view.read().get_first_height()..=final_height;
+        let stored_height = log.state.stored_height;
+        let heights = log.history.view.read().get_first_height()..=stored_height;
         let open_index = |name, allows_gaps| {
             Index::open(directory.path.join(name), log.state.index_key, heights.clone(), allows_gaps).map(Arc::new)
         };
-        let snapshot_set = Arc::new(SnapshotSet::open(directory.path.join(SNAPSHOT_DIRECTORY), final_height)?);
+        let snapshot_set = Arc::new(SnapshotSet::open(directory.path.join(SNAPSHOT_DIRECTORY), stored_height)?);
         let reader = StoreReader {
             history: log.history.clone(),
             index: open_index(INDEX_DIRECTORY, false)?,
@@ -135,7 +135,7 @@ impl Store {
             legacy_signing_state: state.legacy_signing_states.get(key).cloned(),
             is_disk_trusted: store.marker.is_trusted(),
             is_retired: signer.is_retired,
-            stored_height: final_height,
+            stored_height,
             final_block: state.get_reported_block(),
             tentative_blocks: store.log.read_tentative_blocks()?,
             conflict: state.evidence.clone().map(|evidence| (evidence, state.reporting.conflict_height.max(1))),
@@ -171,7 +171,7 @@ impl Store {
 
     /// Returns the hash of the last block of the last appended finalization.
     pub fn get_last_hash(&self) -> Hash {
-        self.log.state.final_hash
+        self.log.state.stored_hash
     }
 
     pub fn create_reader(&self) -> StoreReader {
@@ -225,10 +225,10 @@ impl Store {
             if height <= state.get_reported_block().0 {
                 return Ok(());
             }
-            let is_committed =
-                height <= state.final_height && store.log.find_final_hash(height)?.is_none_or(|stored| stored == hash);
+            let is_committed = height <= state.stored_height
+                && store.log.find_stored_hash(height)?.is_none_or(|stored| stored == hash);
             require_valid(is_committed, || format!("the reported block {hash} at height {height} is not committed"))?;
-            let lagging_block = (height < state.final_height).then_some((height, hash));
+            let lagging_block = (height < state.stored_height).then_some((height, hash));
             store.log.append_reporting_state(ReportingState { lagging_block, ..state.reporting })
         })
     }
@@ -246,7 +246,7 @@ impl Store {
             let new_blocks = store.select_new_blocks(blocks)?;
             let Some((last, _)) = new_blocks.last() else { return Ok(()) };
             check_proof_subject(proof, &last.block)?;
-            let epoch = store.log.state.final_height / store.reader.epoch_length;
+            let epoch = store.log.state.stored_height / store.reader.epoch_length;
             let (height, boundary_height) = (last.block.height(), (epoch + 1) * store.reader.epoch_length);
             require_valid(height <= boundary_height, || {
                 format!("the finalization up to height {height} spans the epoch boundary at {boundary_height}")
@@ -272,11 +272,11 @@ impl Store {
         &self,
         blocks: &'a [(ExecutedBlock, BlockRisk)],
     ) -> Result<&'a [(ExecutedBlock, BlockRisk)]> {
-        let (mut height, mut hash) = (self.log.state.final_height, self.log.state.final_hash);
+        let (mut height, mut hash) = (self.log.state.stored_height, self.log.state.stored_hash);
         let (known_blocks, new_blocks) =
             blocks.split_at(blocks.partition_point(|entry| entry.0.block.height() <= height));
         for (ExecutedBlock { block, .. }, _) in known_blocks {
-            let is_consistent = self.log.find_final_hash(block.height())?.is_none_or(|stored| stored == block.hash());
+            let is_consistent = self.log.find_stored_hash(block.height())?.is_none_or(|stored| stored == block.hash());
             require_valid(is_consistent, || {
                 format!("block {} conflicts with the final block at height {}", block.hash(), block.height())
             })?;
@@ -319,9 +319,9 @@ impl Store {
         metadata: SnapshotMetadata,
         chunks: impl ExactSizeIterator<Item = Vec<u8>> + Send + 'static,
     ) -> Result<()> {
-        let (height, final_height) = (metadata.block.height(), self.log.state.final_height);
-        require_valid(height <= final_height, || {
-            format!("the snapshot at height {height} is above the final height {final_height}")
+        let (height, stored_height) = (metadata.block.height(), self.log.state.stored_height);
+        require_valid(height <= stored_height, || {
+            format!("the snapshot at height {height} is above the stored height {stored_height}")
         })?;
         self.commit()?;
         if height > self.snapshot_height
@@ -334,7 +334,7 @@ impl Store {
     }
 
     /// Commits, and then atomically makes the block of a verified snapshot the final block. Earlier final blocks stay
-    /// readable. `epoch_proofs` must include the proof of each epoch that closes above the current final height and at
+    /// readable. `epoch_proofs` must include the proof of each epoch that closes above the current stored height and at
     /// or below the snapshot's height; others are ignored.
     pub fn install_snapshot(
         &mut self,
@@ -344,9 +344,9 @@ impl Store {
         proof: &FinalityProof,
         epoch_proofs: &[EpochProof],
     ) -> Result<()> {
-        let (height, final_height) = (metadata.block.height(), self.log.state.final_height);
-        require_valid(height > final_height, || {
-            format!("the snapshot at height {height} is not above the final height {final_height}")
+        let (height, stored_height) = (metadata.block.height(), self.log.state.stored_height);
+        require_valid(height > stored_height, || {
+            format!("the snapshot at height {height} is not above the stored height {stored_height}")
         })?;
         check_proof_subject(proof, &metadata.block)?;
         let find_epoch_proof = |epoch| {
@@ -355,7 +355,7 @@ impl Store {
                 StorageError::InvalidWrite(format!("the snapshot at height {height} lacks the proof of epoch {epoch}"))
             })
         };
-        let epochs = final_height / self.reader.epoch_length..height / self.reader.epoch_length;
+        let epochs = stored_height / self.reader.epoch_length..height / self.reader.epoch_length;
         let new_epoch_proofs: Vec<_> = epochs.map(find_epoch_proof).collect::<Result<_>>()?;
         self.commit()?;
         self.guard_write(|store| {
@@ -373,7 +373,7 @@ impl Store {
     /// commit.
     pub fn prune_history(&mut self) -> Result<()> {
         let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
-        let mut height = options.get_retained_height(self.log.state.final_height);
+        let mut height = options.get_retained_height(self.log.state.stored_height);
         let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
         let view = self.log.history.view.read();
         let archived_end = view.archived_segments.values().next().map(|segment| segment.number + 1);

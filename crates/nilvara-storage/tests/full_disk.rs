@@ -35,8 +35,8 @@ fn only_a_failed_log_write_stops_all_writes_and_loses_nothing_committed() {
     let error = fixture.commit_heights(&mut store, 3..=100).unwrap_err();
     assert!(matches!(&error, StorageError::Io { path, .. } if path.starts_with(fixture.path())), "{error}");
     let reader = store.create_reader();
-    let final_height = reader.get_final_height();
-    assert!(final_height > 0);
+    let stored_height = reader.get_stored_height();
+    assert!(stored_height > 0);
     for result in [
         store.append_block(fixture.get_block(99)),
         store.append_signing_state(b"state"),
@@ -48,10 +48,10 @@ fn only_a_failed_log_write_stops_all_writes_and_loses_nothing_committed() {
     ] {
         assert!(matches!(result, Err(StorageError::Poisoned(_))), "{result:?}");
     }
-    fixture.assert_held(&reader, 1..=final_height);
+    fixture.assert_held(&reader, 1..=stored_height);
     drop(store);
 
     let (store, recovered) = fixture.open_store().unwrap();
-    assert_eq!((recovered.stored_height, recovered.signing_state), (final_height, None));
-    fixture.assert_held(&store.create_reader(), 1..=final_height);
+    assert_eq!((recovered.stored_height, recovered.signing_state), (stored_height, None));
+    fixture.assert_held(&store.create_reader(), 1..=stored_height);
 }

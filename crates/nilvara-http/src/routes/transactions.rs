@@ -91,7 +91,7 @@ async fn admit_transactions(
     let mut answers = context.backend.submit_transactions(transactions.to_vec()).await;
     let is_refusal = |answer: &std::result::Result<_, _>| matches!(answer, Err(SubmitError::Admission(error)) if !error.is_retryable());
     if answers.iter().any(is_refusal) {
-        let stored_height = context.backend.store().get_final_height();
+        let stored_height = context.backend.store().get_stored_height();
         if context.wait_until_reported(stored_height).await.and(context.check_current()).is_err() {
             answers
                 .iter_mut()

@@ -131,9 +131,9 @@ impl UpgradeWorker {
         while self.setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
             std::thread::sleep(Duration::from_secs(1));
         }
-        let mut state = self.load_epoch(context.store.get_final_height())?;
+        let mut state = self.load_epoch(context.store.get_stored_height())?;
         loop {
-            let stored = self.read_block(context.store.get_final_height())?;
+            let stored = self.read_block(context.store.get_stored_height())?;
             if stored.header().version == BLOCK_VERSION {
                 *context.upgrade_items.write() = ServedItems::default();
                 return self.start_below_stored_blocks();

@@ -20,7 +20,7 @@ fn readers_see_a_finalization_only_after_commit() {
     let (mut store, _) = fixture.open_store().unwrap();
     let reader = store.create_reader();
     fixture.append_finalization(&mut store, 1..=3).unwrap();
-    assert_eq!((reader.get_final_height(), reader.read_block(1).unwrap()), (0, Lookup::NotFinal));
+    assert_eq!((reader.get_stored_height(), reader.read_block(1).unwrap()), (0, Lookup::NotFinal));
     assert_eq!(reader.find_transaction(&LaneKey::new(&create_account(0), 0), 1).unwrap(), None);
 
     store.commit().unwrap();
@@ -69,8 +69,8 @@ fn invalid_finalizations_are_refused_and_overlaps_are_skipped() {
         (store.append_finalization(&[(sibling, risk)], &proof, None), "conflicts with the final block"),
         (store.append_finalization(&boundary, &proof, None), "no next_table"),
         (store.append_finalization(&boundary, &fixture.create_proof(19), Some(&table)), "first header"),
-        (store.write_snapshot(fixture.create_metadata(20), std::iter::empty()), "above the final height"),
-        (fixture.install_snapshot(&mut store, 19, 0), "not above the final height"),
+        (store.write_snapshot(fixture.create_metadata(20), std::iter::empty()), "above the stored height"),
+        (fixture.install_snapshot(&mut store, 19, 0), "not above the stored height"),
         (fixture.install_snapshot(&mut store, 20, 0), "lacks the proof of epoch 0"),
     ] {
         assert!(matches!(&result, Err(StorageError::InvalidWrite(cause)) if cause.contains(expected)), "{result:?}");
@@ -90,7 +90,7 @@ fn index_is_exact_during_flushes_and_merges() {
     thread::scope(|scope| {
         let writer = scope.spawn(|| fixture.commit_heights(&mut store, 2..=270).unwrap());
         while !writer.is_finished() {
-            let height = reader.get_final_height();
+            let height = reader.get_stored_height();
             fixture.assert_indexed(&reader, height);
             fixture.assert_indexed(&reader, height.div_ceil(2));
             let heights = reader.find_account_heights(&create_account(3), 0..=height, usize::MAX).unwrap();

@@ -1,0 +1,219 @@
+//! The consensus, storage and ledger threads together, with a scripted engine.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use crossbeam_channel::{Receiver, Sender, unbounded};
+use nilvara_config::NodeConfig;
+use nilvara_consensus::*;
+use nilvara_core::sync::{
+    VerifiedSnapshot,
+    test_history::{TestHistory, create_key},
+};
+use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
+use nilvara_network::NetworkSetup;
+use nilvara_storage::{Store, StoreOptions};
+use nilvara_types::*;
+
+use crate::{
+    consensus_worker::{ConsensusTask, ConsensusWorker},
+    context::Context,
+    engine_launcher::EngineLauncher,
+    ledger_worker::{LedgerTask, LedgerWorker},
+    storage_worker::{BatchOrigin, StorageTask, StorageWorker},
+    verifier::{Submission, Submitter},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const RISK: BlockRisk = BlockRisk { vote_risk: None, signer_risk: 0.0 };
+
+/// Forwards its inputs to the test, and returns the test's effects.
+#[derive(Clone)]
+struct ScriptedEngine(Sender<Input>, Receiver<Effect>);
+
+impl Engine for ScriptedEngine {
+    fn handle_input(&mut self, _now: Now, input: Input) {
+        self.0.send(input).ok();
+    }
+
+    fn poll_effects(&mut self, _now: Now, effects: &mut Vec<Effect>) -> Duration {
+        effects.extend(self.1.try_iter());
+        Duration::MAX
+    }
+
+    fn get_status(&self, _now: Now) -> ConsensusStatus {
+        ConsensusStatus::default()
+    }
+}
+
+fn build_history(last_height: u64, fork_height: Option<u64>) -> TestHistory {
+    TestHistory::new(100, 4, 1).with_blocks(last_height, fork_height)
+}
+
+struct Node {
+    context: Arc<Context>,
+    history: TestHistory,
+    inputs: Receiver<Input>,
+    effects: Sender<Effect>,
+    submissions: Sender<Vec<Submission>>,
+    /// The ledger thread gets no task while this is locked.
+    ledger_gate: Arc<parking_lot::Mutex<()>>,
+    _directory: tempfile::TempDir,
+}
+
+impl Node {
+    fn start() -> Self {
+        let (history, directory, key) =
+            (build_history(6, None), tempfile::tempdir().unwrap(), create_key().public_key());
+        let genesis = history.genesis.clone();
+        let (store, recovered) = Store::open(directory.path(), &genesis, &key, StoreOptions::default()).unwrap();
+        let ledger = Ledger::from_genesis(genesis.clone(), &history.balances, MempoolLimits::default()).unwrap();
+        let mut config = NodeConfig::default();
+        config.network.listen_address = ([127, 0, 0, 1], 0).into();
+        let (context, queues) =
+            Context::new(config, genesis.clone(), key, store.create_reader(), ledger.reader(), recovered.final_block);
+        let (config, network_id) = (context.config.network.clone(), context.network_id);
+        let setup = NetworkSetup { config, network_id, max_payload_bytes: 1 << 20, address_file: None };
+        let network = nilvara_network::start(setup, |_| true).unwrap();
+
+        let ((input_sender, inputs), (effects, effect_receiver)) = (unbounded(), unbounded());
+        let engine = ScriptedEngine(input_sender, effect_receiver);
+        let launcher = EngineLauncher {
+            create_engine: Box::new(move |_, _| Ok(Box::new(engine.clone()))),
+            setup: EngineSetup::new(genesis, Arc::new(create_key()), [0; 32]),
+            conflict: None,
+        };
+        context.send_to_consensus(ConsensusTask::StartEngine(None));
+        let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
+        let storage = StorageWorker::new(context.clone(), network.clone(), store);
+        let ledger = LedgerWorker::new(context.clone(), network, ledger, Default::default());
+        let ((gated_sender, gated_tasks), (submissions, submission_receiver)) = (unbounded(), unbounded());
+        let ledger_gate = Arc::new(parking_lot::Mutex::new(()));
+        let gate = ledger_gate.clone();
+        let ledger_tasks = queues.ledger.into_iter().inspect(move |_| drop(gate.lock()));
+        thread::spawn(move || ledger_tasks.for_each(|task| drop(gated_sender.send(task))));
+        thread::spawn(move || consensus.run_tasks(&queues.consensus));
+        thread::spawn(move || storage.run_tasks(&queues.storage));
+        thread::spawn(move || ledger.run_tasks(&gated_tasks, &submission_receiver));
+        Self { context, history, inputs, effects, submissions, ledger_gate, _directory: directory }
+    }
+
+    fn wait_for_input(&self, is_expected: impl Fn(&Input) -> bool) {
+        while !is_expected(&self.inputs.recv_timeout(TIMEOUT).unwrap()) {}
+    }
+
+    fn wait_for_committed_blocks(&self, expected_heights: &[u64]) {
+        self.wait_for_input(|input| {
+            let Input::CommittedBlocks { blocks, .. } = input else { return false };
+            assert_eq!(Vec::from_iter(blocks.iter().map(|block| block.height())), expected_heights);
+            true
+        });
+    }
+
+    async fn wait_for_final_height(&self, height: u64) {
+        let mut finality = self.context.finality.subscribe();
+        tokio::time::timeout(TIMEOUT, finality.wait_for(|state| state.height == height)).await.unwrap().unwrap();
+    }
+
+    fn validate_blocks(&self, last_height: u64) {
+        for ExecutedBlock { block, payload, .. } in self.history.blocks.values().take(last_height as usize).cloned() {
+            self.context.send_to_ledger(LedgerTask::CheckPayload(block.clone()));
+            self.context.send_to_ledger(LedgerTask::PayloadVerified { block: block.hash(), payload, is_valid: true });
+            self.wait_for_input(|input| matches!(input, Input::PayloadChecked { .. }));
+        }
+    }
+
+    fn finalize_block(&self, height: u64, is_final: bool) {
+        let (blocks, proof) =
+            (vec![(self.history.blocks[&height].block.clone(), RISK)], self.history.proofs[&height].clone());
+        self.effects.send(Effect::Finalize(Finalization { is_final, blocks, proof, next_table: None })).unwrap();
+    }
+
+    fn store_synced_blocks(&self, history: &TestHistory, heights: &[u64]) {
+        let blocks = heights.iter().map(|height| (history.blocks[height].clone(), RISK)).collect();
+        let batch = CommittedBatch { blocks, proof: history.proofs[heights.last().unwrap()].clone(), next_table: None };
+        self.context.send_to_storage(StorageTask::StoreBatch { batch, origin: BatchOrigin::Sync });
+    }
+
+    /// Returns once every earlier effect is durable.
+    fn persist_signature(&self, blocks: Vec<Arc<Block>>) {
+        let messages = vec![ConsensusMessage::Certificate(self.history.proofs[&1].certificate.clone())];
+        self.effects.send(Effect::Persist { signing_state: vec![1], blocks, messages }).unwrap();
+        self.wait_for_input(|input| matches!(input, Input::Message { source: LOCAL_PEER, .. }));
+    }
+}
+
+#[tokio::test]
+async fn only_a_final_finalization_advances_the_reported_block() {
+    let node = Node::start();
+    node.validate_blocks(4);
+    node.finalize_block(1, false);
+    node.persist_signature(Vec::new());
+    node.store_synced_blocks(&node.history, &[1, 2]);
+    node.wait_for_committed_blocks(&[2]);
+    node.store_synced_blocks(&node.history, &[3]);
+    node.wait_for_committed_blocks(&[3]);
+    assert_eq!((node.context.store.get_stored_height(), node.context.finality.borrow().height), (3, 0));
+    node.finalize_block(4, true);
+    node.wait_for_final_height(4).await;
+}
+
+#[test]
+fn a_signature_does_not_wait_for_the_ledger() {
+    let node = Node::start();
+    node.validate_blocks(2);
+    let _gate = node.ledger_gate.lock();
+    node.finalize_block(1, true);
+    node.persist_signature(vec![node.history.blocks[&2].block.clone()]);
+    assert_eq!((node.context.store.get_stored_height(), node.context.finality.borrow().height), (1, 0));
+}
+
+#[test]
+fn a_finalization_that_contradicts_synced_blocks_is_a_conflict_and_is_not_reported() {
+    let node = Node::start();
+    node.validate_blocks(3);
+    node.store_synced_blocks(&build_history(2, Some(2)), &[1, 2]);
+    [2, 3].into_iter().for_each(|height| node.finalize_block(height, true));
+    node.wait_for_input(|input| matches!(input, Input::Conflict(Conflict { height: 2, .. })));
+    node.persist_signature(Vec::new());
+    assert_eq!((node.context.store.get_stored_height(), node.context.finality.borrow().height), (2, 0));
+}
+
+#[tokio::test]
+async fn a_finalization_of_a_replaced_engine_reaches_the_new_one() {
+    let node = Node::start();
+    node.validate_blocks(5);
+    let (metadata, chunks) = node.history.snapshot.clone().unwrap();
+    let manifest = borsh::from_slice(&metadata.ledger_manifest).unwrap();
+    let mut importer = SnapshotImporter::new(metadata.block.header(), manifest).unwrap();
+    chunks.iter().enumerate().for_each(|(index, chunk)| importer.add_chunk(index, chunk).unwrap());
+    let proof = node.history.proofs[&4].clone();
+    {
+        let _gate = node.ledger_gate.lock();
+        let snapshot = VerifiedSnapshot { metadata, importer, risk: RISK, proof, epoch_proofs: Vec::new() };
+        node.context.send_to_storage(StorageTask::InstallSnapshot(snapshot.into()));
+        node.finalize_block(5, true);
+        node.persist_signature(Vec::new());
+    }
+    node.wait_for_input(|input| matches!(input, Input::Syncing(_)));
+    node.wait_for_committed_blocks(&[5]);
+    node.wait_for_final_height(5).await;
+}
+
+#[tokio::test]
+async fn unfunded_gossip_exhausts_the_budget_of_its_peer_and_duplicates_do_not() {
+    let node = Node::start();
+    let (key, network_id) = (SecretKey::derive_insecure("unfunded", 0), node.context.network_id);
+    let funded = node.history.blocks[&1].payload[0].clone();
+    let unfunded =
+        TransactionBody { sender: key.public_key(), ..funded.body().clone() }.sign(&network_id, &key).unwrap();
+    for (peer, transaction, expected) in [(PeerId(0), unfunded, false), (PeerId(1), funded, true)] {
+        assert!(verify_transactions(&network_id, std::slice::from_ref(&transaction)));
+        let create_gossip =
+            |count| Submission { transactions: vec![transaction.clone(); count], submitter: Submitter::Peer(peer) };
+        let (reply, admission) = tokio::sync::oneshot::channel();
+        let last_submission = Submission { transactions: Vec::new(), submitter: Submitter::Client(reply) };
+        node.submissions.send(vec![create_gossip(300_000), last_submission]).unwrap();
+        admission.await.unwrap();
+        assert_eq!(node.context.verifier.push_submission(create_gossip(1)), expected);
+    }
+}
