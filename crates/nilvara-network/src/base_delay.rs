@@ -2,25 +2,65 @@
 
 use std::time::Duration;
 
-/// The minimum covers one to two periods, so a path that has become longer counts as congested for at most that long.
-const PERIOD: Duration = Duration::from_secs(5);
+const PERIOD: Duration = Duration::from_secs(2);
+/// The base may rise by this much per period in any case, which follows clock drift.
+const MAX_DRIFT_US: i64 = 2000;
+/// Covers the poll intervals of both ends.
+const MAX_STEADY_VARIATION_US: i64 = 30_000;
 
-/// The minimum of the recent delay samples. The samples may include any constant clock offset.
+/// The lowest delay sample. The samples may include any constant clock offset.
+///
+/// A minimum over a fixed time would take a standing queue for the empty path, and let it grow without bound. So the
+/// base jumps only to a higher delay that hardly varies, as after a change of route.
 #[derive(Clone, Default)]
 pub struct BaseDelay {
-    /// Of the previous and the current period, in microseconds.
-    minimums: Option<[i64; 2]>,
+    base_us: Option<i64>,
     period_end_time: Duration,
+    previous_min_us: i64,
+    period_min_us: i64,
+    period_sum_us: i64,
+    sample_count: i64,
 }
 
 impl BaseDelay {
-    /// Records a sample, and returns its excess over the recent minimum.
+    /// Records a sample, and returns its excess over the base.
     pub fn compute_queueing_delay(&mut self, now: Duration, delay_us: i64) -> Duration {
-        let [previous, current] = self.minimums.get_or_insert([delay_us; 2]);
-        if now >= self.period_end_time {
-            (*previous, *current, self.period_end_time) = (*current, delay_us, now + PERIOD);
+        let base_us = self.base_us.get_or_insert(delay_us);
+        if now >= self.period_end_time && self.sample_count != 1 {
+            if let Some(mean_us) = self.period_sum_us.checked_div(self.sample_count) {
+                let increase_us = self.period_min_us - *base_us;
+                let variation_us =
+                    (mean_us - self.period_min_us).max(2 * (self.period_min_us - self.previous_min_us).abs());
+                let is_steady = variation_us < (increase_us / 4).min(MAX_STEADY_VARIATION_US);
+                *base_us += if is_steady { increase_us } else { increase_us.min(MAX_DRIFT_US).max(increase_us / 64) };
+                self.previous_min_us = self.period_min_us;
+            }
+            (self.period_end_time, self.period_min_us, self.period_sum_us, self.sample_count) =
+                (now + PERIOD, delay_us, 0, 0);
         }
-        *current = delay_us.min(*current);
-        Duration::from_micros(delay_us.abs_diff(*previous.min(current)))
+        self.period_min_us = self.period_min_us.min(delay_us);
+        self.period_sum_us = self.period_sum_us.saturating_add(delay_us);
+        self.sample_count += 1;
+        *base_us = delay_us.min(*base_us);
+        Duration::from_micros(delay_us.abs_diff(*base_us))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_longer_path_becomes_the_base_and_a_standing_queue_does_not() {
+        for (variation_ms, expected_ms) in [(10, 0..1), (100, 120..151)] {
+            let mut base_delay = BaseDelay::default();
+            let delays = (0..=200).map(|index: u64| {
+                let delay_ms = if index < 20 { 0 } else { 150 + index % 2 * variation_ms };
+                base_delay
+                    .compute_queueing_delay(Duration::from_millis(100 * index), 1000 * delay_ms as i64 - 5_000_000)
+            });
+            let last_ms = Vec::from_iter(delays)[200].as_millis();
+            assert!(expected_ms.contains(&last_ms), "{last_ms} ms at a variation of {variation_ms} ms");
+        }
     }
 }

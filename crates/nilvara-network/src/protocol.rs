@@ -319,6 +319,7 @@ impl Protocol {
         if flushes_transactions {
             self.transaction_flush_time = now + self.transaction_flush_interval;
         }
+        self.transactions.yields_to_payload = self.payloads.is_downloading();
         self.transactions.poll(context, flushes_transactions);
         context.poll_windows(flushes_votes, self.transactions.is_lagging(now));
         self.requests.poll(context);

@@ -20,6 +20,7 @@ use crate::{
 const MAX_PULLS_PER_PEER: usize = 65_536;
 /// A pull that has waited this long for a peer with capacity ends.
 const MAX_WAIT_TIME: Duration = Duration::from_secs(15);
+const PAUSED_REQUEST_LIMIT: usize = 32;
 const INITIAL_REQUEST_LIMIT: usize = 256;
 pub const MAX_REQUEST_LIMIT: usize = 16_384;
 
@@ -141,8 +142,14 @@ impl Pulls {
         }
     }
 
-    /// Returns the requests to send. `is_missing` tells whether an item is still needed.
-    pub fn poll(&mut self, context: &Context, is_missing: impl Fn(ItemId) -> bool) -> Vec<(Slot, ItemId)> {
+    /// Returns the requests to send. `is_missing` tells whether an item is still needed. With `is_paused`, each peer
+    /// has at most [`PAUSED_REQUEST_LIMIT`] unanswered requests.
+    pub fn poll(
+        &mut self,
+        context: &Context,
+        is_paused: bool,
+        is_missing: impl Fn(ItemId) -> bool,
+    ) -> Vec<(Slot, ItemId)> {
         let now = context.now;
         while let Some(&Reverse((due_time, id))) = self.timers.peek()
             && due_time <= now
@@ -161,6 +168,7 @@ impl Pulls {
         let mut slots =
             Vec::from_iter(context.get_slots().iter().filter(|&slot| !self.providers[slot].ready_ids.is_empty()));
         slots.sort_by_key(|&slot| context.estimate_response_time(slot));
+        let max_request_count = if is_paused { PAUSED_REQUEST_LIMIT } else { MAX_REQUEST_LIMIT };
         let mut requests = Vec::new();
         for slot in slots {
             let due_time = now + context.compute_timeout(slot, self.timeout_margin);
@@ -169,7 +177,7 @@ impl Pulls {
             provider.request_limit = provider
                 .request_limit
                 .min(INITIAL_REQUEST_LIMIT.max(provider.request_limit * 15 / 16).max(2 * provider.request_count));
-            while self.providers[slot].request_count < self.providers[slot].request_limit
+            while self.providers[slot].request_count < self.providers[slot].request_limit.min(max_request_count)
                 && let Some(id) = self.providers[slot].ready_ids.pop_front()
             {
                 let Some(pull) = self.pulls.get_mut(&id).filter(|pull| pull.state == State::Ready) else { continue };

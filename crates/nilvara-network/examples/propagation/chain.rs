@@ -21,6 +21,10 @@ use crate::{
 pub struct Signer {
     /// In order of arrival.
     pub mempool: VecDeque<(Duration, Transaction)>,
+    /// The witness hashes of the transactions that entered here.
+    pub local_hashes: HashSet<Hash>,
+    /// The local transactions of this age or less have not been sent.
+    pub backlog: Duration,
     /// By height, when this node first held the prepare certificate.
     pub prepare_times: BTreeMap<u64, Duration>,
     signatures: HashMap<Statement, BTreeMap<SignerIndex, Signature>>,
@@ -63,8 +67,12 @@ impl Chain {
         body.certificates.extend(signer.build_certificate(statement));
         self.height += 1;
         let mut transactions = Vec::new();
-        for (_, transaction) in signer.mempool.iter().take_while(|(time, _)| *time + min_age <= now) {
-            if transactions.len() < max_count && !self.inclusion_heights.contains_key(&transaction.witness_hash()) {
+        for (time, transaction) in signer.mempool.iter().take_while(|(time, _)| *time + min_age <= now) {
+            let is_unsent = *time + signer.backlog > now && signer.local_hashes.contains(&transaction.witness_hash());
+            if !is_unsent
+                && transactions.len() < max_count
+                && !self.inclusion_heights.contains_key(&transaction.witness_hash())
+            {
                 self.inclusion_heights.insert(transaction.witness_hash(), self.height);
                 transactions.push(transaction.clone());
             }

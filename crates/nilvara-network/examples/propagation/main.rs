@@ -153,6 +153,7 @@ impl Workload {
         if self.chain.recorder.is_measuring {
             self.submissions.push((now, node_index, transaction.witness_hash()));
         }
+        self.chain.signers[node_index].local_hashes.insert(transaction.witness_hash());
         self.chain.add_transaction(now, node_index, &transaction);
         self.chain
             .commands
@@ -172,6 +173,7 @@ impl Workload {
         }
         let votes = std::iter::from_fn(|| Some(self.votes.pop_front_if(|(time, _)| *time + MIN_VOTE_AGE <= now)?.1));
         let body = BlockBody { votes: votes.collect(), ..BlockBody::default() };
+        chain.signers[self.leader].backlog = self.simulation.nodes[self.leader].protocol.get_backlog();
         let min_age = Duration::from_millis(self.options.min_transaction_age_ms);
         chain.propose_block(now, self.leader, body, min_age, self.options.max_block_transactions + cold_count as usize);
         self.leader = self.choose_honest_node();

@@ -13,10 +13,11 @@ use crate::{
 const INITIAL_WINDOW_BYTES: f64 = 128e3;
 const MIN_WINDOW_BYTES: f64 = 4e3;
 const MAX_WINDOW_BYTES: f64 = 6e6;
+const REFERENCE_ALLOWANCE_BYTES: u64 = 16 << 10;
 /// A shorter delay may come from the receiver's poll interval, and from the batch itself.
 pub const TOLERATED_DELAY: Duration = Duration::from_millis(35);
 /// The bytes that each link keeps in a full queue beyond [`TOLERATED_DELAY`], as in FAST TCP.
-const QUEUED_BYTES: f64 = 8e3;
+const QUEUED_BYTES: f64 = 5e3;
 /// Unacknowledged bytes are marked again after this time, in case the mark was dropped.
 const MARK_INTERVAL: Duration = Duration::from_secs(1);
 /// An acknowledgement waits for a flush of votes, but not for longer than this.
@@ -77,6 +78,11 @@ impl SendWindow {
         (self.window_bytes as u64).saturating_sub(self.sent_bytes - self.acknowledged_bytes) as usize
     }
 
+    /// Keys and announcements may exceed the window by a fixed amount.
+    pub fn admits_references(&self) -> bool {
+        self.sent_bytes - self.acknowledged_bytes < self.window_bytes as u64 + REFERENCE_ALLOWANCE_BYTES
+    }
+
     pub fn record_sent_bytes(&mut self, byte_count: usize) {
         self.sent_bytes += byte_count as u64;
     }
@@ -110,7 +116,8 @@ impl SendWindow {
             let queued_share =
                 excess.div_duration_f64(round_trip + MAX_ACKNOWLEDGEMENT_DELAY + self.delay.queueing_delay);
             let target_bytes = self.window_bytes.min(2.0 * in_flight_bytes) * (1.0 - queued_share) + QUEUED_BYTES;
-            self.window_bytes + (target_bytes - self.window_bytes) * new_bytes / in_flight_bytes
+            self.window_bytes
+                + (target_bytes - self.window_bytes) * (new_bytes / in_flight_bytes).max(queued_share.powi(2))
         };
         self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }

@@ -8,6 +8,7 @@
 //! what its receiver requests. Local transactions wait in a queue until some window is open.
 
 pub mod item_cache;
+mod lag;
 mod local_queue;
 mod outbox;
 mod tree_table;
@@ -16,6 +17,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use foldhash::HashMap;
 use item_cache::{Arrival, Entry, ItemCache, PREFETCH_COUNT};
+use lag::LagMeter;
 use local_queue::LocalQueue;
 use nilvara_config::GossipStrategy;
 use nilvara_types::PeerId;
@@ -39,9 +41,7 @@ const RECOVERY_AGE: Duration = Duration::from_secs(2);
 /// The node has validated an item of this age.
 const REDELIVERY_AGE: Duration = Duration::from_secs(3);
 /// A node lags while its new items have waited longer than this since their first announcement, on average.
-const MAX_MEAN_WAIT: Duration = Duration::from_millis(800);
-/// The number of items over which that average runs.
-const AVERAGED_ITEM_COUNT: u32 = 512;
+const MAX_MEAN_WAIT: Duration = Duration::from_millis(400);
 
 /// A new item for the node.
 pub struct Delivery<T> {
@@ -56,6 +56,8 @@ pub struct Gossip<T> {
     pub received_count: u64,
     pub distinct_count: u64,
     pub strategy: GossipStrategy,
+    /// While this is set and requests are slow, few are sent, which leaves the capacity to the download of a payload.
+    pub yields_to_payload: bool,
     own_tree: TreeId,
     trees: TreeTable,
     /// The peers that have subscribed since the last poll.
@@ -66,8 +68,7 @@ pub struct Gossip<T> {
     unsent_ids: Vec<ItemId>,
     local_queue: LocalQueue,
     outbox: Outbox<T>,
-    mean_wait: Duration,
-    arrival_time: Duration,
+    lag: LagMeter,
 }
 
 impl<T: Item> Gossip<T> {
@@ -83,6 +84,7 @@ impl<T: Item> Gossip<T> {
             received_count: 0,
             distinct_count: 0,
             strategy,
+            yields_to_payload: false,
             own_tree: context.rng.random_range(1..RECEIVER_TREE),
             trees: TreeTable::default(),
             new_children: HashMap::default(),
@@ -91,8 +93,7 @@ impl<T: Item> Gossip<T> {
             unsent_ids: Vec::new(),
             local_queue: LocalQueue::default(),
             outbox: Outbox::new(send_batch),
-            mean_wait: Duration::ZERO,
-            arrival_time: Duration::ZERO,
+            lag: LagMeter::default(),
         }
     }
 
@@ -169,8 +170,7 @@ impl<T: Item> Gossip<T> {
                     entry.arrival = Arrival::Pulled { slot: slot as u8 };
                 }
             }
-            self.mean_wait = (self.mean_wait * (AVERAGED_ITEM_COUNT - 1) + wait) / AVERAGED_ITEM_COUNT;
-            self.arrival_time = context.now;
+            self.lag.record_arrival(context.now, wait);
             self.deliveries.push(create_delivery(context, slot, tree, entry));
         } else if let Arrival::Pushed { slot: first_slot } = entry.arrival
             && let Some(parent) = self.trees.get_parent(tree)
@@ -247,7 +247,7 @@ impl<T: Item> Gossip<T> {
     }
 
     pub fn is_lagging(&self, now: Duration) -> bool {
-        self.mean_wait > MAX_MEAN_WAIT && now < self.arrival_time + MAX_MEAN_WAIT
+        self.lag.compute_mean_wait(now) > MAX_MEAN_WAIT
     }
 
     /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.
@@ -263,7 +263,8 @@ impl<T: Item> Gossip<T> {
             }
             self.release_local_items(context);
         }
-        for (slot, id) in self.pulls.poll(context, |id| self.cache.get(id).is_none()) {
+        let is_paused = self.yields_to_payload && self.lag.compute_mean_wait(context.now) > MAX_MEAN_WAIT / 2;
+        for (slot, id) in self.pulls.poll(context, is_paused, |id| self.cache.get(id).is_none()) {
             self.outbox.add_request(context, slot, id);
         }
         self.outbox.send_batches(context);
@@ -284,7 +285,7 @@ impl<T: Item> Gossip<T> {
     }
 
     fn release_local_items(&mut self, context: &mut Context) {
-        for (id, delegate) in self.local_queue.release_items(context) {
+        for (id, delegate) in self.local_queue.release_items(context, self.is_lagging(context.now)) {
             let Some(entry) = self.cache.get_mut(id) else { continue };
             entry.arrival = if delegate.is_some() { Arrival::Repeated } else { Arrival::Local };
             entry.mark_handled(context.now);
@@ -342,7 +343,10 @@ impl<T: Item> Gossip<T> {
         for slot in push_slots.union(other_slots).iter() {
             if push_slots.contains(slot) && (!T::IS_BULK || context.has_open_window(slot)) {
                 self.outbox.add_item(context, slot, entry.tree, &entry.item);
-            } else {
+            } else if !T::IS_BULK
+                || (!entry.is_included || entry.arrival == Arrival::Repeated)
+                    && context.get_peer(slot).send_window.admits_references()
+            {
                 self.outbox.add_announcement(context, slot, entry.tree, id);
             }
         }

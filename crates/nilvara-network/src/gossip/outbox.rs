@@ -57,7 +57,10 @@ impl<T: Item> Outbox<T> {
 
     pub fn take_batch(&mut self, slot: Slot) -> Batch<T> {
         self.nonempty_slots.remove(slot);
-        mem::take(&mut self.batches[slot]).0
+        let (mut batch, _) = mem::take(&mut self.batches[slot]);
+        // The encoding then states each tree id once.
+        batch.announcements.sort_by_key(|&(tree, _)| tree);
+        batch
     }
 
     pub fn send_batches(&mut self, context: &mut Context) {

@@ -172,15 +172,23 @@ impl Assembly {
         }
     }
 
+    pub fn is_verified(&self, chunk_index: usize) -> bool {
+        self.chunks[chunk_index] == ChunkState::Verified
+    }
+
     pub fn needs_download(&self, chunk_index: usize) -> bool {
         !matches!(self.chunks[chunk_index], ChunkState::Verified | ChunkState::Open { missing_count: 0 })
     }
 
-    pub fn build_request(&self, chunk_index: usize) -> ChunkRequest {
+    /// Requests up to `max_count` transactions, or all of a chunk that did not match its root.
+    pub fn build_request(&self, chunk_index: usize, max_count: usize) -> ChunkRequest {
         let range = self.get_chunk_range(chunk_index);
         let needs_all = self.chunks[chunk_index] == ChunkState::Mismatched;
         let indexes = range.clone().filter(|&index| needs_all || self.transactions[index].is_none());
-        let offsets = indexes.map(|index| (index - range.start) as u8).collect();
+        let offsets = indexes
+            .take(if needs_all { range.len() } else { max_count })
+            .map(|index| (index - range.start) as u8)
+            .collect();
         ChunkRequest { first_index: range.start as u32, offsets }
     }
 
@@ -200,7 +208,7 @@ impl Assembly {
 
     pub fn get_verified_transaction(&self, index: usize) -> Option<&Transaction> {
         let transaction = self.transactions.get(index)?.as_ref();
-        transaction.filter(|_| self.chunks[index >> self.manifest.chunk_exponent] == ChunkState::Verified)
+        transaction.filter(|_| self.is_verified(index >> self.manifest.chunk_exponent))
     }
 
     pub fn compute_availability(&self) -> Availability {

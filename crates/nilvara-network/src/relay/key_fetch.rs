@@ -37,6 +37,11 @@ impl KeyFetch {
         self.sending_slots.remove(slot);
     }
 
+    /// Returns the peers that may still send keys, if several were sending. All segments have arrived.
+    pub fn take_redundant_senders(&mut self) -> SlotSet {
+        Some(std::mem::take(&mut self.sending_slots)).filter(|slots| slots.len() > 1).unwrap_or_default()
+    }
+
     /// Returns the peer to ask now. Some segment is missing.
     pub fn poll(&mut self, context: &Context) -> Option<Slot> {
         let candidates = self.offering_slots.difference(self.sending_slots).iter();

@@ -32,6 +32,9 @@ const QUEUEING_MARGIN: Duration = Duration::from_millis(40);
 pub const MAX_SMALL_REQUESTS: usize = 512;
 /// Added to two round trips to give the time after which a request is overdue.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
+/// Above this queueing delay, a request asks for part of a chunk, because a whole one would exceed the send window.
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(180);
+const MAX_SLOW_LINK_TRANSACTIONS: usize = 64;
 /// After this time without its keys, a whole chunk is requested.
 const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time a request is dropped, and can be repeated to the same peer.
@@ -54,13 +57,22 @@ struct Provider {
     requests: BTreeMap<usize, Request>,
     response_count: usize,
     window: usize,
+    /// Whether a request has ended overdue since the last response.
+    has_timed_out: bool,
     is_faulty: bool,
 }
 
 impl Default for Provider {
     fn default() -> Self {
         let requests = BTreeMap::new();
-        Self { availability: None, requests, response_count: 0, window: INITIAL_WINDOW, is_faulty: false }
+        Self {
+            availability: None,
+            requests,
+            response_count: 0,
+            window: INITIAL_WINDOW,
+            has_timed_out: false,
+            is_faulty: false,
+        }
     }
 }
 
@@ -160,6 +172,7 @@ impl PayloadFetch {
         let previous_count = assembly.verified_chunk_count;
         if assembly.apply_response(&request.chunk_request, &transactions) {
             provider.response_count += 1;
+            provider.has_timed_out = false;
             let is_late = context.now > request.send_time + context.get_round_trip(slot) * 3 / 2 + QUEUEING_MARGIN;
             let window = if is_late { provider.window - 1 } else { provider.window + 1 };
             provider.window = window.clamp(MIN_WINDOW, MAX_WINDOW);
@@ -182,14 +195,27 @@ impl PayloadFetch {
 
     /// Sends the due requests. `request_counts` holds each peer's requests for the payloads of lower blocks.
     pub fn poll(&mut self, context: &mut Context, request_counts: &mut [usize]) {
-        if let Some(assembly) = self.assembly.as_ref().filter(|assembly| assembly.lacks_keys())
-            && let Some(slot) = self.key_fetch.poll(context)
-        {
-            context
-                .send_frame(slot, Frame::Payload(self.block, PayloadFrame::GetKeys(assembly.keyed_segments.clone())));
+        if let Some(assembly) = &self.assembly {
+            let slots = if assembly.lacks_keys() {
+                SlotSet::from_iter(self.key_fetch.poll(context))
+            } else {
+                self.key_fetch.take_redundant_senders()
+            };
+            for slot in slots.iter() {
+                context.send_frame(
+                    slot,
+                    Frame::Payload(self.block, PayloadFrame::GetKeys(assembly.keyed_segments.clone())),
+                );
+            }
         }
         let mut slots: Vec<Slot> = self.providers.keys().copied().collect();
-        slots.sort_by_key(|slot| (self.providers[slot].response_count == 0, context.get_round_trip(*slot)));
+        slots.sort_by_key(|slot| {
+            (
+                self.providers[slot].has_timed_out,
+                self.providers[slot].response_count == 0,
+                context.estimate_response_time(*slot),
+            )
+        });
         for slot in slots {
             self.request_chunks(context, slot, &mut request_counts[slot]);
         }
@@ -201,17 +227,26 @@ impl PayloadFetch {
     fn request_chunks(&mut self, context: &mut Context, slot: Slot, request_count: &mut usize) {
         let (Some(assembly), Some(provider)) = (&self.assembly, self.providers.get_mut(&slot)) else { return };
         let (now, round_trip) = (context.now, context.get_round_trip(slot));
-        provider.requests.retain(|_, request| now < request.send_time + REQUEST_LIFETIME);
+        // The peer drops a request once this node's `Availability` covers it.
+        provider.requests.retain(|&chunk_index, request| {
+            let is_open = now < request.send_time + REQUEST_LIFETIME && !assembly.is_verified(chunk_index);
+            if !is_open && request.overdue_time.is_some_and(|time| now >= time) {
+                (provider.window, provider.has_timed_out) = (MIN_WINDOW, true);
+            }
+            is_open
+        });
         let mut overdue_times = provider.requests.values().filter_map(|request| request.overdue_time);
         let is_small = assembly.is_mostly_cached();
         *request_count += if is_small { 0 } else { overdue_times.clone().count() };
         if provider.is_faulty || overdue_times.any(|overdue_time| now >= overdue_time) {
             return;
         }
+        let is_slow = context.estimate_response_time(slot) > round_trip + SLOW_LINK_DELAY;
+        let max_count = if is_slow { MAX_SLOW_LINK_TRANSACTIONS } else { usize::MAX };
         let awaits_keys = now < self.manifest_time + context.compute_deferral(KEY_TIMEOUT);
         for (chunk_index, times) in &mut self.chunks {
             let is_full = if is_small {
-                provider.requests.len() >= MAX_SMALL_REQUESTS
+                provider.requests.len() >= if provider.has_timed_out { MIN_WINDOW } else { MAX_SMALL_REQUESTS }
             } else {
                 *request_count >= provider.window
             };
@@ -236,7 +271,7 @@ impl PayloadFetch {
             } else if !(is_small && self.source == Some(slot) && assembly.has_keys(*chunk_index)) {
                 continue;
             }
-            let chunk_request = assembly.build_request(*chunk_index);
+            let chunk_request = assembly.build_request(*chunk_index, max_count);
             context.send_frame(slot, Frame::Payload(self.block, PayloadFrame::GetChunk(chunk_request.clone())));
             let overdue_time = has_chunk.then_some(times.overdue_time);
             provider.requests.insert(*chunk_index, Request { chunk_request, overdue_time, send_time: now });

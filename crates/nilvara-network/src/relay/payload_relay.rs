@@ -244,6 +244,13 @@ impl PayloadRelay {
         }
     }
 
+    /// Returns whether a fetch waits for transactions.
+    pub fn is_downloading(&self) -> bool {
+        self.active_blocks
+            .iter()
+            .any(|(_, block)| self.states.get(block).is_some_and(|state| state.get_assembly().is_some()))
+    }
+
     pub fn is_fetching(&self) -> bool {
         !self.active_blocks.is_empty()
     }
@@ -274,7 +281,9 @@ impl PayloadRelay {
                 fetch.poll(context, &mut request_counts);
             }
             state.inform_subscribers(context, block, self.encoding);
-            matches!(state.content, Content::Fetching(_)) || !state.requests.is_empty()
+            state.send_keys(context, block)
+                || matches!(state.content, Content::Fetching(_))
+                || !state.requests.is_empty()
         });
         has_pending_work
     }
@@ -394,20 +403,34 @@ impl PayloadState {
             &mut self.manifest_holders,
             PayloadFrame::Manifest { manifest: manifest.clone(), push_hop_count },
         );
-        let key_recipients =
-            if push_hop_count > 0 { subscribers } else { subscribers.intersection(self.key_subscribers) };
-        for (segment, segment_index) in self.segments.iter_mut().zip(0..) {
-            if let Some(keys) = &segment.keys {
-                send_to_others(
-                    key_recipients,
-                    &mut segment.holders,
-                    PayloadFrame::Keys { segment_index, keys: keys.clone() },
-                );
-            }
-        }
         if !self.subscribers.difference(self.informed_slots).is_empty() {
             let availability = self.get_assembly().map_or(Availability::Complete, Assembly::compute_availability);
             send_to_others(subscribers, &mut self.informed_slots, PayloadFrame::Availability(availability));
         }
+    }
+
+    /// Returns whether keys still wait for a send window.
+    fn send_keys(&mut self, context: &mut Context, block: Hash) -> bool {
+        let recipients = if self.push_hop_count > 0 {
+            self.subscribers
+        } else {
+            self.subscribers.intersection(self.key_subscribers)
+        };
+        let mut is_blocked = false;
+        for (segment, segment_index) in self.segments.iter_mut().zip(0..) {
+            let Some(keys) = &segment.keys else { continue };
+            for slot in recipients.difference(segment.holders).iter() {
+                let window = &mut context.get_peer_mut(slot).send_window;
+                if !window.admits_references() {
+                    is_blocked = true;
+                    continue;
+                }
+                window.record_sent_bytes(borsh::object_length(keys).expect("keys have an encoding"));
+                context
+                    .send_frame(slot, Frame::Payload(block, PayloadFrame::Keys { segment_index, keys: keys.clone() }));
+                segment.holders.insert(slot);
+            }
+        }
+        is_blocked
     }
 }

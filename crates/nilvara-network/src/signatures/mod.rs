@@ -189,7 +189,7 @@ impl SignatureGossip {
             let (table, signer) = split_item_id(id);
             self.tables.by_id.get(&table).is_some_and(|table| !table.received.contains(signer.into()))
         };
-        for (slot, id) in self.pulls.poll(context, is_missing) {
+        for (slot, id) in self.pulls.poll(context, false, is_missing) {
             let (table, signer) = split_item_id(id);
             self.outbox.entry((slot, table)).or_default().requests.push(signer);
         }

@@ -1,7 +1,8 @@
 //! Maps frames to the unidirectional QUIC streams of one connection.
 //!
 //! A QUIC stream is a sequence of frames, each preceded by its length as a little-endian `u32`. An unordered frame has
-//! a QUIC stream of its own, so a lost packet delays no other frame.
+//! a QUIC stream of its own, so a lost packet delays no other frame. Those frames hold transactions, and all but
+//! their first byte is compressed with LZ4.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -23,6 +24,10 @@ use crate::{
 };
 
 const LENGTH_BYTES: usize = 4;
+/// The bit of the length that marks a compressed frame.
+const COMPRESSION_FLAG: u32 = 1 << 31;
+/// A shorter frame has at most one transaction.
+const MIN_COMPRESSED_BYTES: usize = 300;
 /// The limit on the bytes of one peer's incomplete frames.
 const MAX_INCOMPLETE_BYTES: usize = 32 << 20;
 
@@ -44,7 +49,16 @@ fn encode_frame(frame: &Frame) -> Bytes {
     let mut bytes = Vec::with_capacity(1024);
     bytes.extend([0; LENGTH_BYTES]);
     frame.serialize(&mut bytes).expect("encoding into memory cannot fail");
-    let length = (bytes.len() - LENGTH_BYTES) as u32;
+    let mut flags = 0;
+    if !frame.is_ordered() && (MIN_COMPRESSED_BYTES..=frame.get_stream().max_frame_bytes).contains(&bytes.len()) {
+        let compressed = lz4_flex::block::compress_prepend_size(&bytes[LENGTH_BYTES + 1..]);
+        if LENGTH_BYTES + 1 + compressed.len() < bytes.len() {
+            bytes.truncate(LENGTH_BYTES + 1);
+            bytes.extend(compressed);
+            flags = COMPRESSION_FLAG;
+        }
+    }
+    let length = (bytes.len() - LENGTH_BYTES) as u32 | flags;
     bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     bytes.into()
 }
@@ -134,7 +148,11 @@ impl FrameReader {
             // Every iteration of the event loop transmits.
             let _ = chunks.finalize();
             let is_finished = result?;
-            while let Some((stream, encoding)) = split_frame(&mut buffer)? {
+            while let Some((stream, encoding, is_compressed)) = split_frame(&mut buffer)? {
+                // This bounds what one read can expand to.
+                if is_compressed && !buffer.is_empty() {
+                    return Err(create_data_error("a compressed frame is not the last of its stream"));
+                }
                 let rate = get_byte_rate(stream.channel);
                 self.byte_budgets[stream.channel as usize].charge_tokens(now, rate, LENGTH_BYTES + encoding.len());
                 frames.push(borsh::from_slice(&encoding));
@@ -153,25 +171,49 @@ impl FrameReader {
     }
 }
 
-/// Removes the first frame from `buffer`. Returns `None` if it is incomplete.
-fn split_frame(buffer: &mut BytesMut) -> io::Result<Option<(&'static Stream, BytesMut)>> {
+/// Removes the first frame from `buffer`. Returns its encoding and whether it was compressed, or `None` if it is
+/// incomplete.
+fn split_frame(buffer: &mut BytesMut) -> io::Result<Option<(&'static Stream, BytesMut, bool)>> {
     let Some(&[length @ .., index]) = buffer.first_chunk::<{ LENGTH_BYTES + 1 }>() else { return Ok(None) };
     let stream = STREAMS.get(usize::from(index));
     let stream = stream.ok_or_else(|| create_data_error(format!("stream index {index} is undefined")))?;
-    let (length, max_length) = (u32::from_le_bytes(length) as usize, stream.max_frame_bytes);
+    let is_compressed = u32::from_le_bytes(length) & COMPRESSION_FLAG != 0;
+    let (length, max_length) = ((u32::from_le_bytes(length) & !COMPRESSION_FLAG) as usize, stream.max_frame_bytes);
     if !(1..=max_length).contains(&length) {
         return Err(create_data_error(format!("a frame has {length} bytes, expected 1 to {max_length}")));
     }
-    Ok((buffer.len() >= LENGTH_BYTES + length).then(|| {
-        buffer.advance(LENGTH_BYTES);
-        (stream, buffer.split_to(length))
-    }))
+    if buffer.len() < LENGTH_BYTES + length {
+        return Ok(None);
+    }
+    buffer.advance(LENGTH_BYTES);
+    let bytes = buffer.split_to(length);
+    Ok(Some((stream, if is_compressed { decompress_frame(&bytes, max_length)? } else { bytes }, is_compressed)))
+}
+
+fn decompress_frame(bytes: &[u8], max_length: usize) -> io::Result<BytesMut> {
+    let (rest_length, block) = lz4_flex::block::uncompressed_size(&bytes[1..]).map_err(create_data_error)?;
+    if rest_length >= max_length {
+        return Err(create_data_error(format!(
+            "a frame expands to {} bytes, the limit is {max_length}",
+            rest_length + 1
+        )));
+    }
+    let mut encoding = BytesMut::zeroed(1 + rest_length);
+    encoding[0] = bytes[0];
+    let actual_length = lz4_flex::block::decompress_into(block, &mut encoding[1..]).map_err(create_data_error)?;
+    if actual_length != rest_length {
+        return Err(create_data_error(format!("a block expands to {actual_length} bytes, expected {rest_length}")));
+    }
+    Ok(encoding)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::wire::frame::{ControlFrame, SyncFrame};
+    use crate::wire::{
+        batch::Batch,
+        frame::{ControlFrame, SyncFrame},
+    };
 
     fn create_response(byte_count: usize) -> Frame {
         Frame::Sync(SyncFrame::Response(1, vec![5; byte_count]))
@@ -186,10 +228,24 @@ mod tests {
         assert!(writer.push_frame(&Frame::Control(ControlFrame::Ping(0))));
     }
 
+    fn create_compressible_frame() -> Frame {
+        Frame::Transactions(Batch { requests: vec![7; 200], ..Batch::default() })
+    }
+
+    #[test]
+    fn a_compressed_frame_is_restored_up_to_the_frame_limit() {
+        let mut bytes = BytesMut::from(encode_frame(&create_compressible_frame()));
+        assert!(bytes.len() < 100);
+        let (_, encoding, _) = split_frame(&mut bytes.clone()).unwrap().unwrap();
+        assert_eq!(encoding, nilvara_types::encode(&create_compressible_frame()));
+        bytes[LENGTH_BYTES + 3] = 8;
+        assert!(split_frame(&mut bytes).unwrap_err().to_string().contains("the limit is 524288"));
+    }
+
     #[test]
     fn mutated_streams_cause_no_panic() {
-        let sample = [encode_frame(&create_response(9)), encode_frame(&create_response(0))].concat();
-        nilvara_fuzz::fuzz_decoder("stream", nilvara_fuzz::Format::Binary, &[sample], |bytes| {
+        let samples = [create_response(9), create_compressible_frame()].map(|frame| encode_frame(&frame));
+        nilvara_fuzz::fuzz_decoder("stream", nilvara_fuzz::Format::Binary, &samples, |bytes| {
             split_frame(&mut bytes.into()).is_ok()
         });
     }

@@ -65,11 +65,11 @@ impl Item for Transaction {
     }
 
     fn write_list<W: io::Write>(items: &[(TreeId, Self)], writer: &mut W) -> io::Result<()> {
-        items.serialize(writer)
+        write_grouped_list(items, writer)
     }
 
     fn read_list<R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, Self)>> {
-        Vec::deserialize_reader(reader)
+        read_grouped_list(reader)
     }
 }
 
@@ -131,14 +131,36 @@ impl<T: Item> Batch<T> {
 impl<T: Item> BorshSerialize for Batch<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         T::write_list(&self.items, writer)?;
-        (&self.announcements, &self.requests, &self.subscriptions, self.mark).serialize(writer)
+        write_grouped_list(&self.announcements, writer)?;
+        (&self.requests, &self.subscriptions, self.mark).serialize(writer)
     }
 }
 
 impl<T: Item> BorshDeserialize for Batch<T> {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let items = T::read_list(reader)?;
-        let (announcements, requests, subscriptions, mark) = BorshDeserialize::deserialize_reader(reader)?;
+        let announcements = read_grouped_list(reader)?;
+        let (requests, subscriptions, mark) = BorshDeserialize::deserialize_reader(reader)?;
         Ok(Self { items, announcements, requests, subscriptions, mark })
     }
+}
+
+/// Writes each sequence of values with one tree as its length, the tree id and the values. A length of 0 ends the list.
+fn write_grouped_list<T: BorshSerialize, W: io::Write>(values: &[(TreeId, T)], writer: &mut W) -> io::Result<()> {
+    for group in values.chunk_by(|first, second| first.0 == second.0).flat_map(|group| group.chunks(u8::MAX.into())) {
+        (group.len() as u8, group[0].0).serialize(writer)?;
+        group.iter().try_for_each(|(_, value)| value.serialize(writer))?;
+    }
+    0_u8.serialize(writer)
+}
+
+fn read_grouped_list<T: BorshDeserialize, R: io::Read>(reader: &mut R) -> io::Result<Vec<(TreeId, T)>> {
+    let mut values = Vec::new();
+    while let length @ 1.. = u8::deserialize_reader(reader)? {
+        let tree = TreeId::deserialize_reader(reader)?;
+        for _ in 0..length {
+            values.push((tree, T::deserialize_reader(reader)?));
+        }
+    }
+    Ok(values)
 }
