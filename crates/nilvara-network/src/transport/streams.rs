@@ -234,12 +234,12 @@ mod tests {
 
     #[test]
     fn a_compressed_frame_is_restored_up_to_the_frame_limit() {
-        let mut bytes = BytesMut::from(encode_frame(&create_compressible_frame()));
+        let bytes = BytesMut::from(encode_frame(&create_compressible_frame()));
         assert!(bytes.len() < 100);
         let (_, encoding, _) = split_frame(&mut bytes.clone()).unwrap().unwrap();
         assert_eq!(encoding, nilvara_types::encode(&create_compressible_frame()));
-        bytes[LENGTH_BYTES + 3] = 8;
-        assert!(split_frame(&mut bytes).unwrap_err().to_string().contains("the limit is 524288"));
+        let error = decompress_frame(&bytes[LENGTH_BYTES..], 1000).unwrap_err();
+        assert!(error.to_string().contains("the limit is 1000"), "{error}");
     }
 
     #[test]

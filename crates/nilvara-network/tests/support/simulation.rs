@@ -3,13 +3,17 @@
 //! It models four regions, and one unbounded FIFO queue per node and direction, without priorities. A lost packet delays
 //! its frame by a retransmission. It does not model the transport's congestion control or CPU time.
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, HashSet},
+    mem,
+    time::Duration,
+};
 
 use nilvara_config::NetworkConfig;
 use nilvara_network::{
     Action, Channel, Command, Event, Frame, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Link, NodeKey, POLL_INTERVAL, Protocol,
 };
-use nilvara_types::{ConsensusMessage, PeerId};
+use nilvara_types::{ConsensusMessage, PeerId, Statement};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 const ROUND_TRIP_MS: [[u64; 4]; 4] = [[30, 80, 160, 200], [80, 30, 110, 250], [160, 110, 30, 140], [200, 250, 140, 30]];
@@ -58,6 +62,7 @@ pub struct Node {
     /// The frames on their way to the downlink, with their sizes.
     travelling_frames: BTreeMap<(Duration, u64), (PeerId, Frame, usize)>,
     inbox: BTreeMap<(Duration, u64), Input>,
+    certified_statements: HashSet<Statement>,
     unverified_batches: Vec<Command>,
     verification_time: Duration,
 }
@@ -80,6 +85,7 @@ impl Node {
             downlink_time: now,
             travelling_frames: BTreeMap::new(),
             inbox: BTreeMap::new(),
+            certified_statements: HashSet::new(),
             unverified_batches: Vec::new(),
             verification_time: now,
         }
@@ -115,6 +121,10 @@ impl Node {
             _ if self.is_silent => {}
             Event::Messages(messages) => {
                 for (peer, message) in messages {
+                    if matches!(&message, ConsensusMessage::Certificate(certificate) if !self.certified_statements.insert(certificate.statement))
+                    {
+                        continue;
+                    }
                     if let ConsensusMessage::Block(block) = &message {
                         self.protocol
                             .handle_command(Command::FetchPayload { block: block.clone(), source: Some(peer) });

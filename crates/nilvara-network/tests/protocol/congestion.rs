@@ -1,0 +1,57 @@
+//! Backpressure on slow and lossy links.
+
+use crate::*;
+
+const NODE_COUNT: usize = 12;
+
+/// Submits `rate` transactions at the first `origin_count` nodes within one second, together with a vote of node 1.
+/// Adds the delivered transactions to `counts`, and returns how many nodes have received a vote.
+fn run_one_second(simulation: &mut Simulation, origin_count: usize, rate: usize, counts: &mut [usize]) -> usize {
+    broadcast_message(simulation, 1, ConsensusMessage::Vote(create_vote(simulation.now.as_secs())));
+    let mut vote_count = 0;
+    for _ in 0..10 {
+        for origin in 0..origin_count {
+            let sender_index = simulation.now.as_millis() as u64 + origin as u64;
+            let sequences = 0..(rate / 10 / origin_count) as u64;
+            submit_transactions(
+                simulation,
+                origin,
+                &Vec::from_iter(sequences.map(|sequence| create_transaction(sender_index, sequence, 1))),
+            );
+        }
+        let trace = trace_run(simulation, SECOND / 10);
+        for (index, count) in counts.iter_mut().enumerate() {
+            *count += trace.count_transactions(index);
+            vote_count += trace.list_messages(index).len();
+        }
+    }
+    vote_count
+}
+
+#[test]
+fn a_burst_queues_at_its_origin_and_does_not_delay_votes() {
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), NODE_COUNT), [0; NODE_COUNT]);
+    simulation.nodes.iter_mut().for_each(|node| node.megabits = 15.0);
+    let mut max_backlog = Duration::ZERO;
+    for (second, rate) in [100, 100, 100, 24_000, 24_000].into_iter().chain([0; 15]).enumerate() {
+        assert_eq!(run_one_second(&mut simulation, 1, rate, &mut counts), NODE_COUNT - 1, "second {second}");
+        max_backlog = max_backlog.max(simulation.nodes[0].protocol.get_backlog());
+    }
+    assert!(max_backlog > 2 * SECOND && simulation.nodes[0].protocol.get_backlog().is_zero(), "{max_backlog:?}");
+    assert_eq!(counts[1..], [48_300; NODE_COUNT - 1]);
+    let copy_count = count_received_transactions(&simulation) as f64 / counts.iter().sum::<usize>() as f64;
+    assert!(copy_count < 1.2, "{copy_count} copies");
+}
+
+#[test]
+fn slow_nodes_do_not_delay_the_transactions_of_the_others() {
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), NODE_COUNT), [0; NODE_COUNT]);
+    simulation.loss_share = 0.01;
+    for second in 0..12 {
+        simulation.nodes[9..].iter_mut().for_each(|node| node.megabits = if second < 3 { 1000.0 } else { 2.0 });
+        run_one_second(&mut simulation, 4, 4000, &mut counts);
+    }
+    assert!(simulation.nodes.iter().all(|node| node.protocol.get_backlog().is_zero()));
+    assert_eq!(run_one_second(&mut simulation, 4, 0, &mut counts), NODE_COUNT - 1);
+    assert_eq!(counts[4..9], [48_000; 5]);
+}
