@@ -32,7 +32,7 @@ pub fn create_strategy(attack: AttackKind, account: Option<Arc<AttackerAccount>>
         AttackKind::Bounce => Box::new(Bounce(payloads)),
         AttackKind::Censor => Box::new(Censor),
         AttackKind::ColdBlock => Box::new(ColdBlock { payloads, payload: None, turn_count: 0, full_block_height: 0 }),
-        AttackKind::Combined => Box::new(Combined(payloads)),
+        AttackKind::Combined => Box::new(Combined { payloads, is_in_backoff: false }),
     }
 }
 
@@ -245,16 +245,25 @@ impl Strategy for ColdBlock {
 }
 
 /// `censor` with hidden votes and late certificates. Where it leads, a withheld payload first delays the honest leader.
-struct Combined(PayloadSource);
+/// In backoff no delay can displace an honest leader, so it delays every message instead.
+struct Combined {
+    payloads: PayloadSource,
+    is_in_backoff: bool,
+}
 
 impl Strategy for Combined {
     fn get_policy(&self) -> Policy {
-        Policy { contests_heights: true, ..Censor.get_policy() }
+        Policy { contests_heights: true, ..if self.is_in_backoff { Policy::DEFAULT } else { Censor.get_policy() } }
     }
 
     fn plan_blocks(&mut self, participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
+        self.is_in_backoff = participant.consensus.round().is_some_and(|round| round.is_in_backoff);
+        participant.add_count("backoff_heights", self.is_in_backoff.into());
         let Some(key) = ranks.find_leading_key() else { return Censor.plan_blocks(participant, ranks) };
-        let [payload, _] = self.0.sign_double_spend();
+        if self.is_in_backoff {
+            return vec![plan_late_block(key)];
+        }
+        let [payload, _] = self.payloads.sign_double_spend();
         if ranks.leading_count == 1 {
             let withholding = Withholding::LateChunk(ranks.honest_wait);
             return vec![BlockPlan {
