@@ -36,6 +36,7 @@ pub struct Status {
     pub peers: Vec<PeerInfo>,
     pub statistics: Statistics,
     pub backlog: Duration,
+    pub is_congested: bool,
     pub utilization: Utilization,
 }
 
@@ -78,6 +79,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
 
             let statistics = self.merge_statistics();
             status.lock().statistics = statistics;
+            status.lock().is_congested = self.protocol.is_congested();
             status.lock().backlog = self.protocol.get_backlog();
             if now >= peer_list_time {
                 peer_list_time = now + PEER_LIST_INTERVAL;

@@ -418,6 +418,11 @@ impl Protocol {
         self.transactions.get_backlog(self.context.now)
     }
 
+    /// Returns whether transactions wait for capacity on their way from or to this node, or to most of its peers.
+    pub fn is_congested(&self) -> bool {
+        self.transactions.is_congested(&self.context)
+    }
+
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.context.is_overloaded = is_overloaded;
     }

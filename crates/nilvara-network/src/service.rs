@@ -193,6 +193,11 @@ impl Network {
         self.status.lock().backlog
     }
 
+    /// Returns whether transactions wait for capacity on their way from or to this node, or to most of its peers.
+    pub fn is_congested(&self) -> bool {
+        self.status.lock().is_congested
+    }
+
     /// Returns the bound address, whose port differs from a configured port 0.
     pub fn get_listen_address(&self) -> SocketAddr {
         self.listen_address

@@ -18,7 +18,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 use foldhash::HashMap;
 use item_cache::{Arrival, Entry, ItemCache, PREFETCH_COUNT};
 use lag::LagMeter;
-use local_queue::LocalQueue;
+use local_queue::{LocalQueue, is_network_congested};
 use nilvara_config::GossipStrategy;
 use nilvara_types::PeerId;
 use outbox::{Outbox, SendFunction};
@@ -244,6 +244,10 @@ impl<T: Item> Gossip<T> {
     /// Returns how long the oldest local item has waited for a send window.
     pub fn get_backlog(&self, now: Duration) -> Duration {
         self.local_queue.get_backlog(now)
+    }
+
+    pub fn is_congested(&self, context: &Context) -> bool {
+        self.is_lagging(context.now) || is_network_congested(context, false) || !self.get_backlog(context.now).is_zero()
     }
 
     pub fn is_lagging(&self, now: Duration) -> bool {
