@@ -231,6 +231,7 @@ impl TestNode {
         let body = BlockBody { votes: vec![Vote::new(parent, self.backend.miner(), 0, 0)], ..BlockBody::default() };
         let built = ledger.build_payload(parent, height, &body.list_rewarded_miners(), selection).unwrap();
         let header = BlockHeader {
+            version: BLOCK_VERSION,
             height,
             parent,
             timestamp_ms: height * 1_000,
