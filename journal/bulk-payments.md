@@ -76,7 +76,7 @@ regression test showed a balance of 200 instead of 100.
 
 A run with no unpaid row or a dry run skips the 2 s. The set to wait for is fixed once, so an account that sends
 continuously costs one finality round. A transfer that is pending on the minority side of a partition remains invisible.
-Only the second or third option would cover it.
+Only the second or third option would cover it. The second was [adopted later](idempotency-keys.md) for single payments.
 
 ## A partitioned node
 
@@ -99,8 +99,46 @@ A node that keeps finalizing blocks, but receives everything later than the dela
 The error for `1,234` proposed "1.234 or 12340", ten times the amount. The parser also read
 `1.250` as a decimal in a currency with three decimals, which is a guess. Both are fixed.
 
+## Unicode and encodings
+
+`Miete März` was paid three times: composed, decomposed, and after Mac OS Roman had decoded its UTF-8. The key now uses
+NFKC without invisible characters. ASCII and ordinary composed references keep their lanes, but others move, and the old lane
+cannot be computed from a clean row. `pay` therefore reads all bulk lanes, which gives up the saving described above.
+
+| Option for encoding damage | Result |
+|---|---|
+| Refuse text whose legacy bytes are valid UTF-8 | Kept for Windows-1252. For Mac OS Roman it would refuse `l’école`, so the decoded text must also be Latin |
+| Repair it, and report `already_paid` | A wrong guess loses a payment silently |
+| Compare only the ASCII characters | Confuses `Müller` with `Möller`, and all Chinese references |
+| **Refuse a row whose bytes in one encoding equal a paid reference's in another** | Chosen, for equal recipient, asset and amount. ASCII is compared only between intact Latin text and other text |
+
+A damaged copy has another lane, so two runs that start together, one with each copy, can both pay unless its form is refused.
+
+Real processes, release builds, three runs each on a heavily loaded machine:
+
+| `pay --dry-run` | First release | Now |
+|---|---|---|
+| 100,000 ASCII rows to 1,000 recipients | 0.47 to 0.52 s | 0.91 to 0.92 s; 1.4 to 1.8 s before caching address checks and skipping NFKC for ASCII |
+| The same with an umlaut in each | 0.54 to 0.56 s | 2.8 to 3.0 s |
+| One row, after 100,000 payments | 0.01 to 0.02 s | 0.62 to 0.66 s |
+
+## Malformed files
+
+The CSV library accepts any input. Counting quotation marks missed an unclosed one in the last row, and two stray ones that
+enclosed several rows. Each cell is now checked against its text. Blank surplus cells had been tolerated, which hid the
+shift from an unquoted `1,250.00`. Refusing every file without a final line break would detect more truncations, but editors
+save such files, so only an amount that lacks decimals is refused there.
+
+Of 186 generated variants of a payment file and the two genesis tables, one was accepted with another result: a balances
+table with only a header. It is now refused. Weights such as `25.0` were refused, and are now read. Exponents stay refused,
+because a spreadsheet has rounded them.
+
 ## Statements
 
 Nodes store no past balances, so the opening balance is derived backward from the current one, and adds up by
 construction. `--genesis` is the independent check. `="00123"` hides its marker in a spreadsheet, unlike an apostrophe,
 but it is itself a formula, so the apostrophe was chosen.
+
+That derivation put all vote rewards into the opening balance, so a closed statement of a miner kept changing. The node now
+derives both balances, and the rewards are the difference that the rows leave. The `risk` column also changed as votes
+arrived, so it shows at least the network's bound. The age goes to standard error for the same reason.

@@ -67,3 +67,27 @@ made a settled offer's sequence number look invalid.
 `cargo run --release -p nilvara-http --example api_benchmark`, one core of a loaded AMD EPYC VM, 100,000 transfers: 35,000
 to 54,000 per second with one signature each, and 2.5 to 2.9 million with 256 per transaction. Signing is not parallel,
 because batching already removes it from the profile.
+
+## Leaving a paused node
+
+A killed node refuses connections, but a paused one costs a timeout: 4 s for a status request, and 15 s for a submission.
+Each request now waits 0.75 s for an outcome, and times out 1 s later. The timeout grows with the batch, and doubles only
+once every node has failed. Sending every transaction to two nodes would need no timeout, but doubles the upload, and was
+not tried.
+
+Real processes: seven nodes on loopback, release builds, both versions running at once at a load average of 32. Node 0
+was partitioned, accepted a transfer, and got SIGSTOP 0.15 s later. Three runs each.
+
+| From the pause until node 1 has the transaction | First release | Now |
+|---|---|---|
+| `transfer`, and so the Rust SDK | 3.90, 3.92, 3.90 s | 1.65, 1.65, 1.66 s |
+| Python | 8.18, 8.17, 8.18 s | 1.66, 1.66, 1.65 s |
+
+Python had two further waits: a gap check that included the paused node, and a long poll on the next node before it resent.
+The outcome now arrives 3.8 to 4.2 s after the pause.
+
+## Expiry
+
+Clients divided the validity by `block_interval_ms`. That is only the time for a block's votes: on that devnet it was 250 ms,
+and a height took 401 ms, so a 10-minute offer would have lasted 16. Nodes now report the median time per height over nine
+recent spans. A mean would include a stall, and make transactions expire early after one.
