@@ -113,7 +113,9 @@ enum Command {
 fn run_command(command: Command) -> anyhow::Result<()> {
     rlimit::increase_nofile_limit(OPEN_FILE_LIMIT)?;
     match command {
-        Command::Node(arguments) => commands::node::run(arguments, Box::new(nilvara_node::create_honest_engine), None),
+        Command::Node(arguments) => {
+            commands::node::run(arguments, std::convert::identity, Box::new(nilvara_node::create_honest_engine), None)
+        }
         Command::Attacker(arguments) => commands::attacker::run(arguments),
         Command::Demo(arguments) => commands::demo::run(arguments),
         Command::Key(arguments) => commands::key::run(arguments),

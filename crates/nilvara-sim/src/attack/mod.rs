@@ -18,6 +18,8 @@ use nilvara_types::{ParseError, PublicKey, SecretKey};
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
 pub(crate) use stolen_keys::create_stolen_keys_factory;
 
+/// Enough to hold several leading ranks of one height.
+pub const DEFAULT_KEY_COUNT: usize = 16;
 /// Leaves room for 5,000 honest founders in a signer table.
 const MAX_KEY_COUNT: usize = 5_000;
 

@@ -3,7 +3,7 @@
 use std::{ops::Range, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_sim::attack::{AttackKind, check_key_count};
+use nilvara_sim::attack::{AttackKind, DEFAULT_KEY_COUNT, check_key_count};
 use nilvara_types::{Parameters, Profile};
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -49,7 +49,7 @@ pub struct DevnetOptions {
     #[arg(long, requires = "attacker_share")]
     pub attack: Option<AttackKind>,
     /// Divides the attacker's share equally among this many keys.
-    #[arg(long = "attacker-keys", value_name = "N", default_value_t = 1, requires = "attack")]
+    #[arg(long = "attacker-keys", value_name = "N", default_value_t = DEFAULT_KEY_COUNT, requires = "attack")]
     pub attacker_key_count: usize,
     /// Splits the nodes into 2 to 6 consecutive ranges, with round trips of 30 to 250 ms between them.
     #[arg(long = "regions", value_name = "N", num_args = 0..=1, default_missing_value = "4")]
@@ -85,7 +85,7 @@ impl DevnetOptions {
             seed: 0,
             attacker_share: None,
             attack: None,
-            attacker_key_count: 1,
+            attacker_key_count: DEFAULT_KEY_COUNT,
             region_count: None,
             no_proxy: false,
             hosts: Vec::new(),

@@ -41,6 +41,12 @@ fn open_account(genesis_file: &Path) -> anyhow::Result<AttackerAccount> {
     Ok(AttackerAccount::new(&genesis, accounts.derive_key(sender.index), recipient.address, first_lane))
 }
 
+/// Fills the peer table, so that timed messages reach many nodes in one hop.
+fn add_peers(mut config: NodeConfig) -> NodeConfig {
+    (config.network.outbound_peer_count, config.network.max_inbound_peer_count) = (48, 16);
+    config
+}
+
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     check_key_count(arguments.key_count)?;
     let genesis_file = NodeConfig::read(&arguments.node.config)?.genesis_file;
@@ -52,6 +58,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let options = AttackOptions { attack: arguments.attack, account: Some(Arc::new(account)), chunk_delays };
     node::run(
         arguments.node,
+        add_peers,
         Box::new(move |setup, now| {
             let extra_keys = derive_extra_keys(setup.keyring.public_key(), arguments.key_count);
             let mut engine = AttackEngine::new(setup, now, options.clone())?;

@@ -22,7 +22,12 @@ pub struct Arguments {
     log_level: tracing::Level,
 }
 
-pub fn run(arguments: Arguments, create_engine: EngineFactory, action_hook: Option<ActionHook>) -> anyhow::Result<()> {
+pub fn run(
+    arguments: Arguments,
+    edit_config: fn(NodeConfig) -> NodeConfig,
+    create_engine: EngineFactory,
+    action_hook: Option<ActionHook>,
+) -> anyhow::Result<()> {
     nilvara_http::check_descriptor_limit()?;
     let (mut writer, flush_guard) =
         NonBlockingBuilder::default().buffered_lines_limit(MAX_BUFFERED_LINES).lossy(true).finish(std::io::stderr());
@@ -31,7 +36,9 @@ pub fn run(arguments: Arguments, create_engine: EngineFactory, action_hook: Opti
         .with_writer(writer.clone())
         .with_ansi(std::io::stderr().is_terminal())
         .init();
-    if let Err(error) = nilvara_node::run_node(NodeConfig::read(&arguments.config)?, create_engine, action_hook) {
+    if let Err(error) =
+        nilvara_node::run_node(edit_config(NodeConfig::read(&arguments.config)?), create_engine, action_hook)
+    {
         // A direct write to a full pipe would keep the failed process alive.
         writer.write_all(format!("error: {error:#}\n").as_bytes())?;
         drop(flush_guard);

@@ -6,7 +6,8 @@ use anyhow::Result;
 use humantime::parse_duration;
 use nilvara_sim::{
     AttackerOptions, ConfirmationRule, DelayMode, NetworkModel, ScheduledFault, SimulationOptions, Variant,
-    attack::AttackKind, parse_variant, run_seeds,
+    attack::{AttackKind, DEFAULT_KEY_COUNT},
+    parse_variant, run_seeds,
 };
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::Profile;
@@ -45,7 +46,7 @@ pub struct Arguments {
     /// fast, one-block or k51.
     #[arg(long, default_value_t)]
     profile: Profile,
-    /// Overrides the risk bound per block, and retunes the thetas.
+    /// Overrides the risk bound per block, and retunes vote_theta.
     #[arg(long, value_name = "E")]
     risk_bound: Option<f64>,
     /// Overrides a genesis parameter, such as `epoch_length=200`. Repeatable.
@@ -58,7 +59,7 @@ pub struct Arguments {
     #[arg(long, requires = "attacker_share")]
     attack: Option<AttackKind>,
     /// Divides the attacker's share equally among this many keys.
-    #[arg(long, value_name = "N", default_value_t = 1, requires = "attack")]
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_KEY_COUNT, requires = "attack")]
     attacker_keys: usize,
     /// Gives the attacker the key of every signer except node 0. equivocate then commits two histories, and private-fork
     /// feeds node 0 a secret history during a partition.
