@@ -55,7 +55,7 @@ fn mutated_csv_files_cause_no_panic() {
     let (genesis, address): (_, String) = (read_genesis_vector(), read_vector("/address"));
     let text = format!(
         "address,recipient,asset,amount,reference,weight\n\
-         {address},{address},USD,12.50,\"a, \"\"b\"\"\",3\r\n{address},{address},EUR,7,=1+1,\n"
+         {address},{address},USD,12.50,\"a, \"\"b\"\"\",3\r\n{address},{address},EUR,7,=1+1,1\n"
     );
     let exported_text = format!("\u{feff}Payments\n\n{}", text.replace(',', ";"));
     let samples =
