@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use crossbeam_channel::Receiver;
-use nilvara_core::sync::{SyncEffect, SyncInput, Synchronizer};
+use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
 use nilvara_network::Network;
 use nilvara_storage::ArchiveWriter;
 use tokio::runtime::Handle;
@@ -13,6 +13,8 @@ use crate::{
     storage_worker::{BatchOrigin, StorageTask},
     stored_history::StoredHistory,
 };
+
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct SyncWorker {
     pub context: Arc<Context>,
@@ -27,6 +29,7 @@ pub struct SyncWorker {
 impl SyncWorker {
     pub fn run_tasks(mut self, inputs: &Receiver<SyncInput>) -> anyhow::Result<()> {
         let (context, mut deadline, mut effects) = (self.context.clone(), Duration::ZERO, Vec::new());
+        let mut log_time = Duration::ZERO;
         loop {
             let first_input = inputs.recv_deadline(context.started_at + deadline).ok();
             let (queued_count, now) = (inputs.len(), context.started_at.elapsed());
@@ -37,6 +40,13 @@ impl SyncWorker {
             deadline =
                 self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
             effects.drain(..).for_each(|effect| self.start_effect(effect));
+            if now >= log_time
+                && let Some(SyncProgress { height, proven_height, missing_chunk_count }) =
+                    self.synchronizer.get_progress()
+            {
+                tracing::info!(height, proven_height, missing_chunk_count, "syncing");
+                log_time = now + PROGRESS_LOG_INTERVAL;
+            }
         }
     }
 

@@ -97,3 +97,11 @@ pub enum SyncEffect {
     /// An `Input::Syncing` or an `Input::Conflict`.
     Engine(Input),
 }
+
+pub struct SyncProgress {
+    pub height: u64,
+    /// The highest height whose commit certificate has been verified. The network may be further ahead.
+    pub proven_height: u64,
+    /// Present during the download of a snapshot.
+    pub missing_chunk_count: Option<usize>,
+}

@@ -9,7 +9,7 @@ use nilvara_consensus::{Conflict, Input};
 use nilvara_types::Certificate;
 
 use super::{
-    SyncEffect, SyncInput, SyncSetup,
+    SyncEffect, SyncInput, SyncProgress, SyncSetup,
     backfill::Backfill,
     downloader::Downloader,
     fork::check_old_certificate,
@@ -131,6 +131,16 @@ impl Synchronizer {
         self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);
         self.backfill.get_resume_time().filter(|time| *time > now).unwrap_or(Duration::MAX).min(self.tick_time)
+    }
+
+    /// Returns `None` unless the node has proof that it is behind.
+    pub fn get_progress(&self) -> Option<SyncProgress> {
+        let missing_chunk_count = match &self.job {
+            Job::DownloadSnapshot(download) => Some(download.snapshot.importer.list_missing_chunks().count()),
+            _ => None,
+        };
+        let (height, proven_height) = (self.own_height, self.proven_height);
+        (height < proven_height).then_some(SyncProgress { height, proven_height, missing_chunk_count })
     }
 
     fn search_checkpoint(&mut self, history: &dyn History, stored_height: u64) {
