@@ -288,7 +288,11 @@ impl LedgerWorker {
 
     fn sample_congestion(&mut self) {
         let is_withheld = self.context.consensus_status.read().withheld_reason.is_some();
-        if is_withheld || self.network.is_overloaded() || !self.network.get_backlog().is_zero() {
+        if is_withheld
+            || self.network.is_overloaded()
+            || self.network.is_congested()
+            || !self.network.get_backlog().is_zero()
+        {
             self.regossip_policy.record_congestion(self.get_time());
         }
     }
