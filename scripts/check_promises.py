@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs brokers through the Python SDK and the CLI while nodes fail under load, and checks every documented promise.
+"""Runs brokers through the Python SDK and the CLI while nodes fail under load, and checks what the clients promise.
 
 Needs Linux with `ss`, the Python SDK, a release build and a free port 7420, and takes about eight minutes.
 """
@@ -18,8 +18,8 @@ from pathlib import Path
 from promise_check.brokers import Brokers
 from promise_check.checks import FOLLOWER_EVENT_COUNTS
 from promise_check.maintenance import REPLACED_NODE, probe_missing_history, run_maintenance, upgrade_nodes
-from promise_check.network import HONEST_NODES, Network, inject_faults
-from promise_check.observers import follow_payments, poll_node, read_final_ledger
+from promise_check.network import Network, inject_faults
+from promise_check.observers import follow_payments, read_final_ledger
 from promise_check.probes import probe_defaults, send_bad_input, verify_receipts
 from promise_check.record import RECORD_VERSION, Recorder, read_record
 from promise_check.report import print_report
@@ -43,8 +43,6 @@ def run_clients(brokers: Brokers) -> None:
     network, recorder, stop_event = brokers.network, brokers.recorder, threading.Event()
     with ThreadPoolExecutor(MAX_THREAD_COUNT) as executor, ExitStack() as exit_stack:
         exit_stack.callback(stop_event.set)
-        for node_index in HONEST_NODES:
-            executor.submit(run_task, recorder, poll_node, brokers, node_index, stop_event)
         for event_count in FOLLOWER_EVENT_COUNTS:
             executor.submit(run_task, recorder, follow_payments, brokers, event_count, stop_event)
         faults, round_index = executor.submit(run_task, recorder, inject_faults, network, recorder), 0
@@ -83,7 +81,8 @@ def record_run(options: argparse.Namespace, record_file: Path) -> None:
             network = Network(exit_stack, first_binary, directory, options.attack, options.seed)
             if options.upgrade_from:
                 with run_load(network, recorder, options, "--intact-disks"):
-                    upgrade_nodes(network, recorder, options.binary.resolve())
+                    time.sleep(25)
+                upgrade_nodes(network, recorder, options.binary.resolve())
             brokers = Brokers(network, recorder, options.seed)
             header = {"recipient": brokers.recipient, "risk_bound": network.genesis.parameters["risk_bound"]}
             header |= {"schedule": options.schedule, "has_upgrade": bool(options.upgrade_from)}

@@ -86,10 +86,10 @@ class Brokers:
     def create_wallet(self, key: SecretKey, index: int, lane: int) -> Wallet:
         return retry_request(lambda: Wallet(self.create_client(index), key, lane))
 
-    def record_answer(self, source: int | str, route: str, request_time: float, view: Json) -> None:
+    def record_answer(self, source: int | str, view: Json) -> None:
         position = view["position"] and [view["position"][name] for name in ("height", "index", "block_hash")]
-        fields = {name: view[name] for name in ("id", "status", "reason", "risk")} | {"position": position}
-        self.recorder.write_entry("answer", source=source, route=route, request_time=request_time, **fields)
+        fields = {name: view[name] for name in ("id", "status", "reason")}
+        self.recorder.write_entry("answer", source=source, position=position, **fields)
 
     def send_sdk_transfers(self, index: int) -> None:
         client, wallet = self.create_client(index), self.create_wallet(self.keys["sdk"], index, index)
@@ -99,7 +99,9 @@ class Brokers:
         self._submit_transaction(transactions[0], HONEST_NODES)
         max_risk = (1.0, 1e-7, 1e-9)[index % 3]
         for outcome in wallet.settle_transactions(transactions, max_risk=max_risk, on_status=self._record_status):
-            self.recorder.write_entry("risk_wait", max_risk=max_risk, risk=outcome.risk and outcome.risk.risk)
+            self.recorder.write_entry(
+                "risk_wait", max_risk=max_risk, risk=outcome.risk.risk, vote_risk=outcome.risk.vote_risk
+            )
         self._submit_transaction(transactions[0], HONEST_NODES)
         self._fetch_receipts(index, transactions[0].id, anchor)
 
@@ -113,8 +115,8 @@ class Brokers:
         view = json.loads(self._run_until_success(index + 4, command, transaction_file))
         legs = [[self.keys["cli"].address, self.recipient, "EUR", "2.50", reference]]
         self._record_signature(view["id"], "transfer", reference, legs, start_time)
-        self.record_answer("cli", "wait", start_time, view)
-        self.recorder.write_entry("risk_wait", max_risk=1e-9, risk=view["risk"])
+        self.record_answer("cli", view)
+        self.recorder.write_entry("risk_wait", max_risk=1e-9, risk=view["risk"], vote_risk=view["vote_risk"])
 
     def spend_slot_twice(self, index: int) -> None:
         self._spend_twice(index, "same_slot", self.keys["double_spender"], [index, index])
@@ -208,14 +210,13 @@ class Brokers:
         self.transaction_ids.append(transaction_id)
 
     def _record_status(self, status: TransactionStatus) -> None:
-        fields = status._asdict() | {"risk": status.risk and status.risk.risk}
-        self.recorder.write_entry("answer", source="sdk", route="wait", **fields)
+        fields = {name: getattr(status, name) for name in ("id", "status", "reason", "position")}
+        self.recorder.write_entry("answer", source="sdk", **fields)
 
     def _submit_transaction(self, transaction: Transaction, node_indexes: range) -> None:
         for node_index in node_indexes:
-            request_time = time.monotonic()
             if response := self.network.fetch_json(node_index, "transactions", {"transaction": transaction.to_hex()}):
-                self.record_answer(node_index, "submit", request_time, response["results"][0])
+                self.record_answer(node_index, response["results"][0])
 
     def _fetch_receipts(self, index: int, transaction_id: str, anchor: TrustAnchor) -> None:
         """Fetches one receipt from the genesis with the CLI, and one from `anchor` with the SDK."""

@@ -1,9 +1,11 @@
-"""One check per promise. Each reads only the record, and yields (holds, evidence) for every case that it examines."""
+"""One check per promise of the clients. `nilvara check-history` checks those of the nodes, in the same run.
+
+Each reads only the record, and yields (holds, evidence) for every case that it examines.
+"""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from decimal import Decimal
-from itertools import pairwise
 
 from .network import HONEST_NODES
 from .record import Json, Record
@@ -11,10 +13,6 @@ from .record import Json, Record
 Cases = Iterator[tuple[bool, object]]
 
 FOLLOWER_EVENT_COUNTS = (3, 1_000_000)
-# A stalled node must give a reason from this many seconds after the start of the fault.
-DETECTION_TIMEOUT = 25
-WITHHELD_REASONS = ("rival_votes", "delay_exceeded", "insufficient_signers", "syncing")
-PENDING_REASONS = ("awaiting_block", "awaiting_votes", "awaiting_certificate", *WITHHELD_REASONS)
 # The sorted results of the transactions of one group, by kind.
 EXPECTED_RESULTS = {
     "transfer": ["final"],
@@ -27,28 +25,24 @@ EXPECTED_RESULTS = {
 }
 
 
-def check_never_reversed(record: Record) -> Cases:
-    """Every outcome equals the final ledger's, and a node that has reported one never answers without it."""
+def check_client_outcomes(record: Record) -> Cases:
+    """Every outcome that the SDK or the CLI reports equals the final ledger's."""
     ledger, groups = _index_ledger(record), _group_entries(record["signed"], "group")
-    signed, outcome_times = _group_entries(record["signed"], "id"), dict[tuple[object, str], float]()
-    for answer in record["answer"]:
-        key = (answer["source"], answer["id"])
-        if answer["position"]:
-            outcome_times.setdefault(key, answer["time"])
-            if entry := ledger.get(answer["id"]):
-                expected = [[entry["status"], entry["reason"], entry["position"]]]
-            else:
-                rival_ids = ledger.keys() & {rival["id"] for rival in groups[signed[answer["id"]][0]["group"]]}
-                expected = [["rejected", "conflict", ledger[rival_id]["position"]] for rival_id in rival_ids]
-            yield [[answer["status"], answer["reason"], answer["position"]]] == expected, answer
-        elif answer["route"] != "wait" and key in outcome_times:
-            yield answer["request_time"] < outcome_times[key], answer
+    signed = _group_entries(record["signed"], "id")
+    for answer in (answer for answer in record["answer"] if answer["position"]):
+        if entry := ledger.get(answer["id"]):
+            expected = [[entry["status"], entry["reason"], entry["position"]]]
+        else:
+            rival_ids = ledger.keys() & {rival["id"] for rival in groups[signed[answer["id"]][0]["group"]]}
+            expected = [["rejected", "conflict", ledger[rival_id]["position"]] for rival_id in rival_ids]
+        yield [[answer["status"], answer["reason"], answer["position"]]] == expected, answer
 
 
-def check_no_double_spend(record: Record) -> Cases:
+def check_rival_payments(record: Record) -> Cases:
     yield from _check_groups(record, "same_slot", "same_balance")
-    for slot, count in Counter(tuple(entry["slot"]) for entry in record["ledger"]).items():
-        yield count == 1, slot
+
+
+def check_client_balances(record: Record) -> Cases:
     for address, entries in _group_entries(record["balance"], "address").items():
         expected = _sum_changes(_list_changes(record, address))
         for entry in entries:
@@ -56,46 +50,9 @@ def check_no_double_spend(record: Record) -> Cases:
             yield actual == expected, (entry, expected)
 
 
-def check_one_final_prefix(record: Record) -> Cases:
-    hashes: dict[int, str] = {}
-    claims = [(block["height"], block["hash"]) for block in record["block"]]
-    claims += [(block["height"] - 1, block["parent_hash"]) for block in record["block"]]
-    claims += [(status["final_height"], status["final_hash"]) for status in record["node_status"]]
-    claims += [(answer["position"][0], answer["position"][2]) for answer in record["answer"] if answer["position"]]
-    for height, block_hash in claims:
-        yield hashes.setdefault(height, block_hash) == block_hash, (height, block_hash, hashes[height])
-
-
-def check_survives_restart(record: Record) -> Cases:
-    statuses = _group_entries(record["node_status"], "node")
-    for restart in record["restart"]:
-        for node_index in set(restart["nodes"]).intersection(HONEST_NODES):
-            pairs = [pair for pair in pairwise(statuses[node_index]) if pair[0]["time"] < restart["time"]]
-            before, after = pairs[-1]
-            is_kept = all(after[name] >= before[name] for name in ("final_height", "outcome_count"))
-            yield is_kept and after["time"] > restart["time"], (before, after)
-
-
-def check_finality_withheld(record: Record) -> Cases:
-    signing_times = {entry["id"]: entry["signing_time"] for entry in record["signed"]}
-    answers, statuses = _group_entries(record["answer"], "source"), _group_entries(record["node_status"], "node")
-    for fault in record["fault"]:
-        for node_index in fault["stalled_nodes"]:
-            for answer in answers[node_index]:
-                if fault["start_time"] < signing_times[answer["id"]] and answer["time"] < fault["time"]:
-                    is_pending = answer["status"] == "pending" and answer["reason"] in PENDING_REASONS
-                    yield is_pending or answer["status"] == "unknown", (fault["name"], answer)
-            for status in statuses[node_index]:
-                if fault["start_time"] + DETECTION_TIMEOUT < status["request_time"] and status["time"] < fault["time"]:
-                    yield status["withheld_reason"] in WITHHELD_REASONS, (fault["name"], status)
-
-
-def check_risk(record: Record) -> Cases:
-    for answer in record["answer"]:
-        if answer["position"]:
-            yield 0 < answer["risk"] <= record["header"][0]["risk_bound"], answer
+def check_max_risk(record: Record) -> Cases:
     for wait in record["risk_wait"]:
-        yield wait["risk"] <= wait["max_risk"], wait
+        yield wait["risk"] <= wait["max_risk"] and (wait["max_risk"] == 1 or wait["vote_risk"] is not None), wait
 
 
 def check_idempotent_resend(record: Record) -> Cases:
@@ -125,7 +82,7 @@ def check_event_streams(record: Record) -> Cases:
 
 
 def check_atomic_exchange(record: Record) -> Cases:
-    """`check_no_double_spend` compares the balances with these outcomes, and `check_bad_input` covers replays."""
+    """`check_client_balances` compares the balances with these outcomes, and `check_bad_input` covers replays."""
     yield from _check_groups(record, "exchange", "unfunded_maker", "unfunded_taker", "expired_offer")
 
 
@@ -177,13 +134,13 @@ def check_safe_defaults(record: Record) -> Cases:
     yield from _compare_probes(record["default"])
 
 
-def check_reported_transfers(record: Record) -> Cases:
-    """Of identical or resumed `transfer` commands, as many exit with 0 as payments settle."""
+def check_repeated_transfers(record: Record) -> Cases:
+    """`transfer` commands that repeat one payment all exit with 0, and pay once."""
     final_entries = _group_entries(record["ledger"], "status")["final"]
     counts = Counter(leg[4] for entry in final_entries for leg in entry["legs"])
     for commands in record["transfer_commands"]:
         payment_count = counts[commands["reference"]]
-        yield commands["exit_codes"].count(0) == payment_count > 0, (commands, payment_count)
+        yield set(commands["exit_codes"]) == {0} and payment_count == 1, (commands, payment_count)
 
 
 def check_unknown_outcomes(record: Record) -> Cases:
@@ -203,10 +160,8 @@ def check_client_limit(record: Record) -> Cases:
 
 
 def check_upgrade(record: Record) -> Cases:
-    """`check_load_history` compares the hashes and outcomes from before and after the upgrade."""
-    for upgrade in record["upgrade"]:
-        for before, after in zip(upgrade["heights_before"], upgrade["heights_after"], strict=True):
-            yield 0 < before <= after, upgrade
+    """Every node keeps the last block that any node reported final before the upgrade."""
+    yield from _compare_probes(record["upgrade"])
 
 
 def check_liveness(record: Record) -> Cases:
@@ -230,8 +185,7 @@ def _compare_probes(probes: list[Json]) -> Cases:
 def _check_groups(record: Record, *kinds: str) -> Cases:
     """Each group has its expected results at every node, and the ledger holds the legs that were signed."""
     ledger, signed = _index_ledger(record), _group_entries(record["signed"], "kind")
-    lookups = _group_entries(record["answer"], "route")["lookup"]
-    results = {(answer["source"], answer["id"]): answer["reason"] or answer["status"] for answer in lookups}
+    results = {(lookup["node"], lookup["id"]): lookup["result"] for lookup in record["lookup"]}
     for kind in kinds:
         yield bool(signed[kind]), f"no transaction of kind {kind}"
         for name, group in _group_entries(signed[kind], "group").items():

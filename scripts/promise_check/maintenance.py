@@ -2,7 +2,6 @@
 
 import csv
 import http.client
-import re
 import shutil
 import subprocess
 import time
@@ -13,7 +12,7 @@ from urllib.parse import urlsplit
 from nilvara import Client, RequestError
 
 from .brokers import OPERATION_TIMEOUT, Brokers
-from .network import RECOVERY_TIMEOUT, Network, wait_until
+from .network import HONEST_NODES, RECOVERY_TIMEOUT, Network, wait_until
 from .record import Recorder
 
 # The index of the node whose data directory is replaced.
@@ -22,13 +21,13 @@ STREAM_LIMIT_PER_CLIENT = 768
 
 
 def upgrade_nodes(network: Network, recorder: Recorder, binary: Path) -> None:
-    time.sleep(25)
-    heights_before, urls_before = network.get_heights("final_height"), network.urls
+    statuses = [network.fetch_json(node_index, "status") for node_index in HONEST_NODES]
+    height, expected = max((status["final_height"], status["final_hash"]) for status in statuses)
     network.replace_binary(binary)
-    if network.urls != urls_before:
-        raise RuntimeError(f"the resumed nodes listen on {network.urls}, but the load uses {urls_before}")
-    recorder.write_entry("upgrade", heights_before=heights_before, heights_after=network.get_heights("final_height"))
     network.record_recovery(recorder)
+    for node_index in HONEST_NODES:
+        actual = network.fetch_json(node_index, f"blocks/{height}")["hash"]
+        recorder.write_entry("upgrade", node=node_index, height=height, expected=expected, actual=actual)
 
 
 def run_maintenance(brokers: Brokers) -> None:
@@ -55,7 +54,7 @@ def run_maintenance(brokers: Brokers) -> None:
 
 
 def probe_missing_history(brokers: Brokers) -> None:
-    """Queries a node that has joined from a snapshot. Like a pruned node, it lacks the older blocks."""
+    """Queries a node that has joined from a snapshot and retains only recent blocks."""
     network, url = brokers.network, brokers.network.urls[REPLACED_NODE]
 
     def record_probe(name: str, expected: object, actual: object) -> None:
@@ -63,6 +62,8 @@ def probe_missing_history(brokers: Brokers) -> None:
 
     network.stop_node(REPLACED_NODE)
     shutil.rmtree(network.nodes[REPLACED_NODE]["data_directory"])
+    config_file = Path(network.nodes[REPLACED_NODE]["config_file"])
+    config_file.write_text(config_file.read_text().replace("[storage]\n", "[storage]\nretained_heights = 20\n"))
     network.restart_nodes([REPLACED_NODE])
     network.record_recovery(brokers.recorder)
     answers = _fetch_answers(network, REPLACED_NODE, brokers.transaction_ids[:1])
@@ -84,10 +85,12 @@ def probe_missing_history(brokers: Brokers) -> None:
 def _pay_during_partition(brokers: Brokers) -> None:
     network, recorder = brokers.network, brokers.recorder
 
-    def start_transfer(account: str, reference: str, node_index: int, *options: object) -> subprocess.Popen[bytes]:
+    def start_transfer(
+        account: str, reference: str, node_index: int, *options: object, machine: str = "default"
+    ) -> subprocess.Popen[bytes]:
         command = ["transfer", "--key", brokers.key_files[account], "--to", brokers.recipient, "--amount", "0.75"]
         command += ["--asset", "USD", "--reference", reference, "--node", network.urls[node_index]]
-        return network.start_command(f"{reference}.log", *command, *options)
+        return network.start_command(f"{reference}.log", *command, *options, machine=machine)
 
     def start_pay(name: str, node_index: int, *options: object) -> subprocess.Popen[bytes]:
         path = network.directory / f"{name}.csv"
@@ -95,33 +98,36 @@ def _pay_during_partition(brokers: Brokers) -> None:
         command = ["pay", path, "--key", brokers.key_files["pay"], "--node", network.urls[node_index]]
         return network.start_command(f"pay-{name}.log", *command, "--raw-references", *options)
 
-    # Both sides still have the same tip height, so only the nonce distinguishes the two transactions.
     network.set_link_fault("partition", "0-3")
-    identical_transfers = [start_transfer("cli", "identical", node_index) for node_index in (0, 4)]
+    keyed_transfers = [
+        start_transfer("cli", "keyed", index, "--idempotency-key", "key-1", machine=f"side-{index}") for index in (0, 4)
+    ]
     interrupted_transfer = start_transfer("double_spender", "interrupted", 1)
     start_transfer("pay", "pending", 0, "--no-wait").wait(OPERATION_TIMEOUT)
     waiting_pay = start_pay("pending", 2)
     exit_code = start_pay("partitioned", 4, "--timeout", "15s").wait(OPERATION_TIMEOUT)
-    actual = [exit_code, (network.directory / "partitioned.results.csv").exists()]
-    recorder.write_entry("unknown_outcome", name="pay in a partition", expected=[3, False], actual=actual)
+    actual = [exit_code, [row["status"] for row in _read_results(network, "partitioned")]]
+    recorder.write_entry("unknown_outcome", name="pay in a partition", expected=[3, ["pending"]], actual=actual)
     interrupted_transfer.terminate()
     exit_code = interrupted_transfer.wait(OPERATION_TIMEOUT)
     recorder.write_entry("unknown_outcome", name="transfer after SIGTERM", expected=3, actual=exit_code)
     network.set_link_fault("heal")
     network.record_recovery(recorder)
 
-    saved_files = re.findall(r"--transaction-file (.+)", (network.directory / "interrupted.log").read_text())
-    resumed = [start_transfer("double_spender", "interrupted", 5, "--transaction-file", path) for path in saved_files]
-    for reference, processes in [("identical", identical_transfers), ("interrupted", resumed)]:
+    resumed = [start_transfer("double_spender", "interrupted", 5)]
+    for reference, processes in [("keyed", keyed_transfers), ("interrupted", resumed)]:
         exit_codes = [process.wait(OPERATION_TIMEOUT) for process in processes]
         recorder.write_entry("transfer_commands", reference=reference, exit_codes=exit_codes)
     waiting_pay.wait(OPERATION_TIMEOUT)
-    results = list(csv.DictReader((network.directory / "pending.results.csv").read_text().splitlines()))
-    recorder.write_entry("pay", references=["pending"], results=results)
+    recorder.write_entry("pay", references=["pending"], results=_read_results(network, "pending"))
+
+
+def _read_results(network: Network, name: str) -> list[dict[str, str]]:
+    return list(csv.DictReader((network.directory / f"{name}.results.csv").read_text().splitlines()))
 
 
 def _start_restored_node(brokers: Brokers, newer_ids: list[str]) -> None:
-    """`newer_ids` became final after the backup. The node has no peers at first, for longer than `restart_timeout`."""
+    """`newer_ids` became final after the backup. The node has no peers at first, for longer than any timeout."""
     network = brokers.network
 
     def record_probe(name: str, expected: object, actual: object) -> None:

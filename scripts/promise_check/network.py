@@ -69,9 +69,14 @@ class Network:
         self._binary = binary
         self._start_devnet()
 
-    def start_command(self, log_name: str, *arguments: object) -> subprocess.Popen[bytes]:
+    def _build_environment(self, machine: str = "default") -> dict[str, str]:
+        """Commands of one `machine` share the journal of unresolved payments."""
+        return os.environ | {"NILVARA_STATE_DIRECTORY": str(self.directory / f"state-{machine}")}
+
+    def start_command(self, log_name: str, *arguments: object, machine: str = "default") -> subprocess.Popen[bytes]:
+        command, environment = [self._binary, *map(str, arguments)], self._build_environment(machine)
         with (self.directory / log_name).open("ab") as log_file:
-            process = subprocess.Popen([self._binary, *map(str, arguments)], stdout=log_file, stderr=log_file)
+            process = subprocess.Popen(command, env=environment, stdout=log_file, stderr=log_file)
         self._exit_stack.enter_context(process)
         self._exit_stack.callback(process.send_signal, signal.SIGCONT)
         self._exit_stack.callback(process.terminate)
@@ -79,7 +84,8 @@ class Network:
 
     def run_command(self, *arguments: object, timeout: float = 600) -> subprocess.CompletedProcess[str]:
         """Sends SIGKILL and raises `subprocess.TimeoutExpired` after `timeout` seconds."""
-        return subprocess.run([self._binary, *map(str, arguments)], capture_output=True, text=True, timeout=timeout)
+        command, environment = [self._binary, *map(str, arguments)], self._build_environment()
+        return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=timeout)
 
     def fetch_json(self, node_index: int, route: str, body: Json | None = None) -> Any:
         """Returns None unless the node answers with HTTP 200."""

@@ -1,7 +1,6 @@
-"""Read-only clients: status polls and payment followers during the run, and the final ledger after it."""
+"""Read-only clients: payment followers during the run, and the final ledger after it."""
 
 import threading
-import time
 from contextlib import closing, suppress
 from itertools import count
 
@@ -10,24 +9,6 @@ from nilvara import Client, Event
 from .brokers import Brokers
 from .network import HONEST_NODES
 from .record import Json
-
-
-def poll_node(brokers: Brokers, node_index: int, stop_event: threading.Event) -> None:
-    """Records the node's status, and every change in its answer for any signed transaction."""
-    last_answers: dict[str, list[object]] = {}
-    while not stop_event.wait(2):
-        request_time, ids = time.monotonic(), list(brokers.transaction_ids)
-        status = brokers.network.fetch_json(node_index, "status")
-        response = status and brokers.network.fetch_json(node_index, "transactions/lookup", {"ids": ids})
-        if not response:
-            continue
-        for view in response["results"]:
-            answer = [view["status"], view["reason"], view["position"]]
-            if last_answers.get(view["id"]) != answer:
-                last_answers[view["id"]] = answer
-                brokers.record_answer(node_index, "lookup", request_time, view)
-        status["outcome_count"] = sum(view["position"] is not None for view in response["results"])
-        brokers.recorder.write_entry("node_status", node=node_index, request_time=request_time, **status)
 
 
 def follow_payments(brokers: Brokers, events_per_client: int, stop_event: threading.Event) -> None:
@@ -47,13 +28,12 @@ def follow_payments(brokers: Brokers, events_per_client: int, stop_event: thread
 
 
 def read_final_ledger(brokers: Brokers) -> None:
-    """Records every node's final blocks and balances, and the brokers' transactions from a scan of all blocks."""
+    """Records every node's outcomes and balances, and the brokers' transactions from a scan of all blocks."""
     network, recorder, addresses = brokers.network, brokers.recorder, set(brokers.addresses)
+    for node_index in HONEST_NODES:
+        for view in network.fetch_json(node_index, "transactions/lookup", {"ids": brokers.transaction_ids})["results"]:
+            recorder.write_entry("lookup", node=node_index, id=view["id"], result=view["reason"] or view["status"])
     for height in range(1, min(network.get_heights("final_height")) + 1):
-        for node_index in HONEST_NODES:
-            block = network.fetch_json(node_index, f"blocks/{height}")
-            fields = {name: block[name] for name in ("height", "hash", "parent_hash")}
-            recorder.write_entry("block", node=node_index, **fields)
         from_index, has_more = 0, True
         while has_more:
             route = f"blocks/{height}/transactions?from_index={from_index}&limit=1000"

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from . import checks
-from .network import HONEST_NODE_COUNT
 from .record import Json, Record
 
 Mutation = Callable[[list[Json]], list[Json]]
@@ -29,30 +28,20 @@ def repeat_payment(reference_prefix: str) -> Mutation:
     return mutate_entries
 
 
-def reverse_heights(entries: list[Json]) -> list[Json]:
-    return [entry | {"final_height": -index} for index, entry in enumerate(entries)]
-
-
-def extend_faults(entries: list[Json]) -> list[Json]:
-    return [entry | {"time": entry["time"] + 60} for entry in entries]
-
-
 def drop_second_legs(entries: list[Json]) -> list[Json]:
     return [entry | {"legs": entry["legs"][:1]} for entry in entries]
 
 
 COMMON_CHECKS: list[Check] = [
-    (checks.check_one_final_prefix, "block", set_fields(hash="other")),
+    (checks.check_client_outcomes, "answer", set_fields(lambda answer: answer["position"], position=[1, 9, ""])),
+    (checks.check_client_balances, "ledger", repeat_payment("sdk-")),
     (checks.check_receipts, "verification", set_fields(exit_code=1)),
     (checks.check_liveness, "recovery", set_fields(is_recovered=False)),
     (checks.check_load_history, "check_history", set_fields(exit_code=1)),
 ]
 FAULT_CHECKS: list[Check] = [
-    (checks.check_never_reversed, "answer", set_fields(lambda answer: answer["position"], position=[1, 9, ""])),
-    (checks.check_no_double_spend, "answer", set_fields(lambda answer: answer["reason"] == "conflict", reason="final")),
-    (checks.check_survives_restart, "node_status", reverse_heights),
-    (checks.check_finality_withheld, "fault", extend_faults),
-    (checks.check_risk, "risk_wait", set_fields(lambda wait: wait["max_risk"] == 1e-9, risk=2e-9)),
+    (checks.check_rival_payments, "lookup", set_fields(lambda lookup: lookup["result"] == "conflict", result="final")),
+    (checks.check_max_risk, "risk_wait", set_fields(lambda wait: wait["max_risk"] == 1e-9, risk=2e-9)),
     (checks.check_idempotent_resend, "ledger", repeat_payment("cli-")),
     (checks.check_exit_codes, "command", set_fields(lambda command: command["is_signed"], exit_code=1)),
     (checks.check_event_streams, "payment", lambda entries: entries[1:]),
@@ -64,14 +53,14 @@ FAULT_CHECKS: list[Check] = [
     (checks.check_safe_defaults, "default", set_fields(actual="other")),
 ]
 MAINTENANCE_CHECKS: list[Check] = [
-    (checks.check_reported_transfers, "transfer_commands", set_fields(exit_codes=[0, 0])),
+    (checks.check_repeated_transfers, "ledger", repeat_payment("interrupted")),
     (checks.check_pay_once, "ledger", repeat_payment("pending")),
     (checks.check_unknown_outcomes, "unknown_outcome", set_fields(actual=1)),
     (checks.check_restore, "restore", set_fields(actual=False)),
     (checks.check_missing_history, "missing_history", set_fields(actual="a later event")),
     (checks.check_client_limit, "client_limit", set_fields(actual=429)),
 ]
-UPGRADE_CHECK: Check = (checks.check_upgrade, "upgrade", set_fields(heights_after=[0] * HONEST_NODE_COUNT))
+UPGRADE_CHECK: Check = (checks.check_upgrade, "upgrade", set_fields(actual="other"))
 
 
 def select_checks(header: Json) -> list[Check]:

@@ -30,6 +30,26 @@ fn node_with_an_old_disk_catches_up() {
 }
 
 #[test]
+fn finality_resumes_with_a_third_of_the_disks_empty() {
+    assert_scenario_passes("empty-disks-third");
+}
+
+#[test]
+fn quorum_of_old_disks_does_not_resume() {
+    assert_scenario_passes("old-disks-most");
+}
+
+#[test]
+fn isolated_pair_with_replaced_disks_stays_syncing() {
+    assert_scenario_passes("isolated-pair");
+}
+
+#[test]
+fn rolling_restart_works_with_a_clock_ahead() {
+    assert_scenario_passes("clock-ahead");
+}
+
+#[test]
 fn node_with_a_full_disk_stops_and_recovers() {
     assert_scenario_passes("full-disk");
 }
