@@ -4,8 +4,9 @@ import csv
 import json
 import random
 import subprocess
+import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
@@ -75,6 +76,8 @@ class Brokers:
             self.settle_exchange,
             self.pay_file,
             self.export_statement,
+            self.issue_currency,
+            self.cancel_payment,
         ]
 
     def select_urls(self, index: int) -> list[str]:
@@ -183,6 +186,30 @@ class Brokers:
         rows = list(csv.DictReader(self._run_until_success(index, command).splitlines()))
         self.recorder.write_entry("statement", address=address, rows=rows)
 
+    def issue_currency(self, index: int) -> None:
+        """Kills an issue and a redemption, and repeats each through other nodes with the same idempotency key."""
+        issuer, holder = self.keys["maker"].address, self.keys["taker"].address
+        asset = f"C{index}:{issuer}"
+        for sender, recipient, amount in [("maker", holder, 5), ("taker", issuer, 2)]:
+            command: list[object] = ["transfer", "--key", self.key_files[sender], "--to", recipient, "--asset", asset]
+            command += ["--amount", amount, "--idempotency-key", f"issue-{index}"]
+            self._run_and_kill(index, command)
+            self._run_until_success(index + 4, command)
+        self._run_until_success(index + 4, ["currency", "audit", asset])
+        self.recorder.write_entry("issue", asset=asset, holder=holder, expected_balance="3")
+
+    def cancel_payment(self, index: int) -> None:
+        """Races a payment against its cancellation at a distant node. Either one can have a lead."""
+        wallet, group = self.create_wallet(self.keys["sdk"], index, 20_000 + index), f"cancellation-{index}"
+        transaction = self._sign_transfer(wallet, Transfer(self.recipient, "USD", "1.00", group), "cancellation", group)
+        node_index = index % HONEST_NODE_COUNT
+        timer = threading.Timer(index % 3 / 5, self._submit_transaction, [transaction, [node_index]])
+        timer.start()
+        command: list[object] = ["cancel", transaction.id, "--key", self.key_files["sdk"], "--json"]
+        output = self._run_until_success(index + 4, command, is_complete=lambda output: "is_cancelled" in output)
+        timer.join()
+        self.recorder.write_entry("cancellation", id=transaction.id, is_cancelled=json.loads(output)["is_cancelled"])
+
     def _spend_twice(self, index: int, kind: str, key: SecretKey, lanes: list[int]) -> None:
         """Sends two transfers of 10 USD to nodes that are half of the network apart."""
         group, node_indexes = f"{kind}-{index}", [index % HONEST_NODE_COUNT, (index + 4) % HONEST_NODE_COUNT]
@@ -213,7 +240,7 @@ class Brokers:
         fields = {name: getattr(status, name) for name in ("id", "status", "reason", "position")}
         self.recorder.write_entry("answer", source="sdk", **fields)
 
-    def _submit_transaction(self, transaction: Transaction, node_indexes: range) -> None:
+    def _submit_transaction(self, transaction: Transaction, node_indexes: Iterable[int]) -> None:
         for node_index in node_indexes:
             if response := self.network.fetch_json(node_index, "transactions", {"transaction": transaction.to_hex()}):
                 self.record_answer(node_index, response["results"][0])
@@ -236,14 +263,20 @@ class Brokers:
         with suppress(subprocess.TimeoutExpired):
             self.network.run_command(*command, "--node", ",".join(self.select_urls(index)), timeout=timeout)
 
-    def _run_until_success(self, index: int, command: list[object], transaction_file: Path | None = None) -> str:
+    def _run_until_success(
+        self,
+        index: int,
+        command: list[object],
+        transaction_file: Path | None = None,
+        is_complete: Callable[[str], bool] = lambda _: False,
+    ) -> str:
         deadline = time.monotonic() + OPERATION_TIMEOUT
         while time.monotonic() < deadline:
             process = self.network.run_command(*command, "--node", ",".join(self.select_urls(index)))
             is_signed = transaction_file is not None and transaction_file.exists()
             fields = {"exit_code": process.returncode, "error": process.stderr[-400:], "is_signed": is_signed}
             self.recorder.write_entry("command", name=command[0], index=index, **fields)
-            if process.returncode == 0:
+            if process.returncode == 0 or is_complete(process.stdout):
                 return process.stdout
             time.sleep(2)
         raise TimeoutError(f"{command} has not succeeded within {OPERATION_TIMEOUT} s")

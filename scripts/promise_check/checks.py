@@ -125,6 +125,19 @@ def check_statements(record: Record) -> Cases:
         yield sorted(changes) == sorted(expected) and balances == _sum_changes(expected), (statement["address"], height)
 
 
+def check_issued_currencies(record: Record) -> Cases:
+    balances = _group_entries(record["balance"], "address")
+    for issue in record["issue"]:
+        for entry in balances[issue["holder"]]:
+            yield Decimal(entry["balances"].get(issue["asset"], 0)) == Decimal(issue["expected_balance"]), issue
+
+
+def check_cancellations(record: Record) -> Cases:
+    final_ids = {entry["id"] for entry in record["ledger"] if entry["status"] == "final"}
+    for cancellation in record["cancellation"]:
+        yield cancellation["is_cancelled"] != (cancellation["id"] in final_ids), cancellation
+
+
 def check_bad_input(record: Record) -> Cases:
     for probe in record["bad_input"]:
         yield probe["actual"] == probe["expected"] and bool(probe["message"]), probe
@@ -212,6 +225,8 @@ def _list_changes(record: Record, address: object) -> list[tuple[int, str, str, 
     for entry in record["ledger"]:
         amounts = [("NIL", -Decimal(entry["fee"]))] if entry["slot"][0] == address else []
         for sender, recipient, asset, amount, _ in entry["legs"] if entry["status"] == "final" else []:
+            if asset.endswith(f":{address}"):
+                continue
             amounts += [
                 (asset, sign * Decimal(amount)) for party, sign in [(sender, -1), (recipient, 1)] if party == address
             ]

@@ -49,6 +49,8 @@ FAULT_CHECKS: list[Check] = [
     (checks.check_altered_receipts, "alteration", set_fields(exit_code=0)),
     (checks.check_pay_once, "ledger", repeat_payment("INV-")),
     (checks.check_statements, "ledger", repeat_payment("sdk-")),
+    (checks.check_issued_currencies, "issue", set_fields(expected_balance="8")),
+    (checks.check_cancellations, "cancellation", set_fields(lambda entry: entry["is_cancelled"], is_cancelled=False)),
     (checks.check_bad_input, "bad_input", set_fields(actual=500)),
     (checks.check_safe_defaults, "default", set_fields(actual="other")),
 ]

@@ -113,12 +113,17 @@ pub struct Transfer {
     pub amount: u64,
 }
 
+pub const UNREPLAYED_REASONS: [&str; 5] =
+    ["insufficient_reserve", "supply_overflow", "offer_withdrawn", "offer_unauthorized", "offer_consumed"];
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ExecutionResult {
     Settled,
     InsufficientFunds,
     Expired,
     Conflict,
+    /// A rejection whose cause the history does not record, as an index into [`UNREPLAYED_REASONS`].
+    Unreplayed(u8),
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use crate::history::{
     AccountBalances, Answer, BalanceRead, Block, ExecutionResult, FinalClaim, Halt, HeightRead, History, Outcome,
-    Position, Slot, State, Transaction, TransactionIndex, Transfer,
+    Position, Slot, State, Transaction, TransactionIndex, Transfer, UNREPLAYED_REASONS,
 };
 use crate::record::{Balances, BlockStatus, Record, Request, StatusAnswer, TransactionRecord};
 
@@ -42,6 +42,10 @@ fn parse_amount(text: &str) -> Result<u64> {
 }
 
 fn parse_result(answer: &StatusAnswer) -> Result<ExecutionResult> {
+    let reason_index = UNREPLAYED_REASONS.iter().position(|&reason| Some(reason) == answer.reason);
+    if let ("rejected", Some(index)) = (answer.status, reason_index) {
+        return Ok(ExecutionResult::Unreplayed(index as u8));
+    }
     Ok(match (answer.status, answer.reason) {
         ("final", None) => ExecutionResult::Settled,
         ("rejected", Some("insufficient_funds")) => ExecutionResult::InsufficientFunds,

@@ -229,6 +229,26 @@ fn replay_rejects_a_whole_batch_and_an_exchange_that_funds_itself() {
 }
 
 #[test]
+fn only_the_issuer_sends_an_issued_asset_without_a_balance() {
+    for (asset, expected) in [("GOLD:a", &[][..]), ("GOLD:b", &["balance_replay"])] {
+        let transfers =
+            [create_transfer("a", "b", 10), merge_fields(create_transfer("a", "b", 5), json!({"asset": asset}))];
+        mutate_record("withheld", json!({"transfers": transfers})).assert_failures(expected);
+    }
+}
+
+#[test]
+fn only_a_foreign_transaction_may_have_an_unreplayed_rejection() {
+    let fixture = mutate_record(
+        "block 1",
+        create_block(30, 1, &[("payment", None), ("overdraft", Some("insufficient_reserve"))]),
+    );
+    fixture.assert_failures(&["balance_replay"]);
+    let fixture = fixture.set_fields("end", json!({"report": {"submitted_count": 3, "final_count": 2}}));
+    fixture.set_fields("overdraft", json!({"kind": "foreign"})).assert_failures(&[]);
+}
+
+#[test]
 fn lost_final_block_fails_unless_the_disk_was_replaced() {
     let empty_status = json!({"final_height": 0, "final_hash": "h0"});
     for fixture in [

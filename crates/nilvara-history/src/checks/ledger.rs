@@ -59,7 +59,8 @@ pub fn check_balances(history: &History, chain: &Chain) -> Check {
         }
         let Some(block) = chain.blocks.get(&(height + 1)) else { break };
         for &(transaction, result) in &block.entries {
-            let expected = ledger.execute_transaction(&history.transactions[transaction], block.height);
+            let expected =
+                ledger.execute_transaction(history, &history.transactions[transaction], block.height, result);
             if expected != Some(result) {
                 let (line, id) = (block.line, history.get_id(transaction));
                 let expected = expected.map_or("an unpayable fee".into(), |expected| format!("{expected:?}"));
@@ -134,7 +135,13 @@ impl Ledger {
     }
 
     /// Returns `None` if the sender cannot pay the fee, which makes the block invalid.
-    fn execute_transaction(&mut self, transaction: &Transaction, height: u64) -> Option<ExecutionResult> {
+    fn execute_transaction(
+        &mut self,
+        history: &History,
+        transaction: &Transaction,
+        height: u64,
+        recorded: ExecutionResult,
+    ) -> Option<ExecutionResult> {
         let sender = transaction.slot.sender;
         if !self.apply_changes(&[(sender, self.native_asset, -i128::from(transaction.fee))]) {
             return None;
@@ -142,10 +149,19 @@ impl Ledger {
         if height > transaction.expiry_height {
             return Some(ExecutionResult::Expired);
         }
+        // The load's own accounts have ample reserves, and send only transfers of genesis assets.
+        if matches!(recorded, ExecutionResult::Unreplayed(_)) && transaction.signing_time_us.is_none() {
+            return Some(recorded);
+        }
         let list_changes = |&Transfer { sender, recipient, asset, amount }| {
             [(sender, asset, -i128::from(amount)), (recipient, asset, i128::from(amount))]
         };
         let mut changes: Vec<_> = transaction.transfers.iter().flat_map(list_changes).collect();
+        // An issuer has no balance in its own asset, whose name is `CODE:ISSUER`.
+        let get_text = |symbol| history.symbols.get_text(symbol);
+        changes.retain(|&(address, asset, _)| {
+            get_text(asset).split_once(':').is_none_or(|name| name.1 != get_text(address))
+        });
         let is_exchange = transaction.transfers.iter().any(|transfer| transfer.sender != sender);
         if is_exchange {
             changes.sort_by_key(|&(_, _, amount)| amount > 0);
