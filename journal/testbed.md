@@ -79,6 +79,26 @@ proposed empty blocks, while the 8,600 transactions that the other side had acce
 The p99 was 78 s and 84 s in two runs, although finality itself had resumed. The report's timeline showed it as a
 backlog that stood still. A test that only waits for the final height to advance would have passed.
 
+### Datagrams
+
+QUIC replaced the TCP proxy. A cap on the TCP proxy had to slow its reads and shrink its socket buffers, and still could
+not drop a packet. The datagram relay has a FIFO uplink and downlink per node. One socket per pair of nodes would need
+quadratically many sockets and an expiry. Instead each node's proxy socket both receives for it and sends from it, so the relay has
+no state per connection.
+
+### Failover
+
+A p99 of 20 s had been reported for clients whose node is killed or paused, and the guess was that the generator shared the
+fault. It did not. Two of eight nodes of `9b2e6f3` failed in 30 s at 1,000/s, one run each:
+
+| Generator | Killed, p99 / maximum | Paused |
+|---|---|---|
+| Status every 1 s, 2 s timeout, resends the last 2 s | 8.2 / 8.3 s | 8.6 / 9.6 s |
+| Status every 0.5 s, 1.5 s timeout, resends everything | 8.2 / 8.3 s | 8.3 / 9.3 s |
+
+The second was kept although it resends 1.4 to 2.5 times as much: with backpressure a node can hold a transaction for longer than
+2 s before it relays it.
+
 ## Ports and orphans
 
 Binding port 0 and handing the number to a child races twice: before the child binds it, and whenever the node is down,

@@ -99,7 +99,7 @@ pub(super) async fn restore_third_in_partition(harness: &mut Harness, node_count
     harness.partition_network(&lagging, false)?;
     harness.expect_progress(&majority, BACKUP_AGE).await?;
     harness.kill_nodes(restored)?;
-    // The partition holds bytes from `restored` to `lagging` until those connections time out.
+    // Connections across the partition must time out, or retransmissions would let `lagging` catch up.
     harness.expect_withholding(&lagging, Reason::InsufficientSigners, Instant::now()).await?;
     harness.restore_backups(restored)?;
     harness.partition_network(current, false)?;

@@ -174,6 +174,27 @@ impl Harness {
         }
     }
 
+    /// Expects for `duration` that a node whose final height stands still for the detection timeout gives a reason.
+    pub async fn expect_progress_or_reason(&mut self, duration: Duration) -> Result<()> {
+        let (nodes, start_time) = (self.list_nodes(), Instant::now());
+        let mut last_changes = vec![(0, start_time); nodes.len()];
+        while start_time.elapsed() < duration {
+            self.check_exits()?;
+            for (node, status) in self.read_statuses(&nodes).await?.iter().enumerate() {
+                if status.final_height != last_changes[node].0 {
+                    last_changes[node] = (status.final_height, Instant::now());
+                }
+                ensure!(
+                    status.withheld_reason.is_some() || last_changes[node].1.elapsed() < DETECTION_TIMEOUT,
+                    "node {node} has not finalized for {DETECTION_TIMEOUT:?}, and has {}",
+                    describe_status(status)
+                );
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Expects `predicate` in every poll for `duration`. A violation fails the scenario but does not end it, so that
     /// the history shows its consequences.
     pub async fn monitor_invariant(

@@ -46,6 +46,8 @@ pub enum Scenario {
     EmptyDisksThird,
     ClockAhead,
     StrongMiner,
+    Bandwidth,
+    Loss,
 }
 
 impl fmt::Display for Scenario {
@@ -78,7 +80,7 @@ impl Scenario {
             }
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
             | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner => Some("returns_after_outage"),
-            ClockStep => None,
+            ClockStep | Bandwidth | Loss => None,
         }
     }
 
@@ -122,12 +124,23 @@ impl Scenario {
             Self::EmptyDisksThird => disks::restart_all_with_third_empty(harness, node_count).await,
             Self::ClockAhead => restart_with_clocks_ahead(harness, node_count).await,
             Self::StrongMiner => add_and_remove_miner(harness, node_count).await,
+            Self::Bandwidth => {
+                let rate = "5Mbit".parse().expect("the text is a bit rate");
+                degrade_links(harness, Fault::Bandwidth { rate, nodes: Vec::new() }).await
+            }
+            Self::Loss => degrade_links(harness, Fault::Loss { share: 0.1 }).await,
         }
     }
 }
 
 async fn expect_stall_then_heal(harness: &mut Harness, reason: Reason) -> Result<()> {
     harness.expect_withholding(&harness.list_nodes(), reason, Instant::now()).await?;
+    harness.heal_network().await
+}
+
+async fn degrade_links(harness: &mut Harness, fault: Fault) -> Result<()> {
+    harness.apply_fault(fault)?;
+    harness.expect_progress_or_reason(Duration::from_secs(60)).await?;
     harness.heal_network().await
 }
 
