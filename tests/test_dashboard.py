@@ -16,7 +16,8 @@ import urllib3
 from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
 
 from devnet import LARGE_AMOUNT, Devnet, create_address, run_command
-from nilvara.transaction import NOOP_TAG, Transaction, Transfer, sign_transaction
+from nilvara._operations import NOOP_TAG
+from nilvara.transaction import Transaction, Transfer, sign_transaction
 
 MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>"
 
@@ -134,7 +135,7 @@ def test_account_lists_its_payments_by_page_and_by_reference(page: Page, devnet:
     expect(references).to_have_text(["a&b #1", "a&b #0"])
     page.get_by_label("Reference").fill("a&b #2")
     page.keyboard.press("Enter")
-    expect(result.locator("tr").nth(1)).to_contain_text(re.compile(r"\d{4}-\d\d-\d\d .* UTCfinalin3\.00 USD"))
+    expect(result.locator("tr").nth(1)).to_contain_text(re.compile(r"finalin3\.00 USD\d{4}-\d\d-\d\d .* UTC"))
     page.reload()
     expect(references).to_have_text(["a&b #2"])
 

@@ -3,8 +3,6 @@
 import json
 import os
 import resource
-import select
-import signal
 import socket
 import subprocess
 from contextlib import ExitStack, suppress
@@ -12,6 +10,7 @@ from http.client import HTTPConnection
 from pathlib import Path
 
 import urllib3
+from processes import start_process, stop_process
 
 from devnet import run_devnet, wait_until
 
@@ -27,16 +26,13 @@ def test_node_survives_more_api_connections_than_descriptors_or_refuses_to_start
     resource.setrlimit(resource.RLIMIT_NOFILE, (2 * SOCKET_COUNT, resource.getrlimit(resource.RLIMIT_NOFILE)[1]))
     with run_devnet(tmp_path) as devnet, ExitStack() as stack:
         node, url = devnet.nodes[3], urllib3.util.parse_url(devnet.urls[3])
-        process_descriptor = os.pidfd_open(node["pid"])
-        os.kill(node["pid"], signal.SIGTERM)
-        select.select([process_descriptor], [], [])
+        stop_process(node["pid"])
         refusal = subprocess.run(
             ["prlimit", "--nofile=256", *node["command"]], capture_output=True, text=True, timeout=180
         )
         assert refusal.returncode != 0 and "the limit on open files" in refusal.stderr
 
-        process = stack.enter_context(subprocess.Popen(["prlimit", "--nofile=1024", *node["command"]]))
-        stack.callback(process.terminate)
+        process = start_process(stack, ["prlimit", "--nofile=1024", *node["command"]])
         address = (url.host, url.port)
         wait_until(lambda: is_listening(address))
         observer = HTTPConnection(*address, timeout=180)

@@ -1,8 +1,22 @@
 // Describes an account: its balances and its recent payments.
 
 import {
-  ApiError, createBadge, createCode, createElement, createFields, createLookupLink, createNote, createQueryLink,
-  createSummary, createTable, createUserText, fetchJson, formatAmount, formatCount, formatTime, listOmissionNotes,
+  ApiError,
+  createBadge,
+  createCode,
+  createElement,
+  createFields,
+  createLookupLink,
+  createNote,
+  createQueryLink,
+  createSummary,
+  createTable,
+  createUserText,
+  fetchJson,
+  formatAmount,
+  formatCount,
+  formatTime,
+  listOmissionNotes,
 } from "./common.js";
 
 const EVENT_COUNT = 20;
@@ -14,7 +28,11 @@ const MAX_CACHE_AGE_MS = 5000;
 const createShortLink = (query) => createQueryLink(query, `${query.slice(0, 8)}…${query.slice(-6)}`);
 
 function formatAge(seconds) {
-  const [unit, length] = [["days", 86400], ["hours", 3600], ["minutes", 60]].find((entry) => seconds >= 2 * entry[1]) ?? ["s", 1];
+  const [unit, length] = [
+    ["days", 86400],
+    ["hours", 3600],
+    ["minutes", 60],
+  ].find((entry) => seconds >= 2 * entry[1]) ?? ["s", 1];
   return `${formatCount(seconds / length)} ${unit}`;
 }
 
@@ -30,10 +48,10 @@ async function fetchRecentPage(address, filter) {
 
 function listPaymentRows(genesis, address, event) {
   return event.transfers.map(({ sender, recipient, asset, amount, reference }) => [
-    formatTime(event.timestamp_ms),
     createBadge(event.status === "final" ? "success" : "error", event.status),
     sender !== address ? "in" : recipient === address ? "to itself" : "out",
     formatAmount(genesis, asset, amount),
+    formatTime(event.timestamp_ms),
     createShortLink(sender === address ? recipient : sender),
     createUserText(reference),
     createShortLink(event.id),
@@ -42,13 +60,19 @@ function listPaymentRows(genesis, address, event) {
 
 function describePayments(genesis, address, filter, page) {
   const rows = page.events.flatMap((event) => listPaymentRows(genesis, address, event));
-  const headings = ["Time", "Status", "Direction", "Amount", "Counterparty", "Reference", "Transaction"];
-  const title = filter.reference ? ["Payments with exactly the reference ", createUserText(filter.reference)] : "Recent payments";
+  const headings = ["Status", "Direction", "Amount", "Time", "Counterparty", "Reference", "Transaction"];
+  const title = filter.reference
+    ? ["Payments with exactly the reference ", createUserText(filter.reference)]
+    : "Recent payments";
   const emptyText = page.has_more ? "None so far; older blocks have not been searched." : "There are none.";
   const olderLink = createLookupLink({ query: address, ...filter, before: page.next_cursor }, "Older payments");
   return [
     createElement("h2", "", title, filter.before ? " (continued)" : ""),
-    createElement("div", "", rows.length > 0 ? createTable(headings, rows.slice(0, MAX_ROW_COUNT)) : createNote(emptyText)),
+    createElement(
+      "div",
+      "",
+      rows.length > 0 ? createTable(headings, rows.slice(0, MAX_ROW_COUNT)) : createNote(emptyText),
+    ),
     ...listOmissionNotes(rows.length - MAX_ROW_COUNT, "Further transfers of these transactions"),
     ...(page.has_more ? [createElement("p", "", olderLink)] : []),
   ];
@@ -79,7 +103,9 @@ export async function describeAccount(genesis, address, filter, cache) {
   const text = `Final balances at height ${formatCount(account.height)}, from ${formatAge(account.age_seconds)} ago.`;
   const warning = `Finality is withheld (${account.withheld_reason}), so later payments may be missing.`;
   return [
-    account.withheld_reason ? createSummary("warning", "account", `${text} ${warning}`) : createSummary("", "account", text),
+    account.withheld_reason
+      ? createSummary("warning", "account", `${text} ${warning}`)
+      : createSummary("", "account", text),
     createFields([
       ["Account", createCode(account.address)],
       ["Balances", balances],

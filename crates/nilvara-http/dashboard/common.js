@@ -38,8 +38,7 @@ export const getElement = (id) => document.getElementById(id);
 export const formatCount = (value) => Math.round(value).toLocaleString("en-US", { signDisplay: "negative" });
 export const formatShare = (share) => `${Number((share * 100).toFixed(1))}%`;
 export const formatRisk = (risk) => (risk === 0 ? "0" : (risk?.toExponential(1) ?? "not established"));
-export const formatTime = (timestampMs) =>
-  `${new Date(timestampMs).toLocaleString("sv-SE", { timeZone: "UTC" })} UTC`;
+export const formatTime = (timestampMs) => `${new Date(timestampMs).toLocaleString("sv-SE", { timeZone: "UTC" })} UTC`;
 
 /** Formats a decimal string of minor units without converting it to a floating-point number. */
 export function formatAmount(genesis, code, minorUnits) {
@@ -73,8 +72,18 @@ export function createField([name, value]) {
 export const createFields = (fields) => createElement("dl", "fields", fields.map(createField));
 
 export function createTable(headings, rows) {
-  const createRow = (tag, cells) => createElement("tr", "", cells.map((cell) => createElement(tag, "", cell)));
-  return createElement("table", "", createRow("th", headings), rows.map((cells) => createRow("td", cells)));
+  const createRow = (tag, cells) =>
+    createElement(
+      "tr",
+      "",
+      cells.map((cell) => createElement(tag, "", cell)),
+    );
+  return createElement(
+    "table",
+    "",
+    createRow("th", headings),
+    rows.map((cells) => createRow("td", cells)),
+  );
 }
 
 /** A link that shows the look-up with `parameters`. */

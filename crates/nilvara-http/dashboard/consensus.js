@@ -1,8 +1,19 @@
 // Renders the response of /v1/consensus.
 
 import {
-  createBadge, createCode, createElement, createField, createFields, createNote, createSummary, createTable,
-  formatCount, formatRisk, formatShare, listOmissionNotes, setContent,
+  createBadge,
+  createCode,
+  createElement,
+  createField,
+  createFields,
+  createNote,
+  createSummary,
+  createTable,
+  formatCount,
+  formatRisk,
+  formatShare,
+  listOmissionNotes,
+  setContent,
 } from "./common.js";
 
 const MAX_BLOCK_ROWS = 10;
@@ -36,18 +47,21 @@ function createStateBadge(block) {
 function renderBestChain(view, parameters) {
   const blocks = view.blocks.filter((block) => block.is_on_best_chain);
   const delayBound = parameters.delay_bound_ms / 1000;
-  const rows = blocks.slice(0, MAX_BLOCK_ROWS).reverse().map((block) => {
-    const requiredAge = block.is_contested ? 2 * delayBound : delayBound;
-    return [
-      formatCount(block.height),
-      createShortHash(block.hash),
-      createMeter(block.is_committed ? "" : "inactive", block.age_seconds ?? 0, requiredAge, 1.25 * requiredAge),
-      block.age_seconds === null ? "" : `${block.age_seconds.toFixed(1)} s`,
-      formatCount(block.vote_count),
-      formatRisk(block.vote_risk),
-      createStateBadge(block),
-    ];
-  });
+  const rows = blocks
+    .slice(0, MAX_BLOCK_ROWS)
+    .reverse()
+    .map((block) => {
+      const requiredAge = block.is_contested ? 2 * delayBound : delayBound;
+      return [
+        formatCount(block.height),
+        createShortHash(block.hash),
+        createMeter(block.is_committed ? "" : "inactive", block.age_seconds ?? 0, requiredAge, 1.25 * requiredAge),
+        block.age_seconds === null ? "" : `${block.age_seconds.toFixed(1)} s`,
+        formatCount(block.vote_count),
+        formatRisk(block.vote_risk),
+        createStateBadge(block),
+      ];
+    });
   const table = createTable(["Height", "Block", "Wait for rivals", "Age", "Votes", "Vote risk", "State"], rows);
   setContent(
     "best-chain",
@@ -60,12 +74,14 @@ function renderBestChain(view, parameters) {
 function renderRivals(view) {
   const blocks = view.blocks.filter((block) => !block.is_on_best_chain);
   blocks.sort((left, right) => right.vote_count - left.vote_count);
-  const rows = blocks.slice(0, MAX_RIVAL_ROWS).map((block) => [
-    formatCount(block.height),
-    createShortHash(block.hash),
-    formatCount(block.vote_count),
-    createStateBadge(block),
-  ]);
+  const rows = blocks
+    .slice(0, MAX_RIVAL_ROWS)
+    .map((block) => [
+      formatCount(block.height),
+      createShortHash(block.hash),
+      formatCount(block.vote_count),
+      createStateBadge(block),
+    ]);
   setContent(
     "rivals",
     rows.length > 0 ? createTable(["Height", "Block", "Votes", "State"], rows) : createNote("This node sees none."),
@@ -88,10 +104,9 @@ function renderSigners({ signing, is_signing }) {
     ]),
   );
   const signers = signing.missing_signers;
-  const rows = signers.slice(0, MAX_SIGNER_ROWS).map((signer) => [
-    formatShare(signer.weight_share),
-    createCode(signer.address),
-  ]);
+  const rows = signers
+    .slice(0, MAX_SIGNER_ROWS)
+    .map((signer) => [formatShare(signer.weight_share), createCode(signer.address)]);
   setContent(
     "missing-signers",
     rows.length > 0 ? createTable(["Weight", "Missing signer"], rows) : [],
@@ -102,7 +117,8 @@ function renderSigners({ signing, is_signing }) {
 function renderWarnings({ signing }) {
   const warnings = [];
   if (signing.is_key_duplicated) {
-    const text = "Another process uses this node's mining key, so the key can sign conflicting blocks. Stop one of them.";
+    const text =
+      "Another process uses this node's mining key, so the key can sign conflicting blocks. Stop one of them.";
     warnings.push(createSummary("error", "key on two nodes", text));
   }
   if (signing.largest_key_share >= 1 / 3) {
@@ -146,7 +162,10 @@ export function renderConsensus(view, parameters) {
     ["Pending transactions", view.pending_transaction_count],
     ["Peers", view.peers.length],
   ];
-  setContent("totals", totals.map(([name, value]) => createField([name, formatCount(value)])));
+  setContent(
+    "totals",
+    totals.map(([name, value]) => createField([name, formatCount(value)])),
+  );
   renderWarnings(view);
   renderBestChain(view, parameters);
   renderRivals(view);

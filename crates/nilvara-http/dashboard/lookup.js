@@ -20,7 +20,8 @@ function replaceLookup(request) {
 function describeError(error, query) {
   if (!(error instanceof ApiError)) return createSummary("error", "error", "The node does not answer.");
   if (error.code === "mistyped_id") {
-    const text = "This id has a typing error: it nearly matches that of another transaction. Copy it again, and do not pay again.";
+    const text =
+      "This id has a typing error: it nearly matches that of another transaction. Copy it again, and do not pay again.";
     return createSummary("error", "invalid", text);
   }
   if (isAddress(query) && error.message.includes("invalid address")) {
@@ -34,7 +35,9 @@ async function refreshResult() {
   if (current === null || current.isLoading || genesis === null) return;
   const { query, filter, cache } = current;
   current.isLoading = true;
-  const answer = isAddress(query) ? describeAccount(genesis, query, filter, cache) : describeTransaction(genesis, query);
+  const answer = isAddress(query)
+    ? describeAccount(genesis, query, filter, cache)
+    : describeTransaction(genesis, query);
   const elements = await answer.catch((error) => describeError(error, query));
   current.isLoading = false;
   if (current === lookup) setContent("lookup-result", elements);
@@ -45,7 +48,8 @@ function startLookup(before) {
   const [query, reference] = [cleanQuery(queryInput.value), referenceInput.value.trim()];
   const problem = findQueryProblem(query);
   replaceLookup(problem ? null : { query, filter: { ...(reference && { reference }), ...(before && { before }) } });
-  if (problem && (queryInput.value || reference)) setContent("lookup-result", createSummary("error", "invalid", problem));
+  if (problem && (queryInput.value || reference))
+    setContent("lookup-result", createSummary("error", "invalid", problem));
   refreshResult();
   return lookup;
 }

@@ -22,7 +22,12 @@ function renderFinality(view) {
     const detail = `Two certificates conflict. Act on no outcome from height ${formatCount(view.conflict_height)} on.`;
     renderState("error", "Finality is halted", detail);
   } else if (reason !== null) {
-    renderState("warning", "Finality is withheld", `${REASONS[reason]} New transfers stay pending. `, createCode(reason));
+    renderState(
+      "warning",
+      "Finality is withheld",
+      `${REASONS[reason]} New transfers stay pending. `,
+      createCode(reason),
+    );
   } else {
     const detail = `Block ${formatCount(view.final_height)} is final: `;
     renderState("success", "Finality is advancing", detail, createCode(view.final_hash));
@@ -51,7 +56,11 @@ async function pollNode() {
     updateLookup(network.genesis);
   } catch (error) {
     network = null;
-    discardAnswers("error", "The node is unreachable", `Its state is unknown. Retrying every second. (${error.message})`);
+    discardAnswers(
+      "error",
+      "The node is unreachable",
+      `Its state is unknown. Retrying every second. (${error.message})`,
+    );
   }
   setTimeout(pollNode, POLL_INTERVAL_MS);
 }

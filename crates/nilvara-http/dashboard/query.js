@@ -4,7 +4,11 @@ const ID_LENGTH = 112;
 const ADDRESS_LENGTH = 61;
 
 /** Removes what mail programs and spreadsheets add: spaces, line breaks, invisible characters and quotation marks. */
-export const cleanQuery = (text) => text.replace(/[\s\p{Format}]/gu, "").replace(/^[\p{P}<`]+|[\p{P}>`]+$/gu, "").toLowerCase();
+export const cleanQuery = (text) =>
+  text
+    .replace(/[\s\p{Format}]/gu, "")
+    .replace(/^[\p{P}<`]+|[\p{P}>`]+$/gu, "")
+    .toLowerCase();
 
 export const isAddress = (query) => query.startsWith("nv1");
 

@@ -1,8 +1,19 @@
 // Describes one transaction, and what to do about it.
 
 import {
-  ApiError, REASONS, createCode, createFields, createQueryLink, createSummary, createUserText, fetchJson, formatAmount,
-  formatCount, formatRisk, formatShare, listOmissionNotes,
+  ApiError,
+  REASONS,
+  createCode,
+  createFields,
+  createQueryLink,
+  createSummary,
+  createUserText,
+  fetchJson,
+  formatAmount,
+  formatCount,
+  formatRisk,
+  formatShare,
+  listOmissionNotes,
 } from "./common.js";
 
 const MAX_TRANSFER_COUNT = 50;
@@ -21,7 +32,9 @@ const TRANSACTION_REASONS = {
   offer_consumed: "The withdrawal came too late: look up the exchange itself. Only the fee was paid.",
   conflict: "Another transaction of the sender used its sequence number. This one moved no funds.",
 };
-const RESEND_ADVICE = "The sender can safely repeat the same command, which resends this transaction.";
+const RESEND_ADVICE =
+  "The sender can safely resend the same signed transaction, or run “nilvara cancel” with this id, which reports " +
+  "whether it was cancelled or has settled.";
 const NO_NEW_PAYMENT = "Do not make a new payment for it: both could settle.";
 const ADVICE = {
   halted: "Treat it as neither paid nor failed, and do not pay again. Tell the node's operator now.",
@@ -31,7 +44,8 @@ const ADVICE = {
 };
 
 /** Returns null if the node refuses a request whose answer only adds detail. */
-const fetchDetail = (path) => fetchJson(path).catch((error) => (error instanceof ApiError ? null : Promise.reject(error)));
+const fetchDetail = (path) =>
+  fetchJson(path).catch((error) => (error instanceof ApiError ? null : Promise.reject(error)));
 
 async function describePendingAction(reason, content) {
   if (!reason.startsWith("awaiting_")) {
@@ -45,7 +59,7 @@ async function describePendingAction(reason, content) {
     if (missingSequence < content.sequence) {
       return (
         `It is stuck behind the sender's transaction number ${missingSequence} in lane ${content.lane}, which this ` +
-        "node has not received. The sender must resend or cancel that one."
+        "node has not received. The sender must resend that one, or cancel this one with “nilvara cancel”."
       );
     }
   }
@@ -59,7 +73,10 @@ function listOutcomeFields({ position, conflicting_id, risk, vote_risk, signer_r
     ["Position", `height ${formatCount(position.height)}, index ${formatCount(position.index)}`],
     ["Risk", `${formatRisk(risk)}, if the attacker has at most ${share} of the hash rate`],
     ["Vote risk", formatRisk(vote_risk)],
-    ["Signer risk", `${formatRisk(signer_risk)}; the largest key holds ${formatShare(largest_key_share)} of the weight`],
+    [
+      "Signer risk",
+      `${formatRisk(signer_risk)}; the largest key holds ${formatShare(largest_key_share)} of the weight`,
+    ],
   ];
 }
 
@@ -90,8 +107,10 @@ export async function describeTransaction(genesis, id) {
   const answer = await fetchJson(`v1/transactions/${id}`);
   const { status, reason, position } = answer;
   const fetchContent = status === "final" ? fetchJson : fetchDetail;
-  const content = status === "unknown" || reason === "conflict" ? null : await fetchContent(`v1/transactions/${id}/content`);
-  const advice = ADVICE[reason] ?? (position ? null : `${await describePendingAction(reason, content)} ${NO_NEW_PAYMENT}`);
+  const content =
+    status === "unknown" || reason === "conflict" ? null : await fetchContent(`v1/transactions/${id}/content`);
+  const advice =
+    ADVICE[reason] ?? (position ? null : `${await describePendingAction(reason, content)} ${NO_NEW_PAYMENT}`);
   const transfers = content?.transfers ?? [];
   return [
     createSummary(SEVERITIES[status], status, describeState(reason, content)),

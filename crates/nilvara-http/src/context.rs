@@ -15,6 +15,7 @@ use crate::{
     Backend, FinalityState,
     error::{HttpError, Result},
     limits::{CONNECTION, Limit, Permit},
+    past_balances::RecentSamples,
     risk::EpochFiguresCache,
     worker_pool::WorkerPool,
 };
@@ -52,6 +53,7 @@ pub struct Context {
     pub waiters: Limit,
     pub streams: Limit,
     pub epoch_figures: EpochFiguresCache,
+    pub recent_samples: Mutex<RecentSamples>,
     pools: [WorkerPool; 2],
     blocks: Mutex<LruCache<u64, Arc<OnceCell<StoredBlock>>>>,
 }
@@ -71,6 +73,7 @@ impl Context {
             waiters: Limit::new(connection_count / 2, "waiting requests"),
             streams: Limit::new(connection_count / 4, "streams"),
             epoch_figures: EpochFiguresCache::default(),
+            recent_samples: Mutex::default(),
             pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
         }

@@ -12,6 +12,7 @@ mod history;
 mod limits;
 mod lookup;
 mod mistyped_id;
+mod past_balances;
 mod recent_events;
 mod response_body;
 mod risk;

@@ -35,10 +35,11 @@ pub async fn read_recent_page(
     let _permit = context.block_reader_permits.acquire().await;
     for _ in 0..MAX_SCANNED_BLOCK_COUNT {
         let (last_height, reference) = (get_last_height(page.cursor), query.reference.clone());
+        let previous_first_height = context.backend.store().get_first_contiguous_height();
         let find_height = move |context: &Context| find_last_height(context, &account, last_height);
         let height = context.run_blocking(Pool::Scans, find_height).await?;
-        // Read after the index, because concurrent pruning would remove its entries silently.
-        let first_height = context.backend.store().get_first_contiguous_height();
+        // Pruning and fetching old blocks change the index concurrently, so it was complete only above both heights.
+        let first_height = context.backend.store().get_first_contiguous_height().max(previous_first_height);
         let Some(height) = height.filter(|&height| height >= first_height) else {
             page.cursor = page.cursor.min(Cursor::from_height(first_height));
             break;

@@ -32,6 +32,7 @@ use crate::{
     descriptors::get_max_socket_count,
     error::{HttpError, Result},
     limits::{ActivityGuard, CONNECTION, ClientTable, Limit, Permit},
+    past_balances::maintain_caches,
     response_body::limit_response,
     routes::build_router,
 };
@@ -75,6 +76,7 @@ pub async fn serve_api(
         tracing::warn!(config.max_connection_count, "the limit on open files has lowered api.max_connection_count");
     }
     let context = Arc::new(Context::new(backend, &config));
+    let _maintenance_task = JoinSet::from_iter([maintain_caches(context.clone())]);
     let is_public = listener.local_addr().is_ok_and(|address| !address.ip().is_loopback());
     let server = Arc::new(Server {
         router: TowerToHyperService::new(build_router(context.clone())),

@@ -142,6 +142,11 @@ impl TestNode {
         Cursor::new(height, index).with_network(&self.backend.network_id)
     }
 
+    #[cfg(test)]
+    pub(crate) fn create_context(&self) -> crate::context::Context {
+        crate::context::Context::new(self.backend.clone(), &self.config)
+    }
+
     pub fn start_server(&self) {
         let shutdown = self.shutdown.clone().cancelled_owned();
         let server = serve_api(self.clone_listener(), self.backend.clone(), self.config.clone(), shutdown);

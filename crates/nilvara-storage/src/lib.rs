@@ -23,6 +23,7 @@ mod record;
 mod segment;
 mod segment_files;
 mod snapshot;
+mod span_cache;
 mod store;
 mod upgrade_record;
 mod worker;

@@ -7,7 +7,9 @@ use std::{
 };
 
 use itertools::Itertools;
-use nilvara_types::{Block, BlockHeader, BlockRisk, EpochProof, ExecutedBlock, FinalityProof, LaneKey, PublicKey};
+use nilvara_types::{
+    Block, BlockHeader, BlockRisk, EpochProof, ExecutedBlock, FinalityProof, LaneKey, PublicKey, Transaction,
+};
 
 use crate::{
     BlockSummary, FinalTransaction, Lookup, Result, Snapshot, StoreOptions, history::History, index::Index,
@@ -75,6 +77,15 @@ impl StoreReader {
                 proof.headers.splice(..0, headers);
                 proof
             }))
+        })
+    }
+
+    /// Reads one transaction without the rest of its block. An `index` beyond the block is not held.
+    pub fn read_transaction(&self, height: u64, index: u32) -> Result<Lookup<Transaction>> {
+        self.history.read_height(height, |entry, file| {
+            let layout = entry.block.layout;
+            let is_held = layout.get_encoded_length().is_some() && index < layout.transaction_count;
+            is_held.then(|| Ok(entry.block.read_transaction(file, index)?.0)).transpose()
         })
     }
 

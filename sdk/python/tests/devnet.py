@@ -50,12 +50,12 @@ def run_command(*arguments: object, expected_exit_code: int = 0) -> str:
 
 
 @contextmanager
-def run_devnet(parent_directory: Path) -> Iterator[Devnet]:
+def run_devnet(parent_directory: Path, node_count: int = 4, *extra_options: object) -> Iterator[Devnet]:
     directory, accounts_file = parent_directory / "devnet", parent_directory / "accounts.csv"
     rows = [f"{index},{index},{asset},{2**58}\n" for index in range(4) for asset in ("USD", "EUR")]
     accounts_file.write_text("account_index,broker_index,asset,balance\n" + "".join(rows))
     options = ["--data-directory", directory, "--accounts", accounts_file, "--parameter", "epoch_length=16"]
-    with start_command("devnet", "--nodes", 4, *options) as process:
+    with start_command("devnet", "--nodes", node_count, *options, *extra_options) as process:
         try:
             wait_until(lambda: process.poll() is not None or (directory / "devnet.json").exists())
             yield Devnet(directory)

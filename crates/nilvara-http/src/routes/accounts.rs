@@ -11,11 +11,12 @@ use nilvara_types::{PublicKey, SigningPolicy};
 
 use super::SharedContext;
 use crate::{
-    balances::{compute_past_balances, list_balances, name_balances, read_reported_state},
+    balances::{name_balances, read_reported_state},
     cursor::validate_cursor,
     error::Result,
     extract::{Path, Query},
     history::{AccountFilter, read_page},
+    past_balances::compute_past_balances,
     recent_events::read_recent_page,
 };
 
@@ -35,7 +36,7 @@ pub async fn get_account(
     // The mempool is read first, so a sequence number that turns final between the two reads is in both.
     let pending_ranges = context.backend.ledger().list_pending_sequences(&address);
     let state = read_reported_state(&context, &address).await?;
-    let (height, balances) = (state.final_height, name_balances(&context, list_balances(&state)));
+    let (height, balances) = (state.final_height, name_balances(&context, &state));
     let freshness = context.read_freshness(height).await?;
 
     let create_lane = |lane, next_sequence| Lane { lane, next_sequence, pending_sequences: Vec::new() };
@@ -70,7 +71,7 @@ pub async fn get_balances(
     Path(address): Path<PublicKey>,
     Query(BalancesQuery { height }): Query<BalancesQuery>,
 ) -> Result<Json<Balances>> {
-    let balances = name_balances(&context, compute_past_balances(&context, address, height).await?);
+    let balances = compute_past_balances(&context, address, height).await?;
     let freshness = context.read_freshness(context.get_final_height()).await?;
     Ok(Json(Balances { address, height, balances, freshness }))
 }

@@ -20,6 +20,11 @@ async fn past_balances_equal_those_that_the_ledger_had_at_that_height() {
             node.sign_transfer(1, sequence, create_transfer(sequence % 9, 1 + sequence)),
             node.sign_transfer(2, sequence, create_transfer(8, OPENING_BALANCE / 3)),
         ]);
+        // The heights cover several cached spans, and the server samples some of the blocks.
+        if sequence % 3 == 0 {
+            client.get_status().await.unwrap();
+        }
+        (0..sequence * 3).for_each(|_| drop(node.finalize_mempool()));
     }
     assert_eq!(expected_accounts[5].balances["NIL"], 7 + node.genesis().vote_reward);
     for expected in expected_accounts {

@@ -1,0 +1,59 @@
+//! Keeps the samples and the vote counts up to date as blocks become final.
+
+use std::sync::Arc;
+
+use super::{SPAN_LENGTH, samples::sample_block, vote_counts::cache_counts};
+use crate::{context::Context, error::Result};
+
+/// The ledger has only the newest state, so older blocks of one finalization would yield samples of the same height.
+const MAX_SAMPLED_BLOCK_COUNT: u64 = 4;
+
+#[derive(Clone, Copy, Default)]
+struct Progress {
+    sampled_height: u64,
+    /// The vote counts are cached for the spans from `first_height` to `counted_height`.
+    first_height: u64,
+    counted_height: u64,
+}
+
+/// Runs until the backend stops reporting blocks.
+pub async fn maintain_caches(context: Arc<Context>) {
+    let (mut finality, mut progress) = (context.finality.clone(), Progress::default());
+    while finality.wait_for(|state| state.height > progress.sampled_height).await.is_ok() {
+        let context = context.clone();
+        let update_caches = move || {
+            // An error is already logged, and queries fall back to the blocks.
+            let _ = progress.update_caches(&context);
+            progress
+        };
+        let Ok(new_progress) = tokio::task::spawn_blocking(update_caches).await else { return };
+        progress = new_progress;
+    }
+}
+
+impl Progress {
+    fn update_caches(&mut self, context: &Context) -> Result<()> {
+        let (store, final_height) = (context.backend.store(), context.get_final_height());
+        let previous_height = std::mem::replace(&mut self.sampled_height, final_height);
+        for height in previous_height.max(final_height.saturating_sub(MAX_SAMPLED_BLOCK_COUNT)) + 1..=final_height {
+            sample_block(context, height)?;
+        }
+        // Pruning raises the first height, and fetching old blocks lowers it.
+        let first_height = store.get_first_contiguous_height();
+        if first_height != self.first_height && previous_height / SPAN_LENGTH != final_height / SPAN_LENGTH {
+            let skipped_height = (first_height - 1).next_multiple_of(SPAN_LENGTH);
+            self.counted_height =
+                skipped_height.max(if first_height < self.first_height { 0 } else { self.counted_height });
+            self.first_height = first_height;
+            store.remove_span_values_below(first_height)?;
+        }
+        // Counting one missing span per call spreads the backlog after a sync or an upgrade.
+        while self.counted_height + SPAN_LENGTH <= final_height {
+            self.counted_height += SPAN_LENGTH;
+            if cache_counts(context, self.counted_height)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+"""What real nodes tell clients and operators when the assumptions about signers fail."""
+
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import pytest
+import urllib3
+from processes import start_process, stop_process
+
+from devnet import BINARY, create_address, run_command, run_devnet, wait_until
+from nilvara import Client, UnresolvedError
+from nilvara.transaction import Transfer, sign_transaction
+
+
+def fetch_json(url: str, path: str) -> Any:
+    return urllib3.request("GET", f"{url}/v1/{path}", retries=False).json()
+
+
+def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path) -> None:
+    # Each honest node has a quorum together with the attacker.
+    with run_devnet(tmp_path, 3, "--attacker-share", 0.48, "--attack", "silent") as devnet, ExitStack() as stack:
+        urls, genesis = devnet.urls[:2], devnet.client.genesis
+        run_command("fault", "--devnet", devnet.directory, "partition", 0, 1)
+        attacker = devnet.nodes[2]
+        stop_process(attacker["pid"])
+        start_process(stack, [argument.replace("silent", "equivocate") for argument in attacker["command"]])
+        wait_until(lambda: all(fetch_json(url, "status")["final_height"] for url in urls))
+        operation = Transfer(create_address(), "USD", "1").to_operation(genesis)
+        transactions = [sign_transaction(genesis, key, 0, 0, 1_000_000, [operation]) for key in devnet.keys[:2]]
+        for url, transaction in zip(urls, transactions, strict=True):
+            urllib3.request("POST", f"{url}/v1/transactions", json={"transaction": transaction.encoding.hex()})
+            assert Client([url]).wait_for_outcomes([transaction.id], timeout=180)[0].is_final
+
+        run_command("fault", "--devnet", devnet.directory, "heal")
+        wait_until(lambda: all(fetch_json(url, "status")["withheld_reason"] == "halted" for url in urls))
+        for url, transaction in zip(urls, transactions, strict=True):
+            with pytest.raises(UnresolvedError, match=r"pending \(halted\)"):
+                Client([url]).wait_for_outcomes([transaction.id], timeout=3)
+            assert fetch_json(url, f"accounts/{devnet.keys[0].address}")["error"]["code"] == "halted"
+
+
+def test_node_reports_a_second_process_with_its_key(tmp_path: Path) -> None:
+    with run_devnet(tmp_path) as devnet, ExitStack() as stack:
+        url, config_file = devnet.urls[0], tmp_path / "duplicate.toml"
+        assert not fetch_json(url, "consensus")["signing"]["is_key_duplicated"]
+        config_file.write_text(
+            f"""
+            genesis_file = "devnet/genesis.json"
+            key_file = "devnet/nodes/0/node.key"
+            data_directory = "duplicate"
+            hash_rate = 1000
+            api.listen_address = "127.0.0.1:0"
+            network.listen_address = "127.0.0.1:0"
+            network.bootstrap_addresses = ["{devnet.nodes[1]["peer_address"]}"]
+            """
+        )
+        start_process(stack, [BINARY, "node", "--config", str(config_file)])
+        wait_until(lambda: fetch_json(url, "consensus")["signing"]["is_key_duplicated"])
+        assert "\nnilvara_key_duplicated 1" in urllib3.request("GET", f"{url}/metrics").data.decode()
