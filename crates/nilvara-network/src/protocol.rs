@@ -112,11 +112,7 @@ impl Protocol {
         let context = &mut self.context;
         match command {
             Command::Broadcast { message: ConsensusMessage::Attestation(attestation), source } => {
-                self.signatures.publish_attestation(
-                    context.now,
-                    &attestation,
-                    source.and_then(|peer| context.find_slot(peer)),
-                );
+                self.signatures.publish_attestation(context, &attestation, source);
                 if source.is_none() {
                     self.vote_flush_time = context.now;
                 }
@@ -310,17 +306,21 @@ impl Protocol {
         if flushes_votes {
             self.vote_flush_time = now + self.vote_flush_interval;
         }
-        self.messages.poll(context, flushes_votes);
+        // A write costs more than its bytes, so everything that can wait shares the writes of the votes.
+        let has_idle_votes = now >= self.vote_flush_time.max(self.delivery_time) + POLL_INTERVAL;
+        let is_writing = flushes_votes || has_idle_votes;
+        self.messages.poll(context, flushes_votes, is_writing);
         self.signatures.poll(context, flushes_votes);
         self.blocks.poll(context, GossipView { now, messages: &self.messages, tables: &self.signatures.tables });
 
         let has_pending_work = self.payloads.poll(context, &mut self.transactions);
-        let flushes_transactions = self.transactions.has_unsent_items() && now >= self.transaction_flush_time;
+        let flushes_transactions =
+            is_writing && self.transactions.has_unsent_items() && now >= self.transaction_flush_time;
         if flushes_transactions {
             self.transaction_flush_time = now + self.transaction_flush_interval;
         }
         self.transactions.yields_to_payload = self.payloads.is_downloading();
-        self.transactions.poll(context, flushes_transactions);
+        self.transactions.poll(context, flushes_transactions, is_writing);
         context.poll_windows(flushes_votes, self.transactions.is_lagging(now));
         self.requests.poll(context);
 
@@ -333,7 +333,7 @@ impl Protocol {
         if has_urgent_message || now >= self.delivery_time {
             self.deliver_messages();
         }
-        self.deliver_transactions();
+        self.deliver_transactions(self.delivery_time <= now + IDLE_POLL_INTERVAL);
 
         let is_transferring = now < self.transfer_end_time || self.payloads.is_fetching();
         self.poll_time = if has_pending_work {
@@ -365,9 +365,9 @@ impl Protocol {
     }
 
     /// Delivers once per `transaction_flush_interval`, and moves the flush to when the node has verified that batch.
-    fn deliver_transactions(&mut self) {
+    fn deliver_transactions(&mut self, is_before_vote_flush: bool) {
         let (now, delivery_count) = (self.context.now, self.transactions.deliveries.len());
-        if delivery_count > 0 && now >= self.transaction_delivery_time {
+        if delivery_count > 0 && now >= self.transaction_delivery_time && is_before_vote_flush {
             self.transaction_delivery_time = now + self.transaction_flush_interval;
             self.transaction_flush_time = now + self.transaction_flush_interval / 5;
         } else if delivery_count < FULL_DELIVERY_COUNT {

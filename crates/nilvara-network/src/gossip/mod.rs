@@ -255,7 +255,8 @@ impl<T: Item> Gossip<T> {
     }
 
     /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.
-    pub fn poll(&mut self, context: &mut Context, should_flush: bool) {
+    /// Small batches wait for a flush, or until `is_writing` says that the links are written anyway.
+    pub fn poll(&mut self, context: &mut Context, should_flush: bool, is_writing: bool) {
         if !self.new_children.is_empty() {
             self.announce_recent_items(context);
         }
@@ -271,7 +272,7 @@ impl<T: Item> Gossip<T> {
         for (slot, id) in self.pulls.poll(context, is_paused, |id| self.cache.get(id).is_none()) {
             self.outbox.add_request(context, slot, id);
         }
-        self.outbox.send_batches(context);
+        self.outbox.send_batches(context, should_flush || is_writing);
         self.cache.evict_entries(context.now);
     }
 

@@ -9,6 +9,8 @@ use crate::{
 
 /// A batch is sent as soon as it reaches this size.
 const MAX_BATCH_BYTES: usize = 128 << 10;
+/// A batch up to this size is not worth a write of its own.
+const MAX_SMALL_BATCH_BYTES: usize = 2 << 10;
 /// The size of an announcement, and an upper bound on that of a request, a subscription or an item's tree id.
 const REFERENCE_BYTES: usize = 12;
 
@@ -63,9 +65,11 @@ impl<T: Item> Outbox<T> {
         batch
     }
 
-    pub fn send_batches(&mut self, context: &mut Context) {
+    pub fn send_batches(&mut self, context: &mut Context, includes_small_batches: bool) {
         for slot in self.nonempty_slots.iter() {
-            (self.send_batch)(context, slot, self.take_batch(slot));
+            if includes_small_batches || self.batches[slot].1 > MAX_SMALL_BATCH_BYTES {
+                (self.send_batch)(context, slot, self.take_batch(slot));
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ pub mod table;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use nilvara_types::{Attestation, MAX_SIGNERS, Phase, Signature, SignerIndex, Statement};
+use nilvara_types::{Attestation, MAX_SIGNERS, PeerId, Phase, Signature, SignerIndex, Statement};
 use parents::Parents;
 use table::{TableId, Tables};
 
@@ -38,7 +38,7 @@ const MAX_BATCH_SIGNATURES: usize = 4096;
 struct PeerState {
     statements: Dictionary<Statement, 64>,
     received_filter: PushFilter,
-    sent_filter: PushFilter,
+    sent_filter: Option<PushFilter>,
 }
 
 #[derive(Default)]
@@ -80,17 +80,19 @@ impl SignatureGossip {
         Self { tables, peers: create_slot_table(), parents, pulls, unsent_signers, outbox, filter_time }
     }
 
-    /// Queues a verified attestation for the next flush. `source` is `None` if it is local, or its peer has left.
-    pub fn publish_attestation(&mut self, now: Duration, attestation: &Attestation, source: Option<Slot>) {
+    /// Queues a verified attestation for the next flush. `source` is `None` for the node's own.
+    pub fn publish_attestation(&mut self, context: &Context, attestation: &Attestation, source: Option<PeerId>) {
         let Attestation { statement, signer_index: signer, signature } = *attestation;
-        let Some(table) = self.tables.obtain_table(now, statement, None) else { return };
+        let Some(table) = self.tables.obtain_table(context.now, statement, None) else { return };
         if usize::from(signer) >= MAX_SIGNERS || table.signatures.contains_key(&signer) {
             return;
         }
         table.signatures.insert(signer, signature);
         table.received.insert(signer.into());
         self.unsent_signers.entry(table.id).or_default().push((signer, source.is_none()));
-        if let Some(slot) = source.filter(|_| statement.phase == Phase::Prepare) {
+        if let Some(slot) =
+            source.filter(|_| statement.phase == Phase::Prepare).and_then(|peer| context.find_slot(peer))
+        {
             self.parents.record_first_sender(statement.epoch, signer, slot);
         }
     }
@@ -241,12 +243,10 @@ impl SignatureGossip {
     }
 
     fn send_filters(&mut self, context: &mut Context) {
-        let has_changed = mem::take(&mut self.parents.has_changed);
-        for slot in context.get_slots().iter() {
-            let sent_filter = &mut self.peers[slot].sent_filter;
-            if has_changed || *sent_filter == PushFilter::default() {
-                let filter = self.parents.build_filter(slot);
-                if mem::replace(sent_filter, filter.clone()) != filter {
+        let has_new_peer = context.get_slots().iter().any(|slot| self.peers[slot].sent_filter.is_none());
+        if mem::take(&mut self.parents.has_changed) || has_new_peer {
+            for (slot, filter) in self.parents.build_filters(context.get_slots()) {
+                if self.peers[slot].sent_filter.replace(filter.clone()).unwrap_or_default() != filter {
                     context.send_frame(slot, Frame::Control(ControlFrame::PushFilter(filter)));
                 }
             }

@@ -2,14 +2,18 @@
 
 use foldhash::HashMap;
 use nilvara_types::SignerIndex;
+use smallvec::SmallVec;
 
-use crate::{context::Slot, wire::signature_batch::PushFilter};
+use crate::{
+    context::{Slot, SlotSet, create_slot_table},
+    wire::{bitmap::Bitmap, signature_batch::PushFilter},
+};
 
 pub struct Parents {
     /// Signer indexes change with the epoch.
     epoch: u64,
     /// For each signer, the peer that last delivered first, followed by earlier such peers or later senders.
-    lists: HashMap<SignerIndex, Vec<Slot>>,
+    lists: HashMap<SignerIndex, SmallVec<[Slot; 3]>>,
     parent_count: usize,
     /// Whether the filters may have changed since the caller last cleared this.
     pub has_changed: bool,
@@ -30,7 +34,7 @@ impl Parents {
         }
         let list = self.lists.entry(signer).or_default();
         if list.first() != Some(&slot) {
-            list.retain(|&parent| parent != slot);
+            list.retain(|parent| *parent != slot);
             list.insert(0, slot);
             list.truncate(self.parent_count);
             self.has_changed = true;
@@ -48,21 +52,24 @@ impl Parents {
     }
 
     pub fn remove_peer(&mut self, slot: Slot) {
-        self.lists.values_mut().for_each(|list| list.retain(|&parent| parent != slot));
+        self.lists.values_mut().for_each(|list| list.retain(|parent| *parent != slot));
         self.has_changed = true;
     }
 
     /// Every parent pushes a signer's prepares, and the first its commits. A signer with too few parents is flooded.
-    pub fn build_filter(&self, slot: Slot) -> PushFilter {
-        let mut filter = PushFilter { epoch: self.epoch, ..PushFilter::default() };
-        for (&signer, list) in self.lists.iter().filter(|(_, list)| list.len() == self.parent_count) {
-            if !list.contains(&slot) {
-                filter.prepares.insert(signer.into());
-            }
-            if list.first() != Some(&slot) {
-                filter.commits.insert(signer.into());
+    pub fn build_filters(&self, slots: SlotSet) -> Vec<(Slot, PushFilter)> {
+        let complete_lists = self.lists.iter().filter(|(_, list)| list.len() == self.parent_count);
+        let signers: Bitmap = complete_lists.clone().map(|(&signer, _)| signer.into()).collect();
+        let mut filters: Vec<PushFilter> = create_slot_table();
+        for slot in slots.iter() {
+            filters[slot] = PushFilter { epoch: self.epoch, prepares: signers.clone(), commits: signers.clone() };
+        }
+        for (&signer, list) in complete_lists {
+            filters[list[0]].commits.remove(signer.into());
+            for &parent in list {
+                filters[parent].prepares.remove(signer.into());
             }
         }
-        filter
+        slots.iter().map(|slot| (slot, std::mem::take(&mut filters[slot]))).collect()
     }
 }

@@ -14,7 +14,7 @@ use super::{
     congestion::DelayControllerFactory,
     identity::get_remote_key,
     socket::Sockets,
-    streams::{FrameReader, FrameWriter},
+    streams::{FrameReader, FrameWriter, ReadBuffers},
 };
 use crate::{Command, ControlFrame, Frame, Link, Protocol, is_valid_address, wire::decoding::create_data_error};
 
@@ -63,17 +63,42 @@ pub struct Connection {
     pub last_read_time: Duration,
     /// When the pacer releases further datagrams, if it may hold any.
     pub pacing_time: Option<Instant>,
+    /// Whether a datagram, a frame or a call has changed the state since the last write. Otherwise an iteration of the
+    /// event loop does not touch `quic`, which would cost dozens of cache misses.
+    pub is_active: bool,
+    /// When QUIC's next timer expires.
+    timeout: Option<Instant>,
+    /// Whether a timer may have produced events.
+    has_unread_events: bool,
     reader: FrameReader,
 }
 
 impl Connection {
     pub fn new(now: Duration, quic: quinn_proto::Connection, peer: PeerId, dialed_address: Option<String>) -> Self {
-        let (phase, (writer, reader, pacing_time)) = (Phase::Handshake, Default::default());
-        Self { quic, peer, phase, dialed_address, writer, creation_time: now, last_read_time: now, pacing_time, reader }
+        let (phase, (writer, reader, pacing_time, timeout, has_unread_events)) = (Phase::Handshake, Default::default());
+        Self {
+            quic,
+            peer,
+            phase,
+            dialed_address,
+            writer,
+            creation_time: now,
+            last_read_time: now,
+            pacing_time,
+            is_active: true,
+            timeout,
+            has_unread_events,
+            reader,
+        }
     }
 
     /// Passes the new link and the received frames to `protocol`.
-    pub fn read_frames(&mut self, now: Duration, protocol: &mut Protocol) -> io::Result<()> {
+    pub fn read_frames(&mut self, now: Duration, protocol: &mut Protocol, buffers: &mut ReadBuffers) -> io::Result<()> {
+        self.is_active |= self.has_unread_events || !self.reader.readable_streams.is_empty();
+        if !self.is_active {
+            return Ok(());
+        }
+        self.has_unread_events = false;
         let mut result = Ok(());
         while let Some(event) = self.quic.poll() {
             match event {
@@ -90,7 +115,7 @@ impl Connection {
             }
         }
         // A `Refusal` arrives together with the end of its connection.
-        for frame in self.reader.read_frames(now, &mut self.quic)? {
+        for frame in self.reader.read_frames(now, &mut self.quic, buffers)? {
             match (self.phase, frame) {
                 (Phase::Closed, _) => {}
                 (Phase::Linked, Ok(frame)) => protocol.handle_frame(self.peer, frame),
@@ -118,6 +143,7 @@ impl Connection {
 
     /// Runs QUIC's timers, and sends all that congestion control and pacing allow.
     pub fn send_datagrams(&mut self, instant: Instant, sockets: &mut Sockets, buffer: &mut Vec<u8>) {
+        self.has_unread_events |= self.has_expired_timer(instant);
         self.quic.handle_timeout(instant);
         let mut byte_count = 0;
         while let Some(transmit) = self.quic.poll_transmit(instant, sockets.get_max_datagrams_per_write(), buffer) {
@@ -125,10 +151,16 @@ impl Connection {
             sockets.send_datagrams(&transmit, buffer);
         }
         let may_be_paced = byte_count >= MIN_PACED_BYTES || self.pacing_time.is_some_and(|time| time > instant);
-        self.pacing_time = self.quic.poll_timeout().filter(|_| may_be_paced);
+        (self.is_active, self.timeout) = (false, self.quic.poll_timeout());
+        self.pacing_time = self.timeout.filter(|_| may_be_paced);
+    }
+
+    pub fn has_expired_timer(&self, instant: Instant) -> bool {
+        self.timeout.is_some_and(|time| time <= instant)
     }
 
     pub fn close(&mut self, instant: Instant) {
+        self.is_active = true;
         (self.phase, self.writer, self.reader) = (Phase::Closed, FrameWriter::default(), FrameReader::default());
         self.quic.close(instant, VarInt::from_u32(0), Bytes::new());
     }

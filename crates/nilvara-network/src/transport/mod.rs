@@ -22,6 +22,7 @@ use nilvara_types::PeerId;
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming, ServerConfig, Transmit};
 use rand::seq::IteratorRandom;
 use socket::{Datagram, Sockets};
+use streams::ReadBuffers;
 
 use crate::{AddressScope, Channel, ControlFrame, Frame, Protocol, Statistics, is_valid_address};
 
@@ -52,8 +53,9 @@ pub struct Transport {
     advertised_address: Option<String>,
     connections: BTreeMap<ConnectionHandle, Box<Connection>>,
     lookups: Vec<(String, JoinHandle<io::Result<SocketAddr>>)>,
-    /// Holds the datagrams of one write.
+    /// Holds the datagrams of one write, or the encoding of one frame.
     buffer: Vec<u8>,
+    read_buffers: ReadBuffers,
     /// The instant at which `now` was zero.
     pub start_time: Instant,
     last_peer: PeerId,
@@ -87,6 +89,7 @@ impl Transport {
             connections: BTreeMap::new(),
             lookups: Vec::new(),
             buffer: Vec::new(),
+            read_buffers: ReadBuffers::default(),
             start_time: Instant::now(),
             last_peer: PeerId(0),
             maintenance_time: Duration::ZERO,
@@ -125,6 +128,7 @@ impl Transport {
                 Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                     if let Some(connection) = self.connections.get_mut(&handle) {
                         connection.last_read_time = connection.last_read_time.max(now);
+                        connection.is_active = true;
                         connection.quic.handle_event(event);
                     }
                     None
@@ -139,9 +143,10 @@ impl Transport {
             if let Some(transmit) = response {
                 self.sockets.send_datagrams(&transmit, &mut self.buffer);
             }
+            self.buffer.clear();
         }
         for connection in self.connections.values_mut() {
-            if let Err(error) = connection.read_frames(now, protocol) {
+            if let Err(error) = connection.read_frames(now, protocol, &mut self.read_buffers) {
                 connection.report_failure(instant, protocol, error);
             }
         }
@@ -185,7 +190,9 @@ impl Transport {
         self.last_peer.0 += 1;
         let mut connection = Box::new(Connection::new(now, quic, self.last_peer, dialed_address));
         if connection.dialed_address.is_some() {
-            connection.writer.push_frame(&Frame::Control(ControlFrame::Hello(self.advertised_address.clone())));
+            connection
+                .writer
+                .push_frame(&Frame::Control(ControlFrame::Hello(self.advertised_address.clone())), &mut self.buffer);
         }
         self.connections.insert(handle, connection);
     }
@@ -231,7 +238,8 @@ impl Transport {
     /// Drops a bulk frame at a full queue. A consensus frame ends the link instead, because later ones refer to it.
     pub fn queue_frame(&mut self, now: Duration, protocol: &mut Protocol, peer: PeerId, frame: &Frame) {
         let Some(connection) = find_link(&mut self.connections, peer) else { return };
-        if !connection.writer.push_frame(frame) {
+        connection.is_active = true;
+        if !connection.writer.push_frame(frame, &mut self.buffer) {
             self.queue_drop_count += 1;
             if frame.get_stream().channel == Channel::Consensus {
                 connection.report_failure(self.start_time + now, protocol, "a consensus frame exceeds the send queue");
@@ -242,6 +250,9 @@ impl Transport {
     pub fn write_sockets(&mut self, now: Duration, protocol: &mut Protocol) {
         let instant = self.start_time + now;
         self.connections.retain(|&handle, connection| {
+            if !connection.is_active && !connection.has_expired_timer(instant) {
+                return true;
+            }
             if connection.phase == Phase::Linked
                 && let Err(error) = connection.writer.write_frames(&mut connection.quic)
             {
@@ -250,6 +261,7 @@ impl Transport {
             connection.send_datagrams(instant, &mut self.sockets, &mut self.buffer);
             while let Some(event) = connection.quic.poll_endpoint_events() {
                 if let Some(event) = self.endpoint.handle_event(handle, event) {
+                    connection.is_active = true;
                     connection.quic.handle_event(event);
                 }
             }
@@ -329,7 +341,10 @@ mod tests {
             now += Duration::from_millis(1);
             assert!(now < Duration::from_secs(60), "the transfer has stalled");
             for connection in nodes[1].0.connections.values_mut() {
-                assert!(connection.writer.count_queued_bytes() > 0 || connection.writer.push_frame(&frame));
+                connection.is_active = true;
+                assert!(
+                    connection.writer.count_queued_bytes() > 0 || connection.writer.push_frame(&frame, &mut Vec::new())
+                );
             }
             for (transport, protocol) in &mut nodes {
                 transport.read_sockets(now, protocol);

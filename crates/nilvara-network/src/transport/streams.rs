@@ -11,7 +11,7 @@ use std::{
 };
 
 use borsh::BorshSerialize;
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::{Bytes, BytesMut};
 use foldhash::HashMap;
 use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
 
@@ -28,12 +28,16 @@ const LENGTH_BYTES: usize = 4;
 const COMPRESSION_FLAG: u32 = 1 << 31;
 /// A shorter frame has at most one transaction.
 const MIN_COMPRESSED_BYTES: usize = 300;
+/// The small ordered frames of one flush share an allocation.
+const MIN_ALLOCATION_BYTES: usize = 1024;
 /// The limit on the bytes of one peer's incomplete frames.
 const MAX_INCOMPLETE_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 struct Queue {
-    encodings: VecDeque<Bytes>,
+    /// The rest of the first encoding.
+    unwritten: Bytes,
+    encodings: VecDeque<BytesMut>,
     byte_count: usize,
     open_stream: Option<StreamId>,
 }
@@ -43,43 +47,60 @@ struct Queue {
 pub struct FrameWriter {
     /// By stream index: the unordered frames and the ordered ones.
     queues: [[Queue; 2]; STREAMS.len()],
+    byte_count: usize,
 }
 
-fn encode_frame(frame: &Frame) -> Bytes {
-    let mut bytes = Vec::with_capacity(1024);
-    bytes.extend([0; LENGTH_BYTES]);
-    frame.serialize(&mut bytes).expect("encoding into memory cannot fail");
-    let mut flags = 0;
-    if !frame.is_ordered() && (MIN_COMPRESSED_BYTES..=frame.get_stream().max_frame_bytes).contains(&bytes.len()) {
-        let compressed = lz4_flex::block::compress_prepend_size(&bytes[LENGTH_BYTES + 1..]);
-        if LENGTH_BYTES + 1 + compressed.len() < bytes.len() {
-            bytes.truncate(LENGTH_BYTES + 1);
-            bytes.extend(compressed);
-            flags = COMPRESSION_FLAG;
+/// Writes the frame with its length to the empty `buffer`. Returns `false`, and writes nothing, if the frame is too large.
+fn encode_frame(frame: &Frame, buffer: &mut Vec<u8>) -> bool {
+    buffer.extend([0; LENGTH_BYTES]);
+    frame.serialize(buffer).expect("encoding into memory cannot fail");
+    let length = buffer.len() - LENGTH_BYTES;
+    if length > frame.get_stream().max_frame_bytes {
+        buffer.clear();
+        return false;
+    }
+    let mut prefix = length as u32;
+    if !frame.is_ordered() && length >= MIN_COMPRESSED_BYTES {
+        let compressed = lz4_flex::block::compress_prepend_size(&buffer[LENGTH_BYTES + 1..]);
+        if 1 + compressed.len() < length {
+            buffer.truncate(LENGTH_BYTES + 1);
+            buffer.extend_from_slice(&compressed);
+            prefix = (1 + compressed.len() as u32) | COMPRESSION_FLAG;
         }
     }
-    let length = (bytes.len() - LENGTH_BYTES) as u32 | flags;
-    bytes[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-    bytes.into()
+    buffer[..LENGTH_BYTES].copy_from_slice(&prefix.to_le_bytes());
+    true
 }
 
 impl FrameWriter {
-    /// Returns `false` if the frame is too large or its queue is full.
-    pub fn push_frame(&mut self, frame: &Frame) -> bool {
-        let (stream, encoding) = (frame.get_stream(), encode_frame(frame));
+    /// Returns `false` if the frame is too large or its queue is full. `buffer` is empty before and after.
+    pub fn push_frame(&mut self, frame: &Frame, buffer: &mut Vec<u8>) -> bool {
+        let stream = frame.get_stream();
         // A compact block must follow the votes and signatures to which it refers.
         let index = if stream.channel == Channel::Consensus { 0 } else { stream.index };
         let queue = &mut self.queues[index][usize::from(frame.is_ordered())];
-        let fits = queue.byte_count < stream.max_queue_bytes && encoding.len() - LENGTH_BYTES <= stream.max_frame_bytes;
-        if fits {
-            queue.byte_count += encoding.len();
-            queue.encodings.push_back(encoding);
+        if queue.byte_count >= stream.max_queue_bytes || !encode_frame(frame, buffer) {
+            return false;
         }
-        fits
+        (queue.byte_count, self.byte_count) = (queue.byte_count + buffer.len(), self.byte_count + buffer.len());
+        match queue
+            .encodings
+            .back_mut()
+            .filter(|last| frame.is_ordered() && last.capacity() - last.len() >= buffer.len())
+        {
+            Some(last) => last.extend_from_slice(buffer),
+            None => {
+                let mut encoding = BytesMut::with_capacity(buffer.len().max(MIN_ALLOCATION_BYTES));
+                encoding.extend_from_slice(buffer);
+                queue.encodings.push_back(encoding);
+            }
+        }
+        buffer.clear();
+        true
     }
 
     pub fn count_queued_bytes(&self) -> usize {
-        self.queues.as_flattened().iter().map(|queue| queue.byte_count).sum()
+        self.byte_count
     }
 
     pub fn write_frames(&mut self, connection: &mut Connection) -> io::Result<()> {
@@ -87,22 +108,23 @@ impl FrameWriter {
             let is_ordered = index % 2 == 1;
             // Within a stream index, the ordered frames are the small ones, and go first.
             let priority = -((index ^ 1) as i32);
-            while let Some(encoding) = queue.encodings.front_mut() {
+            while queue.byte_count > 0 {
+                if queue.unwritten.is_empty() {
+                    queue.unwritten = queue.encodings.pop_front().expect("byte_count is positive").freeze();
+                }
                 let Some(id) = queue.open_stream.or_else(|| connection.streams().open(Dir::Uni)) else { break };
                 queue.open_stream = Some(id);
                 let mut stream = connection.send_stream(id);
                 stream.set_priority(priority)?;
-                let written = match stream.write_chunks(std::slice::from_mut(encoding)) {
+                let written = match stream.write_chunks(std::slice::from_mut(&mut queue.unwritten)) {
                     Err(WriteError::Blocked) => break,
                     result => result.map_err(io::Error::other)?,
                 };
                 queue.byte_count -= written.bytes;
-                if written.chunks == 1 {
-                    queue.encodings.pop_front();
-                    if !is_ordered {
-                        stream.finish().map_err(io::Error::other)?;
-                        queue.open_stream = None;
-                    }
+                self.byte_count -= written.bytes;
+                if !is_ordered && queue.unwritten.is_empty() {
+                    stream.finish().map_err(io::Error::other)?;
+                    queue.open_stream = None;
                 }
             }
         }
@@ -113,7 +135,7 @@ impl FrameWriter {
 #[derive(Default)]
 pub struct FrameReader {
     pub readable_streams: BTreeSet<StreamId>,
-    incomplete_frames: HashMap<StreamId, BytesMut>,
+    incomplete_frames: HashMap<StreamId, Vec<u8>>,
     incomplete_bytes: usize,
     /// By channel.
     byte_budgets: [TokenBucket; 2],
@@ -127,78 +149,105 @@ impl FrameReader {
 
     /// Returns the result of decoding each complete frame. An error of the call itself ends the link. The bytes of a
     /// peer above its byte rate stay unread, so flow control slows it.
-    pub fn read_frames(&mut self, now: Duration, connection: &mut Connection) -> io::Result<Vec<io::Result<Frame>>> {
+    pub fn read_frames(
+        &mut self,
+        now: Duration,
+        connection: &mut Connection,
+        buffers: &mut ReadBuffers,
+    ) -> io::Result<Vec<io::Result<Frame>>> {
         let mut frames = Vec::new();
-        while !self.is_throttled(now)
-            && let Some(id) = self.readable_streams.pop_first()
-        {
-            let mut stream = connection.recv_stream(id);
-            // An earlier call has read the stream to its end.
-            let Ok(mut chunks) = stream.read(true) else { continue };
-            let mut buffer = self.incomplete_frames.remove(&id).unwrap_or_default();
+        while !self.readable_streams.is_empty() && !self.is_throttled(now) {
+            let id = self.readable_streams.pop_first().expect("the set is not empty");
+            let mut incomplete = self.incomplete_frames.remove(&id);
+            buffers.stream_bytes.clear();
+            let buffer = incomplete.as_mut().unwrap_or(&mut buffers.stream_bytes);
             self.incomplete_bytes -= buffer.len();
-            let result = loop {
-                match chunks.next(usize::MAX) {
-                    Ok(Some(chunk)) => buffer.extend_from_slice(&chunk.bytes),
-                    Ok(None) => break Ok(true),
-                    Err(ReadError::Blocked) => break Ok(false),
-                    Err(error) => break Err(create_data_error(error)),
-                }
-            };
-            // Every iteration of the event loop transmits.
-            let _ = chunks.finalize();
-            let is_finished = result?;
-            while let Some((stream, encoding, is_compressed)) = split_frame(&mut buffer)? {
+            let is_finished = read_stream(connection, id, buffer)?;
+            let mut rest = &buffer[..];
+            while let Some(RawFrame { stream, bytes, is_compressed }) = split_frame(&mut rest)? {
                 // This bounds what one read can expand to.
-                if is_compressed && !buffer.is_empty() {
+                if is_compressed && !rest.is_empty() {
                     return Err(create_data_error("a compressed frame is not the last of its stream"));
                 }
+                let encoding = if is_compressed {
+                    decompress_frame(bytes, stream.max_frame_bytes, &mut buffers.encoding)?
+                } else {
+                    bytes
+                };
                 let rate = get_byte_rate(stream.channel);
                 self.byte_budgets[stream.channel as usize].charge_tokens(now, rate, LENGTH_BYTES + encoding.len());
-                frames.push(borsh::from_slice(&encoding));
+                frames.push(borsh::from_slice(encoding));
             }
-            if !buffer.is_empty() {
-                self.incomplete_bytes += buffer.len();
-                self.incomplete_frames.insert(id, buffer);
+            if !rest.is_empty() {
+                self.incomplete_bytes += rest.len();
                 if is_finished {
                     return Err(create_data_error("a stream ends inside a frame"));
                 } else if self.incomplete_bytes > MAX_INCOMPLETE_BYTES {
                     return Err(create_data_error(format!("incomplete frames exceed {MAX_INCOMPLETE_BYTES} bytes")));
                 }
+                // A long frame grows in place.
+                let copy = (rest.len() < buffer.capacity() / 2 || rest.len() < buffer.len()).then(|| rest.to_vec());
+                self.incomplete_frames.insert(id, copy.unwrap_or_else(|| std::mem::take(buffer)));
             }
         }
         Ok(frames)
     }
 }
 
-/// Removes the first frame from `buffer`. Returns its encoding and whether it was compressed, or `None` if it is
-/// incomplete.
-fn split_frame(buffer: &mut BytesMut) -> io::Result<Option<(&'static Stream, BytesMut, bool)>> {
-    let Some(&[length @ .., index]) = buffer.first_chunk::<{ LENGTH_BYTES + 1 }>() else { return Ok(None) };
-    let stream = STREAMS.get(usize::from(index));
+/// Working memory that all connections share, so that it stays in the CPU's cache.
+#[derive(Default)]
+pub struct ReadBuffers {
+    stream_bytes: Vec<u8>,
+    encoding: Vec<u8>,
+}
+
+/// Appends the available bytes to `buffer`. Returns whether the stream has ended.
+fn read_stream(connection: &mut Connection, id: StreamId, buffer: &mut Vec<u8>) -> io::Result<bool> {
+    let mut stream = connection.recv_stream(id);
+    // An earlier call has read the stream to its end.
+    let Ok(mut chunks) = stream.read(true) else { return Ok(true) };
+    let result = loop {
+        match chunks.next(usize::MAX) {
+            Ok(Some(chunk)) => buffer.extend_from_slice(&chunk.bytes),
+            Ok(None) => break Ok(true),
+            Err(ReadError::Blocked) => break Ok(false),
+            Err(error) => break Err(create_data_error(error)),
+        }
+    };
+    // The connection transmits after every read.
+    let _ = chunks.finalize();
+    result
+}
+
+#[derive(Debug)]
+struct RawFrame<'a> {
+    stream: &'static Stream,
+    bytes: &'a [u8],
+    is_compressed: bool,
+}
+
+/// Removes the first frame from `input`. Returns `None` if it is incomplete.
+fn split_frame<'a>(input: &mut &'a [u8]) -> io::Result<Option<RawFrame<'a>>> {
+    let Some((prefix, rest @ [index, ..])) = input.split_first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
+    let stream = STREAMS.get(usize::from(*index));
     let stream = stream.ok_or_else(|| create_data_error(format!("stream index {index} is undefined")))?;
-    let is_compressed = u32::from_le_bytes(length) & COMPRESSION_FLAG != 0;
-    let (length, max_length) = ((u32::from_le_bytes(length) & !COMPRESSION_FLAG) as usize, stream.max_frame_bytes);
+    let prefix = u32::from_le_bytes(*prefix);
+    let (length, max_length) = ((prefix & !COMPRESSION_FLAG) as usize, stream.max_frame_bytes);
     if !(1..=max_length).contains(&length) {
         return Err(create_data_error(format!("a frame has {length} bytes, expected 1 to {max_length}")));
     }
-    if buffer.len() < LENGTH_BYTES + length {
-        return Ok(None);
-    }
-    buffer.advance(LENGTH_BYTES);
-    let bytes = buffer.split_to(length);
-    Ok(Some((stream, if is_compressed { decompress_frame(&bytes, max_length)? } else { bytes }, is_compressed)))
+    let Some((bytes, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    *input = rest;
+    Ok(Some(RawFrame { stream, bytes, is_compressed: prefix & COMPRESSION_FLAG != 0 }))
 }
 
-fn decompress_frame(bytes: &[u8], max_length: usize) -> io::Result<BytesMut> {
+fn decompress_frame<'a>(bytes: &[u8], max_length: usize, encoding: &'a mut Vec<u8>) -> io::Result<&'a [u8]> {
     let (rest_length, block) = lz4_flex::block::uncompressed_size(&bytes[1..]).map_err(create_data_error)?;
-    if rest_length >= max_length {
-        return Err(create_data_error(format!(
-            "a frame expands to {} bytes, the limit is {max_length}",
-            rest_length + 1
-        )));
+    let length = 1 + rest_length;
+    if length > max_length {
+        return Err(create_data_error(format!("a frame expands to {length} bytes, the limit is {max_length}")));
     }
-    let mut encoding = BytesMut::zeroed(1 + rest_length);
+    encoding.resize(length, 0);
     encoding[0] = bytes[0];
     let actual_length = lz4_flex::block::decompress_into(block, &mut encoding[1..]).map_err(create_data_error)?;
     if actual_length != rest_length {
@@ -222,10 +271,16 @@ mod tests {
     #[test]
     fn an_oversized_frame_and_a_frame_at_a_full_queue_are_dropped() {
         let mut writer = FrameWriter::default();
-        assert!(!writer.push_frame(&create_response(9 << 20)));
+        assert!(!writer.push_frame(&create_response(9 << 20), &mut Vec::new()));
         assert_eq!(writer.count_queued_bytes(), 0);
-        assert_eq!((0..10).filter(|_| writer.push_frame(&create_response(4 << 20))).count(), 8);
-        assert!(writer.push_frame(&Frame::Control(ControlFrame::Ping(0))));
+        assert_eq!((0..10).filter(|_| writer.push_frame(&create_response(4 << 20), &mut Vec::new())).count(), 8);
+        assert!(writer.push_frame(&Frame::Control(ControlFrame::Ping(0)), &mut Vec::new()));
+    }
+
+    fn encode_to_vec(frame: &Frame) -> Vec<u8> {
+        let mut buffer = Vec::new();
+        assert!(encode_frame(frame, &mut buffer));
+        buffer
     }
 
     fn create_compressible_frame() -> Frame {
@@ -234,19 +289,22 @@ mod tests {
 
     #[test]
     fn a_compressed_frame_is_restored_up_to_the_frame_limit() {
-        let bytes = BytesMut::from(encode_frame(&create_compressible_frame()));
-        assert!(bytes.len() < 100);
-        let (_, encoding, _) = split_frame(&mut bytes.clone()).unwrap().unwrap();
-        assert_eq!(encoding, nilvara_types::encode(&create_compressible_frame()));
-        let error = decompress_frame(&bytes[LENGTH_BYTES..], 1000).unwrap_err();
+        let (encoding, mut buffer) = (encode_to_vec(&create_compressible_frame()), Vec::new());
+        assert!(encoding.len() < 100);
+        let bytes = split_frame(&mut &encoding[..]).unwrap().unwrap().bytes;
+        assert_eq!(
+            decompress_frame(bytes, 2000, &mut buffer).unwrap(),
+            nilvara_types::encode(&create_compressible_frame())
+        );
+        let error = decompress_frame(bytes, 1000, &mut buffer).unwrap_err();
         assert!(error.to_string().contains("the limit is 1000"), "{error}");
     }
 
     #[test]
     fn mutated_streams_cause_no_panic() {
-        let samples = [create_response(9), create_compressible_frame()].map(|frame| encode_frame(&frame));
+        let samples = [create_response(9), create_compressible_frame()].map(|frame| encode_to_vec(&frame));
         nilvara_fuzz::fuzz_decoder("stream", nilvara_fuzz::Format::Binary, &samples, |bytes| {
-            split_frame(&mut bytes.into()).is_ok()
+            split_frame(&mut &*bytes).is_ok()
         });
     }
 
@@ -257,7 +315,7 @@ mod tests {
             ([255, 255, 255, 255, 0], "expected 1 to 524288"),
             ([0; 5], "a frame has 0 bytes"),
         ] {
-            assert!(split_frame(&mut bytes[..].into()).unwrap_err().to_string().contains(expected), "{expected}");
+            assert!(split_frame(&mut &bytes[..]).unwrap_err().to_string().contains(expected), "{expected}");
         }
     }
 }

@@ -44,12 +44,12 @@ pub struct Dictionary<T, const CAPACITY: usize> {
     /// The number of definitions that were sent before that of each value.
     sent_positions: HashMap<T, usize>,
     sent_count: usize,
-    received_values: HashMap<u16, T>,
+    received_values: Vec<T>,
 }
 
 impl<T, const CAPACITY: usize> Default for Dictionary<T, CAPACITY> {
     fn default() -> Self {
-        Self { sent_positions: HashMap::default(), sent_count: 0, received_values: HashMap::default() }
+        Self { sent_positions: HashMap::default(), sent_count: 0, received_values: Vec::new() }
     }
 }
 
@@ -69,10 +69,12 @@ impl<T: Copy + Eq + Hash, const CAPACITY: usize> Dictionary<T, CAPACITY> {
 
     /// Returns `None` if the index is undefined.
     pub fn decode_value(&mut self, reference: &Reference<T>) -> Option<T> {
-        if let Some(value) = reference.definition.filter(|_| usize::from(reference.index) < CAPACITY) {
-            self.received_values.insert(reference.index, value);
+        let index = usize::from(reference.index);
+        if let Some(value) = reference.definition.filter(|_| index < CAPACITY) {
+            self.received_values.resize(self.received_values.len().max(index + 1), value);
+            self.received_values[index] = value;
         }
-        self.received_values.get(&reference.index).copied()
+        self.received_values.get(index).copied()
     }
 }
 

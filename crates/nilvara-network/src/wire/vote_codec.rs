@@ -8,6 +8,8 @@ use super::{
     small_message::{SmallMessage, Solution},
 };
 
+const TYPICAL_GROUP_LENGTH: usize = 32;
+
 /// Votes on one parent.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct VoteGroup {
@@ -39,13 +41,17 @@ impl VoteCodec {
         let vote = (self.miners.encode_value(solution.miner), offset.unwrap_or(0), solution.nonce);
         match groups.last_mut().filter(|_| offset.is_some()) {
             Some(group) => group.votes.push(vote),
-            None => groups.push(VoteGroup { parent, timestamp_ms: solution.timestamp_ms, votes: vec![vote] }),
+            None => {
+                let mut votes = Vec::with_capacity(TYPICAL_GROUP_LENGTH);
+                votes.push(vote);
+                groups.push(VoteGroup { parent, timestamp_ms: solution.timestamp_ms, votes });
+            }
         }
     }
 
     /// Returns `None` if an index is undefined.
     pub fn decode_votes(&mut self, groups: &[VoteGroup]) -> Option<Vec<SmallMessage>> {
-        let mut votes = Vec::new();
+        let mut votes = Vec::with_capacity(groups.iter().map(VoteGroup::count_votes).sum());
         for group in groups {
             let parent = self.parents.decode_value(&group.parent)?;
             for (miner, offset, nonce) in &group.votes {

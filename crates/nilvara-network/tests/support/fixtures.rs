@@ -18,7 +18,11 @@ pub fn create_transaction(sender_index: u64, sequence: u64, operation_count: usi
         Operation::Transfer(Transfer { recipient: create_key(sequence), asset: 1.into(), amount: 1, reference });
     let (sender, operations) = (create_key(sender_index), vec![transfer; operation_count]);
     let body = TransactionBody { sender, lane: 0, sequence, expiry_height: 1000, fee: 1, operations, nonce: None };
-    Transaction::new(body, Signature([7; 64])).unwrap()
+    Transaction::new(
+        body,
+        Signature(std::array::from_fn(|index| sender.0[index % 32].rotate_left(1 + index as u32 / 32))),
+    )
+    .unwrap()
 }
 
 pub fn create_vote(nonce: u64) -> Vote {
