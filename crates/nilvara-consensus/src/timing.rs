@@ -10,7 +10,7 @@ pub(crate) struct Timing {
     pub delay_bound: Duration,
     /// The due time of rank 1 (rule L2).
     pub rank_step: Duration,
-    /// The time between two ranks in backoff (rule L5).
+    /// The due time of rank 1 in backoff (rule L5).
     pub backoff_step: Duration,
     /// The age of the committed block at which backoff starts.
     pub backoff_timeout: Duration,

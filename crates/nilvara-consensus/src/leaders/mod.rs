@@ -67,7 +67,7 @@ impl Round {
     /// `is_payload_pending` tells whether the payload of a better block is being fetched.
     pub fn get_due_time(&self, rank: usize, is_payload_pending: bool) -> Duration {
         if self.is_in_backoff {
-            return self.start_time + self.timing.backoff_step * rank as u32;
+            return self.start_time + self.timing.backoff_step.mul_f64((1.0 + rank as f64).log2());
         }
         let wait = match rank {
             0 => Duration::ZERO,
