@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-const PERIOD: Duration = Duration::from_secs(2);
+const PERIOD: Duration = Duration::from_secs(1);
 /// The base may rise by this much per period in any case, which follows clock drift.
-const MAX_DRIFT_US: i64 = 2000;
+const MAX_DRIFT_US: i64 = 1000;
 /// Covers the poll intervals of both ends.
 const MAX_STEADY_VARIATION_US: i64 = 30_000;
 
@@ -14,6 +14,8 @@ const MAX_STEADY_VARIATION_US: i64 = 30_000;
 /// base jumps only to a higher delay that hardly varies, as after a change of route.
 #[derive(Clone, Default)]
 pub struct BaseDelay {
+    /// Set when the base jumps to a longer path. The reader clears it.
+    pub has_jumped: bool,
     base_us: Option<i64>,
     period_end_time: Duration,
     previous_min_us: i64,
@@ -31,8 +33,9 @@ impl BaseDelay {
                 let increase_us = self.period_min_us - *base_us;
                 let variation_us =
                     (mean_us - self.period_min_us).max(2 * (self.period_min_us - self.previous_min_us).abs());
-                let is_steady = variation_us < (increase_us / 4).min(MAX_STEADY_VARIATION_US);
-                *base_us += if is_steady { increase_us } else { increase_us.min(MAX_DRIFT_US).max(increase_us / 64) };
+                let is_steady = variation_us < (increase_us / 4).min(MAX_STEADY_VARIATION_US).max(increase_us / 16);
+                *base_us += if is_steady { increase_us } else { increase_us.min(MAX_DRIFT_US).max(increase_us / 128) };
+                self.has_jumped |= is_steady && increase_us > MAX_STEADY_VARIATION_US;
                 self.previous_min_us = self.period_min_us;
             }
             (self.period_end_time, self.period_min_us, self.period_sum_us, self.sample_count) =

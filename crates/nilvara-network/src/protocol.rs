@@ -262,7 +262,7 @@ impl Protocol {
             }
             ControlFrame::Ping(time) => context.send_frame(slot, Frame::Control(ControlFrame::Pong(time))),
             ControlFrame::Pong(time) => {
-                context.get_peer_mut(slot).round_trip_time = now.saturating_sub(Duration::from_micros(time));
+                context.record_round_trip(slot, now.saturating_sub(Duration::from_micros(time)));
             }
             ControlFrame::Gossip(batch) => {
                 context.get_peer_mut(slot).last_gossip_time = now;

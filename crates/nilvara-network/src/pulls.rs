@@ -40,6 +40,7 @@ pub struct Pull {
     pub requested_slots: SlotSet,
     pub creation_time: Duration,
     first_announcer: Slot,
+    first_request_time: Option<Duration>,
     state: State,
     /// When the deferral or the request ends.
     due_time: Duration,
@@ -102,7 +103,15 @@ impl Pulls {
             let (state, due_time) = (State::Deferred, now + deferral);
             self.pulls.insert(
                 id,
-                Pull { announcers, requested_slots, creation_time: now, first_announcer: slot, state, due_time },
+                Pull {
+                    announcers,
+                    requested_slots,
+                    creation_time: now,
+                    first_announcer: slot,
+                    first_request_time: None,
+                    state,
+                    due_time,
+                },
             );
         } else {
             return;
@@ -117,8 +126,11 @@ impl Pulls {
         if pull.requested_slots.contains(sender) {
             provider.response_time = context.now;
             let max_time = context.get_round_trip(sender) + self.timeout_margin;
-            let is_timely = matches!(pull.state, State::Requested { slot, request_time }
-                if slot == sender && context.now <= request_time + max_time);
+            let request_time = match pull.state {
+                State::Requested { slot, request_time } if slot == sender => Some(request_time),
+                _ => pull.first_request_time,
+            };
+            let is_timely = request_time.is_some_and(|time| context.now <= time + max_time);
             let request_limit = if is_timely { provider.request_limit + 1 } else { provider.request_limit - 1 };
             provider.request_limit = request_limit.clamp(1, MAX_REQUEST_LIMIT);
         }
@@ -185,6 +197,7 @@ impl Pulls {
                     self.remove_pull(id);
                 } else if !pull.requested_slots.contains(slot) {
                     pull.requested_slots.insert(slot);
+                    pull.first_request_time.get_or_insert(now);
                     (pull.state, pull.due_time) = (State::Requested { slot, request_time: now }, due_time);
                     self.timers.push(Reverse((due_time, id)));
                     self.providers[slot].request_count += 1;

@@ -24,8 +24,10 @@ use crate::{
 
 /// The size of the peer table.
 pub const MAX_PEERS: usize = 64;
-/// Timeouts assume at most this round-trip time, because a peer can inflate its own.
-const MAX_ASSUMED_ROUND_TRIP: Duration = Duration::from_millis(400);
+/// Timeouts assume at most this round-trip time, because a peer can inflate its own. If most peers have a longer one,
+/// the limit follows their median, up to the second value.
+pub const USUAL_ROUND_TRIP_LIMIT: Duration = Duration::from_millis(400);
+const MAX_ROUND_TRIP_LIMIT: Duration = Duration::from_secs(5);
 /// The same for the queueing delay of one direction.
 const MAX_ASSUMED_QUEUEING_DELAY: Duration = Duration::from_millis(200);
 /// An overloaded node multiplies the margins of its timeouts by this. Its items are then late and not lost, so each
@@ -87,6 +89,7 @@ pub struct Context {
     slots: SlotSet,
     /// The median queueing delay of the data from all peers, which no minority of them can raise.
     downlink_delay: Duration,
+    round_trip_limit: Duration,
 }
 
 impl Context {
@@ -100,6 +103,7 @@ impl Context {
             peers: create_slot_table(),
             slots: SlotSet::default(),
             downlink_delay: Duration::ZERO,
+            round_trip_limit: USUAL_ROUND_TRIP_LIMIT,
         }
     }
 
@@ -108,7 +112,7 @@ impl Context {
         self.deliver_event(Event::PeerConnected(link.peer));
         self.peers[slot] = Some(Peer {
             link,
-            round_trip_time: MAX_ASSUMED_ROUND_TRIP,
+            round_trip_time: USUAL_ROUND_TRIP_LIMIT,
             last_gossip_time: Duration::ZERO,
             limits: PeerLimits::default(),
             send_window: SendWindow::default(),
@@ -147,9 +151,15 @@ impl Context {
         self.list_links().find(|(_, link)| link.peer == peer).map(|(slot, _)| slot)
     }
 
+    pub fn record_round_trip(&mut self, slot: Slot, round_trip_time: Duration) {
+        self.get_peer_mut(slot).round_trip_time = round_trip_time;
+        let median = compute_median(self.slots.iter().map(|slot| self.get_peer(slot).round_trip_time).collect());
+        self.round_trip_limit = (median * 5 / 4).clamp(USUAL_ROUND_TRIP_LIMIT, MAX_ROUND_TRIP_LIMIT);
+    }
+
     /// Returns the round-trip time that timeouts assume for the peer.
     pub fn get_round_trip(&self, slot: Slot) -> Duration {
-        self.get_peer(slot).round_trip_time.min(MAX_ASSUMED_ROUND_TRIP)
+        self.get_peer(slot).round_trip_time.min(self.round_trip_limit)
     }
 
     /// Returns the time from a request to its response.
@@ -217,8 +227,7 @@ impl Context {
                 self.send_frame(slot, Frame::Control(ControlFrame::Acknowledgement(acknowledgement)));
             }
         }
-        delays.sort_unstable();
-        self.downlink_delay = delays.get(delays.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+        self.downlink_delay = compute_median(delays);
     }
 
     pub fn deliver_event(&mut self, event: Event) {
@@ -233,6 +242,11 @@ impl Context {
         tracing::debug!(peer = peer.link.peer.0, address = peer.link.address, reason, "peer penalized");
         peer.limits.record_violation(now);
     }
+}
+
+fn compute_median(mut times: Vec<Duration>) -> Duration {
+    times.sort_unstable();
+    times.get(times.len().saturating_sub(1) / 2).copied().unwrap_or_default()
 }
 
 /// Returns one default value per slot.

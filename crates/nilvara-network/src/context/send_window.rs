@@ -19,7 +19,7 @@ pub const TOLERATED_DELAY: Duration = Duration::from_millis(35);
 /// The bytes that each link keeps in a full queue beyond [`TOLERATED_DELAY`], as in FAST TCP.
 const QUEUED_BYTES: f64 = 5e3;
 /// Unacknowledged bytes are marked again after this time, in case the mark was dropped.
-const MARK_INTERVAL: Duration = Duration::from_secs(1);
+const MARK_INTERVAL: Duration = Duration::from_millis(500);
 /// An acknowledgement waits for a flush of votes, but not for longer than this.
 const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(40);
 const MAX_UNACKNOWLEDGED_BYTES: u64 = 32 << 10;
@@ -36,7 +36,7 @@ pub struct DelayEstimator {
 impl DelayEstimator {
     /// Returns zero for a link without recent samples.
     pub fn get_queueing_delay(&self, now: Duration) -> Duration {
-        if now < self.sample_time + 2 * MARK_INTERVAL { self.queueing_delay } else { Duration::ZERO }
+        if now < self.sample_time + 4 * MARK_INTERVAL { self.queueing_delay } else { Duration::ZERO }
     }
 
     fn record_sample(&mut self, now: Duration, delay_ms: i32) {
@@ -93,6 +93,8 @@ impl SendWindow {
     }
 
     pub fn create_mark(&mut self, now: Duration) -> Mark {
+        // The mark itself counts, so a repeated one also yields a delay sample.
+        self.record_sent_bytes(size_of::<Mark>());
         (self.marked_bytes, self.mark_time) = (self.sent_bytes, now);
         Mark { sent_bytes: self.sent_bytes, time_ms: now.as_millis() as u32 }
     }
@@ -107,6 +109,9 @@ impl SendWindow {
             [sent_bytes, self.sent_bytes].map(|total| (total - self.acknowledged_bytes) as f64);
         self.acknowledged_bytes = sent_bytes;
         self.delay.record_sample(now, delay_ms);
+        if std::mem::take(&mut self.delay.base_delay.has_jumped) {
+            self.window_bytes = self.window_bytes.max(INITIAL_WINDOW_BYTES);
+        }
         let excess = self.delay.queueing_delay.saturating_sub(TOLERATED_DELAY);
         let window_bytes = if excess.is_zero() {
             let max_bytes = (4.0 * in_flight_bytes).max(INITIAL_WINDOW_BYTES).max(self.window_bytes);

@@ -26,7 +26,7 @@ use rand::RngExt;
 use tree_table::TreeTable;
 
 use crate::{
-    context::{Context, Slot, SlotSet, create_slot_table},
+    context::{Context, Slot, SlotSet, USUAL_ROUND_TRIP_LIMIT, create_slot_table},
     pulls::{MAX_REQUEST_LIMIT, Pulls},
     wire::batch::{Batch, Item, ItemId, RECEIVER_TREE, TreeId},
 };
@@ -170,7 +170,9 @@ impl<T: Item> Gossip<T> {
                     entry.arrival = Arrival::Pulled { slot: slot as u8 };
                 }
             }
-            self.lag.record_arrival(context.now, wait);
+            // A long path is no lack of capacity.
+            let path_allowance = context.get_round_trip(slot).saturating_sub(USUAL_ROUND_TRIP_LIMIT) * 3 / 2;
+            self.lag.record_arrival(context.now, wait.saturating_sub(path_allowance));
             self.deliveries.push(create_delivery(context, slot, tree, entry));
         } else if let Arrival::Pushed { slot: first_slot } = entry.arrival
             && let Some(parent) = self.trees.get_parent(tree)

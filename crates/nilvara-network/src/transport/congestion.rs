@@ -72,7 +72,9 @@ struct DelayController {
 impl DelayController {
     fn finish_round(&mut self, now: Instant, queueing_delay: Duration) {
         let (window_bytes, acknowledged_bytes) = (self.window_bytes, self.round.acknowledged_bytes);
-        let next_bytes = if self.round.is_congested(queueing_delay) {
+        let next_bytes = if std::mem::take(&mut self.base_delay.has_jumped) && self.round.lost_bytes == 0 {
+            window_bytes.max(INITIAL_WINDOW_BYTES)
+        } else if self.round.is_congested(queueing_delay) {
             self.slow_start_time = now + CONGESTION_AVOIDANCE_TIME;
             window_bytes * 7 / 10
         } else if queueing_delay > LOW_QUEUEING_DELAY {

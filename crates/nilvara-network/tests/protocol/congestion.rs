@@ -55,3 +55,16 @@ fn slow_nodes_do_not_delay_the_transactions_of_the_others() {
     assert_eq!(run_one_second(&mut simulation, 4, 0, &mut counts), NODE_COUNT - 1);
     assert_eq!(counts[4..9], [48_000; 5]);
 }
+
+#[test]
+fn a_longer_path_is_not_taken_for_congestion() {
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), NODE_COUNT), [0; NODE_COUNT]);
+    let totals = (0..18).map(|second| {
+        simulation.extra_delay = if second < 3 { Duration::ZERO } else { SECOND };
+        run_one_second(&mut simulation, 4, 2000, &mut counts);
+        *counts[4..].iter().min().unwrap()
+    });
+    let totals = Vec::from_iter(totals);
+    assert!(totals[17] >= 2000 * 15, "delivered by second: {totals:?}");
+    assert!(simulation.nodes.iter().all(|node| !node.protocol.is_congested()));
+}

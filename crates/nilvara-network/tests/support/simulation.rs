@@ -161,6 +161,8 @@ pub struct Simulation {
     pub rng: StdRng,
     /// The share of packets that are lost.
     pub loss_share: f64,
+    /// Added to the travel time of every frame.
+    pub extra_delay: Duration,
     config: NetworkConfig,
     link_ends: Vec<LinkEnd>,
     input_count: u64,
@@ -170,8 +172,16 @@ impl Simulation {
     /// All nodes start at once, and know only the address of node 0.
     pub fn new(config: NetworkConfig, node_count: usize, seed: u64) -> Self {
         let (now, nodes, link_ends, input_count) = Default::default();
-        let mut simulation =
-            Self { now, nodes, rng: StdRng::seed_from_u64(seed), loss_share: 0.0, config, link_ends, input_count };
+        let mut simulation = Self {
+            now,
+            nodes,
+            rng: StdRng::seed_from_u64(seed),
+            loss_share: 0.0,
+            extra_delay: Duration::ZERO,
+            config,
+            link_ends,
+            input_count,
+        };
         (0..node_count).for_each(|index| simulation.start_node(index));
         simulation
     }
@@ -274,7 +284,7 @@ impl Simulation {
         node.sent_bytes += byte_count;
         node.uplink_time = node.uplink_time.max(self.now) + node.compute_transmission_time(byte_count);
         self.input_count += 1;
-        let key = (node.uplink_time + get_round_trip(index, recipient) / 2, self.input_count);
+        let key = (node.uplink_time + self.extra_delay + get_round_trip(index, recipient) / 2, self.input_count);
         self.nodes[recipient].travelling_frames.insert(key, (PeerId(peer.0 ^ 1), frame, byte_count));
     }
 
