@@ -14,10 +14,15 @@ use crate::{Now, timing::Timing};
 /// More consecutive late heartbeats than this indicate a slow clock. A slow network suspends the monitor sooner.
 const MAX_LATE_COUNT: u8 = 2;
 
+/// Delays of up to `Δ` can bunch this many heartbeats of an honest signer.
+const HEARTBEAT_BURST: u32 = 3;
+
 /// A signer's latest heartbeat.
 #[derive(Clone, Copy, Default)]
 struct Sample {
     arrival_time: Duration,
+    /// When the signer's token bucket is full again.
+    full_time: Duration,
     instance: u32,
     sequence: u32,
     timestamp_ms: u64,
@@ -67,7 +72,9 @@ impl DelayMonitor {
         };
         // Replayed heartbeats must not use up the rate limit of the signer's current ones.
         let ends_lateness = !self.is_timely(sample) && self.is_timely(&self.create_sample(now, heartbeat, None));
-        is_newer && (ends_lateness || now.monotonic >= sample.arrival_time + self.timing.min_heartbeat_interval / 4)
+        is_newer
+            && (ends_lateness
+                || sample.full_time <= now.monotonic + self.timing.min_heartbeat_interval * HEARTBEAT_BURST)
     }
 
     fn create_sample(&self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) -> Sample {
@@ -81,8 +88,11 @@ impl DelayMonitor {
         let delay_ms =
             (difference_ms - previous.map_or(0, |sample| sample.clock_offset_ms)).clamp(0, max_delay_ms.into());
         let delay = Duration::from_millis(delay_ms as u64);
+        let full_time = self.samples.get(&heartbeat.key).map_or(Duration::ZERO, |sample| sample.full_time);
+        let interval = self.timing.min_heartbeat_interval;
         Sample {
             arrival_time: now.monotonic,
+            full_time: full_time.clamp(now.monotonic, now.monotonic + interval * HEARTBEAT_BURST) + interval,
             instance,
             sequence,
             timestamp_ms,

@@ -4,9 +4,6 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use nilvara_types::{Block, Hash, PeerId};
 
-/// The limit on one peer's orphans without a certificate. The lowest is evicted.
-const MAX_UNCERTIFIED_COUNT: usize = 8;
-
 #[derive(Default)]
 pub(crate) struct Orphans {
     /// By height and hash.
@@ -18,11 +15,14 @@ impl Orphans {
         self.blocks.contains_key(&(height, hash))
     }
 
-    /// `is_required` tells whether a block is exempt from eviction.
-    pub fn insert_block(&mut self, source: PeerId, block: Arc<Block>, is_required: impl Fn(&Block) -> bool) {
+    pub fn insert_block(&mut self, source: PeerId, block: Arc<Block>) {
         self.blocks.insert((block.height(), block.hash()), (source, block));
-        let mut uncertified = self.blocks.iter().filter(|(_, entry)| entry.0 == source && !is_required(&entry.1));
-        if let Some((&key, _)) = uncertified.nth_back(MAX_UNCERTIFIED_COUNT) {
+    }
+
+    /// Keeps the highest `limit` of the evictable blocks from `source`.
+    pub fn evict_blocks(&mut self, source: PeerId, limit: usize, is_evictable: impl Fn(&Block) -> bool) {
+        let evictable = self.blocks.iter().rev().filter(|(_, entry)| entry.0 == source && is_evictable(&entry.1));
+        for key in Vec::from_iter(evictable.skip(limit).map(|(key, _)| *key)) {
             self.blocks.remove(&key);
         }
     }

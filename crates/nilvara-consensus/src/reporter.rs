@@ -1,6 +1,10 @@
 //! Schedules this node's heartbeats, and admits the report requests that they answer (rule R1).
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use foldhash::HashMap;
 use nilvara_types::{MAX_HEARTBEAT_NONCES, PeerId, PublicKey, ReportRequest};
@@ -9,6 +13,8 @@ use crate::timing::Timing;
 
 const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
+/// A request of a smaller signer costs proportionally more, so that splitting a key gains no requests.
+const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
 
 /// Whom a request is charged to: its signer, or for a key without weight the peer that delivered it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -24,15 +30,24 @@ struct Budget {
     highest_timestamp_ms: u64,
 }
 
+struct OpenRequest {
+    nonce: u64,
+    weight_share: f64,
+    /// When a heartbeat first answered it.
+    answer_time: Option<Duration>,
+}
+
 pub(crate) struct Reporter {
     timing: Timing,
     budgets: HashMap<Requester, Budget>,
-    recent_nonces: VecDeque<u64>,
-    unanswered_nonces: Vec<u64>,
+    recent_requests: VecDeque<(u64, PublicKey)>,
+    /// Each key's latest request. Heartbeats repeat an answer for `Δ`, because a later one can overtake it.
+    open_requests: BTreeMap<PublicKey, OpenRequest>,
     sequence: u32,
     last_time: Option<Duration>,
     was_signing: bool,
-    has_new_peer: bool,
+    /// Whether a request or a peer is new since the last heartbeat.
+    has_news: bool,
 }
 
 impl Reporter {
@@ -40,50 +55,65 @@ impl Reporter {
         Self {
             timing,
             budgets: HashMap::default(),
-            recent_nonces: VecDeque::new(),
-            unanswered_nonces: Vec::new(),
+            recent_requests: VecDeque::new(),
+            open_requests: BTreeMap::new(),
             sequence: 0,
             last_time: None,
             was_signing: false,
-            has_new_peer: false,
+            has_news: false,
         }
     }
 
-    /// Returns the time in which `requester` earns one request, and its burst.
-    fn get_rate(&self, requester: Requester) -> (Duration, u32) {
-        match requester {
-            Requester::Signer(_) => (self.timing.max_request_interval, SIGNER_REQUEST_BURST),
-            Requester::Peer(_) => (self.timing.delay_bound, PEER_REQUEST_BURST),
-        }
-    }
-
-    /// Returns whether `request` is new and within the rate limit, in which case it is verified and relayed.
-    pub fn is_useful(&self, now: Duration, requester: Requester, request: &ReportRequest) -> bool {
-        let budget = self.budgets.get(&requester).copied().unwrap_or_default();
-        let (interval, burst) = self.get_rate(requester);
+    /// Returns the budget that remains after `request`, if that is new and within the rate limit. `weight_share` is that
+    /// of its key.
+    fn charge_request(
+        &self,
+        now: Duration,
+        source: PeerId,
+        request: &ReportRequest,
+        weight_share: f64,
+    ) -> Option<(Requester, Budget)> {
+        let Timing { max_request_interval, delay_bound, .. } = self.timing;
+        let (requester, cost, capacity) = if weight_share > 0.0 {
+            let cost = max_request_interval.mul_f64((MIN_FULL_RATE_SHARE / weight_share).clamp(1.0, 10.0));
+            (Requester::Signer(request.key), cost, max_request_interval * SIGNER_REQUEST_BURST)
+        } else {
+            (Requester::Peer(source), delay_bound, delay_bound * PEER_REQUEST_BURST)
+        };
+        let Budget { full_time, highest_timestamp_ms } = self.budgets.get(&requester).copied().unwrap_or_default();
         // A replay, which looks like a request after a clock step, is accepted only by a full bucket.
-        let is_old = matches!(requester, Requester::Signer(_)) && request.timestamp_ms <= budget.highest_timestamp_ms;
-        budget.full_time <= now + interval * if is_old { 0 } else { burst }
-            && !self.recent_nonces.contains(&request.nonce)
+        let is_old = weight_share > 0.0 && request.timestamp_ms <= highest_timestamp_ms;
+        let is_admitted = full_time <= now + capacity * u32::from(!is_old)
+            && !self.recent_requests.contains(&(request.nonce, request.key));
+        let highest_timestamp_ms = highest_timestamp_ms.max(request.timestamp_ms);
+        is_admitted.then_some((requester, Budget { full_time: full_time.max(now) + cost, highest_timestamp_ms }))
     }
 
-    pub fn record_request(&mut self, now: Duration, requester: Requester, request: &ReportRequest) {
-        let (interval, _) = self.get_rate(requester);
-        let budget = self.budgets.entry(requester).or_default();
-        budget.full_time = budget.full_time.max(now) + interval;
-        budget.highest_timestamp_ms = budget.highest_timestamp_ms.max(request.timestamp_ms);
-        if self.recent_nonces.len() == 2 * MAX_HEARTBEAT_NONCES {
-            self.recent_nonces.pop_front();
+    pub fn is_useful(&self, now: Duration, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
+        self.charge_request(now, source, request, weight_share).is_some()
+    }
+
+    /// Records a verified request, and returns whether it is useful.
+    pub fn record_request(
+        &mut self,
+        now: Duration,
+        source: PeerId,
+        request: &ReportRequest,
+        weight_share: f64,
+    ) -> bool {
+        let Some((requester, budget)) = self.charge_request(now, source, request, weight_share) else { return false };
+        self.budgets.insert(requester, budget);
+        if self.recent_requests.len() == 2 * MAX_HEARTBEAT_NONCES {
+            self.recent_requests.pop_front();
         }
-        self.recent_nonces.push_back(request.nonce);
-        let limit = MAX_HEARTBEAT_NONCES / if matches!(requester, Requester::Signer(_)) { 1 } else { 2 };
-        if self.unanswered_nonces.len() < limit {
-            self.unanswered_nonces.push(request.nonce);
-        }
+        self.recent_requests.push_back((request.nonce, request.key));
+        self.open_requests.insert(request.key, OpenRequest { nonce: request.nonce, weight_share, answer_time: None });
+        self.has_news = true;
+        true
     }
 
     pub fn record_new_peer(&mut self) {
-        self.has_new_peer = true;
+        self.has_news = true;
     }
 
     /// Removes the budgets of the requesters for which `is_retained` is false.
@@ -91,15 +121,19 @@ impl Reporter {
         self.budgets.retain(|requester, _| is_retained(requester));
     }
 
-    /// Returns the sequence number and the nonces of a heartbeat, if one is due.
+    /// Returns the sequence number and the nonces of a heartbeat, if one is due. The largest signers' nonces come first.
     pub fn poll_heartbeat(&mut self, now: Duration, is_signing: bool) -> Option<(u32, Vec<u64>)> {
-        let has_news = self.has_new_peer || is_signing != self.was_signing || !self.unanswered_nonces.is_empty();
+        let has_news = self.has_news || is_signing != self.was_signing;
         let interval = if has_news { self.timing.min_heartbeat_interval } else { self.timing.heartbeat_interval };
         if self.last_time.is_some_and(|time| now < time + interval) {
             return None;
         }
-        (self.last_time, self.was_signing, self.has_new_peer) = (Some(now), is_signing, false);
+        (self.last_time, self.was_signing, self.has_news) = (Some(now), is_signing, false);
         self.sequence += 1;
-        Some((self.sequence, std::mem::take(&mut self.unanswered_nonces)))
+        self.open_requests
+            .retain(|_, request| now <= *request.answer_time.get_or_insert(now) + self.timing.delay_bound);
+        let mut requests = Vec::from_iter(self.open_requests.values());
+        requests.sort_by_key(|request| Reverse(request.weight_share.to_bits()));
+        Some((self.sequence, requests.iter().take(MAX_HEARTBEAT_NONCES).map(|request| request.nonce).collect()))
     }
 }

@@ -51,11 +51,9 @@ impl Consensus {
         }
         if self.tree.find_block(&block.parent()).is_some() {
             self.connect_blocks(vec![(source, block)]);
-        } else {
-            let (pool, epoch) = (&self.pool, self.epoch());
-            let is_required =
-                |block: &Block| source == LOCAL_PEER || pool.is_certified(epoch, block.height(), block.hash());
-            self.orphans.insert_block(source, block, is_required);
+        } else if source == LOCAL_PEER || self.is_certified(&block) || !block.body().certificates.is_empty() {
+            self.orphans.insert_block(source, block);
+            self.evict_waiting_blocks(source, MAX_WAITING_BLOCKS_PER_PEER);
         }
     }
 
@@ -73,7 +71,7 @@ impl Consensus {
                 Ok(()) => blocks.extend(self.orphans.take_children(&block)),
                 Err(error) => self.penalize_peer(source, error),
             }
-            self.evict_waiting_block(source);
+            self.evict_waiting_blocks(source, MAX_WAITING_BLOCKS_PER_PEER);
         }
     }
 
@@ -90,24 +88,31 @@ impl Consensus {
         let epoch = block.get_epoch(self.parameters().epoch_length);
         self.tree.insert_block(TreeBlock::new(block.clone(), epoch, state, source, bound));
         for &vote in block.body().votes.iter().chain(&block.body().late_votes) {
-            if relays_votes {
-                self.receive_vote(source, vote);
-            } else if let Some(parent) = self.tree.find_block_mut(&vote.parent()) {
-                parent.insert_vote(vote, vote.miner() == self.miner);
+            // A vote on an uncle is valid at the work of the ancestor of its height, which may be lower.
+            match self
+                .tree
+                .find_block_mut(&vote.parent())
+                .filter(|parent| vote.meets_work(parent.block.header().vote_work))
+            {
+                Some(_) if relays_votes => self.receive_vote(source, vote),
+                Some(parent) => drop(parent.insert_vote(vote, vote.miner() == self.miner)),
+                None => {}
             }
         }
         self.inbox.release_deferred();
         Ok(())
     }
 
-    fn evict_waiting_block(&mut self, source: PeerId) {
-        let excess = self
-            .tree
-            .list_blocks(self.tree.tip().height() + 1..)
-            .filter(|block| block.source == source && block.stage == Stage::Received && !block.is_relayed)
-            .filter(|block| source != LOCAL_PEER && !self.is_certified(&block.block))
-            .nth_back(MAX_WAITING_BLOCKS_PER_PEER);
-        if let Some(hash) = excess.map(TreeBlock::hash) {
+    /// Keeps the highest `limit` of a peer's waiting blocks in the tree, and as many of its orphans.
+    pub(super) fn evict_waiting_blocks(&mut self, source: PeerId, limit: usize) {
+        let (pool, epoch) = (&self.pool, self.epoch());
+        let is_evictable =
+            |block: &Block| source != LOCAL_PEER && !pool.is_certified(epoch, block.height(), block.hash());
+        self.orphans.evict_blocks(source, limit, is_evictable);
+        let waiting = self.tree.list_blocks(self.tree.tip().height() + 1..).rev().filter(|block| {
+            block.source == source && block.stage == Stage::Received && !block.is_relayed && is_evictable(&block.block)
+        });
+        for hash in Vec::from_iter(waiting.skip(limit).map(TreeBlock::hash)) {
             self.tree.remove_subtree(hash);
         }
     }

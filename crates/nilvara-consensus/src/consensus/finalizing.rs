@@ -21,14 +21,9 @@ impl Consensus {
         self.options.reference_hash_rate.unwrap_or_else(get_chain_rate)
     }
 
-    pub(super) fn get_own_weight_share(&self) -> f64 {
-        let weight = self.find_signer_index().map_or(0, |index| self.table().signers[usize::from(index)].weight);
-        weight as f64 / self.table().compute_total_weight() as f64
-    }
-
     /// A smaller node has too few anchors, and a larger one too few other miners (section V).
     pub(super) fn waits_for_vote_risk(&self) -> bool {
-        (1.0 / 2_000.0..=0.1).contains(&self.get_own_weight_share())
+        (1.0 / 2_000.0..=0.1).contains(&self.get_weight_share(&self.key))
             && self.options.variant != Some(Variant::NoVoteBound)
     }
 

@@ -204,6 +204,11 @@ impl Consensus {
         &self.pool.checkpoint().table
     }
 
+    fn get_weight_share(&self, key: &PublicKey) -> f64 {
+        let weight = self.table().find_index(key).map_or(0, |index| self.table().signers[usize::from(index)].weight);
+        weight as f64 / self.table().compute_total_weight() as f64
+    }
+
     fn get_position(&self) -> Position {
         (self.epoch(), self.tree.tip().height())
     }
@@ -295,6 +300,7 @@ impl Engine for Consensus {
             Input::PeerConnected(peer) => self.add_peer(peer),
             Input::PeerDisconnected(peer) => {
                 self.repair.remove_peer(peer);
+                self.evict_waiting_blocks(peer, 0);
                 self.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
             }
             Input::Syncing(is_syncing) => self.is_syncing = is_syncing,

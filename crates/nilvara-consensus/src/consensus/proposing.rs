@@ -9,7 +9,7 @@ use crate::{
     Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock, Variant,
     chain::{BlockDraft, VoteSource},
     draw_table_order,
-    leaders::list_ticket_order,
+    leaders::{append_undrawn_signers, list_ticket_order},
 };
 
 /// A leader proposes no transactions further above its committed block, and signers prepare none twice as far (rule C5).
@@ -68,7 +68,13 @@ impl Consensus {
         let uses_tickets = self.options.variant == Some(Variant::TicketRanks) && !is_in_backoff;
         let list_order = || {
             let table_order = draw_table_order(self.pool.checkpoint(), position.1);
-            if uses_tickets { list_ticket_order(&self.tree, table_order) } else { table_order }
+            if uses_tickets {
+                list_ticket_order(&self.tree, table_order)
+            } else if is_in_backoff {
+                append_undrawn_signers(self.pool.checkpoint(), table_order)
+            } else {
+                table_order
+            }
         };
         if let Some(round) = self.round.as_mut().filter(|round| round.is_in_backoff || !is_in_backoff) {
             if uses_tickets {

@@ -10,7 +10,6 @@ use nilvara_types::{
 use super::Consensus;
 use crate::{
     LOCAL_PEER,
-    reporter::Requester,
     restart::{is_reduced_quorum, sum_reporting_weight},
 };
 
@@ -68,21 +67,15 @@ impl Consensus {
         self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));
     }
 
-    fn get_requester(&self, source: PeerId, key: PublicKey) -> Requester {
-        if self.table().find_index(&key).is_some() { Requester::Signer(key) } else { Requester::Peer(source) }
-    }
-
     pub(super) fn find_request_claim(&self, source: PeerId, request: &ReportRequest) -> Option<SignatureClaim> {
-        self.reporter.is_useful(self.now.monotonic, self.get_requester(source, request.key), request).then(|| {
+        self.reporter.is_useful(self.now.monotonic, source, request, self.get_weight_share(&request.key)).then(|| {
             let message = request.compute_signing_hash(&self.pool.checkpoint().network_id);
             SignatureClaim { key: request.key, message, signature: request.signature }
         })
     }
 
     pub(super) fn record_request(&mut self, source: PeerId, request: ReportRequest) {
-        let requester = self.get_requester(source, request.key);
-        if self.reporter.is_useful(self.now.monotonic, requester, &request) {
-            self.reporter.record_request(self.now.monotonic, requester, &request);
+        if self.reporter.record_request(self.now.monotonic, source, &request, self.get_weight_share(&request.key)) {
             self.broadcast_message(source, ConsensusMessage::ReportRequest(request));
         }
     }

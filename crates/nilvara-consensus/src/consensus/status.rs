@@ -85,7 +85,7 @@ impl Consensus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
             signer_risk: table.compute_reported_risk(&self.genesis),
-            own_weight_share: self.get_own_weight_share(),
+            own_weight_share: self.get_weight_share(&self.key),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.is_active() && self.find_signer_index().is_some(),
             is_disk_trusted: self.signing.state().is_trusted,

@@ -10,7 +10,7 @@ pub(crate) use backoff::Backoff;
 use foldhash::HashMap;
 use nilvara_types::PublicKey;
 pub use order::draw_table_order;
-pub(crate) use order::list_ticket_order;
+pub(crate) use order::{append_undrawn_signers, list_ticket_order};
 pub(crate) use payload_limit::PayloadLimit;
 
 use crate::{signing::Position, timing::Timing};

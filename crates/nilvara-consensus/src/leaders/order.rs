@@ -11,7 +11,8 @@ const DRAW_COUNT: u64 = 32;
 const TICKET_DELAY: u64 = 3;
 const TICKET_HEIGHTS: u64 = 16;
 
-/// Returns distinct signers drawn by weight. The seed holds no block hash, so no leader can grind it.
+/// Returns distinct signers drawn by weight. The seed is the boundary's hash, which commits to the table, so nobody
+/// can choose keys to fit the draws.
 pub fn draw_table_order(checkpoint: &Checkpoint, height: u64) -> Vec<PublicKey> {
     let mut total_weight = 0;
     let sum_weights = |signer: &nilvara_types::Signer| {
@@ -21,8 +22,7 @@ pub fn draw_table_order(checkpoint: &Checkpoint, height: u64) -> Vec<PublicKey> 
     let cumulative_weights: Vec<u128> = checkpoint.table.signers.iter().map(sum_weights).collect();
     let mut order = Vec::new();
     for draw_index in 0..DRAW_COUNT {
-        let seed = Hash::compute(Domain::LeaderDraw, &(checkpoint.network_id, checkpoint.epoch, height, draw_index));
-        // Unlike a remainder, a fraction of the total hardly moves when a leader omits a few votes from the table.
+        let seed = Hash::compute(Domain::LeaderDraw, &(checkpoint.boundary, height, draw_index));
         let target = (u128::from(seed.get_prefix() >> 32) * total_weight) >> 32;
         let key = checkpoint.table.signers[cumulative_weights.partition_point(|weight| *weight <= target)].key;
         if !order.contains(&key) {
@@ -30,6 +30,12 @@ pub fn draw_table_order(checkpoint: &Checkpoint, height: u64) -> Vec<PublicKey> 
         }
     }
     order
+}
+
+/// Returns `order` followed by all other signers, so that no draw can leave a height without an honest leader.
+pub(crate) fn append_undrawn_signers(checkpoint: &Checkpoint, order: Vec<PublicKey>) -> Vec<PublicKey> {
+    let keys = checkpoint.table.signers.iter().map(|signer| signer.key);
+    order.iter().copied().chain(keys.filter(|key| !order.contains(key))).collect()
 }
 
 /// Returns the miners with a ticket for the height above the tip, by their smallest ticket, and then `table_order`.
