@@ -1,0 +1,54 @@
+# When ranks are spaced for the delay bound
+
+Rank 1 is due after 0.5 s, so that a missing leader costs little. With delays near `Δ` = 2 s that is too soon: a worse block
+overtakes the best one, or signers prepare both and commit neither. *Backoff* makes rank 1 due after `2.5Δ`. All figures are
+simulated, with a 25% attacker that chooses every delay up to `Δ`.
+
+## A timer on commits is not enough
+
+The first rule entered backoff once the committed block was 20 s old. `censor` defeated it without ever stalling:
+
+1. It holds the parent's prepares and votes for `Δ` from the leaders that outrank it, and their blocks for another `Δ`.
+2. Any of its ranks up to 14 is due within those 4 s, so its empty block wins.
+3. It commits that block, so the timer never fires.
+
+The first version of the attack led only 61% of the blocks. Its own block carries the parent's certificate and votes, and so started
+the height at the better leaders. Once it left them out, it led 97%. Honest votes expire after 32 heights, so it also got 49.5% of
+the new weight: a flaw in a timeout had become a flaw in safety. With 16 honest nodes it led 74%, because the few better leaders,
+who prepare their own blocks, are then a large share of the weight. Small simulations hide this attack.
+
+## The score
+
+Backoff now also follows a score, which lost and slow heights raise and which wins of rank 0 lower (rule L5).
+
+`simulate --nodes 41 --duration 4m --attacker-share 0.25 --attacker-keys 10 --attack censor --rate 100 --tick 50ms`:
+
+| Rule | Seeds | Blocks led | Weight | Longest censorship (s) |
+|---|---|---|---|---|
+| `--variant no-backoff` | 3 | 97% | 47.4% | 137 |
+| The timer alone | 1 | 97% | 49.5% | 104 |
+| Timer and score | 3 | 72% | 25.4% | 41 |
+
+With the options of [leader-tickets.md](leader-tickets.md), p99 in seconds:
+
+| Case | Timer and score | No backoff |
+|---|---|---|
+| Ordinary delays: no attacker, `silent`, `combined` | 4.28, 5.25, 11.5 | The same |
+| Every delay 2 s, no attacker | 24.4 | 24.2 |
+| `bounce` | 55.6 | 62.8 |
+| `combined` | 48.2 | 155 |
+
+It costs almost nothing with ordinary delays, where `combined` caused backoff at 1 of 9,465 heights.
+
+## The spacing
+
+Ranks were first `2.5Δ` apart, so each leading key of the attacker cost 5 s. They are now due after `2.5Δ · log2(1 + i)`, and the
+liveness proof needs only an honest rank 0. `simulate --nodes 17 --duration 30m --tick 50ms --attacker-keys 100 --seeds 4`, in seconds:
+
+| Spacing | `bounce`: p99, longest stall | `combined`: p99, longest censorship |
+|---|---|---|
+| Linear | 49.8, 65.3 | 50.0, 63.1 |
+| Logarithmic | 44.5, 56.2 | 45.6, 53.8 |
+
+No spacing bounds the longest wait. With every delay at `Δ` a height takes over 6 s, one that the attacker leads about twice that, and
+it leads four in a row at one height in 256.

@@ -1,0 +1,31 @@
+# Mining before the certificate
+
+A height is a block's spread, a round of prepares, and then `k` votes. With `--variant early-mining`, a miner votes on the best
+validated block without waiting for its certificate, so the last two overlap.
+
+Simulated as in [leader-tickets.md](leader-tickets.md). Seconds:
+
+| Case | Default | Early mining |
+|---|---|---|
+| No attacker, p50 / p99 | 3.55 / 4.28 | 3.40 / 4.00 |
+| `silent` | 4.15 / 5.25 | 3.48 / 4.10 |
+| `private-fork` | 4.45 / 7.43 | 3.73 / 6.23 |
+| `equivocate` | 3.65 / 7.23 | 3.50 / 6.93 |
+| `combined` | 4.58 / 11.5 | 4.30 / 10.7 |
+| Every delay 2 s | 17.7 / 24.4 | 13.9 / 17.3 |
+| `combined`, chosen delays | 20.6 / 48.2 | 16.4 / 41.7 |
+| The same: blocks that the attacker led | 31% | 50% |
+| Repeated partitions: longest stall after a heal | 6.4 | 18.4 |
+| Heights per second, no attacker | 0.87 | 1.16 |
+
+The guess was that split votes would contest heights and lose under attack. That was wrong: early mining has the lower
+latency in every case. The gain is largest with a silent quarter, where the vote bound is the last condition, and its votes start sooner.
+
+It is off for three reasons:
+
+- A third more heights are a third more signatures and certificates, and 800 nodes have no CPU time or bandwidth to spare.
+- In a partition each side mines the full limit of votes on its own candidate. After one heal the vote work rose from 8 to 19,
+  and finality stalled for longer than the target of 15 s.
+- Honest votes split again, which is what each stall of `9b2e6f3` exploited. No attacker here aims at that.
+
+It is the first thing to try if latency must fall further, once retargeting discounts such heights.
