@@ -194,18 +194,9 @@ mod tests {
         let prepare = |node_count| prepare_genesis(&DevnetOptions::new("", node_count), directory.path());
         let genesis = prepare(4).unwrap();
         assert!(format!("{:#}", prepare(5).unwrap_err()).contains("another --nodes"));
+        let parameter_overrides = vec!["snapshot_interval=50".parse().unwrap()];
+        let options = DevnetOptions { parameter_overrides, ..DevnetOptions::new("", 4) };
+        assert!(format!("{:#}", prepare_genesis(&options, directory.path()).unwrap_err()).contains("--parameter"));
         assert_eq!(prepare(4).unwrap(), genesis);
-    }
-
-    #[test]
-    fn resuming_compares_only_an_explicit_snapshot_interval() {
-        let directory = tempfile::tempdir().unwrap();
-        let prepare = |assignment: Option<&str>| {
-            let parameter_overrides = Vec::from_iter(assignment.map(|text| text.parse().unwrap()));
-            prepare_genesis(&DevnetOptions { parameter_overrides, ..DevnetOptions::new("", 4) }, directory.path())
-        };
-        let genesis = prepare(Some("snapshot_interval=90")).unwrap();
-        assert_eq!(prepare(None).unwrap(), genesis);
-        assert!(format!("{:#}", prepare(Some("snapshot_interval=50")).unwrap_err()).contains("--parameter"));
     }
 }

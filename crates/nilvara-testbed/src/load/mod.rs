@@ -25,7 +25,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use history::History;
 use metrics::MetricsCollector;
@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 use plan::{Environment, NodeGroup};
 pub use report::{IntervalReport, Latency, LoadReport, NodeReport};
 use schedule::Workload;
-use statistics::Statistics;
+use statistics::{Selection, Statistics};
 use tokio::{
     sync::watch,
     task::JoinSet,
@@ -43,7 +43,7 @@ use tokio::{
 };
 use tracker::Tracker;
 
-use crate::Manifest;
+use crate::{Manifest, NodeSet};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RESEND_SCAN_INTERVAL: Duration = Duration::from_secs(2);
@@ -151,6 +151,15 @@ async fn start_run(
 ) -> Result<(Arc<Run>, Workload)> {
     let honest_nodes = manifest.nodes.iter().filter(|node| node.honest);
     let clients: Vec<_> = honest_nodes.map(|node| NodeClient::new(&node.api_url)).collect::<Result<_, _>>()?;
+    let mut statistics = Statistics::new(options.report_interval);
+    if let Some(NodeSet(indexes)) = &options.report_nodes {
+        let node_count = clients.len();
+        ensure!(
+            indexes.iter().all(|&index| index < node_count),
+            "--report-nodes exceeds the {node_count} honest nodes"
+        );
+        statistics.selection = Some(Selection::new((0..node_count).map(|index| indexes.contains(&index)).collect()));
+    }
     let environment = Arc::new(setup::read_environment(options, clients.len())?);
     let workload = Workload::new(&environment)?;
     let statuses = setup::read_statuses(&environment, &clients).await?;
@@ -160,7 +169,6 @@ async fn start_run(
     let final_height = statuses.iter().flatten().map(|status| status.final_height).max().unwrap_or(0);
     let first_stored_height = statuses.iter().flatten().map(|status| status.first_stored_height).min().unwrap_or(0);
     let settled_height = if history.is_enabled() { first_stored_height.saturating_sub(1) } else { final_height };
-    let statistics = Statistics::new(options.report_interval);
     let run = Arc::new(Run {
         tracker: Mutex::new(Tracker::new(clients.len(), options.resend_timeout, statistics)),
         samples: sampling::Samples::new(clients.len()),

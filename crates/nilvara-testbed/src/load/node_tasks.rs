@@ -142,7 +142,13 @@ async fn sample_status(run: &Run, node_index: usize) -> Result<NodeStatus> {
 }
 
 async fn follow_final_blocks(run: &Run, node_index: usize, reported_height: &mut u64) -> Result<Infallible> {
-    let mut blocks = run.clients[node_index].stream_final_blocks(Some(*reported_height + 1)).await?;
+    let mut blocks = loop {
+        match run.clients[node_index].stream_final_blocks(Some(*reported_height + 1)).await {
+            // A node with a replaced disk refuses heights that it has not reached again.
+            Err(error) if error.get_code() == Some(ErrorCode::Syncing) => sleep(RECONNECT_INTERVAL).await,
+            result => break result?,
+        }
+    };
     while let Some(block) = blocks.try_next().await? {
         let (now, height, risk) = (run.get_elapsed_time(), block.height, block.risk.risk);
         run.history.record_event("final", || BlockAnswer {

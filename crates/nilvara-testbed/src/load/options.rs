@@ -12,6 +12,7 @@ use humantime::parse_duration;
 use nilvara_types::MAX_OPERATIONS;
 
 use super::chain_workload::{CHAIN_INTERVAL, CHAIN_LENGTH};
+use crate::NodeSet;
 
 /// The workloads to which the options of `--rate` do not apply.
 const FIXED_WORKLOADS: [&str; 2] = ["transfers_file", "payment_chain_count"];
@@ -96,6 +97,9 @@ pub struct LoadOptions {
     /// The length of one entry of the timeline.
     #[arg(long, value_parser = parse_duration, default_value = "10s")]
     pub report_interval: Duration,
+    /// Also reports the latency of the clients of these nodes, such as `0-31,48-63`.
+    #[arg(long, value_name = "NODES")]
+    pub report_nodes: Option<NodeSet>,
     /// Setting it ends the workload early. The run still waits for the outcomes.
     #[arg(skip)]
     pub is_sending_stopped: Arc<AtomicBool>,

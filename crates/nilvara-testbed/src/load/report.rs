@@ -27,6 +27,9 @@ pub struct LoadReport {
     #[serde(flatten)]
     pub sender: Latency,
     pub recipient: Latency,
+    /// With `--report-nodes`: the same two for the senders, and the recipients, whose preferred node is listed.
+    pub selected_sender: Option<Latency>,
+    pub selected_recipient: Option<Latency>,
     /// With `--payment-chains`: from a chain's first submission until its last payment is final at the recipient's node.
     pub payment_chain: Option<Latency>,
     /// The longest time in which no node reported a new highest final block.
@@ -119,7 +122,13 @@ impl fmt::Display for LoadReport {
         write_line("transfers", &self.describe_outcomes())?;
         write_line("final at sender", &self.sender)?;
         write_line("final at recipient", &self.recipient)?;
-        self.payment_chain.iter().try_for_each(|latency| write_line("payment chain", latency))?;
+        for (label, latency) in [
+            ("selected sender", self.selected_sender),
+            ("selected recipient", self.selected_recipient),
+            ("payment chain", self.payment_chain),
+        ] {
+            latency.iter().try_for_each(|latency| write_line(label, latency))?;
+        }
         write_line("longest stall", &format!("{:.3} s", self.longest_stall_seconds))?;
         write_line("largest risk", &format!("{:.1e}", self.max_risk))?;
         write_line("schedule lag", &format!("{:.3} s", self.max_schedule_lag_seconds))?;

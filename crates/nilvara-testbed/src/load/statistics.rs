@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, time::Duration};
 
 use hdrhistogram::Histogram;
 
-use super::report::{IntervalReport, Latency, LoadReport};
+use super::{
+    plan::{Delivery, Kind, NodeGroup},
+    report::{IntervalReport, Latency, LoadReport},
+};
 
 /// A distribution in which every expected sample that was not recorded is infinite.
 pub(super) struct Distribution {
@@ -53,6 +56,41 @@ pub(super) enum Observation {
     UnexpectedRejection,
 }
 
+/// The latencies of the clients whose preferred node is selected, also after a failover. Leaves out double spends and
+/// overdrafts.
+pub(super) struct Selection {
+    /// By node index.
+    is_selected: Vec<bool>,
+    sender_latency: Distribution,
+    recipient_latency: Distribution,
+}
+
+impl Selection {
+    pub fn new(is_selected: Vec<bool>) -> Self {
+        Self { is_selected, sender_latency: Distribution::default(), recipient_latency: Distribution::default() }
+    }
+
+    /// Returns whether the sender and the recipient are selected.
+    pub fn record_submission(&mut self, delivery: &Delivery, transfer_count: u64) -> [bool; 2] {
+        let is_selected = |group: NodeGroup| {
+            let preferred_index = group.list_candidates(self.is_selected.len()).next();
+            delivery.kind == Kind::Normal && preferred_index.is_some_and(|index| self.is_selected[index])
+        };
+        let flags = [delivery.sender_nodes, delivery.recipient_nodes].map(is_selected);
+        self.sender_latency.expected_count += transfer_count * u64::from(flags[0]);
+        self.recipient_latency.expected_count += transfer_count * u64::from(flags[1]);
+        flags
+    }
+
+    pub fn record_observation(&mut self, observation: Observation, latency: Duration, transfer_count: u64) {
+        match observation {
+            Observation::FinalAtSender => self.sender_latency.record_latency(latency, transfer_count),
+            Observation::FinalAtRecipient => self.recipient_latency.record_latency(latency, transfer_count),
+            _ => {}
+        }
+    }
+}
+
 #[derive(Default)]
 struct Interval {
     counts: IntervalReport,
@@ -65,6 +103,8 @@ pub(super) struct Statistics {
     pub counts: LoadReport,
     pub query_latency: Distribution,
     pub chain_latency: Distribution,
+    /// With `--report-nodes`.
+    pub selection: Option<Selection>,
     /// When the highest final height last increased.
     last_progress_time: Duration,
     sender_latency: Distribution,
@@ -149,6 +189,11 @@ impl Statistics {
         LoadReport {
             sender: self.sender_latency.summarize_latency(),
             recipient: self.recipient_latency.summarize_latency(),
+            selected_sender: self.selection.as_ref().map(|selection| selection.sender_latency.summarize_latency()),
+            selected_recipient: self
+                .selection
+                .as_ref()
+                .map(|selection| selection.recipient_latency.summarize_latency()),
             payment_chain: (self.chain_latency.expected_count > 0).then(|| self.chain_latency.summarize_latency()),
             query_count: self.query_latency.count_samples(),
             query_failure_count: self.query_latency.expected_count - self.query_latency.count_samples(),

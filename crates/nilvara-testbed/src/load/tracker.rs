@@ -18,6 +18,7 @@ use super::{
 /// An overloaded node gets this many attempts before the broker's next node is tried. Moving at once would reorder the
 /// lane, and nodes accept few transactions beyond a gap.
 const REFUSALS_PER_FAILOVER: u8 = 16;
+const RETURN_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT_EXPONENT: u8 = 3;
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +44,8 @@ struct Entry {
     state: SendState,
     refusal_count: u8,
     timeout_exponent: u8,
+    /// Whether `--report-nodes` selects the sender and the recipient.
+    is_selected: [bool; 2],
 }
 
 /// The entries by lane and sequence number. An overload leaves millions, and look-ups in an ordered map would then
@@ -72,6 +75,20 @@ struct Waiter {
     send_time: Duration,
     transfer_count: u16,
     nodes: NodeGroup,
+    is_selected: bool,
+}
+
+impl Waiter {
+    fn record_outcome(&self, statistics: &mut Statistics, time: Duration) {
+        statistics.record_observation(self.observation, self.send_time, time, self.transfer_count.into());
+        if let Some(selection) = statistics.selection.as_mut().filter(|_| self.is_selected) {
+            selection.record_observation(
+                self.observation,
+                time.saturating_sub(self.send_time),
+                self.transfer_count.into(),
+            );
+        }
+    }
 }
 
 #[derive(Default)]
@@ -99,6 +116,7 @@ pub(super) struct Tracker {
     /// The distinct hashes reported final, by height, in the order of their first report.
     final_hashes: BTreeMap<u64, Vec<Hash>>,
     settled_height: u64,
+    total_outage_end_time: Option<Duration>,
 }
 
 impl Tracker {
@@ -112,6 +130,7 @@ impl Tracker {
             nodes: (0..node_count).map(|_| NodeState { is_available: true, ..NodeState::default() }).collect(),
             final_hashes: BTreeMap::new(),
             settled_height: 0,
+            total_outage_end_time: None,
         }
     }
 
@@ -151,9 +170,20 @@ impl Tracker {
         self.statistics.record_submission(delivery.send_time, transfer_count);
         self.statistics.chain_latency.expected_count += u64::from(delivery.chain_start_time.is_some());
         self.backlog_count += transfer_count;
+        let selection = self.statistics.selection.as_mut();
+        let is_selected =
+            selection.map_or([false; 2], |selection| selection.record_submission(&delivery, transfer_count));
         let state = SendState::Sending;
-        let entry =
-            Entry { transaction, delivery, serial_number, node_index, state, refusal_count: 0, timeout_exponent: 0 };
+        let entry = Entry {
+            transaction,
+            delivery,
+            serial_number,
+            node_index,
+            state,
+            refusal_count: 0,
+            timeout_exponent: 0,
+            is_selected,
+        };
         self.entries.insert_entry(entry);
     }
 
@@ -236,12 +266,22 @@ impl Tracker {
         });
     }
 
+    /// After an outage of all nodes, clients wait briefly for their own, or the first to return would get all backlogs.
     pub fn mark_available(&mut self, node_index: usize, now: Duration) {
-        let was_total_outage = !self.is_available(node_index) && self.nodes.iter().all(|node| !node.is_available);
-        self.nodes[node_index].is_available = true;
-        if was_total_outage {
-            (0..self.nodes.len()).for_each(|index| self.move_clients(index, now));
-            self.resend_selected(|_, _| true);
+        if !self.is_available(node_index) {
+            if self.nodes.iter().all(|node| !node.is_available) {
+                self.total_outage_end_time = Some(now);
+            }
+            self.nodes[node_index].is_available = true;
+            self.nodes[node_index].queue_signal.notify_one();
+        }
+        if let Some(end_time) = self.total_outage_end_time.take_if(|end_time| now >= *end_time + RETURN_TIMEOUT) {
+            for index in 0..self.nodes.len() {
+                if !self.is_available(index) {
+                    self.move_clients(index, now);
+                }
+            }
+            self.resend_selected(|_, answer_time| answer_time < end_time);
         }
     }
 
@@ -294,7 +334,7 @@ impl Tracker {
         }
         for waiter in node.waiters.extract_if(..=height, |_, _| true).flat_map(|entry| entry.1) {
             self.backlog_count -= 1;
-            self.statistics.record_observation(waiter.observation, waiter.send_time, now, waiter.transfer_count.into());
+            waiter.record_outcome(&mut self.statistics, now);
         }
     }
 
@@ -306,7 +346,7 @@ impl Tracker {
         }
         let report_time = node.report_times.range(height..).next().map_or(Duration::ZERO, |entry| *entry.1);
         let time = report_time.max(earliest_time);
-        self.statistics.record_observation(waiter.observation, waiter.send_time, time, waiter.transfer_count.into());
+        waiter.record_outcome(&mut self.statistics, time);
     }
 
     /// Settles all entries in the slot that the transaction `id` consumed at `height`. Returns whether `id` was one.
@@ -342,13 +382,19 @@ impl Tracker {
             | (Some(RejectionReason::InsufficientFunds), Kind::Overdraft) => Observation::ExpectedRejection,
             _ => Observation::UnexpectedRejection,
         };
-        let waiter = Waiter { observation, send_time, transfer_count, nodes: sender_nodes };
+        let waiter =
+            Waiter { observation, send_time, transfer_count, nodes: sender_nodes, is_selected: entry.is_selected[0] };
         match rejection {
             Some(reason) => {
                 increase_count(&mut self.statistics.counts.rejection_reasons, reason, transfer_count.into())
             }
             None => {
-                let waiter = Waiter { observation: Observation::FinalAtRecipient, nodes: recipient_nodes, ..waiter };
+                let waiter = Waiter {
+                    observation: Observation::FinalAtRecipient,
+                    nodes: recipient_nodes,
+                    is_selected: entry.is_selected[1],
+                    ..waiter
+                };
                 let node_index = self.choose_node(recipient_nodes);
                 if let Some(start_time) = chain_start_time {
                     let waiter = Waiter { observation: Observation::ChainFinal, send_time: start_time, ..waiter };
@@ -443,6 +489,19 @@ mod tests {
     }
 
     #[test]
+    fn selection_follows_the_preferred_node_through_a_failover() {
+        let mut tracker = create_tracker();
+        tracker.statistics.selection = Some(crate::load::Selection::new(vec![true, false, false, true]));
+        let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
+        tracker.mark_unavailable(0, SECOND);
+        (1..4).for_each(|index| tracker.record_final_height(index, 1, 7 * SECOND));
+        tracker.settle_slot(&id, None, 1, 7 * SECOND);
+        let report = tracker.statistics.build_report();
+        let latencies = [report.selected_sender, report.selected_recipient];
+        assert_eq!(latencies.map(|latency| latency.unwrap().max_seconds.map(f64::round)), [Some(7.0), None]);
+    }
+
+    #[test]
     fn only_intended_rejections_are_left_out_of_the_latency() {
         let mut tracker = create_tracker();
         tracker.record_final_height(0, 1, 5 * SECOND);
@@ -474,13 +533,15 @@ mod tests {
     }
 
     #[test]
-    fn total_outage_queues_transactions_for_the_first_node_that_returns() {
+    fn clients_wait_briefly_for_their_own_node_after_a_total_outage() {
         let mut tracker = create_tracker();
         let id = submit_transaction(&mut tracker, 0, 1, Kind::Normal);
         (0..4).for_each(|index| tracker.mark_unavailable(index, SECOND));
         assert!((0..4).all(|index| tracker.take_batch(index).1.is_empty()));
         tracker.mark_available(2, 2 * SECOND);
-        assert_eq!(answer_batch(&mut tracker, 2, SubmitResult::Accepted, 2 * SECOND), [id]);
+        assert!(tracker.take_batch(2).1.is_empty());
+        tracker.mark_available(2, 2 * SECOND + RETURN_TIMEOUT);
+        assert_eq!(answer_batch(&mut tracker, 2, SubmitResult::Accepted, 4 * SECOND), [id]);
     }
 
     #[test]
