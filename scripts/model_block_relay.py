@@ -4,7 +4,7 @@ import collections
 import heapq
 import random
 
-NODE_COUNT = 200
+NETWORK_SIZE = 200
 BROKER_COUNT = 300
 ROUND_TRIP_MS = ((30, 80, 160, 200), (80, 30, 110, 250), (160, 110, 30, 140), (200, 250, 140, 30))
 HOP_PROCESSING_MS = 10
@@ -25,9 +25,9 @@ def count_batches(rng: random.Random, rate: int, interval: float) -> float:
 
 def build_graph(rng: random.Random) -> list[set[int]]:
     """Each node dials three peers of its region and three of any region."""
-    peers: list[set[int]] = [set() for _ in range(NODE_COUNT)]
-    for node in range(NODE_COUNT):
-        for peer in {*rng.sample(range(node % 4, NODE_COUNT, 4), 3), *rng.sample(range(NODE_COUNT), 3)} - {node}:
+    peers: list[set[int]] = [set() for _ in range(NETWORK_SIZE)]
+    for node in range(NETWORK_SIZE):
+        for peer in {*rng.sample(range(node % 4, NETWORK_SIZE, 4), 3), *rng.sample(range(NETWORK_SIZE), 3)} - {node}:
             peers[node].add(peer)
             peers[peer].add(node)
     return peers
@@ -57,7 +57,7 @@ def compute_decoding_ms(seed: int, expansion: int, withholding_share: float) -> 
     """Returns the time until 99% of the honest nodes can decode, if the upload is spread evenly over all nodes."""
     rng = random.Random(seed)
     peers = build_graph(rng)
-    withholders = set(rng.sample(range(1, NODE_COUNT), int(withholding_share * NODE_COUNT)))
+    withholders = set(rng.sample(range(1, NETWORK_SIZE), int(withholding_share * NETWORK_SIZE)))
     arrivals = collections.defaultdict(list)
     for _ in range(SHARD_COUNT):
         for node, time_ms in spread_shard(rng, peers, withholders).items():

@@ -20,7 +20,7 @@ use rand::random_range;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const NODE_COUNT: usize = 16;
+const MESH_SIZE: usize = 16;
 const SIGNER_COUNT: usize = 800;
 const TICK: Duration = Duration::from_millis(2);
 const TICKS_PER_BLOCK: u64 = 400;
@@ -72,7 +72,7 @@ fn main() {
     // Each argument is a line of the `[network]` table.
     let config: NetworkConfig = toml::from_str(&Vec::from_iter(std::env::args().skip(1)).join("\n")).unwrap();
     let mut nodes: Vec<Network> = Vec::new();
-    for index in 0..NODE_COUNT {
+    for index in 0..MESH_SIZE {
         let peers = nodes.iter().enumerate().filter(|(other, _)| other % 4 != index % 4);
         let bootstrap_addresses = peers.map(|(_, node)| node.get_listen_address().to_string()).collect();
         let listen_address = ([127, 0, 0, 1], 0).into();
@@ -83,7 +83,7 @@ fn main() {
             ..config.clone()
         }));
     }
-    let broadcast_message = |signer: usize, message| nodes[signer % NODE_COUNT].broadcast_message(message, None);
+    let broadcast_message = |signer: usize, message| nodes[signer % MESH_SIZE].broadcast_message(message, None);
     let (start_time, mut start_counters, mut transactions) = (Instant::now(), [0; 4], VecDeque::new());
     for tick in 0..WARM_UP_TICKS + MEASURED_TICKS {
         thread::sleep((TICK * tick as u32).saturating_sub(start_time.elapsed()));
@@ -119,21 +119,21 @@ fn main() {
             attestation.statement.phase = if index < SIGNER_COUNT { Phase::Prepare } else { Phase::Commit };
             attestation.signature = Signature(rand::random());
             // A node flushes at once for its own signature, of which it has only one.
-            let source = (index % SIGNER_COUNT >= NODE_COUNT).then_some(PeerId(0));
-            nodes[index % NODE_COUNT].broadcast_message(ConsensusMessage::Attestation(attestation), source);
+            let source = (index % SIGNER_COUNT >= MESH_SIZE).then_some(PeerId(0));
+            nodes[index % MESH_SIZE].broadcast_message(ConsensusMessage::Attestation(attestation), source);
         }
         let batch: Vec<_> = (0..8).map(|_| create_transaction(rand::random(), rand::random(), 1)).collect();
         transactions.extend(batch.iter().cloned());
-        nodes[signer % NODE_COUNT].publish_transactions(batch, None);
+        nodes[signer % MESH_SIZE].publish_transactions(batch, None);
         if offset == 0 {
             let payload = Arc::new(Vec::from_iter(transactions.drain(..transactions.len().saturating_sub(1000))));
             let block = create_block(height, BlockBody::default(), &payload);
-            nodes[signer % NODE_COUNT].publish_payload(block.clone(), payload);
+            nodes[signer % MESH_SIZE].publish_payload(block.clone(), payload);
             broadcast_message(signer, ConsensusMessage::Block(block));
         }
     }
     let (end_counters, node_seconds) =
-        (read_counters(&nodes), TICK.as_secs_f64() * (MEASURED_TICKS * NODE_COUNT as u64) as f64);
+        (read_counters(&nodes), TICK.as_secs_f64() * (MEASURED_TICKS * MESH_SIZE as u64) as f64);
     let [nanoseconds, slices, writes, bytes] =
         [0, 1, 2, 3].map(|index| (end_counters[index] - start_counters[index]) as f64 / node_seconds);
     println!(

@@ -24,7 +24,7 @@ use crate::{
 
 /// The longest time between two polls.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-/// How long polls stay frequent after a request for a chunk, or a sync frame.
+/// How long polls stay frequent after the start of a fetch, or a frame that advances a download.
 const TRANSFER_TIME: Duration = Duration::from_millis(50);
 /// The time between two polls during a transfer, and the time that the node gets to answer a batch of messages.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -134,7 +134,10 @@ impl Protocol {
             }
             Command::Send { peer, message } => self.send_frame(peer, Frame::from_message(message)),
             Command::RequestBlock { hash, peer } => self.blocks.request_block(context, hash, peer),
-            Command::FetchPayload { block, source } => self.payloads.fetch_payload(context, &block, source),
+            Command::FetchPayload { block, source } => {
+                self.transfer_end_time = context.now + TRANSFER_TIME;
+                self.payloads.fetch_payload(context, &block, source);
+            }
             Command::PublishPayload { block, payload } => {
                 self.payloads.publish_payload(context.now, &mut self.transactions, &block, payload);
             }
@@ -223,7 +226,8 @@ impl Protocol {
             context.statistics.queue_drop_count += 1;
             return;
         }
-        if matches!(frame, Frame::Payload(_, PayloadFrame::GetChunk(_)) | Frame::Sync(_)) {
+        // Behind a full downlink, frequent polls would gain little.
+        if advances_download(&frame) && context.compute_deferral(Duration::ZERO) < TRANSFER_TIME {
             self.transfer_end_time = now + TRANSFER_TIME;
         }
         match frame {
@@ -335,7 +339,7 @@ impl Protocol {
         }
         self.deliver_transactions(self.delivery_time <= now + IDLE_POLL_INTERVAL);
 
-        let is_transferring = now < self.transfer_end_time || self.payloads.is_fetching();
+        let is_transferring = now < self.transfer_end_time;
         self.poll_time = if has_pending_work {
             now
         } else if is_transferring || self.delivery_time != previous_delivery_time {
@@ -436,5 +440,12 @@ impl Protocol {
             distinct_message_count: self.messages.distinct_count,
             ..self.context.statistics
         }
+    }
+}
+
+fn advances_download(frame: &Frame) -> bool {
+    match frame {
+        Frame::Payload(_, frame) => !matches!(frame, PayloadFrame::Availability(_) | PayloadFrame::Query { .. }),
+        _ => matches!(frame, Frame::Sync(_)),
     }
 }

@@ -251,10 +251,6 @@ impl PayloadRelay {
             .any(|(_, block)| self.states.get(block).is_some_and(|state| state.get_assembly().is_some()))
     }
 
-    pub fn is_fetching(&self) -> bool {
-        !self.active_blocks.is_empty()
-    }
-
     /// Advances the fetches and serves peers. Returns whether work remains that needs no further input.
     pub fn poll(&mut self, context: &mut Context, gossip: &mut Gossip<Transaction>) -> bool {
         let mut request_counts = [0; MAX_PEERS];
@@ -376,7 +372,8 @@ impl PayloadState {
         let verified_chunk_count = self.get_assembly().map_or(0, |assembly| assembly.verified_chunk_count);
         if verified_chunk_count > self.announced_chunk_count && context.now >= self.next_announcement_time {
             self.announced_chunk_count = verified_chunk_count;
-            self.next_announcement_time = context.now + AVAILABILITY_INTERVAL;
+            self.next_announcement_time =
+                context.now + AVAILABILITY_INTERVAL.max(context.compute_deferral(Duration::ZERO) / 4);
             self.informed_slots = SlotSet::default();
         }
         if self.subscribers.is_empty() {

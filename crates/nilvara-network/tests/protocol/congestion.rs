@@ -2,7 +2,7 @@
 
 use crate::*;
 
-const NODE_COUNT: usize = 12;
+const MESH_SIZE: usize = 12;
 
 /// Submits `rate` transactions at the first `origin_count` nodes within one second, together with a vote of node 1.
 /// Adds the delivered transactions to `counts`, and returns how many nodes have received a vote.
@@ -30,35 +30,35 @@ fn run_one_second(simulation: &mut Simulation, origin_count: usize, rate: usize,
 
 #[test]
 fn a_burst_queues_at_its_origin_and_does_not_delay_votes() {
-    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), NODE_COUNT), [0; NODE_COUNT]);
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
     simulation.nodes.iter_mut().for_each(|node| node.megabits = 15.0);
     let mut max_backlog = Duration::ZERO;
     for (second, rate) in [100, 100, 100, 24_000, 24_000].into_iter().chain([0; 15]).enumerate() {
-        assert_eq!(run_one_second(&mut simulation, 1, rate, &mut counts), NODE_COUNT - 1, "second {second}");
+        assert_eq!(run_one_second(&mut simulation, 1, rate, &mut counts), MESH_SIZE - 1, "second {second}");
         max_backlog = max_backlog.max(simulation.nodes[0].protocol.get_backlog());
     }
     assert!(max_backlog > 2 * SECOND && simulation.nodes[0].protocol.get_backlog().is_zero(), "{max_backlog:?}");
-    assert_eq!(counts[1..], [48_300; NODE_COUNT - 1]);
+    assert_eq!(counts[1..], [48_300; MESH_SIZE - 1]);
     let copy_count = count_received_transactions(&simulation) as f64 / counts.iter().sum::<usize>() as f64;
     assert!(copy_count < 1.2, "{copy_count} copies");
 }
 
 #[test]
 fn slow_nodes_do_not_delay_the_transactions_of_the_others() {
-    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), NODE_COUNT), [0; NODE_COUNT]);
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
     simulation.loss_share = 0.01;
     for second in 0..12 {
         simulation.nodes[9..].iter_mut().for_each(|node| node.megabits = if second < 3 { 1000.0 } else { 2.0 });
         run_one_second(&mut simulation, 4, 4000, &mut counts);
     }
     assert!(simulation.nodes.iter().all(|node| node.protocol.get_backlog().is_zero()));
-    assert_eq!(run_one_second(&mut simulation, 4, 0, &mut counts), NODE_COUNT - 1);
+    assert_eq!(run_one_second(&mut simulation, 4, 0, &mut counts), MESH_SIZE - 1);
     assert_eq!(counts[4..9], [48_000; 5]);
 }
 
 #[test]
 fn a_longer_path_is_not_taken_for_congestion() {
-    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), NODE_COUNT), [0; NODE_COUNT]);
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
     let totals = (0..18).map(|second| {
         simulation.extra_delay = if second < 3 { Duration::ZERO } else { SECOND };
         run_one_second(&mut simulation, 4, 2000, &mut counts);
