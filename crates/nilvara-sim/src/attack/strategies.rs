@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use nilvara_consensus::TreeBlock;
 use nilvara_types::{Block, ConsensusMessage, Payload, PeerId, PublicKey};
 use rand::{RngExt, seq::IteratorRandom};
 
@@ -85,7 +86,7 @@ impl Strategy for PrivateFork {
 }
 
 /// Lets its ranks time out, sends its block once part of the weight has prepared another, and releases its votes in
-/// one burst just before they expire.
+/// one burst just before they expire. In a stall it fills the vote limits of earlier heights, which earns weight.
 struct Withhold {
     release_height: u64,
 }
@@ -101,7 +102,16 @@ impl Strategy for Withhold {
     }
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
-        let tip_height = participant.tree().tip().height();
+        let (tree, now) = (participant.tree(), participant.now.monotonic);
+        let tip_height = tree.tip().height();
+        if participant.consensus.round().is_some_and(|round| now > round.start_time + 8 * participant.delay_bound()) {
+            self.release_height = 0;
+            let has_room = |entry: &&TreeBlock| {
+                entry.votes().len() + participant.list_own_votes(&entry.block).len()
+                    < participant.parameters().get_vote_limit()
+            };
+            return tree.list_ancestors(tree.tip().block.parent()).find(has_room).map(|entry| entry.block.clone());
+        }
         if tip_height + 2 >= self.release_height + participant.parameters().late_vote_heights {
             self.release_height = tip_height;
             let vote_count = participant.publish_votes(usize::MAX, |height, _| height < tip_height);
