@@ -86,3 +86,24 @@ shows why the theorem cannot cover such forks: 7 s after the heal, every node ha
 15,280 votes for a block and the other 12,382.
 
 Confirmations during a fault were not recorded at all. They are now, so the uncovered count is higher than before.
+
+## After the change to one block
+
+The sections above describe `9b2e6f3`. Votes now confirm nothing by themselves, so the three classes are gone. A confirmation is a
+final block with an established `vote_risk`, which is exactly what the bound speaks of.
+
+**The simulator's own sync was wrong.** It copied blocks as soon as a peer had stored more, which restarted the wait of rule F4 again
+and again: stalls of up to 601 s. Both network models now run the node's `Synchronizer`.
+
+**That made a test vacuous.** The attacker's driver answered sync requests from its honest disk, so the cut-off victim saw the fork
+and halted, and "no secret block became final" proved nothing. The halt count gave it away. An attacker now answers no such
+request, and the test asserts that nobody halts.
+
+**Links.** `--network links` runs the node's `Protocol` on modelled connections. Running the QUIC library too would have tested its
+congestion control, at the price of encrypting every packet; the model assumes an ideal one. It needs about 0.5 s of CPU time per simulated
+second at 16 nodes, so campaigns keep the message model. Before the network had backpressure, it showed the collapse that the message
+model cannot: with `--nodes 16 --fault '10s bandwidth 5Mbit'` no block became final for 47 s, until the cap was lifted. At 25 Mbit/s a burst
+raised p99 to 18 s.
+
+**Speed.** A run with nine nodes makes about 30 final blocks per CPU second on a busy machine. The profile is flat: copies and comparisons
+of votes and keys take 11% each, mostly inside the engine.

@@ -34,8 +34,6 @@ pub struct Conditions {
     pub extra_delay: Duration,
     /// The network loses the signatures of this phase and the later one.
     pub first_dropped_phase: Option<Phase>,
-    /// Whether the transfer rate is above its initial value.
-    pub is_load_spike: bool,
 }
 
 impl Conditions {

@@ -1,5 +1,6 @@
 //! Deterministic simulator and attacker strategies. `docs/simulator.md` describes the model.
 
+mod ak;
 pub mod attack;
 mod attacker;
 mod checker;
@@ -11,9 +12,9 @@ mod options;
 mod report;
 mod topology;
 mod transport;
-pub mod vote_bound;
 mod workload;
 
+pub use ak::AkBalancing;
 pub use attacker::*;
 pub use cluster::*;
 pub use fault::*;

@@ -34,10 +34,7 @@ impl Cluster {
                 self.conditions.extra_delay = Duration::ZERO;
                 self.set_sides(Vec::new());
             }
-            Fault::Load(rate) => {
-                self.workload.transfer_rate = *rate;
-                self.conditions.is_load_spike = *rate > self.options.transfer_rate;
-            }
+            Fault::Load(rate) => self.workload.transfer_rate = *rate,
             Fault::Miner(indexes, factor) => {
                 let parameters = &self.options.parameters;
                 let hash_rate = f64::from(*factor) * parameters.get_vote_rate() * parameters.initial_vote_work as f64;

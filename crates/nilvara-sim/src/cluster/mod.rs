@@ -24,8 +24,8 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
 use crate::{
-    Conditions, ConfirmationRule, NetworkModel, Report, ScheduledFault, Share, SimulationOptions, checker::Checker,
-    disk::Disk, message_queue::MessageQueue, topology::Topology, transport::Transport, vote_bound::find_ak_decision,
+    Conditions, ConfirmationRule, NetworkModel, Report, ScheduledFault, Share, SimulationOptions, ak::find_ak_decision,
+    checker::Checker, disk::Disk, message_queue::MessageQueue, topology::Topology, transport::Transport,
     workload::Workload,
 };
 
@@ -78,21 +78,13 @@ pub fn run_simulation(options: &SimulationOptions) -> Result<Report> {
 }
 
 /// Runs `seed_count` consecutive seeds from `options.seed` on `job_count` threads, and merges their reports in order.
-pub fn run_seeds(options: &SimulationOptions, seed_count: u64, job_count: usize) -> Result<Report> {
-    let run_seed = |seed| run_simulation(&SimulationOptions { seed, ..options.clone() });
-    let reports = map_seeds(options.seed, seed_count, job_count, run_seed)?;
-    reports.into_iter().reduce(Report::merge_report).context("--seeds is 0, expected at least 1")
-}
-
 /// A `job_count` of 0 uses all cores.
-pub(crate) fn map_seeds<T: Send>(
-    first_seed: u64,
-    seed_count: u64,
-    job_count: usize,
-    run_seed: impl Fn(u64) -> Result<T> + Sync,
-) -> Result<Vec<T>> {
+pub fn run_seeds(options: &SimulationOptions, seed_count: u64, job_count: usize) -> Result<Report> {
+    let run_seed =
+        |offset| run_simulation(&SimulationOptions { seed: options.seed.wrapping_add(offset), ..options.clone() });
     let pool = rayon::ThreadPoolBuilder::new().num_threads(job_count.min(seed_count as usize)).build()?;
-    pool.install(|| (0..seed_count).into_par_iter().map(|offset| run_seed(first_seed.wrapping_add(offset))).collect())
+    let reports: Vec<_> = pool.install(|| (0..seed_count).into_par_iter().map(run_seed).collect::<Result<_>>())?;
+    reports.into_iter().reduce(Report::merge_report).context("--seeds is 0, expected at least 1")
 }
 
 impl Cluster {
@@ -153,13 +145,10 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// Panics unless node `index` is honest and running.
-    pub fn get_consensus(&self, index: usize) -> &Consensus {
-        self.nodes[index].get_consensus().expect("the node is honest and running")
-    }
-
+    /// Panics unless node `index` is running.
     pub fn get_status(&self, index: usize) -> ConsensusStatus {
-        self.get_consensus(index).get_status(self.nodes[index].read_clocks(self.now))
+        let engine = self.nodes[index].process.as_ref().and_then(|process| process.core.engine());
+        engine.expect("the node is running").get_status(self.nodes[index].read_clocks(self.now))
     }
 
     pub fn scale_hash_rate(&mut self, index: usize, factor: f64) {

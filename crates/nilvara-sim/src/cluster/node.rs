@@ -127,13 +127,6 @@ impl Node {
         Now { monotonic, wall_ms }
     }
 
-    pub fn get_consensus(&self) -> Option<&Consensus> {
-        match self.process.as_ref()?.core.engine()? {
-            NodeEngine::Honest(consensus) => Some(consensus),
-            NodeEngine::Attacker(_) => None,
-        }
-    }
-
     pub fn get_attacker(&mut self) -> Option<&mut Box<dyn Attacker>> {
         match self.process.as_mut()?.core.engine_mut()? {
             NodeEngine::Honest(_) => None,

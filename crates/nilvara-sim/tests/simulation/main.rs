@@ -1,8 +1,8 @@
 //! Whole networks on the seeded simulator.
 
+mod ak;
 mod attacks;
 mod faults;
 mod honest_nodes;
 mod links;
 mod stolen_keys;
-mod vote_bound;

@@ -4,10 +4,10 @@ use std::collections::VecDeque;
 
 use nilvara_consensus::ConsensusStatus;
 use nilvara_types::{Hash, Parameters};
-use rand::RngExt;
+use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{Experiment, Outcome, VoteClock};
+use crate::draw_exponential;
 
 /// Returns the highest tentative block of the best chain that has `k` votes.
 pub(crate) fn find_ak_decision(status: &ConsensusStatus, parameters: &Parameters) -> Option<Hash> {
@@ -41,21 +41,26 @@ impl AkBalancing {
         halves[index].vote_counts[value] += count;
         halves[1 - index].votes_in_transit.extend(std::iter::repeat_n((now + self.delay_seconds, value), count));
     }
-}
 
-impl Experiment for AkBalancing {
-    fn run_trial(&self, random: &mut ChaCha8Rng) -> Outcome {
+    /// Runs the seeds from 0.
+    pub fn count_failures(&self, trial_count: u64) -> usize {
+        (0..trial_count).filter(|seed| self.run_trial(&mut ChaCha8Rng::seed_from_u64(*seed))).count()
+    }
+
+    /// Returns whether the trial fails.
+    fn run_trial(&self, random: &mut ChaCha8Rng) -> bool {
         let mut halves = [0, 1].map(|preference| Half { preference, ..Half::default() });
-        let mut clock = VoteClock::new(self.votes_per_block as f64 / self.block_interval_seconds, 0.0, random);
+        let vote_interval = self.block_interval_seconds / self.votes_per_block as f64;
+        let mut next_vote_time = draw_exponential(random) * vote_interval;
         let (mut hidden_counts, mut total_counts) = ([0; 2], [0; 2]);
         loop {
             let arrivals = [0, 1].map(|index| halves[index].votes_in_transit.front().map_or(f64::MAX, |vote| vote.0));
-            let now = clock.next_time.min(arrivals[0]).min(arrivals[1]);
+            let now = next_vote_time.min(arrivals[0]).min(arrivals[1]);
             let half = &mut halves[usize::from(arrivals[1] < arrivals[0])];
             if let Some((_, value)) = half.votes_in_transit.pop_front_if(|vote| vote.0 <= now) {
                 half.vote_counts[value] += 1;
             } else {
-                clock.take_vote(random);
+                next_vote_time += draw_exponential(random) * vote_interval;
                 let (index, is_attacker) = (random.random_range(0..2), random.random_bool(self.attacker_share));
                 let value =
                     if is_attacker { usize::from(total_counts[1] < total_counts[0]) } else { halves[index].preference };
@@ -80,8 +85,7 @@ impl Experiment for AkBalancing {
                 half.has_decided = half.vote_counts[half.preference] >= self.votes_per_block;
             }
             if halves.iter().all(|half| half.has_decided) {
-                let has_failed = halves[0].preference != halves[1].preference;
-                return Outcome { has_failed, failure_weight: has_failed.into(), decision_seconds: now };
+                return halves[0].preference != halves[1].preference;
             }
         }
     }
