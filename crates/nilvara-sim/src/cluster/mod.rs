@@ -13,7 +13,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use foldhash::HashMap;
 use gossip::DirectMessages;
-use nilvara_consensus::{Consensus, ConsensusStatus, Engine, Input, InsecureKeyring};
+use nilvara_consensus::{ConsensusStatus, Engine, Input, InsecureKeyring};
 use nilvara_core::Output;
 use nilvara_network::Command;
 use nilvara_types::{ConsensusMessage, Genesis, Hash, Signer};
