@@ -155,3 +155,29 @@ average is in parentheses. Each run had 180,000 to 700,000 transfers.
 Every failure in the table is a missed timeout with all cores saturated. `kill-all` includes the 25 s of
 `restart_timeout`. The two failures on the shared machine ran side by side during other builds, and were
 repeated one at a time. The four scenarios of `cargo test` take 134 s on two cores.
+
+## Many replaced disks, skewed clocks and a strong miner
+
+The first fifteen scenarios replaced one disk at a time, and `9b2e6f3` passed them all. Six more were written before the new engine
+ran, and tried on that release with `--node-binary`, once each at 200 transfers/s.
+
+| Scenario | Nodes | Failure of `9b2e6f3` |
+|---|---|---|
+| `old-disks-third` | 13 | Two final histories with a double spend; 20,530 violations |
+| `old-disks-most` | 12 | The same; 10,006 violations |
+| `isolated-pair` | 8 | Left `syncing` within 0.5 s; 644 answers from below a reported height |
+| `empty-disks-third` | 12 | No finality for the remaining 90 s; 34 such answers |
+| `clock-ahead` | 8 | All reported `is_signing`, and the first restart stopped finality |
+| `strong-miner` | 8 | No finality for the remaining 84 s |
+
+A scenario used to end at its first failed expectation. That would have shown only a wrong status after 0.5 s, and never the fork, so
+these continue. With a quarter of the disks intact, the right result is that nothing resumes, which no history can pass because transfers
+stay pending. The scenario therefore ends by returning the original disks. It switches `data_directory`, since a renamed directory is untrusted.
+
+The new engine's first run, on 8 nodes at 1,000/s, passed 20 of 21 scenarios.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| `clock-step` stalled for 64 s | A node whose own clock stepped forward found every heartbeat late. It recalibrated promptly only while blocks were being prepared, and the quorum needed it | The engine's clock no longer steps |
+| `old-disks-most`, 32 nodes at 4,000/s: 219,919 pending | The generator sent the backlog of all 300 brokers to the first node that returned. That node accepted 215,000 in 10 s, and all nodes then refused submissions for 16 s | Clients wait 2 s for their own node |
+| `old-disks-third`, 32 nodes at 4,000/s: 128,660 pending | Load average 190. A node's consensus and network threads waited for a core 50 to 100% of the time, while all 32 verified a backlog of 400,000 | None |
