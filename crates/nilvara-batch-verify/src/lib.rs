@@ -1,4 +1,4 @@
-//! Ed25519 batch verification under the ZIP 215 rules, on eight lanes of AVX-512 registers.
+//! Ed25519 batch verification under the ZIP 215 rules, on eight lanes of AVX-512 or AVX2 registers.
 //!
 //! Every input is public, so nothing here runs in constant time. See `journal/signature-verification.md`.
 
@@ -6,24 +6,38 @@
 // A closure that is passed to an iterator adapter is not reliably inlined into a `target_feature` function.
 #![allow(clippy::needless_range_loop)]
 
-mod field;
+#[macro_use]
 mod multiscalar;
+#[macro_use]
 mod point;
 #[cfg(test)]
+#[macro_use]
 mod tests;
+mod avx2_field;
+mod ifma_field;
+mod wide_sum;
 
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashMapExt};
 use rand::RngExt;
 use sha2::{Digest, Sha512};
 
-use crate::multiscalar::{WindowWidths, select_window_widths};
-
-/// A smaller batch does not repay the fixed cost of the doublings.
-pub const MIN_BATCH_SIZE: usize = 8;
+use crate::{
+    multiscalar::{WindowWidths, select_window_widths},
+    wide_sum::WideSum,
+};
 
 /// The signed digits of a weight of this length never carry into the high half of a coefficient.
 const WEIGHT_BITS: u32 = 126;
+
+const LANE_COUNT: usize = 8;
+/// The number of vectors whose square roots are computed together, so that their dependency chains overlap.
+const INTERLEAVED_COUNT: usize = 2;
+
+/// One little-endian 256-bit integer per lane.
+type LaneBytes = [[u8; 32]; LANE_COUNT];
+/// One bit per lane.
+type LaneMask = u8;
 
 /// A coefficient and a compressed point.
 type Term = (Scalar, [u8; 32]);
@@ -31,37 +45,78 @@ type Term = (Scalar, [u8; 32]);
 /// A public key, a signature and a message.
 pub type Claim<'a> = (&'a [u8; 32], &'a [u8; 64], &'a [u8]);
 
-/// A value exists only on a processor that has AVX-512 IFMA.
-#[derive(Clone, Copy)]
-pub struct VectorVerifier(());
+/// Compiles the curve arithmetic on one field module. A macro, because `target_feature` cannot be generic.
+macro_rules! define_backend {
+    ($name:ident, $field:ident, $features:literal) => {
+        mod $name {
+            use crate::{multiscalar::*, point::*, $field::*, *};
+
+            define_points!($features);
+            define_multiscalar!($features);
+            #[cfg(test)]
+            define_field_check!($features);
+        }
+    };
+}
+
+define_backend!(ifma, ifma_field, "avx512dq,avx512ifma");
+define_backend!(avx2, avx2_field, "avx2");
+
+#[derive(Clone, Copy, Debug)]
+enum Backend {
+    Ifma,
+    Avx2,
+}
+
+/// A value exists only on a processor that has the instructions of its backend.
+#[derive(Clone, Copy, Debug)]
+pub struct VectorVerifier(Backend);
 
 impl VectorVerifier {
-    pub fn detect_support() -> Option<Self> {
-        (is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma")).then_some(Self(()))
+    /// Yields the verifiers that this processor can run, fastest first.
+    pub fn list_supported() -> impl Iterator<Item = Self> {
+        let has_ifma = is_x86_feature_detected!("avx512dq") && is_x86_feature_detected!("avx512ifma");
+        let backends = [has_ifma.then_some(Backend::Ifma), is_x86_feature_detected!("avx2").then_some(Backend::Avx2)];
+        backends.into_iter().flatten().map(Self)
+    }
+
+    /// A smaller batch does not repay the fixed cost of the doublings.
+    pub fn get_min_batch_size(self) -> usize {
+        match self.0 {
+            Backend::Ifma => 8,
+            Backend::Avx2 => 32,
+        }
     }
 
     /// Returns whether `8 Σ z (R + kA - sB)` is the identity, with a random 126-bit `z` for each claim.
     pub fn verify_claims<'a>(self, claims: impl ExactSizeIterator<Item = Claim<'a>>) -> bool {
         let mut terms: Vec<Term> = Vec::with_capacity(2 * claims.len() + 1);
-        let mut key_coefficients: HashMap<&[u8; 32], Scalar> = HashMap::default();
-        let (mut base_coefficient, mut rng) = (Scalar::ZERO, rand::rng());
+        let mut key_coefficients: HashMap<&[u8; 32], WideSum> = HashMap::with_capacity(claims.len());
+        let (mut response_sum, max_response, mut rng) = (WideSum::default(), (-Scalar::ONE).to_bytes(), rand::rng());
         for (key, signature, message) in claims {
             let [nonce_point, response] = [0, 1].map(|index| signature.as_chunks().0[index]);
-            let Some(response) = Scalar::from_canonical_bytes(response).into_option() else { return false };
-            let hasher = Sha512::new_with_prefix(nonce_point).chain_update(key).chain_update(message);
-            let weight = Scalar::from(rng.random::<u128>() >> (u128::BITS - WEIGHT_BITS));
-            base_coefficient -= weight * response;
-            *key_coefficients.entry(key).or_default() += weight * Scalar::from_hash(hasher);
-            terms.push((weight, nonce_point));
+            if response.iter().rev().gt(max_response.iter().rev()) {
+                return false;
+            }
+            let challenge = Sha512::new_with_prefix(nonce_point).chain_update(key).chain_update(message).finalize();
+            let weight = rng.random::<u128>() >> (u128::BITS - WEIGHT_BITS);
+            response_sum.add_product(weight, &response);
+            key_coefficients.entry(key).or_default().add_product::<64>(weight, &challenge.into());
+            terms.push((weight.into(), nonce_point));
         }
-        terms.extend(key_coefficients.into_iter().map(|(key, coefficient)| (coefficient, *key)));
-        terms.push((base_coefficient, ED25519_BASEPOINT_COMPRESSED.0));
+        terms.extend(key_coefficients.iter().map(|(key, coefficient)| (coefficient.to_scalar(), **key)));
+        terms.push((-response_sum.to_scalar(), ED25519_BASEPOINT_COMPRESSED.0));
         self.has_small_order_sum(&terms, select_window_widths(terms.len()))
     }
 
     #[allow(unsafe_code)]
     fn has_small_order_sum(self, terms: &[Term], widths: WindowWidths) -> bool {
         // SAFETY: `self` proves that the processor has the function's target features.
-        unsafe { multiscalar::has_small_order_sum(terms, widths) }
+        unsafe {
+            match self.0 {
+                Backend::Ifma => ifma::has_small_order_sum(terms, widths),
+                Backend::Avx2 => avx2::has_small_order_sum(terms, widths),
+            }
+        }
     }
 }

@@ -1,24 +1,18 @@
-//! Differential tests against big integers and curve25519-dalek. They need a processor with AVX-512 IFMA.
+//! Differential tests against big integers and curve25519-dalek. They cover the backends that the processor has.
 
-use std::{arch::x86_64::*, array};
+use std::array;
 
 use curve25519_dalek::{EdwardsPoint, constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
-use num_bigint::BigUint;
 use rand::{SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
-use crate::{
-    field::{FieldVector, INTERLEAVED_COUNT, LANE_COUNT},
-    multiscalar::WINDOW_LAYOUTS,
-};
+use crate::multiscalar::WINDOW_LAYOUTS;
 
-const LIMB_BOUND: u64 = (1 << 51) + (1 << 18);
-
-fn run_if_supported(run_test: impl FnOnce(VectorVerifier, &mut ChaCha8Rng)) {
-    match VectorVerifier::detect_support() {
-        Some(verifier) => run_test(verifier, &mut ChaCha8Rng::seed_from_u64(1)),
-        None => eprintln!("skipped: the processor lacks AVX-512 IFMA"),
+fn run_on_backends(run_test: impl Fn(VectorVerifier, &mut ChaCha8Rng)) {
+    for verifier in VectorVerifier::list_supported() {
+        println!("testing {verifier:?}");
+        run_test(verifier, &mut ChaCha8Rng::seed_from_u64(1));
     }
 }
 
@@ -29,61 +23,87 @@ fn has_small_order_sum(verifier: VectorVerifier, terms: &[Term]) -> bool {
     verdicts[0]
 }
 
-/// Returns values whose limbs are mostly extreme, as a vector and as integers.
-#[target_feature(enable = "avx512dq,avx512ifma")]
-fn draw_values(rng: &mut ChaCha8Rng) -> (FieldVector, [BigUint; LANE_COUNT]) {
-    let mut vector = FieldVector::from_integer(0);
-    for lane in 0..LANE_COUNT {
-        let choices = [0, 1, (1 << 51) - 20, (1 << 51) - 19, 1 << 51, LIMB_BOUND - 1, rng.random_range(0..LIMB_BOUND)];
-        let common_limb = *[0, (1 << 51) - 1, LIMB_BOUND - 1].choose(rng).unwrap();
-        for limb in &mut vector.0 {
-            let value = if rng.random() { common_limb } else { *choices.choose(rng).unwrap() };
-            *limb = _mm512_mask_set1_epi64(*limb, 1 << lane, value as i64);
-        }
-    }
-    (vector, array::from_fn(|lane| read_lane(vector.0, lane, LIMB_BOUND)))
-}
+macro_rules! define_field_check {
+    ($features:literal) => {
+        use num_bigint::BigUint;
+        use rand::seq::IndexedRandom;
+        use rand_chacha::ChaCha8Rng;
 
-#[target_feature(enable = "avx512dq,avx512ifma")]
-fn read_lane(limbs: [__m512i; 5], lane: usize, limb_bound: u64) -> BigUint {
-    limbs.iter().rev().fold(BigUint::ZERO, |value, limb| {
-        let limb = _mm512_mask_reduce_or_epi64(1 << lane, *limb) as u64;
-        assert!(limb < limb_bound);
-        (value << 51) + limb
-    })
-}
+        /// By how much a limb may exceed its radix.
+        const LIMB_EXCESS: u64 = 1 << 18;
 
-#[target_feature(enable = "avx512dq,avx512ifma")]
-fn check_field_operations(rng: &mut ChaCha8Rng) {
-    let modulus: BigUint = (BigUint::from(1_u8) << 255) - 19_u8;
-    let ((left, left_values), (right, right_values)) = (draw_values(rng), draw_values(rng));
-    for (lane, (a, b)) in left_values.iter().zip(&right_values).enumerate() {
-        for (actual, expected) in [
-            (left, a.clone()),
-            (left.add(&right), a + b),
-            (left.sub(&right), a + &modulus * 2_u8 - b),
-            (left.mul(&right), a * b),
-            (left.square(), a * a),
-        ] {
-            let expected = expected % &modulus;
-            assert_eq!(read_lane(actual.0, lane, LIMB_BOUND) % &modulus, expected);
-            assert_eq!(read_lane(actual.to_canonical_limbs(), lane, 1 << 51), expected);
-            assert_eq!(actual.find_zero_lanes() >> lane & 1 == 1, expected == BigUint::ZERO);
-            assert_eq!(actual.find_odd_lanes() >> lane & 1 == 1, expected.bit(0));
+        fn get_radix(index: usize) -> u64 {
+            1 << (get_limb_offset(index + 1) - get_limb_offset(index))
         }
-    }
+
+        /// Returns values whose limbs are mostly extreme.
+        #[target_feature(enable = $features)]
+        fn draw_values(rng: &mut ChaCha8Rng) -> FieldVector {
+            let mut vector = FieldVector::from_integer(0);
+            for lane in 0..LANE_COUNT {
+                let (common_index, common_share) = (rng.random_range(0..3), *[0.5, 0.9].choose(rng).unwrap());
+                for index in 0..LIMB_COUNT {
+                    let (radix, bound) = (get_radix(index), get_radix(index) + LIMB_EXCESS);
+                    let values =
+                        [0, radix - 1, bound - 1, 1, radix - 20, radix - 19, radix, rng.random_range(0..bound)];
+                    let choice = if rng.random_bool(common_share) { common_index } else { rng.random_range(0..8) };
+                    vector.set_limb(index, lane, values[choice]);
+                }
+            }
+            vector
+        }
+
+        #[target_feature(enable = $features)]
+        fn read_lane(vector: FieldVector, lane: usize, limb_excess: u64) -> BigUint {
+            let mut value = BigUint::ZERO;
+            for index in 0..LIMB_COUNT {
+                let limb = vector.get_limb(index, lane);
+                assert!(limb < get_radix(index) + limb_excess);
+                value += BigUint::from(limb) << get_limb_offset(index);
+            }
+            value
+        }
+
+        #[target_feature(enable = $features)]
+        pub fn check_field_operations(rng: &mut ChaCha8Rng) {
+            let modulus: BigUint = (BigUint::from(1_u8) << 255) - 19_u8;
+            let (left, right) = (draw_values(rng), draw_values(rng));
+            for lane in 0..LANE_COUNT {
+                let (a, b) = (&read_lane(left, lane, LIMB_EXCESS), &read_lane(right, lane, LIMB_EXCESS));
+                for (actual, expected) in [
+                    (left, a.clone()),
+                    (left.add(&right), a + b),
+                    (left.sub(&right), a + &modulus * 2_u8 - b),
+                    (left.mul(&right), a * b),
+                    (left.square(), a * a),
+                ] {
+                    let expected = expected % &modulus;
+                    assert_eq!(read_lane(actual, lane, LIMB_EXCESS) % &modulus, expected);
+                    assert_eq!(read_lane(actual.to_canonical(), lane, 0), expected);
+                    assert_eq!(actual.find_zero_lanes() >> lane & 1 == 1, expected == BigUint::ZERO);
+                    assert_eq!(actual.find_odd_lanes() >> lane & 1 == 1, expected.bit(0));
+                }
+            }
+        }
+    };
 }
 
 #[test]
 #[allow(unsafe_code)]
 fn field_operations_match_big_integers_and_keep_the_limb_bound() {
-    // SAFETY: `run_if_supported` has detected the target features.
-    run_if_supported(|_, rng| (0..5_000).for_each(|_| unsafe { check_field_operations(rng) }));
+    run_on_backends(|verifier, rng| {
+        let check_operations = match verifier.0 {
+            Backend::Ifma => ifma::check_field_operations as unsafe fn(&mut ChaCha8Rng),
+            Backend::Avx2 => avx2::check_field_operations,
+        };
+        // SAFETY: `verifier` proves that the processor has the function's target features.
+        (0..5_000).for_each(|_| unsafe { check_operations(rng) });
+    });
 }
 
 #[test]
 fn sums_of_every_length_match_the_reference_and_depend_on_every_term() {
-    run_if_supported(|verifier, rng| {
+    run_on_backends(|verifier, rng| {
         let (mut terms, mut expected) = (Vec::new(), EdwardsPoint::default());
         for index in 0..70 {
             let bytes = [rng.random(), rng.random(), [0x88; 32], [0x99; 32], [0xff; 32], [0; 32]][index % 6];
@@ -105,7 +125,7 @@ fn sums_of_every_length_match_the_reference_and_depend_on_every_term() {
 
 #[test]
 fn every_digit_in_every_lane_has_its_weight() {
-    run_if_supported(|verifier, rng| {
+    run_on_backends(|verifier, rng| {
         let point = EdwardsPoint::mul_base_clamped(rng.random()) + EIGHT_TORSION[1];
         let powers = std::iter::successors(Some(Scalar::ONE), |power| Some(power + power)).take(253);
         let repeated_bytes = (0..=u8::MAX).map(|byte| {
@@ -121,7 +141,7 @@ fn every_digit_in_every_lane_has_its_weight() {
 
 #[test]
 fn decompression_matches_the_reference_in_every_lane() {
-    run_if_supported(|verifier, rng| {
+    run_on_backends(|verifier, rng| {
         let mut encodings: Vec<[u8; 32]> = (0..2_000).map(|_| rng.random()).collect();
         // The smallest and the largest y, which include all unreduced ones, with both signs.
         for (middle_byte, last_byte) in [(0, 0), (0, 0x80), (0xff, 0x7f), (0xff, 0xff)] {
@@ -158,7 +178,7 @@ fn sign_with_error(rng: &mut ChaCha8Rng, message: &[u8], error: EdwardsPoint) ->
 
 #[test]
 fn a_residual_in_any_lane_of_any_batch_length_gets_the_verdict_of_ed25519_zebra() {
-    run_if_supported(|verifier, rng| {
+    run_on_backends(|verifier, rng| {
         let mut claims: Vec<([u8; 32], [u8; 64], Vec<u8>)> = Vec::new();
         for length in 0..5 * LANE_COUNT {
             for (index, multiple) in (0..=length).flat_map(|index| [1_u8, 8, 0].map(|multiple| (index, multiple))) {

@@ -118,8 +118,8 @@ impl SignatureClaim {
 /// block.
 pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
     #[cfg(target_arch = "x86_64")]
-    if claims.len() >= nilvara_batch_verify::MIN_BATCH_SIZE
-        && let Some(verifier) = nilvara_batch_verify::VectorVerifier::detect_support()
+    if let Some(verifier) = nilvara_batch_verify::VectorVerifier::list_supported().next()
+        && claims.len() >= verifier.get_min_batch_size()
         && verifier.verify_claims(claims.iter().map(|claim| (&claim.key.0, &claim.signature.0, &claim.message.0[..])))
     {
         return true;
@@ -127,7 +127,7 @@ pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
     verify_batch_portably(claims)
 }
 
-/// [`verify_batch`] as it runs on a processor without AVX-512 IFMA.
+/// [`verify_batch`] as it runs on a processor without AVX2.
 pub fn verify_batch_portably(claims: &[SignatureClaim]) -> bool {
     if claims.len() < 2 {
         return claims.iter().all(SignatureClaim::is_valid);

@@ -1,25 +1,29 @@
-//! Arithmetic modulo p = 2^255 - 19 on eight independent values.
+//! Arithmetic modulo p = 2^255 - 19 on eight independent values, with AVX-512 IFMA.
 
 use std::arch::x86_64::*;
 
-pub const LANE_COUNT: usize = 8;
-/// The number of vectors whose square roots are computed together, so that their dependency chains overlap.
-pub const INTERLEAVED_COUNT: usize = 2;
+use crate::{LANE_COUNT, LaneBytes, LaneMask};
+
+pub const LIMB_COUNT: usize = 5;
 const LIMB_MASK: i64 = (1 << 51) - 1;
 const LIMB_PAIRS: [(usize, usize); 10] =
     [(0, 1), (0, 2), (0, 3), (0, 4), (1, 2), (1, 3), (1, 4), (2, 3), (2, 4), (3, 4)];
 
-/// One little-endian 256-bit integer per lane.
-pub type LaneBytes = [[u8; 32]; LANE_COUNT];
+pub type Register = __m512i;
 
 /// Five limbs in radix 2^51. Every limb is below 2^51 + 2^18, so it fits the multiplier's 52-bit inputs.
 #[derive(Clone, Copy)]
 pub struct FieldVector(pub [__m512i; 5]);
 
+#[cfg(test)]
+pub const fn get_limb_offset(index: usize) -> usize {
+    51 * index
+}
+
 /// Returns the four 64-bit words of each lane, least significant first.
 #[inline]
 #[target_feature(enable = "avx512dq,avx512ifma")]
-pub fn load_words(bytes: &LaneBytes) -> [__m512i; 4] {
+fn load_words(bytes: &LaneBytes) -> [__m512i; 4] {
     let mut words = [_mm512_setzero_si512(); 4];
     for index in 0..4 {
         let [a, b, c, d, e, f, g, h] = bytes.each_ref().map(|lane| i64::from_le_bytes(lane.as_chunks().0[index]));
@@ -36,44 +40,34 @@ fn double_columns(columns: &mut [__m512i; 10]) {
     }
 }
 
-type InterleavedVectors = [FieldVector; INTERLEAVED_COUNT];
-
-/// Returns `value^(2^count) * factor` for each of `values`.
+/// Transposes a matrix of 64-bit words.
+#[inline]
 #[target_feature(enable = "avx512dq,avx512ifma")]
-fn square_and_multiply(values: &InterleavedVectors, count: usize, factors: &InterleavedVectors) -> InterleavedVectors {
-    let mut values = *values;
-    for _ in 0..count {
-        for index in 0..INTERLEAVED_COUNT {
-            values[index] = values[index].square();
+pub fn transpose_words(mut rows: [__m512i; LANE_COUNT]) -> [__m512i; LANE_COUNT] {
+    let low_halves = _mm512_setr_epi64(0, 8, 1, 9, 2, 10, 3, 11);
+    let high_halves = _mm512_setr_epi64(4, 12, 5, 13, 6, 14, 7, 15);
+    for _ in 0..LANE_COUNT.ilog2() {
+        let previous_rows = rows;
+        for index in 0..LANE_COUNT / 2 {
+            let (first, second) = (previous_rows[index], previous_rows[index + LANE_COUNT / 2]);
+            rows[2 * index] = _mm512_permutex2var_epi64(first, low_halves, second);
+            rows[2 * index + 1] = _mm512_permutex2var_epi64(first, high_halves, second);
         }
     }
-    for index in 0..INTERLEAVED_COUNT {
-        values[index] = values[index].mul(&factors[index]);
-    }
-    values
-}
-
-/// Raises `values` to the power (p - 5) / 8, which is 2^252 - 3. `ones_n` has the exponent 2^n - 1.
-#[target_feature(enable = "avx512dq,avx512ifma")]
-pub fn compute_root_powers(values: &InterleavedVectors) -> InterleavedVectors {
-    let ones_2 = square_and_multiply(values, 1, values);
-    let ones_4 = square_and_multiply(&ones_2, 2, &ones_2);
-    let ones_5 = square_and_multiply(&ones_4, 1, values);
-    let ones_10 = square_and_multiply(&ones_5, 5, &ones_5);
-    let ones_20 = square_and_multiply(&ones_10, 10, &ones_10);
-    let ones_40 = square_and_multiply(&ones_20, 20, &ones_20);
-    let ones_50 = square_and_multiply(&ones_40, 10, &ones_10);
-    let ones_100 = square_and_multiply(&ones_50, 50, &ones_50);
-    let ones_200 = square_and_multiply(&ones_100, 100, &ones_100);
-    let ones_250 = square_and_multiply(&ones_200, 50, &ones_50);
-    square_and_multiply(&ones_250, 2, values)
+    rows
 }
 
 impl FieldVector {
     /// Ignores bit 255.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn from_words(words: [__m512i; 4]) -> Self {
+    pub fn from_bytes(bytes: &LaneBytes) -> Self {
+        Self::from_words(load_words(bytes))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    fn from_words(words: [__m512i; 4]) -> Self {
         let mut limbs = [
             words[0],
             _mm512_or_si512(_mm512_srli_epi64::<51>(words[0]), _mm512_slli_epi64::<13>(words[1])),
@@ -93,12 +87,6 @@ impl FieldVector {
     pub fn from_constant(words: [u64; 4]) -> Self {
         let broadcast_word = |index: usize| _mm512_set1_epi64(words[index] as i64);
         Self::from_words([broadcast_word(0), broadcast_word(1), broadcast_word(2), broadcast_word(3)])
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn from_integer(value: u64) -> Self {
-        Self::from_constant([value, 0, 0, 0])
     }
 
     /// Accepts any 64-bit limbs: each carry is below 2^13, and the highest one wraps around as 2^255 = 19.
@@ -151,12 +139,6 @@ impl FieldVector {
         Self::from_wide_limbs(limbs)
     }
 
-    #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn neg(&self) -> Self {
-        Self::from_integer(0).sub(self)
-    }
-
     /// The high half of a limb product has weight 2^52, so it counts twice in the next column.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
@@ -179,7 +161,7 @@ impl FieldVector {
     /// Each product of two different limbs is computed once and counts twice.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn square(&self) -> Self {
+    pub fn square_in_place(&mut self) {
         let (limbs, mut columns) = (self.0, [_mm512_setzero_si512(); 10]);
         for &(i, j) in &LIMB_PAIRS {
             columns[i + j + 1] = _mm512_madd52hi_epu64(columns[i + j + 1], limbs[i], limbs[j]);
@@ -195,13 +177,13 @@ impl FieldVector {
         for i in 0..5 {
             columns[2 * i] = _mm512_madd52lo_epu64(columns[2 * i], limbs[i], limbs[i]);
         }
-        Self::from_columns(columns)
+        *self = Self::from_columns(columns);
     }
 
     /// Takes the lanes in `mask` from `other`.
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn blend_lanes(&self, mask: __mmask8, other: &Self) -> Self {
+    pub fn blend_lanes(&self, mask: LaneMask, other: &Self) -> Self {
         let mut limbs = self.0;
         for index in 0..5 {
             limbs[index] = _mm512_mask_blend_epi64(mask, limbs[index], other.0[index]);
@@ -209,10 +191,32 @@ impl FieldVector {
         Self(limbs)
     }
 
+    /// Returns `lane` of `other` in the lanes in `mask`, and `lane` of `self` in the rest.
+    #[inline]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn broadcast_lane(&self, lane: usize, mask: LaneMask, other: &Self) -> Self {
+        let sources = _mm512_mask_set1_epi64(_mm512_set1_epi64(lane as i64), mask, (LANE_COUNT + lane) as i64);
+        let mut limbs = self.0;
+        for index in 0..5 {
+            limbs[index] = _mm512_permutex2var_epi64(limbs[index], sources, other.0[index]);
+        }
+        Self(limbs)
+    }
+
+    /// Returns lane `i ^ distance` in lane `i`.
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn swap_lanes(mut self, distance: usize) -> Self {
+        let sources = _mm512_xor_si512(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(distance as i64));
+        for limb in &mut self.0 {
+            *limb = _mm512_permutexvar_epi64(sources, *limb);
+        }
+        self
+    }
+
     /// Returns the 51-bit limbs of the representative below p. The value is below 2p, so p is subtracted at most once:
     /// exactly if adding 19 carries into bit 255.
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn to_canonical_limbs(self) -> [__m512i; 5] {
+    pub fn to_canonical(self) -> Self {
         let (mut limbs, mut carry) = (self.0, _mm512_set1_epi64(19));
         for limb in limbs {
             carry = _mm512_srli_epi64::<51>(_mm512_add_epi64(limb, carry));
@@ -222,20 +226,32 @@ impl FieldVector {
             let sum = _mm512_add_epi64(*limb, carry);
             (*limb, carry) = (_mm512_and_si512(sum, _mm512_set1_epi64(LIMB_MASK)), _mm512_srli_epi64::<51>(sum));
         }
-        limbs
+        Self(limbs)
     }
 
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn find_zero_lanes(&self) -> __mmask8 {
-        let mut mask = __mmask8::MAX;
-        for limb in self.to_canonical_limbs() {
+    pub fn find_zero_lanes(&self) -> LaneMask {
+        let mut mask = LaneMask::MAX;
+        for limb in self.to_canonical().0 {
             mask &= _mm512_testn_epi64_mask(limb, limb);
         }
         mask
     }
 
     #[target_feature(enable = "avx512dq,avx512ifma")]
-    pub fn find_odd_lanes(&self) -> __mmask8 {
-        _mm512_test_epi64_mask(self.to_canonical_limbs()[0], _mm512_set1_epi64(1))
+    pub fn find_odd_lanes(&self) -> LaneMask {
+        _mm512_test_epi64_mask(self.to_canonical().0[0], _mm512_set1_epi64(1))
+    }
+
+    #[cfg(test)]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn get_limb(&self, index: usize, lane: usize) -> u64 {
+        _mm512_mask_reduce_or_epi64(1 << lane, self.0[index]) as u64
+    }
+
+    #[cfg(test)]
+    #[target_feature(enable = "avx512dq,avx512ifma")]
+    pub fn set_limb(&mut self, index: usize, lane: usize, value: u64) {
+        self.0[index] = _mm512_mask_set1_epi64(self.0[index], 1 << lane, value as i64);
     }
 }
