@@ -6,6 +6,7 @@
 
 mod account_index;
 mod admission;
+mod arrival_order;
 mod block_tree;
 mod cell;
 mod currency_table;

@@ -3,7 +3,7 @@
 //! An admitted transaction is *waiting* while no validated block contains it. Only waiting transactions count against
 //! the limit. An admitted transaction leaves when a final block consumes its slot, or when it is evicted as stale.
 
-use std::{collections::BTreeMap, hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::{HashSet, quality::RandomState};
 use nilvara_types::{Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::{
     Admission, AdmissionError, MempoolLimits, Origin,
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, is_admissible_signer, sum_native_payments},
+    arrival_order::{Arrival, ArrivalOrder},
     block_tree::BlockTree,
     hashed_slab::HashedSlab,
     selection::Candidates,
@@ -64,27 +65,6 @@ pub struct MempoolUsage {
     pub waiting_bytes: usize,
 }
 
-/// Orders transactions by age.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Arrival {
-    time_us: u64,
-    serial_number: u64,
-}
-
-impl Arrival {
-    fn new(time: Duration, serial_number: u64) -> Self {
-        Self { time_us: time.as_micros().try_into().unwrap_or(u64::MAX), serial_number }
-    }
-
-    fn to_time(self) -> Duration {
-        Duration::from_micros(self.time_us)
-    }
-
-    fn last_at(time: Duration) -> Self {
-        Self::new(time, u64::MAX)
-    }
-}
-
 struct Entry {
     transaction: Transaction,
     sender: SenderIndex,
@@ -129,7 +109,7 @@ impl Sender {
 #[derive(Default)]
 struct Indexes {
     senders: HashedSlab<Sender>,
-    waiting: BTreeMap<Arrival, EntryIndex>,
+    waiting: ArrivalOrder,
     waiting_bytes: usize,
     /// The part of `waiting_bytes` whose entries have `was_executable`.
     executable_bytes: usize,
@@ -184,7 +164,7 @@ impl Indexes {
 
     fn remove_waiting(&mut self, entry: &Entry) {
         let byte_count = estimate_memory(&entry.transaction);
-        self.waiting.remove(&entry.arrival);
+        self.waiting.remove(entry.arrival);
         self.waiting_bytes -= byte_count;
         if entry.was_executable {
             self.executable_bytes -= byte_count;
@@ -225,6 +205,7 @@ impl Mempool {
         let senders: Vec<_> = entries.into_iter().zip(batch).filter_map(find_sender).collect();
         for sender in senders.into_iter().map(|index| &self.indexes.senders[index]) {
             black_box((sender.key.0[0], sender.waiting_bytes, sender.pending_fees, sender.sequences.is_empty()));
+            sender.sequences.prefetch_runs();
         }
     }
 
@@ -381,12 +362,12 @@ impl Mempool {
 
     /// Returns, oldest first, the transactions that arrived by `arrived_by` and that the active branch lacks.
     pub fn list_candidates(&self, tree: &BlockTree, arrived_by: Duration) -> Candidates<'_> {
-        let waiting = self.indexes.waiting.range(..=Arrival::last_at(arrived_by)).filter(|&(arrival, &index)| {
+        let waiting = self.indexes.waiting.list_until(arrived_by).filter(|&(arrival, index)| {
             self.unsent_time
                 .is_none_or(|time| arrival.to_time() < time || self.entries[index].origin != Some(Origin::Local))
         });
         let mut candidates: Vec<_> =
-            waiting.map(|(&arrival, &index)| (arrival, &self.entries[index].transaction)).collect();
+            waiting.map(|(arrival, index)| (arrival, &self.entries[index].transaction)).collect();
         candidates.extend(self.list_rival_entries(tree, arrived_by).map(|entry| (entry.arrival, &entry.transaction)));
         candidates.sort_by_key(|candidate| candidate.0);
         let (arrival_times, transactions) =
@@ -395,7 +376,7 @@ impl Mempool {
     }
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
-        self.indexes.waiting.range(..=Arrival::last_at(arrived_by)).map(|(_, &index)| &self.entries[index].transaction)
+        self.indexes.waiting.list_until(arrived_by).map(|(_, index)| &self.entries[index].transaction)
     }
 
     /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or a transaction that no block can contain.

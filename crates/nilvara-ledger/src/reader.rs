@@ -15,10 +15,12 @@ use parking_lot::RwLock;
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
     admission::{SenderState, check_includable},
+    cell::TipDifferences,
     execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
     opening_state::list_opening_balances,
     policy::Policies,
+    prefetch::{prefetch_execution, split_batches},
     pricing::StatePrices,
     tables::{Field, Tables},
 };
@@ -146,7 +148,11 @@ impl LedgerReader {
     /// would have no effect.
     pub fn precheck_transactions(&self, transactions: &[Transaction]) -> Vec<Result<Admission, AdmissionError>> {
         let mut gapless_slots = HashSet::default();
-        transactions.iter().map(|transaction| self.precheck_transaction(transaction, &mut gapless_slots)).collect()
+        let batches = split_batches(transactions).inspect(|batch| {
+            prefetch_execution(&self.tables.read(), &TipDifferences::default(), batch);
+            self.mempool.read().prefetch_batch(batch);
+        });
+        batches.flatten().map(|transaction| self.precheck_transaction(transaction, &mut gapless_slots)).collect()
     }
 
     /// `gapless_slots` collects the slots of the request that have passed and that follow no gap.

@@ -5,6 +5,11 @@ use std::{
     ops::{Range, RangeInclusive},
 };
 
+use smallvec::SmallVec;
+
+/// Covers a sender with one lane at each of three nodes.
+const INLINE_RUN_COUNT: usize = 3;
+
 /// The lane and the last sequence of a run.
 type RunEnd = (u16, u64);
 
@@ -12,18 +17,22 @@ type RunEnd = (u16, u64);
 /// fee, so no operation may take linear time.
 #[derive(Default)]
 pub struct SequenceRuns {
-    /// Precedes `other_runs`. A single run needs no allocation.
-    lowest_run: Option<(RunEnd, u64)>,
+    /// In ascending order, and before `other_runs`, which is empty unless these are [`INLINE_RUN_COUNT`].
+    lowest_runs: SmallVec<[(RunEnd, u64); INLINE_RUN_COUNT]>,
     other_runs: BTreeMap<RunEnd, u64>,
 }
 
 impl SequenceRuns {
     pub fn is_empty(&self) -> bool {
-        self.lowest_run.is_none()
+        self.lowest_runs.is_empty()
+    }
+
+    pub fn prefetch_runs(&self) {
+        std::hint::black_box((self.lowest_runs.first().copied(), self.other_runs.len()));
     }
 
     pub fn list_runs(&self) -> impl Iterator<Item = (u16, RangeInclusive<u64>)> {
-        let runs = self.lowest_run.into_iter().chain(self.other_runs.iter().map(|(&end, &first)| (end, first)));
+        let runs = self.lowest_runs.iter().copied().chain(self.other_runs.iter().map(|(&end, &first)| (end, first)));
         runs.map(|((lane, last), first)| (lane, first..=last))
     }
 
@@ -61,22 +70,32 @@ impl SequenceRuns {
 
     /// Returns the first and last sequence of the lowest run of `lane` that does not end before `sequence`.
     fn find_run(&self, lane: u16, sequence: u64) -> Option<(u64, u64)> {
-        let run = self.lowest_run.filter(|run| run.0 >= (lane, sequence));
+        let run = self.lowest_runs.iter().copied().find(|run| run.0 >= (lane, sequence));
         let (end, first) =
             run.or_else(|| self.other_runs.range((lane, sequence)..).next().map(|(&end, &first)| (end, first)))?;
         (end.0 == lane).then_some((first, end.1))
     }
 
     fn insert_run(&mut self, end: RunEnd, first: u64) {
-        if let Some(previous) = self.lowest_run.replace((end, first)) {
-            self.lowest_run = Some(previous.min((end, first)));
-            self.other_runs.extend([previous.max((end, first))]);
+        let mut run = (end, first);
+        for higher in self.lowest_runs.iter_mut().filter(|other| other.0 > end) {
+            std::mem::swap(higher, &mut run);
+        }
+        if self.lowest_runs.len() < INLINE_RUN_COUNT {
+            self.lowest_runs.push(run);
+        } else {
+            self.other_runs.insert(run.0, run.1);
         }
     }
 
     fn remove_run(&mut self, end: RunEnd) {
-        if self.other_runs.remove(&end).is_none() {
-            self.lowest_run = self.other_runs.pop_first();
+        if let Some(index) = self.lowest_runs.iter().position(|run| run.0 == end) {
+            self.lowest_runs.remove(index);
+            if let Some(run) = self.other_runs.pop_first() {
+                self.lowest_runs.push(run);
+            }
+        } else {
+            self.other_runs.remove(&end);
         }
     }
 }
