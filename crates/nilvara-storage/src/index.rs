@@ -24,6 +24,9 @@ use crate::{
     index_run::{Entry, MAX_HEIGHT, RUN_EXTENSION, Run, select_entries},
 };
 
+/// The keys of this many transactions are copied before any is hashed, so that the processor overlaps the cache misses.
+const KEY_BATCH_LENGTH: usize = 64;
+
 /// A keyed hash, so that senders cannot choose colliding keys. The two kinds of key differ in length.
 #[derive(Clone, Copy)]
 struct KeyHasher(SipHasher13);
@@ -42,17 +45,21 @@ impl KeyHasher {
 
     /// Returns one entry per transaction and one per distinct account, in ascending order.
     fn build_entries(&self, height: u64, transactions: &[Transaction]) -> Box<[Entry]> {
-        let create_account_entry = |account| Entry::new(self.hash_account(account), height, 0);
-        let mut entries = Vec::with_capacity(transactions.len() * 3);
-        for (index, transaction) in (0..).zip(transactions) {
-            let (id, body) = (transaction.id(), transaction.body());
-            entries.push(Entry::new(self.hash_slot(&id.lane_key, id.sequence), height, index));
-            entries.push(create_account_entry(&body.sender));
-            entries.extend(body.operations.iter().filter_map(|operation| match operation {
-                Operation::Transfer(transfer) => Some(create_account_entry(&transfer.recipient)),
-                Operation::Exchange(exchange) => Some(create_account_entry(&exchange.terms.maker)),
+        let (mut entries, mut slots, mut accounts) =
+            (Vec::with_capacity(transactions.len() * 3), Vec::new(), Vec::new());
+        for (batch, first_index) in transactions.chunks(KEY_BATCH_LENGTH).zip((0..).step_by(KEY_BATCH_LENGTH)) {
+            slots.extend(batch.iter().map(|transaction| (transaction.id().lane_key, transaction.id().sequence)));
+            accounts.extend(batch.iter().map(|transaction| transaction.body().sender));
+            let operations = batch.iter().flat_map(|transaction| &transaction.body().operations);
+            accounts.extend(operations.filter_map(|operation| match operation {
+                Operation::Transfer(transfer) => Some(transfer.recipient),
+                Operation::Exchange(exchange) => Some(exchange.terms.maker),
                 Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => None,
             }));
+            for ((lane_key, sequence), index) in slots.drain(..).zip(first_index..) {
+                entries.push(Entry::new(self.hash_slot(&lane_key, sequence), height, index));
+            }
+            entries.extend(accounts.drain(..).map(|account| Entry::new(self.hash_account(&account), height, 0)));
         }
         entries.sort_unstable();
         entries.dedup();
