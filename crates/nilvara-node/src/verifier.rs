@@ -22,7 +22,12 @@ use tokio::sync::oneshot;
 use crate::{context::Context, ledger_worker::LedgerTask};
 
 /// Larger batches gain little per signature.
-const BATCH_SIZE: usize = 1024;
+const MAX_BATCH_SIZE: usize = 4096;
+/// Smaller, so that all threads share a payload.
+const PAYLOAD_BATCH_SIZE: usize = 1024;
+/// Each transaction of a batch postpones the next batch by this time, up to the batch delay in all. Above 20,000
+/// transactions/s, batches therefore grow until that delay or their size limits them. See `journal/throughput.md`.
+const PACING_INTERVAL: Duration = Duration::from_micros(50);
 /// The network thread batches gossip itself, so a peer's submission waits only for those of the other peers.
 const GOSSIP_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// After gossip has arrived, a client's submission waits up to this many batch delays to share the next gossip batch.
@@ -78,6 +83,8 @@ struct Backlog {
     payload_batches: VecDeque<Batch>,
     submissions: VecDeque<QueuedSubmission>,
     shared_batch_deadline: Option<Instant>,
+    /// Only a full batch of submissions starts before this time.
+    next_batch_time: Option<Instant>,
     transaction_count: usize,
     byte_count: usize,
 }
@@ -151,7 +158,7 @@ impl VerifierQueue {
         if is_earliest {
             backlog.submissions[0].deadline = deadline;
         }
-        if is_earliest || backlog.transaction_count >= BATCH_SIZE {
+        if is_earliest || backlog.transaction_count >= MAX_BATCH_SIZE {
             self.changed.notify_one();
         }
         true
@@ -192,15 +199,17 @@ impl VerifierQueue {
             if let Some(batch) = backlog.payload_batches.pop_front() {
                 return batch;
             }
-            match backlog.submissions.front().map(|queued| queued.deadline) {
+            match backlog.submissions.front().and_then(|queued| backlog.next_batch_time.max(Some(queued.deadline))) {
                 None => self.changed.wait(&mut backlog),
-                Some(deadline) if backlog.transaction_count < BATCH_SIZE && Instant::now() < deadline => {
+                Some(deadline) if backlog.transaction_count < MAX_BATCH_SIZE && Instant::now() < deadline => {
                     self.changed.wait_until(&mut backlog, deadline);
                 }
                 Some(_) => break,
             }
         }
-        let remaining_count = backlog.transaction_count.saturating_sub(BATCH_SIZE);
+        let remaining_count = backlog.transaction_count.saturating_sub(MAX_BATCH_SIZE);
+        let pacing_delay = PACING_INTERVAL * (backlog.transaction_count - remaining_count) as u32;
+        backlog.next_batch_time = Some(Instant::now() + pacing_delay.min(self.batch_delay));
         let mut submissions = Vec::new();
         while let Some(queued) = backlog.submissions.pop_front() {
             backlog.release_submission(&queued);
@@ -221,7 +230,7 @@ impl VerifierQueue {
             payload.iter().filter(|entry| !entry.is_verified(&context.network_id)).cloned().collect();
         tracing::debug!(%block, unverified_count = unverified.len(), "assembled payload");
         let check = Arc::new(PayloadCheck { block, payload, has_failed: AtomicBool::new(false) });
-        let chunks = unverified.chunks(BATCH_SIZE);
+        let chunks = unverified.chunks(PAYLOAD_BATCH_SIZE);
         self.push_payload_batches(
             chunks.map(|chunk| Batch::Payload { transactions: chunk.to_vec(), check: Some(check.clone()) }),
         );
@@ -303,8 +312,10 @@ mod tests {
     }
 
     fn push_batch(queue: &VerifierQueue, submitter: Submitter) -> bool {
-        queue
-            .push_submission(Submission { transactions: vec![sign_transaction(0, &Hash::ZERO); BATCH_SIZE], submitter })
+        queue.push_submission(Submission {
+            transactions: vec![sign_transaction(0, &Hash::ZERO); MAX_BATCH_SIZE],
+            submitter,
+        })
     }
 
     #[test]
@@ -325,6 +336,18 @@ mod tests {
     }
 
     #[test]
+    fn a_batch_postpones_the_next_by_at_most_the_batch_delay() {
+        let full_delay = PACING_INTERVAL * MAX_BATCH_SIZE as u32;
+        for (batch_delay, expected) in [(full_delay * 1000, full_delay), (full_delay / 8, full_delay / 8)] {
+            let (queue, start_time) = (VerifierQueue::new(batch_delay), Instant::now());
+            assert!(push_batch(&queue, Submitter::Peer(PeerId(0))));
+            queue.wait_for_batch();
+            let batch_time = queue.backlog.lock().next_batch_time.unwrap() - expected;
+            assert!((start_time..=Instant::now()).contains(&batch_time));
+        }
+    }
+
+    #[test]
     fn one_peer_cannot_fill_the_backlog() {
         let queue = VerifierQueue::new(Duration::ZERO);
         assert!((0..1000).any(|_| !push_batch(&queue, Submitter::Peer(PeerId(0)))));
@@ -337,12 +360,12 @@ mod tests {
     fn gossip_above_the_refusal_rate_is_dropped_until_the_budget_refills() {
         let (mut queue, peer) = (VerifierQueue::new(Duration::ZERO), PeerId(0));
         queue.record_refusals(peer, REFUSAL_RATE.capacity as usize);
-        assert!((0..30).all(|_| push_batch(&queue, Submitter::Peer(peer))));
+        assert!((0..8).all(|_| push_batch(&queue, Submitter::Peer(peer))));
         assert!(push_batch(&queue, Submitter::Peer(PeerId(1))));
         assert!(!push_batch(&queue, Submitter::Client(oneshot::channel().0)));
 
         queue.record_refusals(peer, 150_000);
-        assert_eq!(queue.backlog.lock().transaction_count, BATCH_SIZE);
+        assert_eq!(queue.backlog.lock().transaction_count, MAX_BATCH_SIZE);
         assert!(push_batch(&queue, Submitter::Client(oneshot::channel().0)));
         assert!(push_batch(&queue, Submitter::Peer(PeerId(2))));
         assert!(!push_batch(&queue, Submitter::Peer(peer)));
@@ -354,7 +377,7 @@ mod tests {
     #[test]
     fn a_backlog_refuses_clients_first_and_never_delays_a_payload() {
         let queue = VerifierQueue::new(Duration::ZERO);
-        let transactions = vec![sign_transaction(0, &Hash::ZERO); BATCH_SIZE];
+        let transactions = vec![sign_transaction(0, &Hash::ZERO); MAX_BATCH_SIZE];
         let create_client =
             || Submission { transactions: transactions.clone(), submitter: Submitter::Client(oneshot::channel().0) };
         assert!((0..100).any(|_| !queue.push_submission(create_client())));
