@@ -114,7 +114,9 @@ impl Engine for MutatingSigner {
                 _ => {}
             }
         }
-        for sample in std::mem::take(&mut self.samples) {
+        // A mutated request would replace the signer's real one, so that it would never resume and propose.
+        let has_resumed = self.consensus.get_status(now).signing.reported_weight_share.is_none();
+        for sample in if has_resumed { std::mem::take(&mut self.samples) } else { Vec::new() } {
             messages.extend((0..6).filter_map(|_| self.mutate_message(&sample)));
         }
         self.mutation_count += messages.len() as u64;
