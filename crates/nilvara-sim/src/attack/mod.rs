@@ -3,6 +3,7 @@
 mod chunk_delays;
 mod delays;
 mod engine;
+pub mod liveness;
 mod participant;
 mod payloads;
 mod proposals;

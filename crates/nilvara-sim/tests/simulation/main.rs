@@ -5,4 +5,5 @@ mod attacks;
 mod faults;
 mod honest_nodes;
 mod links;
+mod liveness;
 mod stolen_keys;

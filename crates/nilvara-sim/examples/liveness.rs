@@ -1,0 +1,51 @@
+//! Runs one strategy of `journal/liveness-check.md` with a quarter of the weight, and prints the report as JSON.
+
+use std::time::Duration;
+
+use clap::Parser;
+use nilvara_sim::{DelayMode, ScheduledFault, SimulationOptions, attack::liveness::LivenessAttack, run_seeds};
+use nilvara_types::Profile;
+
+/// The options mean what they do in `nilvara simulate`.
+#[derive(Parser)]
+struct Arguments {
+    attack: LivenessAttack,
+    #[arg(long, default_value_t = 13)]
+    nodes: usize,
+    #[arg(long, default_value_t = 0)]
+    relays: u16,
+    #[arg(long, default_value_t = 100)]
+    attacker_keys: usize,
+    #[arg(long, default_value = "chosen")]
+    delays: DelayMode,
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
+    tick: Duration,
+    #[arg(long)]
+    fault: Vec<ScheduledFault>,
+    #[arg(long, default_value_t = 3_600)]
+    epoch_length: u64,
+    #[arg(long, default_value_t = 1)]
+    vote_work: u64,
+    #[arg(long, default_value_t = 1)]
+    seeds: u64,
+}
+
+fn main() -> anyhow::Result<()> {
+    let arguments = Arguments::parse();
+    let mut options = SimulationOptions {
+        attacker: Some(arguments.attack.to_options(0.25)),
+        attacker_key_count: arguments.attacker_keys,
+        relay_count: arguments.relays,
+        delay_mode: arguments.delays,
+        max_duration: arguments.duration,
+        tick: arguments.tick,
+        faults: arguments.fault,
+        ..SimulationOptions::new(Profile::Fast, arguments.nodes, u64::MAX, 1)
+    };
+    options.parameters.epoch_length = arguments.epoch_length;
+    options.parameters.initial_vote_work = arguments.vote_work;
+    println!("{}", serde_json::to_string(&run_seeds(&options, arguments.seeds, 0)?)?);
+    Ok(())
+}
