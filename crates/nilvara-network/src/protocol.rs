@@ -325,7 +325,7 @@ impl Protocol {
         }
         self.transactions.yields_to_payload = self.payloads.is_downloading();
         self.transactions.poll(context, flushes_transactions, is_writing);
-        context.poll_windows(flushes_votes, self.transactions.is_lagging(now));
+        context.poll_windows(flushes_votes, self.transactions.is_lagging(context));
         self.requests.poll(context);
 
         let has_urgent_message = self

@@ -184,6 +184,15 @@ impl Context {
         self.is_overloaded || self.get_peer(slot).send_window.delay.get_queueing_delay(self.now) > TOLERATED_DELAY
     }
 
+    /// Returns whether at least half of the links have a queue in either direction.
+    pub fn has_queued_links(&self) -> bool {
+        let has_queue = |slot: &Slot| {
+            let delays = [&self.get_peer(*slot).send_window.delay, &self.get_peer(*slot).mark_receiver.delay];
+            delays.iter().any(|delay| delay.get_queueing_delay(self.now) > TOLERATED_DELAY)
+        };
+        2 * self.get_slots().iter().filter(has_queue).count() >= self.get_slots().len()
+    }
+
     pub fn has_open_window(&self, slot: Slot) -> bool {
         self.get_peer(slot).send_window.get_free_bytes() > 0
     }

@@ -157,7 +157,7 @@ impl MarkReceiver {
     ) -> Option<Acknowledgement> {
         let is_large = self.latest.sent_bytes - self.acknowledged_bytes >= MAX_UNACKNOWLEDGED_BYTES;
         let is_due = self.due_time.is_some_and(|time| is_flushing || is_large || now >= time);
-        (is_due || is_lagging != self.latest.is_lagging).then(|| {
+        (is_due || is_flushing && is_lagging != self.latest.is_lagging).then(|| {
             (self.latest.is_lagging, self.acknowledged_bytes, self.due_time) =
                 (is_lagging, self.latest.sent_bytes, None);
             self.latest

@@ -2,6 +2,7 @@
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
+use super::allowance::Allowance;
 use crate::{
     context::{Context, Slot},
     wire::batch::ItemId,
@@ -9,11 +10,6 @@ use crate::{
 
 /// A delegated item is announced after this time to the peers that are not known to have it.
 const DELEGATION_TIMEOUT: Duration = Duration::from_millis(700);
-/// One flush releases this much even if all peers lag.
-const MIN_ALLOWANCE_BYTES: usize = 16;
-/// After this time without congestion, the allowance doubles with each flush.
-const RECOVERY_TIME: Duration = Duration::from_secs(6);
-const MAX_ALLOWANCE_BYTES: usize = 64 << 20;
 
 struct QueuedItem {
     id: ItemId,
@@ -21,36 +17,16 @@ struct QueuedItem {
     byte_count: usize,
 }
 
+#[derive(Default)]
 pub struct LocalQueue {
     /// The node's mempool bounds their number.
     items: VecDeque<QueuedItem>,
     queued_bytes: usize,
     delegated_items: VecDeque<(Duration, ItemId)>,
-    /// The limit on the bytes of one flush. It shrinks while most peers lag.
-    allowance_bytes: usize,
+    allowance: Allowance,
     /// By how much earlier flushes have exceeded their allowance.
     excess_bytes: usize,
-    /// A moving average over the flushes that had items.
-    mean_released_bytes: usize,
-    congestion_time: Duration,
     is_blocked: bool,
-}
-
-impl Default for LocalQueue {
-    fn default() -> Self {
-        let (items, queued_bytes, delegated_items, excess_bytes, mean_released_bytes, congestion_time, is_blocked) =
-            Default::default();
-        Self {
-            items,
-            queued_bytes,
-            delegated_items,
-            allowance_bytes: MAX_ALLOWANCE_BYTES,
-            excess_bytes,
-            mean_released_bytes,
-            congestion_time,
-            is_blocked,
-        }
-    }
 }
 
 impl LocalQueue {
@@ -75,8 +51,8 @@ impl LocalQueue {
             return Vec::new();
         }
         let windows = context.get_slots().iter().map(|slot| (slot, &context.get_peer(slot).send_window));
-        self.update_allowance(context.now, is_network_congested(context, is_lagging));
-        let allowance_bytes = self.allowance_bytes.saturating_sub(self.excess_bytes);
+        let granted_bytes = self.allowance.grant_bytes(context.now, is_network_congested(context, is_lagging));
+        let allowance_bytes = granted_bytes.saturating_sub(self.excess_bytes);
         let mut remaining_bytes = self.queued_bytes.min(allowance_bytes);
         let initial_bytes = self.queued_bytes;
 
@@ -95,23 +71,10 @@ impl LocalQueue {
                 released.push((item.id, delegate));
             }
         }
-        self.excess_bytes =
-            (self.excess_bytes + initial_bytes - self.queued_bytes).saturating_sub(self.allowance_bytes);
-        self.mean_released_bytes = (7 * self.mean_released_bytes + initial_bytes - self.queued_bytes) / 8;
+        self.excess_bytes = (self.excess_bytes + initial_bytes - self.queued_bytes).saturating_sub(granted_bytes);
+        self.allowance.record_release(initial_bytes - self.queued_bytes);
         self.is_blocked = !self.items.is_empty();
         released
-    }
-
-    fn update_allowance(&mut self, now: Duration, is_congested: bool) {
-        let allowance_bytes = if is_congested {
-            self.congestion_time = now;
-            self.allowance_bytes.min(self.mean_released_bytes * 5 / 4) * 31 / 32
-        } else if now < self.congestion_time + RECOVERY_TIME {
-            self.allowance_bytes * 33 / 32 + MIN_ALLOWANCE_BYTES
-        } else {
-            2 * self.allowance_bytes + 64 * MIN_ALLOWANCE_BYTES
-        };
-        self.allowance_bytes = allowance_bytes.clamp(MIN_ALLOWANCE_BYTES, MAX_ALLOWANCE_BYTES);
     }
 
     pub fn pop_delegated_item(&mut self, now: Duration) -> Option<ItemId> {

@@ -7,6 +7,7 @@
 //! A transaction is pushed only into an open send window, and is otherwise announced. So a congested link carries only
 //! what its receiver requests. Local transactions wait in a queue until some window is open.
 
+mod allowance;
 pub mod item_cache;
 mod lag;
 mod local_queue;
@@ -40,8 +41,11 @@ const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
 const RECOVERY_AGE: Duration = Duration::from_secs(2);
 /// The node has validated an item of this age.
 const REDELIVERY_AGE: Duration = Duration::from_secs(3);
-/// A node lags while its new items have waited longer than this since their first announcement, on average.
+/// A node lags while its new items have waited longer than this plus a round trip since their first
+/// announcement, on average.
 const MAX_MEAN_WAIT: Duration = Duration::from_millis(400);
+/// The same while most links have a queue. Without one, so short a wait may come from loss or from peers that withhold.
+const MAX_QUEUED_MEAN_WAIT: Duration = Duration::from_millis(40);
 
 /// A new item for the node.
 pub struct Delivery<T> {
@@ -249,11 +253,15 @@ impl<T: Item> Gossip<T> {
     }
 
     pub fn is_congested(&self, context: &Context) -> bool {
-        self.is_lagging(context.now) || is_network_congested(context, false) || !self.get_backlog(context.now).is_zero()
+        self.is_lagging(context) || is_network_congested(context, false) || !self.get_backlog(context.now).is_zero()
     }
 
-    pub fn is_lagging(&self, now: Duration) -> bool {
-        self.lag.compute_mean_wait(now) > MAX_MEAN_WAIT
+    pub fn is_lagging(&self, context: &Context) -> bool {
+        let mean_wait = self.lag.compute_mean_wait(context.now);
+        // A request takes a round trip on an empty path too.
+        let get_round_trip =
+            || context.get_slots().iter().map(|slot| context.get_round_trip(slot)).min().unwrap_or_default();
+        mean_wait > MAX_QUEUED_MEAN_WAIT && (context.has_queued_links() || mean_wait > MAX_MEAN_WAIT + get_round_trip())
     }
 
     /// Sends requests, responses and subscriptions and, if `should_flush` is set, the published items.
@@ -292,7 +300,7 @@ impl<T: Item> Gossip<T> {
     }
 
     fn release_local_items(&mut self, context: &mut Context) {
-        for (id, delegate) in self.local_queue.release_items(context, self.is_lagging(context.now)) {
+        for (id, delegate) in self.local_queue.release_items(context, self.is_lagging(context)) {
             let Some(entry) = self.cache.get_mut(id) else { continue };
             entry.arrival = if delegate.is_some() { Arrival::Repeated } else { Arrival::Local };
             entry.mark_handled(context.now);
