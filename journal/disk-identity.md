@@ -1,0 +1,35 @@
+# Disk identity
+
+**Problem.** In the first release a restarted node resumed from its stored signing state after a timeout. Nine of twelve nodes
+started from copies that were 30 s old finalized a second history. Section R of the protocol needs a test that a copy fails
+and that the original passes, also after a power loss.
+
+| Option | Result |
+|---|---|
+| Inode and birth time of one file, stored in the signing state | Misses `cp -a backup/. data`, which overwrites the files and keeps both |
+| Also that file's ctime, which no tool can set | Catches that. Misses a restore of the log alone, and the original moved back after a copy has run |
+| The log's own ctime | It changes with the write that would record it |
+| Touch a file before each commit, and record its ctime | A crash between the two looks like a rollback |
+| A counter in a second file | A restore overwrites it too, and it needs a second fsync per signature |
+| A counter in a file's **name** | Chosen, beside the ctimes of `format` and of the directory. A restore over existing files adds the old name and leaves the new one. One that deletes files makes a new inode |
+| Touch the key file, as a witness outside the directory | Would catch a copy at another path. Rejected: key files may be read-only, or recreated at boot |
+| The device number | Rejected: a reboot can change it |
+
+Only the chosen design was built. The others were rejected by argument.
+
+The rename follows the log's fsync and precedes the signature, and is not synced itself. A marker behind the log is therefore
+normal, and only one ahead of it proves a rollback. A power loss, followed by a restore of the log alone to a state within the
+lost renames, goes unnoticed.
+
+The directory's ctime catches `mv`. For that the address file had to leave the top level, and `chown` now costs a node its
+trust. The mark of a new key omits the ctime, because a `chown` before the first start would leave every founder untrusted,
+with nobody to report.
+
+`successor retire` at first refused an untrusted disk. But a network whose disks were all restored has no other way out. Such a
+report now makes a founder, and does not count toward the third that preserves finality.
+
+## Checks
+
+- `crates/nilvara-storage/tests/disk_identity.rs` runs 21 sequences of real `cp`, `tar` and `mv`. `rsync` was not run.
+- Power loss, on real processes: a signer on ext4 in a loop device was killed, its image was copied without a sync, and the copy
+  was mounted. All 8 restarts were trusted and finalized again. In 5 of them the last rename had been lost.
