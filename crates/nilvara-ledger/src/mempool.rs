@@ -27,7 +27,9 @@ const SENDER_SHARE_FACTOR: usize = 4;
 const GAP_SHARE_FACTOR: usize = 64;
 /// A transaction that may never execute may never pay, so it cannot use the last 1/4 of the mempool.
 const EXECUTABLE_RESERVE_DIVISOR: usize = 4;
-/// Once executable transactions fill a block or 1/2 of the mempool, a client's sender may hold only 1/4096 of it.
+/// Once executable transactions fill two blocks or 1/2 of the mempool, a client's sender may hold only 1/4096 of it.
+/// Transactions wait until their block is executed, so a limit of one block would leave the next block partly empty.
+const CONGESTION_BLOCK_COUNT: u64 = 2;
 const CONGESTION_DIVISOR: usize = 2;
 const CONGESTED_SHARE_DIVISOR: usize = 4096;
 /// The executable transactions of clients leave 1/3 of the mempool to gossip, however many senders they have.
@@ -211,7 +213,7 @@ impl Mempool {
 
     pub fn is_congested(&self, max_payload_bytes: u64) -> bool {
         self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
-            || self.indexes.executable_payload_bytes as u64 > max_payload_bytes
+            || self.indexes.executable_payload_bytes as u64 > max_payload_bytes.saturating_mul(CONGESTION_BLOCK_COUNT)
     }
 
     /// Refuses clients, those of busy senders first, while there is still space for what other nodes have accepted. A

@@ -96,9 +96,10 @@ fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
     let mut setup = Setup::with_two_accounts();
     for (max_bytes, max_payload_bytes, first_sequence, expected) in [
         (130_000, 1 << 20, 0, Err(AdmissionError::SenderLimit)),
-        (1 << 20, 10_000, 0, Err(AdmissionError::SenderLimit)),
+        (1 << 20, 5_000, 0, Err(AdmissionError::SenderLimit)),
+        (1 << 20, 10_000, 0, Ok(Admitted)),
         (1 << 20, 1 << 20, 0, Ok(Admitted)),
-        (1 << 20, 10_000, 1, Ok(Admitted)),
+        (1 << 20, 5_000, 1, Ok(Admitted)),
     ] {
         (setup.limits.max_bytes, setup.genesis.parameters.max_payload_bytes) = (max_bytes, max_payload_bytes);
         let mut ledger = setup.create_ledger().unwrap();
