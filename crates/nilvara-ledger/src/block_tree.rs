@@ -24,7 +24,7 @@ pub struct TentativeBlock {
     pub parent: Hash,
     pub height: u64,
     pub payload: ExecutedPayload,
-    pub delta: Delta,
+    pub delta: Arc<Delta>,
     /// Present at snapshot heights.
     pub manifest: Option<SnapshotManifest>,
 }
@@ -47,6 +47,8 @@ pub struct BlockTree {
     nonempty_blocks: HashMap<Hash, RivalFilter>,
     /// By ascending height, starting at a child of the final block.
     active_branch: VecDeque<Hash>,
+    /// The delta of a built payload, which stays applied above the active branch until that changes.
+    pub unbound_delta: Option<Arc<Delta>>,
 }
 
 impl BlockTree {
@@ -76,6 +78,9 @@ impl BlockTree {
             inactive_ancestors.push(hash);
             hash = block.parent;
         }
+        if let Some(delta) = self.unbound_delta.take() {
+            state.revert_delta(&delta);
+        }
         for hash in self.active_branch.drain(common_length..).rev() {
             state.revert_delta(&self.blocks[&hash].delta);
         }
@@ -86,8 +91,11 @@ impl BlockTree {
         Ok(())
     }
 
-    /// Adds a block whose delta is not applied. None of its transactions arrived before `first_arrival`.
+    /// Adds a block whose delta is `unbound_delta` or not applied. None of its transactions arrived before `first_arrival`.
     pub fn insert_block(&mut self, block: TentativeBlock, first_arrival: Duration) {
+        if self.unbound_delta.take_if(|delta| Arc::ptr_eq(delta, &block.delta)).is_some() {
+            self.active_branch.push_back(block.hash);
+        }
         self.children.entry(block.parent).or_default().push(block.hash);
         if !block.payload.transactions.is_empty() {
             self.nonempty_blocks.insert(block.hash, RivalFilter { first_arrival, superseded_by: None });

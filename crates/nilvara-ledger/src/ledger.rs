@@ -23,7 +23,8 @@ use crate::{
     tables::Tables,
 };
 
-/// An executed payload whose block has no hash yet. Dropping it has no effect on the ledger.
+/// An executed payload whose block has no hash yet. It may be dropped; admission treats it as the tip until the next
+/// payload is built or checked.
 pub struct BuiltPayload {
     commitment: PayloadCommitment,
     rewarded_miners: Vec<PublicKey>,
@@ -210,7 +211,8 @@ impl Ledger {
         let (delta, rejections) = executor.into_results();
         drop(mempool);
         let manifest = self.build_manifest_if_due(height);
-        self.state.revert_delta(&delta);
+        let delta = Arc::new(delta);
+        self.tree.unbound_delta = Some(delta.clone());
         let commitment = PayloadCommitment {
             transaction_count: transactions.len() as u32,
             transactions_root: compute_transactions_root(&transactions),
@@ -355,7 +357,7 @@ impl Ledger {
             .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
-        Ok(TentativeBlock { hash: block.hash(), parent, height, payload, delta, manifest })
+        Ok(TentativeBlock { hash: block.hash(), parent, height, payload, delta: delta.into(), manifest })
     }
 
     /// Compares the results of the block at the tip with `stated`, and returns its manifest.
