@@ -52,7 +52,10 @@ def measure_load(options: argparse.Namespace, load_options: list[str], directory
     return {
         "outcomes_per_second": outcome_count // (options.seconds - WARMUP_SECONDS),
         "resident_megabytes": report["nodes"]["max_resident_bytes"] // 10**6,
-        **{name: report[name] for name in ("latency_p99_seconds", "pending_count", "refusals", "max_schedule_lag_seconds")},
+        **{
+            name: report[name]
+            for name in ("latency_p99_seconds", "pending_count", "refusals", "max_schedule_lag_seconds")
+        },
         "microseconds": {name: round(count * tick_cost, 2) for name, count in ticks.most_common()},
     }
 
