@@ -305,10 +305,10 @@ impl FieldVector {
         collect_sign_bits(_mm256_slli_epi32::<31>(self.to_canonical().0[0]))
     }
 
-    #[cfg(test)]
+    #[inline]
     #[target_feature(enable = "avx2")]
     pub fn get_limb(&self, index: usize, lane: usize) -> u64 {
-        (_mm256_cvtsi256_si32(self.swap_lanes(lane).0[index]) as u32).into()
+        (_mm256_cvtsi256_si32(_mm256_permutevar8x32_epi32(self.0[index], _mm256_set1_epi32(lane as i32))) as u32).into()
     }
 
     #[cfg(test)]

@@ -15,7 +15,6 @@ pub type Register = __m512i;
 #[derive(Clone, Copy)]
 pub struct FieldVector(pub [__m512i; 5]);
 
-#[cfg(test)]
 pub const fn get_limb_offset(index: usize) -> usize {
     51 * index
 }
@@ -243,7 +242,7 @@ impl FieldVector {
         _mm512_test_epi64_mask(self.to_canonical().0[0], _mm512_set1_epi64(1))
     }
 
-    #[cfg(test)]
+    #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn get_limb(&self, index: usize, lane: usize) -> u64 {
         _mm512_mask_reduce_or_epi64(1 << lane, self.0[index]) as u64

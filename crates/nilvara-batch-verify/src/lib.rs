@@ -15,6 +15,7 @@ mod point;
 mod tests;
 mod avx2_field;
 mod ifma_field;
+mod root_cache;
 mod wide_sum;
 
 use curve25519_dalek::{Scalar, constants::ED25519_BASEPOINT_COMPRESSED};
@@ -106,16 +107,18 @@ impl VectorVerifier {
         }
         terms.extend(key_coefficients.iter().map(|(key, coefficient)| (coefficient.to_scalar(), **key)));
         terms.push((-response_sum.to_scalar(), ED25519_BASEPOINT_COMPRESSED.0));
-        self.has_small_order_sum(&terms, select_window_widths(terms.len()))
+        terms.reverse();
+        let widths = select_window_widths(terms.len());
+        self.has_small_order_sum(&mut terms, key_coefficients.len() + 1, widths)
     }
 
     #[allow(unsafe_code)]
-    fn has_small_order_sum(self, terms: &[Term], widths: WindowWidths) -> bool {
+    fn has_small_order_sum(self, terms: &mut [Term], key_count: usize, widths: WindowWidths) -> bool {
         // SAFETY: `self` proves that the processor has the function's target features.
         unsafe {
             match self.0 {
-                Backend::Ifma => ifma::has_small_order_sum(terms, widths),
-                Backend::Avx2 => avx2::has_small_order_sum(terms, widths),
+                Backend::Ifma => ifma::has_small_order_sum(terms, key_count, widths),
+                Backend::Avx2 => avx2::has_small_order_sum(terms, key_count, widths),
             }
         }
     }

@@ -36,12 +36,27 @@ macro_rules! define_multiscalar {
     ($features:literal) => {
         /// Returns `None` unless every point is on the curve. Unused lanes repeat a point.
         #[target_feature(enable = $features)]
-        fn decompress_points(terms: &[Term]) -> Option<Vec<AffineVector>> {
+        fn decompress_points(terms: &mut [Term], key_count: usize) -> Option<Vec<AffineVector>> {
             let mut points = Vec::with_capacity(terms.len() / LANE_COUNT + INTERLEAVED_COUNT);
-            for group in terms.chunks(INTERLEAVED_COUNT * LANE_COUNT) {
+            let cached_roots = root_cache::partition_cached_terms(&mut terms[..key_count]);
+            let cached_groups = cached_roots.as_chunks().0.as_chunks::<INTERLEAVED_COUNT>().0;
+            for (group_index, group) in terms.chunks(INTERLEAVED_COUNT * LANE_COUNT).enumerate() {
                 let mut encodings = [[group[0].1; LANE_COUNT]; INTERLEAVED_COUNT];
                 encodings.as_flattened_mut().iter_mut().zip(group).for_each(|(encoding, term)| *encoding = term.1);
-                points.extend(AffineVector::from_compressed(&encodings)?);
+                if let Some(roots) = cached_groups.get(group_index) {
+                    for (bytes, root) in encodings.iter().zip(roots) {
+                        points.push(AffineVector::from_compressed(bytes, &FieldVector::from_bytes(root))?);
+                    }
+                    continue;
+                }
+                for (bytes, root) in encodings.iter().zip(&compute_roots(&encodings)) {
+                    let remaining_key_count = key_count.saturating_sub(points.len() * LANE_COUNT);
+                    points.push(AffineVector::from_compressed(bytes, root)?);
+                    if remaining_key_count > 0 {
+                        let keys = bytes.iter().take(remaining_key_count);
+                        keys.zip(root.to_words()).for_each(|(key, words)| root_cache::store_root(key, words));
+                    }
+                }
             }
             Some(points)
         }
@@ -82,10 +97,11 @@ macro_rules! define_multiscalar {
             weighted_sum
         }
 
-        /// Returns whether every point is on the curve, and 8 times the sum of `terms` is the identity.
+        /// Returns whether every point is on the curve, and 8 times the sum of `terms` is the identity. The first
+        /// `key_count` terms use the [`root_cache`].
         #[target_feature(enable = $features)]
-        pub fn has_small_order_sum(terms: &[Term], widths: WindowWidths) -> bool {
-            let Some(points) = decompress_points(terms) else { return false };
+        pub fn has_small_order_sum(terms: &mut [Term], key_count: usize, widths: WindowWidths) -> bool {
+            let Some(points) = decompress_points(terms, key_count) else { return false };
             let bias = widths.iter().fold(0, |bias, width| (2 * bias + 1) << (width - 1));
             let coefficients: Vec<_> = terms.iter().map(|term| add_bias(&term.0, bias)).collect();
             let (mut sum, mut buckets) = (PointVector::create_identity(), Vec::new());

@@ -12,6 +12,21 @@ macro_rules! define_points {
         type PackedPoint = [Register; PACKED_LENGTH];
 
         impl FieldVector {
+            /// Returns the 64-bit words of each lane, least significant first.
+            #[target_feature(enable = $features)]
+            fn to_words(self) -> [[u64; 4]; LANE_COUNT] {
+                let (canonical, mut lanes) = (self.to_canonical(), [[0; 5]; LANE_COUNT]);
+                for index in 0..LIMB_COUNT {
+                    let offset = get_limb_offset(index);
+                    for lane in 0..LANE_COUNT {
+                        let bits = u128::from(canonical.get_limb(index, lane)) << (offset % 64);
+                        lanes[lane][offset / 64] |= bits as u64;
+                        lanes[lane][offset / 64 + 1] |= (bits >> 64) as u64;
+                    }
+                }
+                lanes.map(|[words @ .., _]| words)
+            }
+
             #[inline]
             #[target_feature(enable = $features)]
             fn from_integer(value: u64) -> Self {
@@ -73,38 +88,42 @@ macro_rules! define_points {
         #[derive(Clone, Copy)]
         struct AffineVector([FieldVector; 4]);
 
+        /// Returns the numerator and the denominator of x².
+        #[inline]
+        #[target_feature(enable = $features)]
+        fn compute_quotient(y: &FieldVector) -> (FieldVector, FieldVector) {
+            let (one, y_squared) = (FieldVector::from_integer(1), y.square());
+            (y_squared.sub(&one), y_squared.mul(&FieldVector::from_constant(CURVE_D)).add(&one))
+        }
+
+        /// Returns a square root of x² or of -x² for each compressed point that is on the curve.
+        #[target_feature(enable = $features)]
+        fn compute_roots(bytes: &[LaneBytes; INTERLEAVED_COUNT]) -> InterleavedVectors {
+            let [mut roots, mut products] = [[FieldVector::from_integer(0); INTERLEAVED_COUNT]; 2];
+            for index in 0..INTERLEAVED_COUNT {
+                let (numerator, denominator) = compute_quotient(&FieldVector::from_bytes(&bytes[index]));
+                (roots[index], products[index]) = (numerator, numerator.mul(&denominator));
+            }
+            square_and_multiply(&compute_root_powers(&products), 0, &roots)
+        }
+
         impl AffineVector {
-            /// Returns `None` unless every lane is on the curve. As ZIP 215 requires, y may be unreduced, and x = 0 may have
-            /// either sign.
+            /// Returns `None` unless every lane is on the curve and `root` is a square root of its x² or -x². As ZIP 215
+            /// requires, y may be unreduced, and x = 0 may have either sign.
             #[target_feature(enable = $features)]
-            fn from_compressed(bytes: &[LaneBytes; INTERLEAVED_COUNT]) -> Option<[Self; INTERLEAVED_COUNT]> {
-                let (one, curve_d) = (FieldVector::from_integer(1), FieldVector::from_constant(CURVE_D));
-                let [mut numerators, mut denominators, mut products] = [[one; INTERLEAVED_COUNT]; 3];
-                for index in 0..INTERLEAVED_COUNT {
-                    let y_squared = FieldVector::from_bytes(&bytes[index]).square();
-                    (numerators[index], denominators[index]) = (y_squared.sub(&one), y_squared.mul(&curve_d).add(&one));
-                    products[index] = numerators[index].mul(&denominators[index]);
+            fn from_compressed(bytes: &LaneBytes, root: &FieldVector) -> Option<Self> {
+                let y = FieldVector::from_bytes(bytes);
+                let (numerator, denominator) = &compute_quotient(&y);
+                let find_solved_lanes = |x: &FieldVector| x.square().mul(denominator).sub(numerator).find_zero_lanes();
+                let x =
+                    root.mul(&FieldVector::from_constant(SQRT_MINUS_ONE)).blend_lanes(find_solved_lanes(root), root);
+                let sign_mask = bytes.iter().rfold(0, |mask, lane| mask << 1 | lane[31] >> 7);
+                let x = x.blend_lanes(x.find_odd_lanes() ^ sign_mask, &x.neg());
+                if find_solved_lanes(&x) != LaneMask::MAX {
+                    return None;
                 }
-                let (powers, mut points) = (compute_root_powers(&products), [Self([one; 4]); INTERLEAVED_COUNT]);
-                for index in 0..INTERLEAVED_COUNT {
-                    let (numerator, denominator) = (&numerators[index], &denominators[index]);
-                    // If the quotient is a square, this is a square root of it or of its negative.
-                    let root = powers[index].mul(numerator);
-                    let find_solved_lanes =
-                        |x: &FieldVector| x.square().mul(denominator).sub(numerator).find_zero_lanes();
-                    let x = root
-                        .mul(&FieldVector::from_constant(SQRT_MINUS_ONE))
-                        .blend_lanes(find_solved_lanes(&root), &root);
-                    let sign_mask = bytes[index].iter().rfold(0, |mask, lane| mask << 1 | lane[31] >> 7);
-                    let x = x.blend_lanes(x.find_odd_lanes() ^ sign_mask, &x.neg());
-                    let y = FieldVector::from_bytes(&bytes[index]);
-                    if find_solved_lanes(&x) != LaneMask::MAX {
-                        return None;
-                    }
-                    let scaled_t = x.add(&x).mul(&y).mul(&curve_d);
-                    points[index] = Self([y.sub(&x), y.add(&x), scaled_t, scaled_t.neg()]);
-                }
-                Some(points)
+                let scaled_t = x.add(&x).mul(&y).mul(&FieldVector::from_constant(CURVE_D));
+                Some(Self([y.sub(&x), y.add(&x), scaled_t, scaled_t.neg()]))
             }
         }
 

@@ -16,9 +16,10 @@ fn run_on_backends(run_test: impl Fn(VectorVerifier, &mut ChaCha8Rng)) {
     }
 }
 
-/// Returns the verdict on which all window layouts agree.
+/// Returns the verdict on which all window layouts agree. The first fills the cache of roots for the others.
 fn has_small_order_sum(verifier: VectorVerifier, terms: &[Term]) -> bool {
-    let verdicts = WINDOW_LAYOUTS.map(|(_, widths)| verifier.has_small_order_sum(terms, widths));
+    let verdicts =
+        WINDOW_LAYOUTS.map(|(_, widths)| verifier.has_small_order_sum(&mut terms.to_vec(), terms.len(), widths));
     assert!(verdicts.iter().all(|&verdict| verdict == verdicts[0]), "{verdicts:?}");
     verdicts[0]
 }
@@ -163,6 +164,22 @@ fn decompression_matches_the_reference_in_every_lane() {
             }
             assert_eq!(has_small_order_sum(verifier, &terms), expected.is_some(), "{bytes:?}");
         }
+    });
+}
+
+#[test]
+fn roots_are_cached_and_a_wrong_one_refuses_the_sum() {
+    run_on_backends(|verifier, _| {
+        // Keys that no other test uses, because all tests share the cache. Those may evict a few of these.
+        let mut rng = ChaCha8Rng::seed_from_u64(2 + verifier.0 as u64);
+        let points = (0..32).map(|_| EdwardsPoint::mul_base_clamped(rng.random()));
+        let mut terms: Vec<_> =
+            points.flat_map(|point| [point, -point]).map(|point| (Scalar::ONE, point.compress().0)).collect();
+        assert!(has_small_order_sum(verifier, &terms));
+        assert!(root_cache::partition_cached_terms(&mut terms).len() >= 48);
+        terms.iter().for_each(|term| root_cache::store_root(&term.1, [1, 0, 0, 0]));
+        terms.iter_mut().for_each(|term| term.0 = Scalar::ZERO);
+        assert!(!has_small_order_sum(verifier, &terms));
     });
 }
 
