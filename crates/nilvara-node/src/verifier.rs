@@ -28,6 +28,9 @@ const PAYLOAD_BATCH_SIZE: usize = 1024;
 /// Each transaction of a batch postpones the next batch by this time, up to the batch delay in all. Above 20,000
 /// transactions/s, batches therefore grow until that delay or their size limits them. See `journal/throughput.md`.
 const PACING_INTERVAL: Duration = Duration::from_micros(50);
+/// The next batch also waits this multiple of the last verification's duration, up to as many batch delays. A slow
+/// processor therefore gets full batches once verification takes a quarter of a core.
+const DURATION_PACING_FACTOR: u32 = 4;
 /// The network thread batches gossip itself, so a peer's submission waits only for those of the other peers.
 const GOSSIP_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// After gossip has arrived, a client's submission waits up to this many batch delays to share the next gossip batch.
@@ -85,6 +88,7 @@ struct Backlog {
     shared_batch_deadline: Option<Instant>,
     /// Only a full batch of submissions starts before this time.
     next_batch_time: Option<Instant>,
+    last_batch_duration: Duration,
     transaction_count: usize,
     byte_count: usize,
 }
@@ -209,7 +213,8 @@ impl VerifierQueue {
         }
         let remaining_count = backlog.transaction_count.saturating_sub(MAX_BATCH_SIZE);
         let pacing_delay = PACING_INTERVAL * (backlog.transaction_count - remaining_count) as u32;
-        backlog.next_batch_time = Some(Instant::now() + pacing_delay.min(self.batch_delay));
+        let duration_delay = backlog.last_batch_duration.min(self.batch_delay) * DURATION_PACING_FACTOR;
+        backlog.next_batch_time = Some(Instant::now() + pacing_delay.min(self.batch_delay).max(duration_delay));
         let mut submissions = Vec::new();
         while let Some(queued) = backlog.submissions.pop_front() {
             backlog.release_submission(&queued);
@@ -272,7 +277,9 @@ pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submiss
                 release_check(context, check);
             }
             Batch::Submissions(submissions) => {
+                let start_time = Instant::now();
                 verify_submissions(&context.network_id, &submissions);
+                context.verifier.backlog.lock().last_batch_duration = start_time.elapsed();
                 if verified_submissions.send(submissions).is_err() {
                     return Ok(());
                 }
@@ -336,10 +343,16 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_postpones_the_next_by_at_most_the_batch_delay() {
+    fn a_batch_postpones_the_next_by_its_size_or_by_the_last_duration() {
         let full_delay = PACING_INTERVAL * MAX_BATCH_SIZE as u32;
-        for (batch_delay, expected) in [(full_delay * 1000, full_delay), (full_delay / 8, full_delay / 8)] {
+        for (batch_delay, last_duration, expected) in [
+            (full_delay * 1000, Duration::ZERO, full_delay),
+            (full_delay / 8, Duration::ZERO, full_delay / 8),
+            (full_delay * 1000, full_delay, full_delay * 4),
+            (full_delay / 8, full_delay, full_delay / 2),
+        ] {
             let (queue, start_time) = (VerifierQueue::new(batch_delay), Instant::now());
+            queue.backlog.lock().last_batch_duration = last_duration;
             assert!(push_batch(&queue, Submitter::Peer(PeerId(0))));
             queue.wait_for_batch();
             let batch_time = queue.backlog.lock().next_batch_time.unwrap() - expected;
