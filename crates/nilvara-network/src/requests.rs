@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, time::Duration};
 use nilvara_types::PeerId;
 
 use crate::{
-    Event, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, RequestError, RequestId,
     context::{Action, Context, Slot},
+    interface::{Event, MAX_OPEN_REQUESTS, MAX_REQUEST_BYTES, RequestError, RequestId},
     wire::frame::{Frame, SyncFrame},
 };
 

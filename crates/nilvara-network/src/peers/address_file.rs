@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use crate::AddressScope;
+use crate::address_scope::AddressScope;
 
 const VERSION_LINE: &str = "nilvara-addresses 2";
 /// Follows an address whose scope is [`AddressScope::Any`].
