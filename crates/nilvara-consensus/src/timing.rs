@@ -43,7 +43,7 @@ impl Timing {
             backoff_step: delay_bound * 5 / 2,
             backoff_timeout: (10 * delay_bound).max(8 * block_interval),
             slow_height_duration: 2 * (delay_bound + block_interval),
-            payload_timeout: delay_bound / 4,
+            payload_timeout: delay_bound.max(block_interval) / 4,
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
             report_timeout: 5 * delay_bound,
