@@ -12,7 +12,8 @@ use crate::BlockTree;
 #[derive(Clone, Copy, Debug)]
 struct Anchor {
     time: Duration,
-    /// The `vote_work` of the stored block at `time`.
+    /// The larger `vote_work` of the stored block and the tip at `time`. The bound holds for any unit, but votes of over
+    /// 2.4 units are too few to establish it.
     unit: Work,
 }
 
@@ -48,7 +49,8 @@ impl VoteRiskTracker {
 
     /// Records a vote's hash or a prepare's nonce that this engine has just made on a block of `height`.
     pub fn record_anchor(&mut self, now: Duration, tree: &BlockTree, height: u64, value: Hash) {
-        self.anchors.insert(value, (height, Anchor { time: now, unit: tree.stored().block.header().vote_work }));
+        let unit = tree.stored().block.header().vote_work.max(tree.tip().block.header().vote_work);
+        self.anchors.insert(value, (height, Anchor { time: now, unit }));
     }
 
     pub fn prune_anchors(&mut self, lowest_height: u64) {

@@ -45,7 +45,9 @@ impl Retarget {
         push_bounded(&mut self.samples, HeightSample::default(), (INTERVAL_COUNT + SETTLING_BLOCK_COUNT) as u64);
         for group in groups {
             let age = (parent_height - group.height) as usize;
-            let Some(sample) = self.samples.iter_mut().nth_back(age) else { continue };
+            // Older votes count for the newest height, or a backlog of them would keep the work low for good.
+            let index = self.samples.len().checked_sub(age + 1).unwrap_or(self.samples.len() - 1);
+            let sample = &mut self.samples[index];
             sample.vote_count += group.votes.len() as u32;
             sample.work += u128::from(group.vote_work) * group.votes.len() as u128;
             if age < SETTLING_BLOCK_COUNT {
