@@ -130,9 +130,16 @@ impl Strategy for Balance {
         Policy { publishes_votes: true, contests_heights: true, delays: DelayPolicy::AcrossHalves, ..Policy::DEFAULT }
     }
 
-    fn plan_blocks(&mut self, _participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
+    fn plan_blocks(&mut self, participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
         let plan = ranks.keys.first().copied().map(plan_late_block);
-        Vec::from_iter(plan.map(|plan| BlockPlan { audience: Audience::Share(0.0..0.5), prepare: None, ..plan }))
+        // The honest block needs a payload check, so the rival may have to follow it by that time.
+        let release = Trigger::RivalPrepares(if participant.random.random() { 0.0 } else { f64::EPSILON });
+        Vec::from_iter(plan.map(|plan| BlockPlan {
+            release,
+            audience: Audience::Share(0.0..0.5),
+            prepare: None,
+            ..plan
+        }))
     }
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {

@@ -64,10 +64,16 @@ fn a_silent_third_stops_finality() {
 
 #[test]
 fn equivocation_in_a_partition_causes_a_conflict_only_above_a_third_and_every_node_then_halts() {
+    // Each honest node has over a tenth of the weight, so the vote bound does not protect it.
     let [tolerated, excessive] = [0.25, 0.4].map(|share| {
-        let faults = ["20s partition 0-3", "60s heal"].map(|fault| fault.parse().unwrap()).into();
-        run_simulation(&SimulationOptions { faults, ..create_options(AttackKind::Equivocate, share, 80) }).unwrap()
+        let faults = ["20s partition 0-1", "60s heal"].map(|fault| fault.parse().unwrap()).into();
+        run_simulation(&SimulationOptions {
+            faults,
+            node_count: 5,
+            ..create_options(AttackKind::Equivocate, share, 80)
+        })
+        .unwrap()
     });
     assert_eq!((tolerated.conflict_count, tolerated.halt_count), (0, 0));
-    assert!(excessive.conflict_count > 0 && excessive.halt_count == 8, "{excessive:?}");
+    assert!(excessive.conflict_count > 0 && excessive.halt_count == 4, "{excessive:?}");
 }
