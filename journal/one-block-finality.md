@@ -36,6 +36,7 @@ domain, because a replayed prepare certificate of the old rules, on a block abov
 - Each batch from sync restarted the `2Δ` wait of F4, during which the node fell behind far enough to sync again: a stall of 347 s
   (simulated). Blocks that the engine has committed itself no longer restart it.
 - The leader draw was seeded by the network id and the height, so that no leader could grind it. But the table is sorted by key, and an attacker
-  could choose keys that cover all draws of a height. The seed is now the boundary's hash, which commits to the table. Its leader can
-  still grind that: `n` hashes in its few seconds buy about `log4(n)` consecutive heights once per epoch, so 10 at the default hash rate
-  against 6 by chance (computed). In backoff every signer is a leader.
+  could choose keys that cover all draws of a height. The boundary's hash as the seed was wrong too: its leader regrinds that
+  for free, and 1e10 hashes buy 18 consecutive heights (computed). The seed is now an epoch's smallest vote, and the weights are those from
+  before that epoch. In backoff every signer is a leader.
+- [liveness-check.md](liveness-check.md) has the other stalls that an independent check found.

@@ -83,6 +83,11 @@ impl DelayMonitor {
         let difference_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
         let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
+        // A round trip that two timely messages can explain is no evidence of a late one.
+        let Timing { delay_bound, min_heartbeat_interval, .. } = self.timing;
+        let is_explained = |duration| duration <= 2 * delay_bound + min_heartbeat_interval;
+        let round_trip = round_trip
+            .map(|duration| if is_explained(duration) { duration.min(delay_bound * 3 / 4) } else { duration });
         let max_delay = (late_count >= MAX_LATE_COUNT).then_some(self.timing.delay_bound / 2).or(round_trip);
         let max_delay_ms = max_delay.map_or(u64::MAX, |duration| duration.as_millis() as u64);
         let delay_ms =

@@ -23,6 +23,6 @@ pub use certificates::CertificatePool;
 pub use consensus::*;
 pub use engine::*;
 pub use insecure_keyring::*;
-pub use leaders::{MAX_PAYLOAD_RANK, Round, draw_table_order};
+pub use leaders::{MAX_PAYLOAD_RANK, Round};
 pub use status::*;
 pub use tree::*;

@@ -9,7 +9,7 @@ use std::{
 use foldhash::HashMap;
 use nilvara_types::{MAX_HEARTBEAT_NONCES, PeerId, PublicKey, ReportRequest};
 
-use crate::timing::Timing;
+use crate::{Now, timing::Timing};
 
 const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
@@ -20,6 +20,8 @@ const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Requester {
     Signer(PublicKey),
+    /// A signer's requests with old timestamps. They are replays, or come from a slow clock.
+    StaleSigner(PublicKey),
     Peer(PeerId),
 }
 
@@ -32,6 +34,7 @@ struct Budget {
 
 struct OpenRequest {
     nonce: u64,
+    timestamp_ms: u64,
     weight_share: f64,
     /// When a heartbeat first answered it.
     answer_time: Option<Duration>,
@@ -68,7 +71,7 @@ impl Reporter {
     /// of its key.
     fn charge_request(
         &self,
-        now: Duration,
+        now: Now,
         source: PeerId,
         request: &ReportRequest,
         weight_share: f64,
@@ -76,38 +79,39 @@ impl Reporter {
         let Timing { max_request_interval, delay_bound, .. } = self.timing;
         let (requester, cost, capacity) = if weight_share > 0.0 {
             let cost = max_request_interval.mul_f64((MIN_FULL_RATE_SHARE / weight_share).clamp(1.0, 10.0));
-            (Requester::Signer(request.key), cost, max_request_interval * SIGNER_REQUEST_BURST)
+            let age = Duration::from_millis(now.wall_ms.saturating_sub(request.timestamp_ms));
+            let to_requester =
+                if age > self.timing.report_timeout { Requester::StaleSigner } else { Requester::Signer };
+            (to_requester(request.key), cost, max_request_interval * SIGNER_REQUEST_BURST)
         } else {
             (Requester::Peer(source), delay_bound, delay_bound * PEER_REQUEST_BURST)
         };
         let Budget { full_time, highest_timestamp_ms } = self.budgets.get(&requester).copied().unwrap_or_default();
         // A replay, which looks like a request after a clock step, is accepted only by a full bucket.
         let is_old = weight_share > 0.0 && request.timestamp_ms <= highest_timestamp_ms;
-        let is_admitted = full_time <= now + capacity * u32::from(!is_old)
+        let is_admitted = full_time <= now.monotonic + capacity * u32::from(!is_old)
             && !self.recent_requests.contains(&(request.nonce, request.key));
         let highest_timestamp_ms = highest_timestamp_ms.max(request.timestamp_ms);
-        is_admitted.then_some((requester, Budget { full_time: full_time.max(now) + cost, highest_timestamp_ms }))
+        is_admitted
+            .then_some((requester, Budget { full_time: full_time.max(now.monotonic) + cost, highest_timestamp_ms }))
     }
 
-    pub fn is_useful(&self, now: Duration, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
+    pub fn is_useful(&self, now: Now, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
         self.charge_request(now, source, request, weight_share).is_some()
     }
 
     /// Records a verified request, and returns whether it is useful.
-    pub fn record_request(
-        &mut self,
-        now: Duration,
-        source: PeerId,
-        request: &ReportRequest,
-        weight_share: f64,
-    ) -> bool {
+    pub fn record_request(&mut self, now: Now, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
         let Some((requester, budget)) = self.charge_request(now, source, request, weight_share) else { return false };
         self.budgets.insert(requester, budget);
         if self.recent_requests.len() == 2 * MAX_HEARTBEAT_NONCES {
             self.recent_requests.pop_front();
         }
         self.recent_requests.push_back((request.nonce, request.key));
-        self.open_requests.insert(request.key, OpenRequest { nonce: request.nonce, weight_share, answer_time: None });
+        let ReportRequest { key, nonce, timestamp_ms, .. } = *request;
+        if self.open_requests.get(&key).is_none_or(|open| open.timestamp_ms <= timestamp_ms) {
+            self.open_requests.insert(key, OpenRequest { nonce, timestamp_ms, weight_share, answer_time: None });
+        }
         self.has_news = true;
         true
     }

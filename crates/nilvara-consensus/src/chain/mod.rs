@@ -2,6 +2,7 @@
 
 mod assembly;
 mod error;
+mod leader_draw;
 mod recent_votes;
 mod reference_rate;
 mod retarget;
@@ -13,6 +14,7 @@ mod weights;
 
 pub use assembly::{BlockDraft, VoteSource};
 pub use error::BlockError;
+pub use leader_draw::LeaderDraw;
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};
 

@@ -10,6 +10,7 @@ use nilvara_types::{
 
 use super::{
     error::{BlockError, ensure},
+    leader_draw::LeaderDraw,
     recent_votes::RecentVotes,
     reference_rate::ReferenceRate,
     retarget::Retarget,
@@ -29,6 +30,9 @@ pub struct ChainState {
     /// The hash of the last block at a multiple of `epoch_length`, and the table that follows it.
     boundary: Hash,
     table: Arc<SignerTable>,
+    leader_draw: Arc<LeaderDraw>,
+    /// The smallest hash of the votes included since the boundary.
+    next_leader_seed: Option<Hash>,
     retarget: Retarget,
     reference_rate: ReferenceRate,
     weights: WeightWindow,
@@ -52,6 +56,8 @@ impl ChainState {
             recent_votes,
             block_epoch: None,
             boundary,
+            leader_draw: Arc::new(LeaderDraw::new(block.hash(), &table, &table)),
+            next_leader_seed: None,
             retarget: Retarget::new(vote_work),
             reference_rate: ReferenceRate::new(parameters, vote_work),
             weights: WeightWindow::new(&table),
@@ -97,6 +103,11 @@ impl ChainState {
             boundary: self.boundary,
             table: SignerTable::clone(&self.table),
         }
+    }
+
+    /// Returns the draw of the epoch of [`Self::build_checkpoint`].
+    pub fn leader_draw(&self) -> &Arc<LeaderDraw> {
+        &self.leader_draw
     }
 
     /// Returns the reference hash rate of rule V, in attempts per second.
@@ -162,11 +173,15 @@ impl ChainState {
         {
             state.weights.add_handover(handover);
         }
+        let smallest_votes = body.votes.first().into_iter().chain(body.late_votes.first());
+        state.next_leader_seed = smallest_votes.map(|vote| vote.hash()).chain(self.next_leader_seed).min();
         if parameters.is_epoch_boundary(height) {
             state.reference_rate.close_epoch(parameters);
             if let Some(table) = state.weights.close_epoch(parameters) {
                 state.table = Arc::new(table);
             }
+            let seed = state.next_leader_seed.take().expect("a block has votes");
+            state.leader_draw = Arc::new(LeaderDraw::new(seed, &self.table, &state.table));
         }
         Ok(state)
     }

@@ -118,7 +118,7 @@ impl Consensus {
     }
 
     pub(super) fn halt_finality(&mut self, conflict: Conflict) {
-        if self.finality.conflict.is_none() {
+        if self.finality.conflict.as_ref().is_none_or(|known| conflict.height < known.height) {
             self.finality.conflict = Some(conflict.clone());
             self.effects.push(Effect::Halt(conflict));
             self.repair.schedule_comparison();

@@ -32,7 +32,7 @@ use self::{proposing::Proposal, repair::RepairSchedule};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
-    chain::ChainState,
+    chain::{ChainState, LeaderDraw},
     delay_monitor::DelayMonitor,
     finality::Finality,
     inbox::{Inbox, Received},
@@ -73,6 +73,7 @@ pub struct Consensus {
     block_requests: BTreeMap<Hash, Duration>,
     mining_job: Option<MiningJob>,
 
+    leader_draw: Arc<LeaderDraw>,
     round: Option<Round>,
     /// The best validated block of the round that is due.
     candidate: Option<Hash>,
@@ -139,6 +140,7 @@ impl Consensus {
             is_syncing: false,
             inbox: Inbox::default(),
             orphans: Orphans::default(),
+            leader_draw: first_block.state.leader_draw().clone(),
             tree: BlockTree::new(first_block),
             pool: CertificatePool::new(checkpoint, height),
             block_requests: BTreeMap::new(),
@@ -175,6 +177,11 @@ impl Consensus {
 
     pub fn pool(&self) -> &CertificatePool {
         &self.pool
+    }
+
+    /// Returns the draw of the current epoch.
+    pub fn leader_draw(&self) -> &LeaderDraw {
+        &self.leader_draw
     }
 
     /// Returns the round of the height above the tip, once that height has started.

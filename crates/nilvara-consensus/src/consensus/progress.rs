@@ -87,9 +87,10 @@ impl Consensus {
     pub(super) fn enter_next_epoch(&mut self) {
         let boundary = self.tree.committed();
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);
+        self.leader_draw = boundary.state.leader_draw().clone();
         self.monitor.change_table(self.now.monotonic, &self.pool.checkpoint().table, &checkpoint.table);
         self.reporter.retain_budgets(|requester| match requester {
-            Requester::Signer(key) => checkpoint.table.find_index(key).is_some(),
+            Requester::Signer(key) | Requester::StaleSigner(key) => checkpoint.table.find_index(key).is_some(),
             Requester::Peer(_) => true,
         });
         self.signing.enter_epoch(checkpoint.epoch, boundary.height());
@@ -109,7 +110,12 @@ impl Consensus {
         let has_losing_payload = leaders
             .take_while(|key| *key != tip.block.header().leader)
             .any(|key| rivals.iter().any(|block| block.block.header().leader == key && block.has_transactions()));
-        self.payload_limit.record_winner(&self.timing, tip, has_losing_payload);
+        self.payload_limit.record_winner(
+            &self.timing,
+            tip,
+            has_losing_payload,
+            self.round.as_ref().is_some_and(|round| round.is_in_backoff),
+        );
         if let Some(round) = self.round.as_ref().filter(|round| round.position == self.get_position())
             && let Some(start_time) =
                 self.tree.find_block(&tip.block.parent()).and_then(|parent| parent.get_prepare_time())

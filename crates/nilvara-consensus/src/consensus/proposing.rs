@@ -8,7 +8,6 @@ use super::Consensus;
 use crate::{
     Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock, Variant,
     chain::{BlockDraft, VoteSource},
-    draw_table_order,
     leaders::{append_undrawn_signers, list_ticket_order},
 };
 
@@ -67,7 +66,7 @@ impl Consensus {
         }
         let uses_tickets = self.options.variant == Some(Variant::TicketRanks) && !is_in_backoff;
         let list_order = || {
-            let table_order = draw_table_order(self.pool.checkpoint(), position.1);
+            let table_order = self.leader_draw.list_leaders(position.1);
             if uses_tickets {
                 list_ticket_order(&self.tree, table_order)
             } else if is_in_backoff {

@@ -68,14 +68,14 @@ impl Consensus {
     }
 
     pub(super) fn find_request_claim(&self, source: PeerId, request: &ReportRequest) -> Option<SignatureClaim> {
-        self.reporter.is_useful(self.now.monotonic, source, request, self.get_weight_share(&request.key)).then(|| {
+        self.reporter.is_useful(self.now, source, request, self.get_weight_share(&request.key)).then(|| {
             let message = request.compute_signing_hash(&self.pool.checkpoint().network_id);
             SignatureClaim { key: request.key, message, signature: request.signature }
         })
     }
 
     pub(super) fn record_request(&mut self, source: PeerId, request: ReportRequest) {
-        if self.reporter.record_request(self.now.monotonic, source, &request, self.get_weight_share(&request.key)) {
+        if self.reporter.record_request(self.now, source, &request, self.get_weight_share(&request.key)) {
             self.broadcast_message(source, ConsensusMessage::ReportRequest(request));
         }
     }
@@ -86,7 +86,7 @@ impl Consensus {
         let (now, table) = (self.now.monotonic, &self.pool.checkpoint().table);
         let tip_age = now - self.tree.tip().get_prepare_time().expect("the tip is prepared");
         let is_delay_exceeded = self.monitor.find_suspension_reason() == Some(PendingReason::DelayExceeded);
-        let is_rare = tip_age.min(self.report_collector.get_request_age(now)) >= 2 * self.timing.max_request_interval;
+        let is_rare = tip_age.min(self.report_collector.get_request_age(now)) >= self.timing.max_request_interval;
         let suspects_clock = is_delay_exceeded && (tip_age < self.timing.delay_bound / 2 || is_rare);
         let is_needed = (suspects_clock || !self.signing.is_resumed()) && !self.is_syncing && self.repair.has_peers();
         let is_trusted = |key: &PublicKey| *key == self.key || self.monitor.is_trusted(now, key);

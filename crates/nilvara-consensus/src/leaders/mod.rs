@@ -9,7 +9,6 @@ use std::time::Duration;
 pub(crate) use backoff::Backoff;
 use foldhash::HashMap;
 use nilvara_types::PublicKey;
-pub use order::draw_table_order;
 pub(crate) use order::{append_undrawn_signers, list_ticket_order};
 pub(crate) use payload_limit::PayloadLimit;
 

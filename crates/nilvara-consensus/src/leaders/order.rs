@@ -1,36 +1,13 @@
-//! The order of the leaders of one height (rule L1).
+//! Extends the [drawn order](crate::chain::LeaderDraw) of one height's leaders (rule L1).
 
 use foldhash::HashSet;
-use nilvara_types::{Checkpoint, Domain, Hash, PublicKey, VACANT_KEY};
+use nilvara_types::{Checkpoint, PublicKey};
 
 use crate::BlockTree;
 
-/// With two thirds of the weight honest, all draws miss it with a probability under 1e-15.
-const DRAW_COUNT: u64 = 32;
 /// A vote is a ticket for one of `TICKET_HEIGHTS` heights, the first of which is `TICKET_DELAY` above its block.
 const TICKET_DELAY: u64 = 3;
 const TICKET_HEIGHTS: u64 = 16;
-
-/// Returns distinct signers drawn by weight. The seed is the boundary's hash, which commits to the table, so nobody
-/// can choose keys to fit the draws.
-pub fn draw_table_order(checkpoint: &Checkpoint, height: u64) -> Vec<PublicKey> {
-    let mut total_weight = 0;
-    let sum_weights = |signer: &nilvara_types::Signer| {
-        total_weight += u128::from(signer.weight) * u128::from(signer.key != VACANT_KEY);
-        total_weight
-    };
-    let cumulative_weights: Vec<u128> = checkpoint.table.signers.iter().map(sum_weights).collect();
-    let mut order = Vec::new();
-    for draw_index in 0..DRAW_COUNT {
-        let seed = Hash::compute(Domain::LeaderDraw, &(checkpoint.boundary, height, draw_index));
-        let target = (u128::from(seed.get_prefix() >> 32) * total_weight) >> 32;
-        let key = checkpoint.table.signers[cumulative_weights.partition_point(|weight| *weight <= target)].key;
-        if !order.contains(&key) {
-            order.push(key);
-        }
-    }
-    order
-}
 
 /// Returns `order` followed by all other signers, so that no draw can leave a height without an honest leader.
 pub(crate) fn append_undrawn_signers(checkpoint: &Checkpoint, order: Vec<PublicKey>) -> Vec<PublicKey> {

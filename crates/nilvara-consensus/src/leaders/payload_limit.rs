@@ -20,12 +20,22 @@ pub(crate) struct PayloadLimit {
 
 impl PayloadLimit {
     /// Records the first prepared block of a height. `has_losing_payload` tells whether a better block has transactions.
-    /// Both limits recover faster than a quarter of the leaders can tighten them.
-    pub fn record_winner(&mut self, timing: &Timing, winner: &TreeBlock, has_losing_payload: bool) {
+    /// Both limits recover faster than a quarter of the leaders can tighten them. Only in backoff does a loss prove
+    /// that a payload took longer than the delay bound.
+    pub fn record_winner(
+        &mut self,
+        timing: &Timing,
+        winner: &TreeBlock,
+        has_losing_payload: bool,
+        is_in_backoff: bool,
+    ) {
         let is_lost = has_losing_payload && !winner.has_transactions();
         let is_slow = is_lost || winner.payload_duration > timing.delay_bound / 2;
-        self.size_shift =
-            if is_lost { (self.size_shift + 2).min(MAX_SIZE_SHIFT) } else { self.size_shift.saturating_sub(1) };
+        self.size_shift = if is_lost && is_in_backoff {
+            (self.size_shift + 2).min(MAX_SIZE_SHIFT)
+        } else {
+            self.size_shift.saturating_sub(1)
+        };
         self.age_steps = if is_slow { (self.age_steps + 1).min(MAX_AGE_STEPS) } else { self.age_steps / 2 };
     }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use nilvara_consensus::draw_table_order;
 use nilvara_types::{Attestation, Certificate, ConsensusMessage, PublicKey};
 
 use super::participant::Participant;
@@ -49,7 +48,10 @@ impl DelayChooser {
         }
         let checkpoint = participant.consensus.pool().checkpoint();
         let leaders = self.better_leaders.entry((checkpoint.epoch, height + 1)).or_insert_with(|| {
-            draw_table_order(checkpoint, height + 1)
+            participant
+                .consensus
+                .leader_draw()
+                .list_leaders(height + 1)
                 .into_iter()
                 .take_while(|key| !participant.keyrings.contains_key(key))
                 .collect()

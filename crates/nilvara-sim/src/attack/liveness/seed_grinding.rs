@@ -1,6 +1,6 @@
 //! Varies an epoch boundary until the draws of rule L1 give the attacker many consecutive heights, and censors there.
 
-use nilvara_consensus::draw_table_order;
+use nilvara_consensus::chain::LeaderDraw;
 use nilvara_types::{BlockHeader, Checkpoint, PublicKey};
 
 use super::{
@@ -18,8 +18,8 @@ const ATTEMPT_COUNT: u64 = 1 << 15;
 pub struct SeedGrinding;
 
 /// Returns whether the attacker is the first leader of `length` consecutive heights of the epoch.
-fn has_run(participant: &Participant, checkpoint: &Checkpoint, length: u64) -> bool {
-    let is_honest = |height: &u64| !participant.keyrings.contains_key(&draw_table_order(checkpoint, *height)[0]);
+fn has_run(participant: &Participant, checkpoint: &Checkpoint, draw: &LeaderDraw, length: u64) -> bool {
+    let is_honest = |height: &u64| !participant.keyrings.contains_key(&draw.list_leaders(*height)[0]);
     let mut start = checkpoint.epoch * checkpoint.epoch_length + 1;
     while start + length <= checkpoint.get_end_height() {
         let Some(height) = (start..start + length).rfind(is_honest) else { return true };
@@ -38,7 +38,7 @@ fn publish_boundary(participant: &mut Participant, key: PublicKey) -> Option<()>
         let state =
             nilvara_consensus::chain::check_transition(genesis, &tip.state, &block).expect("the block is valid");
         let checkpoint = state.build_checkpoint(genesis);
-        while has_run(participant, &checkpoint, best_length + 1) {
+        while has_run(participant, &checkpoint, state.leader_draw(), best_length + 1) {
             (best_block, best_length) = (Some(block.clone()), best_length + 1);
         }
     }
