@@ -12,8 +12,9 @@ const DRAW_COUNT: u64 = 32;
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct LeaderDraw {
     seed: Hash,
-    /// Each key with the sum of the weights up to and including its own.
-    cumulative_weights: Vec<(PublicKey, u128)>,
+    /// Each key with the sum of the weights up to and including its own. A key that has left keeps its interval as
+    /// `None`, so that leaving moves no other key's.
+    cumulative_weights: Vec<(Option<PublicKey>, u128)>,
 }
 
 impl LeaderDraw {
@@ -26,9 +27,9 @@ impl LeaderDraw {
         let departed_weight: u128 = departed.map(|signer| u128::from(signer.weight)).sum();
         let is_replaced = 3 * departed_weight > previous_table.compute_total_weight();
         let signers = if is_replaced { table } else { previous_table }.signers.iter();
-        let entries = signers.filter(|signer| is_leader(&signer.key)).scan(0, |sum, signer| {
+        let entries = signers.scan(0, |sum, signer| {
             *sum += u128::from(signer.weight);
-            Some((signer.key, *sum))
+            Some((Some(signer.key).filter(is_leader), *sum))
         });
         Self { seed, cumulative_weights: entries.collect() }
     }
@@ -41,7 +42,7 @@ impl LeaderDraw {
             let hash = Hash::compute(Domain::LeaderDraw, &(self.seed, height, draw_index));
             let target = u128::from(hash.get_prefix() >> 32).saturating_mul(total_weight) >> 32;
             let entry = self.cumulative_weights.get(self.cumulative_weights.partition_point(|entry| entry.1 <= target));
-            order.extend(entry.map(|entry| entry.0).filter(|key| !order.contains(key)));
+            order.extend(entry.and_then(|entry| entry.0).filter(|key| !order.contains(key)));
         }
         order
     }
