@@ -120,8 +120,9 @@ impl Consensus {
             && let Some(start_time) =
                 self.tree.find_block(&tip.block.parent()).and_then(|parent| parent.get_prepare_time())
         {
-            let is_won = round.leaders().contains(&(tip.block.header().leader, 0));
-            self.backoff.record_height(&self.timing, self.now.monotonic - start_time, is_won);
+            let winner = round.leaders().iter().find(|(key, _)| *key == tip.block.header().leader);
+            let rank = winner.map_or(usize::MAX, |(_, rank)| *rank);
+            self.backoff.record_height(&self.timing, self.now.monotonic - start_time, rank);
         }
         let unvalidated = rivals.iter().filter(|block| !block.is_validated() && !self.is_certified(&block.block));
         // A block from the disk may have this node's prepare, so it stays until its height is committed (rule S3).

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use crate::timing::Timing;
 
-/// A quarter of the leaders that never propose keep the score at or above this for 0.4% of the heights.
-const ACTIVE_SCORE: u32 = 5;
+/// A quarter of the leaders that never propose keep the score at or above this for 0.7% of the heights.
+const ACTIVE_SCORE: u32 = 8;
 /// Lost and slow heights raise the score no further.
-const MAX_HEIGHT_SCORE: u32 = 8;
+const MAX_HEIGHT_SCORE: u32 = 11;
 /// The score while nothing is committed.
-const STALL_SCORE: u32 = 24;
+const STALL_SCORE: u32 = 27;
+const MAX_INCREMENT: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct Backoff {
@@ -27,9 +28,11 @@ impl Backoff {
         }
     }
 
-    /// Records a height that took `duration`, and whether a leader of rank 0 won it.
-    pub fn record_height(&mut self, timing: &Timing, duration: Duration, is_won: bool) {
-        let increment = if duration > timing.slow_height_duration { 2 } else { u32::from(!is_won) };
+    /// Records a height that took `duration`, and the rank that won it. Missing leaders rarely let a high rank win,
+    /// whereas chosen delays usually do.
+    pub fn record_height(&mut self, timing: &Timing, duration: Duration, rank: usize) {
+        let increment =
+            if duration > timing.slow_height_duration { MAX_INCREMENT } else { rank.min(MAX_INCREMENT) } as u32;
         self.score = match increment {
             0 => self.score.saturating_sub(1),
             _ => (self.score + increment).min(MAX_HEIGHT_SCORE).max(self.score),
