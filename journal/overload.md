@@ -110,3 +110,43 @@ and three with huge pages 16.6 s. Execution on one thread is the limit. About a 
 that a replay does not need. The interval is now 50. Three restarts at the worst height, with 54 blocks to replay, took 6.8,
 8.8 and 9.5 s, so little slack remains at that load. Snapshots cost 0.004 of a core on 800 nodes, and a joining node has
 less time to fetch one before its peers delete it.
+
+## Overload of the links
+
+Eight real nodes in four emulated regions, each capped at 10 Mbit/s, on one 32-core machine that other work kept at a load
+average of 35 to 150. They settled 4,500 transfers/s with a p99 of 3.9 s. The best rate seen, with 5,500/s offered, was 5,070/s.
+The rows offer 15,000/s for 60 or 70 s. Each includes the previous one, and each number is one run:
+
+| Version | Outcomes per second at the clients | Longest stall |
+|---|---|---|
+| The network queues a burst, and the node ignores that | 18 | 98 s |
+| The node refuses clients at a backlog of 5 s, does not gossip again meanwhile, and leaves unsent transactions out of its blocks | 1,950, 2,670, 2,890, 2,940 | 11 to 19 s |
+| Origins pause at the first queue, and resume near their previous rate | 2,560, 3,020, 3,020, 3,820, 4,200 | 2 to 4 s |
+| Clients are refused by the time that the queue needs to drain, not by its age | 3,280 | 4 s |
+
+That is about 65% of the best rate, against a goal of 80%. The parts of the second row were not measured separately.
+
+**The origin's rate.** The first controller lowered the rate by 36% a second while peers lagged, and then raised it by 55% a
+second. It reached 4% and then twice the capacity, in cycles of about 20 s. At each peak the nodes held different transactions,
+payloads took up to 4 s, and empty blocks won. Variants were compared in the simulator (`--network links`, 8 nodes at 10 Mbit/s,
+10,000/s offered, one seed), where a steady load of 4,000/s fits:
+
+| Lag threshold | Release during a lag | Final per second |
+|---|---|---|
+| 400 ms | The first controller | 2,240 |
+| 400 ms | 5% | 3,260 |
+| Any queue on half the links | 5% | 3,240 |
+| 40 ms, with such queues (kept) | 5% | 4,290 |
+| The same, without delegating transactions to one peer | 5% | 4,000 |
+| 40 ms, with such queues | In proportion to the lag | 4,070, with a stall of 11 s |
+
+With 24 simulated nodes at 25 Mbit/s, a burst's p99 fell from 10.7 and 9.1 s to 7.9 and 7.0 s. Uncapped links did not change,
+with or without 1% or 10% loss. Larger networks were not compared.
+
+**Admission.** With a limit on age, the node refused everything until its queue was empty. It then accepted all that the
+clients had collected, for 5 s, and throughput fell to about 1,000/s for 20 s. The limit on drain time keeps the queue short. The
+worst 10 s then settled 2,300/s, but the gain in the mean is within the spread of the runs. A burst at 15 Mbit/s kept its p99 of
+8.3 to 8.4 s.
+
+**Wrong guesses, not kept.** Leaders that take only transactions older than 1.5 s during congestion settled 2,510/s against
+2,630. Refusing transactions behind a sequence gap after an overload gave 3,230 and 3,490/s against 3,280.

@@ -36,6 +36,7 @@ pub struct Status {
     pub peers: Vec<PeerInfo>,
     pub statistics: Statistics,
     pub backlog: Duration,
+    pub is_backlog_full: bool,
     pub is_congested: bool,
     pub utilization: Utilization,
 }
@@ -81,6 +82,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             status.lock().statistics = statistics;
             status.lock().is_congested = self.protocol.is_congested();
             status.lock().backlog = self.protocol.get_backlog();
+            status.lock().is_backlog_full = self.protocol.is_backlog_full();
             if now >= peer_list_time {
                 peer_list_time = now + PEER_LIST_INTERVAL;
                 status.lock().peers = self.protocol.list_peers();

@@ -422,6 +422,11 @@ impl Protocol {
         self.transactions.get_backlog(self.context.now)
     }
 
+    /// Returns whether the unsent local transactions need over about 5 s at the recent rate. The node then refuses clients.
+    pub fn is_backlog_full(&self) -> bool {
+        self.transactions.is_backlog_full(self.context.now)
+    }
+
     /// Returns whether transactions wait for capacity on their way from or to this node, or to most of its peers.
     pub fn is_congested(&self) -> bool {
         self.transactions.is_congested(&self.context)

@@ -193,6 +193,11 @@ impl Network {
         self.status.lock().backlog
     }
 
+    /// Returns whether the unsent local transactions need over about 5 s at the recent rate. The node then refuses clients.
+    pub fn is_backlog_full(&self) -> bool {
+        self.status.lock().is_backlog_full
+    }
+
     /// Returns whether transactions wait for capacity on their way from or to this node, or to most of its peers.
     pub fn is_congested(&self) -> bool {
         self.status.lock().is_congested

@@ -13,7 +13,6 @@ use nilvara_types::{Block, Genesis, Hash, PendingReason, PublicKey, Transaction}
 use tokio::sync::{oneshot, watch};
 
 use crate::{
-    backpressure::MAX_BACKLOG,
     context::Context,
     metrics::encode_metrics,
     verifier::{Submission, Submitter},
@@ -29,7 +28,7 @@ impl NodeBackend {
     async fn verify_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
         let (reply, results) = oneshot::channel();
         if transactions.is_empty()
-            || self.network.get_backlog() > MAX_BACKLOG
+            || self.network.is_backlog_full()
             || !self.context.verifier.push_submission(Submission { transactions, submitter: Submitter::Client(reply) })
         {
             return Vec::new();
@@ -88,9 +87,7 @@ impl Backend for NodeBackend {
     }
 
     fn is_congested(&self) -> bool {
-        self.ledger().is_congested()
-            || self.context.verifier.refuses_clients()
-            || self.network.get_backlog() > MAX_BACKLOG
+        self.ledger().is_congested() || self.context.verifier.refuses_clients() || self.network.is_backlog_full()
     }
 
     fn list_peers(&self) -> Vec<PeerView> {

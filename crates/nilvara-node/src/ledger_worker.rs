@@ -15,10 +15,10 @@ use nilvara_network::Network;
 use nilvara_types::{Block, CommittedBatch, Hash, Payload, Transaction};
 
 use crate::{
-    backpressure::{MAX_REGOSSIP_COUNT, REGOSSIP_INTERVAL, RegossipPolicy, compute_regossip_count},
     consensus_worker::ConsensusTask,
     context::Context,
     engine_launcher::has_current_rules,
+    regossip::{MAX_REGOSSIP_COUNT, REGOSSIP_INTERVAL, RegossipPolicy, compute_regossip_count},
     snapshots::SnapshotAssembler,
     storage_worker::{BatchOrigin, StorageTask},
     task_timer::time_task,

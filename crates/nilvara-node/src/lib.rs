@@ -1,7 +1,6 @@
 //! The node: wires consensus, ledger, storage, network and HTTP together. `docs/architecture.md` shows the threads.
 
 mod backend;
-mod backpressure;
 mod consensus_worker;
 mod context;
 mod disk_monitor;
@@ -10,6 +9,7 @@ mod ledger_worker;
 mod metrics;
 mod miner;
 mod recovery;
+mod regossip;
 mod runtime;
 mod snapshots;
 mod storage_worker;

@@ -10,6 +10,10 @@ use crate::{
 
 /// A delegated item is announced after this time to the peers that are not known to have it.
 const DELEGATION_TIMEOUT: Duration = Duration::from_millis(700);
+/// The queue is full once it holds more than it has released in about this time.
+const CAPACITY_DURATION: Duration = Duration::from_secs(5);
+/// A queue with a shorter backlog is never full, because an idle node has no rate yet.
+const MIN_FULL_BACKLOG: Duration = Duration::from_secs(1);
 
 struct QueuedItem {
     id: ItemId,
@@ -27,6 +31,9 @@ pub struct LocalQueue {
     /// By how much earlier flushes have exceeded their allowance.
     excess_bytes: usize,
     is_blocked: bool,
+    /// The released bytes, decayed over [`CAPACITY_DURATION`] up to `release_time`.
+    recent_bytes: f64,
+    release_time: Duration,
 }
 
 impl LocalQueue {
@@ -42,6 +49,10 @@ impl LocalQueue {
     /// Returns zero unless the last flush left an item behind.
     pub fn get_backlog(&self, now: Duration) -> Duration {
         self.items.front().filter(|_| self.is_blocked).map_or(Duration::ZERO, |item| now - item.queue_time)
+    }
+
+    pub fn is_full(&self, now: Duration) -> bool {
+        self.get_backlog(now) > MIN_FULL_BACKLOG && self.queued_bytes as f64 > self.recent_bytes
     }
 
     /// Returns the items of one flush. If most windows have space for all of them, they go down this node's tree.
@@ -73,6 +84,9 @@ impl LocalQueue {
         }
         self.excess_bytes = (self.excess_bytes + initial_bytes - self.queued_bytes).saturating_sub(granted_bytes);
         self.allowance.record_release(initial_bytes - self.queued_bytes);
+        let elapsed = context.now - std::mem::replace(&mut self.release_time, context.now);
+        self.recent_bytes *= (-elapsed.div_duration_f64(CAPACITY_DURATION)).exp();
+        self.recent_bytes += (initial_bytes - self.queued_bytes) as f64;
         self.is_blocked = !self.items.is_empty();
         released
     }

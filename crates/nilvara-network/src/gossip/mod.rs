@@ -252,6 +252,10 @@ impl<T: Item> Gossip<T> {
         self.local_queue.get_backlog(now)
     }
 
+    pub fn is_backlog_full(&self, now: Duration) -> bool {
+        self.local_queue.is_full(now)
+    }
+
     pub fn is_congested(&self, context: &Context) -> bool {
         self.is_lagging(context) || is_network_congested(context, false) || !self.get_backlog(context.now).is_zero()
     }

@@ -1,11 +1,7 @@
-//! What the node does while its links cannot carry what its clients submit. See `journal/overload.md`.
-//!
-//! The *backlog* is the age of the oldest client transaction that the network has not sent yet.
+//! When a node gossips the transactions of its clients again. See `journal/overload.md`.
 
 use std::time::Duration;
 
-/// Clients are refused beyond this backlog, so that they move to a node with spare capacity.
-pub const MAX_BACKLOG: Duration = Duration::from_secs(5);
 /// The interval at which a client's transaction that no block contains is gossiped again.
 pub const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
 /// The limit per interval for all nodes together, since each announcement crosses every link.
