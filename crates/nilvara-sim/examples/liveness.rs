@@ -1,4 +1,4 @@
-//! Runs one strategy of `journal/liveness-check.md` with a quarter of the weight, and prints the report as JSON.
+//! Runs one strategy of `journal/liveness-check.md`, and prints the report as JSON.
 
 use std::time::Duration;
 
@@ -14,6 +14,8 @@ struct Arguments {
     nodes: usize,
     #[arg(long, default_value_t = 0)]
     relays: u16,
+    #[arg(long, default_value_t = 0.25)]
+    attacker_share: f64,
     #[arg(long, default_value_t = 100)]
     attacker_keys: usize,
     #[arg(long, default_value = "chosen")]
@@ -35,7 +37,7 @@ struct Arguments {
 fn main() -> anyhow::Result<()> {
     let arguments = Arguments::parse();
     let mut options = SimulationOptions {
-        attacker: Some(arguments.attack.to_options(0.25)),
+        attacker: Some(arguments.attack.to_options(arguments.attacker_share)),
         attacker_key_count: arguments.attacker_keys,
         relay_count: arguments.relays,
         delay_mode: arguments.delays,
