@@ -10,7 +10,7 @@ use super::{
 use crate::attack::{
     engine::{Policy, Ranks, Strategy},
     participant::Participant,
-    proposals::BlockPlan,
+    proposals::{BlockPlan, Trigger},
 };
 
 const ATTEMPT_COUNT: u64 = 1 << 15;
@@ -56,9 +56,15 @@ impl Strategy for SeedGrinding {
     fn plan_blocks(&mut self, participant: &mut Participant, ranks: &Ranks) -> Vec<BlockPlan> {
         let is_boundary =
             participant.tree().tip().height() + 1 == participant.consensus.pool().checkpoint().get_end_height();
+        let round = participant.consensus.round().expect("a height has started");
+        let honest_time = round.get_due_time(ranks.leading_count, false);
+        let release = Trigger::Time(honest_time.saturating_sub(participant.delay_bound() / 8));
         match ranks.find_leading_key().filter(|_| is_boundary).and_then(|key| publish_boundary(participant, key)) {
             Some(()) => Vec::new(),
-            None => ForcedBackoff.plan_blocks(participant, ranks),
+            None => {
+                let plans = ForcedBackoff.plan_blocks(participant, ranks).into_iter();
+                plans.map(|plan| BlockPlan { release, ..plan }).collect()
+            }
         }
     }
 }
