@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_sim::{Report, SimulationOptions, attack::liveness::LivenessAttack, run_simulation};
+use nilvara_sim::{DelayMode, Report, SimulationOptions, attack::liveness::LivenessAttack, run_simulation};
 use nilvara_types::Profile;
 
 fn create_options(attack: LivenessAttack, key_count: usize, seconds: u64, faults: &[&str]) -> SimulationOptions {
@@ -35,4 +35,33 @@ fn a_restarted_node_gets_its_reports() {
         assert!(report.attacker_counters["report_requests"] > key_count as u64 / 2, "{attack:?}: {report:?}");
         assert!(report.longest_recovery_seconds <= 15.0, "{attack:?}: {report:?}");
     }
+}
+
+#[test]
+fn replayed_requests_do_not_delay_a_restart_of_all_nodes() {
+    let mut options = create_options(LivenessAttack::RequestReplay, 1, 165, &[]);
+    options.faults.extend((1..=20).chain([145]).map(|seconds| format!("{seconds}s restart 0-5").parse().unwrap()));
+    let report = run_within_limits(&options);
+    assert!(report.attacker_counters["report_requests"] > 120 && report.longest_recovery_seconds <= 15.0, "{report:?}");
+}
+
+#[test]
+fn displaced_blocks_do_not_shrink_the_payloads() {
+    let options = create_options(LivenessAttack::PayloadShrinking, 100, 90, &["1s load 20000"]);
+    let report = run_within_limits(&SimulationOptions { node_count: 33, ..options });
+    assert!(report.attacker_block_share.to_ratio() > 0.3 && report.longest_censorship_seconds < 30.0, "{report:?}");
+}
+
+#[test]
+fn a_small_clock_offset_suspends_no_node_at_the_delay_bound() {
+    run_within_limits(&create_options(LivenessAttack::ForcedBackoff, 1, 100, &["1s clock 0 200ms", "2s restart 0"]));
+}
+
+#[test]
+fn a_tenfold_miner_that_leaves_during_retargeting_stalls_for_under_20_seconds() {
+    let mut options = create_options(LivenessAttack::ForcedBackoff, 1, 80, &["30s miner 0 10x", "36s miner 0 0x"]);
+    (options.attacker, options.node_count, options.delay_mode) = (None, 12, DelayMode::Ordinary);
+    options.parameters.initial_vote_work = 8;
+    let report = run_within_limits(&options);
+    assert!(report.longest_stall_seconds < 20.0, "{report:?}");
 }

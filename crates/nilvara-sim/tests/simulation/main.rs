@@ -3,6 +3,7 @@
 mod ak;
 mod attacks;
 mod faults;
+mod faulty_blocks;
 mod honest_nodes;
 mod links;
 mod liveness;
