@@ -40,3 +40,5 @@ domain, because a replayed prepare certificate of the old rules, on a block abov
   for free, and 1e10 hashes buy 18 consecutive heights (computed). The seed is now an epoch's smallest vote, and the weights are those from
   before that epoch. In backoff every signer is a leader.
 - [liveness-check.md](liveness-check.md) has the other stalls that an independent check found.
+- A disqualified leader still delayed the next rank. A run of them under `bounce` gave a p99 of 17.2 s in a three-minute test (simulated). Worse
+  leaders now move up at once: 8.6 s over eight other seeds of ten minutes.

@@ -20,9 +20,12 @@ impl Consensus {
                 && self.is_certified(&block.block)
         });
         for (hash, stage) in Vec::from_iter(unprepared.map(|block| (block.hash(), block.stage))) {
-            match stage {
-                Stage::Received => self.request_payload(hash),
-                _ => self.tree.get_block_mut(&hash).stage = Stage::Prepared(self.now.monotonic),
+            // The ledger can execute a child of a block from sync before the engine has adopted that block.
+            let parent = self.tree.list_ancestors(hash).nth(1);
+            if stage == Stage::Received {
+                self.request_payload(hash);
+            } else if parent.is_some_and(|parent| parent.get_prepare_time().is_some()) {
+                self.tree.get_block_mut(&hash).stage = Stage::Prepared(self.now.monotonic);
             }
         }
         self.advance_committed_block();
@@ -138,7 +141,7 @@ impl Consensus {
         let (now, lowest_height) = (self.now.monotonic, self.tree.get_lowest_height());
         let (committed_height, skipped_heights) = (self.tree.committed().height(), self.get_skipped_heights());
         self.pool.prune_heights(lowest_height, &skipped_heights);
-        self.orphans.retain_heights(|height| height > committed_height && !skipped_heights.contains(&height));
+        self.orphans.retain_heights(|height| height > committed_height && !skipped_heights.contains(&(height - 1)));
         self.vote_bound.prune_anchors(lowest_height);
         self.inbox.prune_deferred(now.saturating_sub(4 * self.timing.delay_bound));
         self.block_requests.retain(|_, time| now < *time + self.timing.delay_bound / 2);

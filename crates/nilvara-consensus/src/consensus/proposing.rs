@@ -26,15 +26,20 @@ impl Consensus {
         self.candidate = None;
         self.update_round();
         let Some(round) = self.round.take() else { return };
-        let mut is_payload_pending = false;
-        for &(leader, rank) in round.leaders() {
+        let (mut is_payload_pending, mut disqualified_count) = (false, 0);
+        for (index, &(leader, frozen_rank)) in round.leaders().iter().enumerate() {
+            let rank = frozen_rank - disqualified_count;
             if !self.poll_timer(round.get_due_time(rank, is_payload_pending)) {
                 break;
             }
             if leader == self.key && self.is_active() {
                 self.propose_block(rank);
             }
-            let Some(block) = self.relay_blocks(&leader) else { continue };
+            let Some(block) = self.relay_blocks(&leader) else {
+                let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
+                disqualified_count += usize::from(is_expected && self.list_round_blocks(&leader).count() > 1);
+                continue;
+            };
             if block.is_validated() {
                 self.candidate = Some(block.hash());
                 break;

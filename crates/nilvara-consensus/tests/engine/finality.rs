@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use nilvara_consensus::{Engine, Input, Now, PayloadVerdict};
 use nilvara_types::{ConsensusMessage, Hash, PendingReason, Phase};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Disk};
 
 const RIVAL: Hash = Hash([7; 32]);
 
@@ -101,4 +102,22 @@ fn finality_is_withheld_while_the_hash_rate_is_low() {
 fn a_sole_miner_finalizes_without_claiming_a_vote_risk() {
     let cluster = start_cluster(1);
     assert!(cluster.nodes[0].disk.stored_blocks.iter().all(|(_, risk)| risk.vote_risk.is_none()));
+}
+
+#[test]
+fn a_block_is_not_prepared_before_its_parent() {
+    let mut cluster = Cluster::new(4);
+    let mut engine = cluster.create_node(cluster.nodes[0].key.clone(), Disk::default(), false).engine;
+    cluster.run_seconds(8.0);
+    let blocks = Vec::from_iter(cluster.nodes[0].disk.stored_blocks[..3].iter().map(|(block, _)| block.clone()));
+    let mut apply_input = |input| {
+        engine.handle_input(Now::default(), input);
+        engine.poll_effects(Now::default(), &mut Vec::new());
+        engine.tree().tip().height()
+    };
+    blocks.iter().for_each(|block| assert_eq!(apply_input(Input::StoredBlock(block.clone())), 0));
+    let tip_heights = [1, 0].map(|index| {
+        apply_input(Input::PayloadChecked { block: blocks[index].hash(), verdict: PayloadVerdict::Valid })
+    });
+    assert_eq!(tip_heights, [0, 2]);
 }
