@@ -34,6 +34,11 @@ Strict arrival order minimizes the worst latency, but lets one bulk file delay e
 the busiest honest senders wait for a whole burst to drain. A sender gets a quarter of a full block and then what is left,
 so a load in which no sender exceeds a quarter stays in arrival order.
 
+## Result
+
+Four real nodes on loopback, one run of 15 chains each: `scripts/measure-devnet --nodes 4 -- --payment-chains 15
+--chain-spacing S`. No payment was rejected. The p99 of a whole chain was 2.4 s at a spacing of 0 and 3.8 s at 200 ms.
+
 ## Left out
 
 A sender without the funds for its *fee* is still refused at admission. Admitting it would let anyone fill the mempool for

@@ -1,6 +1,6 @@
 # The price of state
 
-One key created 10 million accounts in 90 s for 102 NIL, and a node with 1 GiB aborted on every restart. All figures here
+One key created 10 million accounts in 90 s for 102 NIL, and a node with 1 GiB aborted on every restart. Prices and sizes
 are computed.
 
 ## How to charge
@@ -45,3 +45,20 @@ The cost: a rich account can raise the price for everyone. Locking 1,000,000 NIL
 One fee already buys at most about 500 bytes, against 182 for a plain transfer. A fee per byte would change that by a factor
 below three, and refuse existing clients' long references. Only further signatures, which are new, pay extra. There is no fee
 market: a sender that fills blocks is limited by its share of a full block, and the disk by pruning.
+
+## Cost for a plain transfer
+
+`ledger_benchmark --blocks 60`, beside a simultaneous run of `9b2e6f3`, on 32 cores with a load average above 40. Microseconds
+per transfer, as the range of three runs. The later build also checks policies and key order, and defers unfunded payments.
+
+| Stage | `9b2e6f3` | With the new rules |
+|---|---|---|
+| Admit | 1.07 to 1.11 | 1.12 to 1.17 |
+| Build | 1.33 to 1.41 | 1.34 to 1.38 |
+| Check | 1.17 to 1.24 | 1.22 to 1.28 |
+| Finalize | 0.95 to 1.00 | 0.95 to 0.99 |
+
+The sum is 1 to 3% higher, which misses the goal of no cost. The first version was 12 to 25% slower in admission and 4 to 16%
+in the check. An inlined test for "no policy", counting prepaid cells in the account's own cache line and a flat iterator over
+credits left 11% and 5%. Looking up the sender and the slot once per admission, instead of three times, gave most of the rest.
+The changes within each of these two steps were not measured separately.

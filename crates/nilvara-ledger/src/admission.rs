@@ -131,6 +131,7 @@ pub fn estimate_memory(transaction: &Transaction) -> usize {
 }
 
 /// Checks the rules whose violation is permanent: no honest leader will include the transaction.
+#[inline]
 pub fn check_includable(
     genesis: &Genesis,
     tables: &Tables,
@@ -159,6 +160,7 @@ pub fn check_includable(
 
 /// Returns whether the signers control the sender in the final state or at the tip. A peer that relays the transaction
 /// may have finalized more blocks than this node, or fewer.
+#[inline]
 pub fn is_admissible_signer(tables: &Tables, tip: &TipDifferences, transaction: &Transaction) -> bool {
     [None, Some(tip)].into_iter().any(|tip| Policies { tables, tip }.is_sender_authorized(transaction))
 }

@@ -94,6 +94,7 @@ impl TipDifferences {
         }
     }
 
+    #[inline]
     pub fn add_difference(&mut self, cells: &Rows<Cell>, cell_index: CellIndex, difference: u64) {
         let (cell, shard_index) = (&cells[cell_index], cell_index as usize / SHARD_CELL_COUNT);
         if shard_index >= self.0.len() {

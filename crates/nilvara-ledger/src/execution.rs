@@ -43,20 +43,17 @@ pub fn find_unknown_asset(genesis: &Genesis, body: &TransactionBody) -> Option<A
 }
 
 /// Returns the (recipient, asset, amount) of every payment that `body` makes if it settles.
+#[inline]
 pub fn list_credits(body: &TransactionBody) -> impl Iterator<Item = (&PublicKey, &Asset, Amount)> {
-    let credits = body.operations.iter().flat_map(|operation| match operation {
-        Operation::Transfer(transfer) => [Some((&transfer.recipient, &transfer.asset, transfer.amount)), None],
+    let transfers = body.operations.iter().filter_map(|operation| match operation {
+        Operation::Transfer(transfer) => Some((&transfer.recipient, &transfer.asset, transfer.amount)),
         Operation::Exchange(exchange) => {
-            let terms = &exchange.terms;
-            [
-                (&terms.taker, &terms.maker_asset, terms.maker_amount),
-                (&terms.maker, &terms.taker_asset, terms.taker_amount),
-            ]
-            .map(Some)
+            Some((&exchange.terms.taker, &exchange.terms.maker_asset, exchange.terms.maker_amount))
         }
-        Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => [None, None],
+        Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => None,
     });
-    credits.flatten()
+    let terms = body.find_exchange().map(|exchange| &exchange.terms);
+    transfers.chain(terms.map(|terms| (&terms.maker, &terms.taker_asset, terms.taker_amount)))
 }
 
 pub fn count_payload_bytes(transactions: &[Transaction]) -> u64 {
@@ -245,7 +242,7 @@ impl<'a> Executor<'a> {
         if !self.writer.burn_fee(account, fee) {
             return Err(InclusionError::CannotPayFee { fee });
         }
-        let lane_cell = lane_cell.unwrap_or_else(|| self.writer.find_or_create_cell(lane));
+        let lane_cell = lane_cell.unwrap_or_else(|| self.writer.create_cell(lane));
         self.writer.record_difference(lane_cell, 1);
         Ok(account)
     }

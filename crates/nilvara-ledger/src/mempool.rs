@@ -186,6 +186,8 @@ pub struct Mempool {
     hasher: RandomState,
     indexes: Indexes,
     arrival_count: u64,
+    /// Stands for any sender without pending transactions.
+    new_sender: Sender,
 }
 
 impl Mempool {
@@ -206,7 +208,13 @@ impl Mempool {
         };
         let senders: Vec<_> = entries.into_iter().zip(batch).filter_map(find_sender).collect();
         for sender in senders.into_iter().map(|index| &self.indexes.senders[index]) {
-            black_box((sender.key.0[0], sender.waiting_bytes, sender.pending_fees, sender.sequences.is_empty()));
+            black_box((
+                sender.key.0[0],
+                sender.waiting_bytes,
+                sender.pending_fees,
+                sender.new_lane_count,
+                sender.sequences.is_empty(),
+            ));
             sender.sequences.prefetch_runs();
         }
     }
@@ -249,11 +257,24 @@ impl Mempool {
 
     /// Checks that there is space for a transaction that is not pending. Returns whether it is executable.
     pub fn check_capacity(&self, transaction: &Transaction, state: SenderState) -> Result<bool, AdmissionError> {
-        let (body, new_sender) = (transaction.body(), Sender::default());
-        let sender = self.find_sender(&body.sender).unwrap_or(&new_sender);
-        if self.list_entries(get_slot(transaction.id())).count()
-            >= MAX_SLOT_CANDIDATES + usize::from(body.is_cancellation())
-        {
+        let rival_count = self.list_entries(get_slot(transaction.id())).count();
+        self.check_sender_capacity(
+            transaction,
+            self.find_sender(&transaction.body().sender).unwrap_or(&self.new_sender),
+            rival_count,
+            state,
+        )
+    }
+
+    fn check_sender_capacity(
+        &self,
+        transaction: &Transaction,
+        sender: &Sender,
+        rival_count: usize,
+        state: SenderState,
+    ) -> Result<bool, AdmissionError> {
+        let body = transaction.body();
+        if rival_count >= MAX_SLOT_CANDIDATES + usize::from(body.is_cancellation()) {
             return Err(AdmissionError::TooManyConflicts);
         }
         let byte_count = estimate_memory(transaction);
@@ -282,28 +303,36 @@ impl Mempool {
         state: SenderState,
         now: Duration,
     ) -> Result<Admission, AdmissionError> {
-        if let Some(index) = self.find_entry_index(transaction.id()) {
+        let mut rival_count = 0;
+        let duplicate = self
+            .list_entries(get_slot(transaction.id()))
+            .inspect(|_| rival_count += 1)
+            .find(|(_, entry)| entry.transaction.id() == transaction.id());
+        if let Some((index, _)) = duplicate {
             let entry = &mut self.entries[index];
             entry.origin = entry.origin.max(Some(origin));
             return Ok(Admission::Duplicate);
         }
         let body = transaction.body();
-        self.find_sender(&body.sender).unwrap_or(&Sender::default()).check_funds(body, state)?;
-        let is_executable = self.check_capacity(transaction, state)?;
+        let sender_index = self.find_sender_index(&body.sender);
+        let sender = sender_index.map_or(&self.new_sender, |index| &self.indexes.senders[index]);
+        sender.check_funds(body, state)?;
+        let is_executable = self.check_sender_capacity(transaction, sender, rival_count, state)?;
         let mut arrival_time = now;
         if body.is_cancellation() {
             // Selection is oldest first, so this puts the cancellation before the transactions that it cancels.
             let rival_times = self.list_entries(get_slot(transaction.id())).map(|(_, entry)| entry.arrival.to_time());
             arrival_time = rival_times.fold(now, Duration::min).saturating_sub(Duration::from_micros(1));
         }
-        self.insert_entry(transaction, Some(origin), None, is_executable, arrival_time);
+        self.insert_entry(transaction, sender_index, Some(origin), None, is_executable, arrival_time);
         Ok(Admission::Admitted)
     }
 
     /// Records that the validated `block` contains `transaction`, and returns the transaction's arrival time.
     pub fn add_inclusion(&mut self, transaction: &Transaction, block: &BlockReference, now: Duration) -> Duration {
         let Some(index) = self.find_entry_index(transaction.id()) else {
-            return self.insert_entry(transaction, None, Some(block.clone()), true, now).to_time();
+            let sender_index = self.find_sender_index(&transaction.body().sender);
+            return self.insert_entry(transaction, sender_index, None, Some(block.clone()), true, now).to_time();
         };
         let entry = &mut self.entries[index];
         if entry.blocks.is_empty() {
@@ -491,6 +520,7 @@ impl Mempool {
     fn insert_entry(
         &mut self,
         transaction: &Transaction,
+        sender_index: Option<SenderIndex>,
         origin: Option<Origin>,
         block: Option<BlockReference>,
         was_executable: bool,
@@ -499,7 +529,7 @@ impl Mempool {
         self.arrival_count += 1;
         let arrival = Arrival::new(now, self.arrival_count);
         let key = transaction.body().sender;
-        let sender = self.find_sender_index(&key).unwrap_or_else(|| {
+        let sender = sender_index.unwrap_or_else(|| {
             self.indexes.senders.insert_value(self.hash_sender(&key), Sender { key, ..Sender::default() })
         });
         let entry = Entry {

@@ -36,13 +36,14 @@ impl Policies<'_> {
     /// Returns whether the keys of `approvals` control the account. Without approvals, the signer is `address` itself.
     #[inline]
     pub fn is_authorized(self, address: &PublicKey, approvals: Option<&ApprovalList>) -> bool {
-        match (self.find_policy(address), approvals.filter(|list| !list.is_empty())) {
-            (None, None) => true,
-            (policy, approvals) => {
-                let signers = approvals.map_or_else(|| vec![*address], ApprovalList::list_keys);
-                policy.unwrap_or_else(|| SigningPolicy::from_key(*address)).is_satisfied_by(&signers)
-            }
-        }
+        (approvals.is_none() && !self.tables.policy_accounts.contains_key(address))
+            || self.satisfies_policy(address, approvals)
+    }
+
+    #[inline(never)]
+    fn satisfies_policy(self, address: &PublicKey, approvals: Option<&ApprovalList>) -> bool {
+        let signers = approvals.filter(|list| !list.is_empty()).map_or_else(|| vec![*address], ApprovalList::list_keys);
+        self.find_policy(address).unwrap_or_else(|| SigningPolicy::from_key(*address)).is_satisfied_by(&signers)
     }
 
     #[inline]

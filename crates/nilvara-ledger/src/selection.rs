@@ -217,7 +217,9 @@ impl Selector<'_, '_> {
         if self.limits.max_sender_bytes.is_some() {
             *self.sender_bytes.entry(transaction.body().sender).or_default() += byte_count;
         }
-        self.ready.extend(self.awaiting_predecessor.remove(&(lane_key, sequence + 1)).into_iter().flatten().rev());
+        if !self.awaiting_predecessor.is_empty() {
+            self.ready.extend(self.awaiting_predecessor.remove(&(lane_key, sequence + 1)).into_iter().flatten().rev());
+        }
         if !self.awaiting_credit.is_empty() {
             for (recipient, ..) in list_credits(transaction.body()) {
                 self.ready.extend(self.awaiting_credit.remove(recipient).into_iter().flatten().rev());

@@ -216,12 +216,16 @@ impl DeltaWriter<'_> {
         })
     }
 
-    pub fn find_or_create_cell(&mut self, key: CellKey) -> CellIndex {
-        self.tables.find_cell(key).unwrap_or_else(|| {
-            self.growth_units +=
-                u64::from(self.tables.count_unused_prepaid_cells(key.account, self.tables.count_rows()) == 0);
-            self.tables.with_upgraded(|tables| tables.push_cell(key))
-        })
+    #[inline]
+    fn find_or_create_cell(&mut self, key: CellKey) -> CellIndex {
+        self.tables.find_cell(key).unwrap_or_else(|| self.create_cell(key))
+    }
+
+    /// `key` must be absent.
+    pub fn create_cell(&mut self, key: CellKey) -> CellIndex {
+        self.growth_units +=
+            u64::from(self.tables.count_unused_prepaid_cells(key.account, self.tables.count_rows()) == 0);
+        self.tables.with_upgraded(|tables| tables.push_cell(key))
     }
 
     pub fn set_value(&mut self, key: CellKey, value: u64) {

@@ -201,8 +201,9 @@ impl Tables {
 
     /// Returns how many more cells `account` can get without a reserve, in the state that has `counts`.
     pub fn count_unused_prepaid_cells(&self, account: AccountIndex, counts: RowCounts) -> usize {
-        let cells = self.list_cell_indexes(account).take(PREPAID_CELL_COUNT);
-        PREPAID_CELL_COUNT - cells.filter(|&cell| (cell as usize) < counts.cells).count()
+        // The padding has an index of 2^28 - 1, so a state with more cells than that has no prepaid ones left.
+        let references = &self.accounts[account].inline_cells[..PREPAID_CELL_COUNT];
+        references.iter().filter(|reference| reference.get_cell() as usize >= counts.cells).count()
     }
 
     fn find_field(&self, key: &PublicKey, field: Field) -> Option<CellIndex> {
@@ -228,14 +229,10 @@ impl Tables {
     }
 
     pub fn list_cells(&self, account: AccountIndex) -> impl Iterator<Item = &Cell> {
-        self.list_cell_indexes(account).map(|cell| &self.cells[cell])
-    }
-
-    fn list_cell_indexes(&self, account: AccountIndex) -> impl Iterator<Item = CellIndex> {
         let [first, last] = [Field::Balance(0), Field::Attribute(u16::MAX)].map(|field| CellKey { account, field });
         let overflow_cells = self.find_overflow_map(account).into_iter().flat_map(move |map| map.range(first..=last));
         let inline_cells = self.accounts[account].list_inline_cells().map(|reference| reference.get_cell());
-        inline_cells.chain(overflow_cells.map(|(_, &cell)| cell))
+        inline_cells.chain(overflow_cells.map(|(_, &cell)| cell)).map(|cell| &self.cells[cell])
     }
 
     /// Appends an account. `key` must be absent.

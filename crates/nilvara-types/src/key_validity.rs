@@ -45,7 +45,10 @@ impl PublicKey {
     /// Refuses a key for which anyone can sign under the ZIP 215 rules. Needs no decompression.
     #[inline]
     pub fn check_order(&self) -> Result<(), InvalidKey> {
-        if SMALL_ORDER_COORDINATES.contains(&self.get_coordinate()) {
+        // One byte rules out 97% of all keys.
+        if matches!(self.0[31] & 0x7f, 0 | 0x05 | 0x7a | 0x7f)
+            && SMALL_ORDER_COORDINATES.contains(&self.get_coordinate())
+        {
             Err(InvalidKey::SmallOrder(*self))
         } else {
             Ok(())

@@ -19,7 +19,23 @@ fn fuzz_type<T: BorshSerialize + BorshDeserialize>(samples: &[T], mut check_valu
 fn list_transactions() -> Vec<Transaction> {
     let texts = read_vector::<Vec<Value>>("/transactions").into_iter().map(|vector| vector["encoding"].clone());
     let decode_text = |text: Value| decode_canonical(&hex::decode(text.as_str().unwrap()).unwrap()).unwrap();
-    texts.chain([read_vector("/acceptance")]).map(decode_text).collect()
+    texts.chain([read_vector("/acceptance")]).map(decode_text).chain(sign_version_3_samples()).collect()
+}
+
+/// Returns an issue of a currency and a change of the signing policy.
+fn sign_version_3_samples() -> [Transaction; 2] {
+    let (genesis, [key, other]) =
+        (read_genesis_vector(), [0, 1].map(|index| SecretKey::derive_insecure("fuzz", index)));
+    let asset = IssuedCurrency::new("USD", key.address()).unwrap().into();
+    let issue = Transfer { recipient: other.address(), asset, amount: 5, reference: String::new() };
+    let operations = [
+        (0, Operation::Transfer(issue)),
+        (1, Operation::SetPolicy(SigningPolicy::new(1, vec![key.address(), other.address()]).unwrap())),
+    ];
+    operations.map(|(lane, operation)| {
+        let body = TransactionBody::create_cancellation(key.address(), lane, 0, genesis.operation_fee);
+        TransactionBody { operations: vec![operation], ..body }.sign(&genesis.compute_network_id(), &key).unwrap()
+    })
 }
 
 /// Returns a ledger in which each sender of `transactions` holds every asset.

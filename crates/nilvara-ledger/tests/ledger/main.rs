@@ -8,6 +8,7 @@ mod fixture;
 mod invalid_keys;
 mod mempool;
 mod model;
+mod old_blocks;
 mod policies;
 mod reserves;
 mod selection;

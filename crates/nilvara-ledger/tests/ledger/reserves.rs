@@ -66,3 +66,14 @@ fn operations_of_a_block_are_limited_by_its_payload_size() {
     assert_eq!(chain.check_settlement(3, &transactions), Err(PayloadError::Transaction { index: 2, cause }));
     assert_eq!(chain.check_settlement(2, &transactions), Ok(()));
 }
+
+#[test]
+fn large_state_raises_the_price_and_rewards_create_no_account() {
+    let balances = (0..3_360_000).map(|account| (account, NATIVE_ASSET, 1_000_000));
+    let (mut chain, miner) = (Setup::new(&Vec::from_iter(balances)).create_chain(), u32::MAX);
+    chain.append_final(&[derive_key(miner)], WHOLE_MEMPOOL);
+    assert_eq!(chain.settle_all(&[create_transaction(0, 0, 0, &[create_transfer(miner, NATIVE_ASSET, 1)])]), []);
+    chain.append_final(&[derive_key(miner)], WHOLE_MEMPOOL);
+    assert_eq!(chain.get_account(miner).balances, [(NATIVE_ASSET, 1 + REWARD)]);
+    assert_eq!(chain.get_account(0).reserve, 16 * ACCOUNT_PRICE);
+}
