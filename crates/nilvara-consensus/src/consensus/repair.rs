@@ -153,9 +153,14 @@ impl Consensus {
             for (leader, _) in round.leaders() {
                 let blocks: Vec<_> = self.list_round_blocks(leader).filter(|block| block.is_relayed).collect();
                 let is_selected = |hash| [progress.candidate, self.candidate].contains(&Some(hash));
-                if blocks.iter().any(|block| is_selected(block.hash())) {
+                let is_last = blocks.iter().any(|block| is_selected(block.hash()));
+                // An unknown candidate may be a third block of this leader, which this node refuses.
+                let is_unknown = progress.candidate.is_some_and(|hash| self.tree.find_block(&hash).is_none());
+                if is_last || (is_unknown && blocks.len() > 1) {
                     let missing = blocks.iter().filter(|block| Some(block.hash()) != progress.candidate);
                     messages.extend(missing.map(|block| ConsensusMessage::Block(block.block.clone())));
+                }
+                if is_last {
                     break;
                 }
             }

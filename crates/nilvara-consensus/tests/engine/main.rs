@@ -2,4 +2,5 @@
 
 mod cluster;
 mod finality;
+mod repair;
 mod restarts;
