@@ -179,5 +179,15 @@ The new engine's first run, on 8 nodes at 1,000/s, passed 20 of 21 scenarios.
 | Failure | Cause | Fix |
 |---|---|---|
 | `clock-step` stalled for 64 s | A node whose own clock stepped forward found every heartbeat late. It recalibrated promptly only while blocks were being prepared, and the quorum needed it | The engine's clock no longer steps |
-| `old-disks-most`, 32 nodes at 4,000/s: 219,919 pending | The generator sent the backlog of all 300 brokers to the first node that returned. That node accepted 215,000 in 10 s, and all nodes then refused submissions for 16 s | Clients wait 2 s for their own node |
-| `old-disks-third`, 32 nodes at 4,000/s: 128,660 pending | Load average 190. A node's consensus and network threads waited for a core 50 to 100% of the time, while all 32 verified a backlog of 400,000 | None |
+| `old-disks-most`, 32 nodes at 4,000/s: 219,919 pending | The generator sent the backlog of all 300 brokers to the first node that returned. That node accepted 215,000 in 10 s, and all nodes then refused submissions for 16 s | Clients wait 2 s for their own node. That was not enough; see below |
+| `old-disks-third`, 32 nodes at 4,000/s: 128,660 pending | Load average 190. A node's consensus and network threads waited for a core 50 to 100% of the time, while all 32 verified a backlog of 400,000 | None. Two other runs passed, with recoveries of 15 and 42 s |
+| `catch-up`, 32 nodes: two of eight restarted nodes panicked, in one of three runs | During sync, a block became prepared before its parent | A block waits for its parent. One run since passed |
+| `strong-miner`, 32 nodes: passed, but with a p99 of 33 s | Probably the vote bound's unit, which lagged behind `vote_work` | The unit follows the tip; p99 8.5 s |
+
+`pause` on 32 nodes recovered in 11, 24 and 31 s, at load averages of 50, 117 and 187.
+
+**Open: `old-disks-most` on 32 nodes at 4,000/s.** After the generator's fix it failed twice more, with 89,619 and 193,219 transfers pending,
+at load averages near 100. It passes on 8 nodes at that rate. In the last run, the nodes accepted 248,000 transfers within 5 s. For the next
+30 s they finalized six blocks with 9,000, and then 193,000 within 10 s. So throughput falls below the normal rate while the backlog spreads.
+The scenario has not run on an idle machine, so it is unknown how much of that is the shortage of cores, and how much is backpressure that
+treats CPU lag as a full link.
