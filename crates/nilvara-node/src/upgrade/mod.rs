@@ -5,6 +5,7 @@
 mod agreement;
 mod exchange;
 mod legacy;
+mod marker;
 #[cfg(test)]
 mod tests;
 
@@ -86,8 +87,12 @@ impl EpochState {
 
 impl UpgradeWorker {
     pub fn new(context: Arc<Context>, setup: SyncSetup, recovered: &Recovered) -> Result<Self> {
-        let legacy_record =
-            LegacyRecord::from_recovered(recovered)?.or(recovered.is_disk_trusted.then(Default::default));
+        let is_upgraded = marker::has_marker(&context)?;
+        let legacy_record = LegacyRecord::from_recovered(recovered)?.filter(|_| !is_upgraded);
+        let legacy_record = legacy_record.or(recovered.is_disk_trusted.then(Default::default));
+        if is_upgraded && recovered.signing_state.is_none() {
+            tracing::warn!("this key has upgraded with another data_directory; the node waits for upgraded peers");
+        }
         let (old_blocks, new_blocks): (Vec<_>, Vec<_>) =
             recovered.tentative_blocks.iter().partition(|executed| executed.block.header().version < BLOCK_VERSION);
         let new_blocks = Some(new_blocks.into_iter().map(|executed| executed.block.clone()).collect());
@@ -135,6 +140,7 @@ impl UpgradeWorker {
         loop {
             let stored = self.read_block(context.store.get_stored_height())?;
             if stored.header().version == BLOCK_VERSION {
+                marker::write_marker(&context);
                 *context.upgrade_items.write() = ServedItems::default();
                 return self.start_below_stored_blocks();
             }

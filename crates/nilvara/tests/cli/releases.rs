@@ -1,7 +1,13 @@
 //! This build continues from the files of a released build. `tests/releases/create_fixture.sh` creates the archive.
 
-use std::{fs, path::Path, process::Stdio, time::Duration};
+use std::{
+    fs,
+    path::Path,
+    process::Stdio,
+    time::{Duration, Instant},
+};
 
+use nilvara_api::Reason;
 use nilvara_client::NodeClient;
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_testbed::Manifest;
@@ -164,6 +170,38 @@ async fn check_upgrade(directory: &Path) {
 #[tokio::test]
 async fn the_network_and_the_broker_files_of_release_9b2e6f3_continue() {
     tokio::time::timeout(TEST_TIMEOUT, check_upgrade(extract_archive().await.path())).await.unwrap();
+}
+
+#[tokio::test]
+async fn backups_from_before_the_upgrade_do_not_start_a_second_history() {
+    let (directory, backup) = (extract_archive().await, extract_archive().await);
+    let start_quorum = async |data_root: &Path| {
+        let mut nodes: Vec<(Child, String, String)> = Vec::new();
+        for index in 0..3 {
+            let peer_address = nodes.first().map(|node| node.2.clone());
+            let data_directory = data_root.join(format!("devnet/nodes/{index}/data"));
+            let set_directory = |config: &mut NodeConfig| config.data_directory = data_directory;
+            nodes.push(start_node(directory.path(), index, peer_address.as_ref(), set_directory).await);
+        }
+        nodes
+    };
+    let mut nodes = start_quorum(directory.path()).await;
+    let old_height = NodeClient::new(&nodes[0].1).unwrap().get_status().await.unwrap().final_height;
+    let start_time = Instant::now();
+    for (_, url, _) in &nodes {
+        tokio::time::timeout(TEST_TIMEOUT, wait_for_finality(url, old_height + 32)).await.unwrap();
+    }
+    let upgrade_duration = start_time.elapsed();
+    for (process, ..) in &mut nodes {
+        process.kill().await.unwrap();
+    }
+
+    let nodes = start_quorum(backup.path()).await;
+    tokio::time::sleep(upgrade_duration).await;
+    for (_, url, _) in &nodes {
+        let status = NodeClient::new(url).unwrap().get_status().await.unwrap();
+        assert_eq!((status.withheld_reason, status.is_signing), (Some(Reason::Syncing), false));
+    }
 }
 
 #[tokio::test]
