@@ -40,6 +40,11 @@ A disk of the old format has no identity. It becomes trusted if it sees the agre
 committed version 3 blocks, it may be a restored backup, and takes rule R3. Trusting only the disks that accepted was
 rejected on paper: with a 25% attacker that then falls silent, they can be 42%, below the 60% of rule R2.
 
+That was not enough, as a review showed. Four nodes upgraded, restored their directories from before the upgrade, and agreed again:
+height 80 was final with two hashes, both at a risk of 1e-30. A node now records the upgrade in a file beside its key, and then signs no
+ballot from an old directory. Detecting the copy by its timestamps would also cover a rebuilt machine, but was rejected on paper: a
+network whose directories were merely moved before the upgrade could never start.
+
 ## What it cannot do
 
 A boundary's header commits to a signer table that only the old weight rules yield. The first design made the highest certified
