@@ -57,3 +57,15 @@ already short or blocks are slow. Other rules changed between these commits too,
 `cold-block` publishes a full block at each load spike, and took its own blocks for spikes. Ignoring own blocks was not
 enough on real nodes (44 full blocks in 121 heights), probably because honest leaders take over the transfers of a losing
 block. With a cooldown of six heights, a run of the same length had 21.
+
+## Against finality after one block
+
+The sections above describe `9b2e6f3`. [backoff.md](backoff.md) has what the new strategies found with chosen delays. Other findings:
+
+- **A permanent stall, in 1 of 1,000 random fault schedules.** The first 600 schedules had found nothing. `bounce` signed two blocks of
+  one height, and two more on entering backoff. A restarted node got only a third one, and prepared it. Its peers refused that block, and sent
+  the proof of equivocation only to a node whose candidate they knew. They now also send it for an unknown candidate.
+- **The slow profiles.** A payload of 60,000 transfers takes over a second, so an empty block of rank 1 displaced it: `combined` had a p99 of
+  362 s on `one-block`. Waiting `T/4` for a better payload gave 145 s, although it raised `cold-block` from 53 to 92 s.
+- **Weight from outages.** Honest miners stop at the vote limit of a stalled height. An attacker goes on, and fills the limits of the earlier heights.
+  No rule prevents that yet.

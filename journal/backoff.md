@@ -40,6 +40,26 @@ With the options of [leader-tickets.md](leader-tickets.md), p99 in seconds:
 
 It costs almost nothing with ordinary delays, where `combined` caused backoff at 1 of 9,465 heights.
 
+## Scoring by rank
+
+That first score added 1 per lost height, and was active at 5. The attacker's own wins at rank 0 lowered it, so in one run of the
+campaign it led about 25 heights in a row. Two further flaws turned that into a stall of 102 s and 28.7% of the weight:
+
+- With only its votes included, the vote work fell from 8 to 2 and stayed there. Honest blocks were full of late votes older than
+  the samples of retargeting, which ignored them. They now count for the newest sample.
+- That fix alone made the stall 411 s. The work returned to 8, but a node measured votes in the work of its stored block, 2, and
+  each counted at most 1. The unit is now at least the work of the tip. The stall fell to 21 s.
+
+A random walk of the score, over a million heights and 100,000 attacks, then compared the triggers:
+
+| Score | Heights in backoff if a quarter never proposes | The attacker's heights in a row, p50 / p99 |
+|---|---|---|
+| +1 per loss, active at 5 | 0.4% | 9 / 27 |
+| The same, lowered only by a second win in a row | 6.2% | 7 / 17 |
+| **+ the winner's rank, at most 3, active at 8** | 0.7% | 6 / 15 |
+
+Over six seeds of the campaign's `chosen` scenario, the p99 under `censor` fell from 44 to 77 s to 32 to 38 s.
+
 ## The spacing
 
 Ranks were first `2.5Δ` apart, so each leading key of the attacker cost 5 s. They are now due after `2.5Δ · log2(1 + i)`, and the
