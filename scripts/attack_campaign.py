@@ -69,7 +69,9 @@ class Scenario:
 
 
 SCENARIOS = {
-    "ordinary": Scenario(f"--delays ordinary --nodes 9 --blocks 4000 --tick 50ms {SPIKES}", 23, {P99: 15, STALL: 60}, 6),
+    "ordinary": Scenario(
+        f"--delays ordinary --nodes 9 --blocks 4000 --tick 50ms {SPIKES}", 23, {P99: 15, STALL: 60}, 6
+    ),
     "chosen": Scenario(
         f"--delays chosen --nodes 33 --duration 20m --tick 50ms {SPIKES}", 3, {P99: 60, STALL: 60, CENSORSHIP: 60}
     ),
