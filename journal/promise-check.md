@@ -173,3 +173,47 @@ db29947 changed the height limit, so both checks ran again on it, once each and 
 
 A model that had written none of the code ran the script once at 472691e, with `--attack equivocate`. All 18 checks passed, on 365,218
 transactions and 1,778 decided double spends. Recovery took 9 to 14 s after each fault. The history had the two known warnings for `partition 6-7`.
+
+## Block version 3
+
+A model that had written none of the code read the ledger's rules, the engine, the store's disk identity, sync, the upgrade and both
+clients' idempotency, and then ran the checks. It wrote the first fix below, which nobody else has reviewed.
+
+| Finding | Evidence | Result |
+|---|---|---|
+| Backups from before the upgrade start a [second final history](upgrade.md#the-agreement) | Four real nodes | Fixed, unless the file beside the key is lost too |
+| A halted engine ignored a later, lower conflict, and kept answering `final` there | Reading | Fixed |
+| A running `pay` signs the rows of a cancelled transaction again | Reading | Documented |
+
+The script now leaves five checks of the nodes to `check-history`, and adds issued currencies and cancellations. These are all of the
+reviewer's runs, with debug builds. The longest recovery was 8 s.
+
+| Build | Options | Checks | Transactions |
+|---|---|---|---|
+| Development | `--rate 300 --attack equivocate` | 18 of 18 | 89,473 |
+| Development | `--rate 300`, `maintenance`, upgrade from 9b2e6f3 | 12 of 12 | 30,850 |
+| 674d702 | `--rate 300 --seed 2` | 18 of 18 | 75,894 |
+| 674d702 | The same, `maintenance`, upgrade | 12 of 12 | Not noted |
+| 674d702 | `--seed 3 --attack equivocate` | 18 of 18 | 280,466 |
+| 674d702 | `--seed 3`, `maintenance`, upgrade | 12 of 12 | 103,837 |
+
+One-off scripts checked the rest on the same code, once each. The first two networks were founded with `key generate`, `genesis` and
+hand-written configurations, as in `docs/operations.md` but without systemd.
+
+| Network | Promises that held |
+|---|---|
+| Eight founders at 300 transfers/s: two killed, then one restored and one empty disk; 3 Mbit/s per node for 13 s; six restored disks; a restart of all with three restored | Six restored disks stay `syncing` and refuse balances. Malformed files and invalid recipients are refused, and other spellings pay once. A repeat after exit code 3 pays once. Each of 112 wrong digits of an id, and a foreign cursor, is an error. A closed statement does not change. Issue, audit, key rotation, 2 of 3, look-up by reference, missing signers |
+| Four founders, with short epochs | An offer is withdrawn. Two keys are handed over at once. 102 NIL create 25,250 accounts. A node survives two corrupt snapshots, a full pipe, and 2,000 connections with 1,024 descriptors |
+| A devnet of 9b2e6f3, upgraded during `pay` | 3,000 pending rows and one settled row, all with decomposed references, are paid once |
+| Two final histories, made by deleting the upgrade's marker | Both sides answer `pending` with `halted`, also after a restart, and `transfer` exits with 3 |
+
+The first network's history failed `balance_replay` with 888 violations. The cause was the script: `load` records the opening balances of its own
+accounts only, and the genesis had five more. With those five records added, the same history passes.
+
+Not checked by the reviewer: a really full disk, a corrupt index run or segment, a snapshot sync on a slow link, power loss and successors. On
+eight nodes each has over a tenth of the weight, so none waits for `vote_risk` by itself.
+
+**Changed tests.** The 15 earlier scenarios of the fault suite keep their limits, timing and workloads. The history checker accepts three more
+things: the reasons `low_hash_rate` and `halted`, of which the new `no_halt` fails the second; a risk of 1 while one key has a third; and five new
+rejection reasons without a replay, for transactions other than the load's. The script's identical transfers on both sides of a partition
+now share an idempotency key, so it no longer covers that case without one.
