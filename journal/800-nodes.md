@@ -43,3 +43,18 @@ that tail is queueing for a core. In the slow cold blocks, most of the last node
 The busiest node now depends on its machine, not on its peer count. All 13 nodes above 0.2 of a core were on three VMs, of
 which one had 47% steal time. The four busiest had 13 peers, against a mean of 12. The network thread is still the largest
 part, at 0.057 of a core, followed by the ledger (0.026), the verifier (0.022) and consensus (0.020).
+
+## Block version 3
+
+Eight nodes per 6-core VM, an MTU of 1,500 and 0.5% loss. One run per cell.
+
+| Commit | p99 without a fault | A region loses power | `combined` | Cores; Mbit/s |
+|---|---|---|---|---|
+| 9c5c0ca, loads of 50 to 70 s | 4.26 s | 6.59 s | 9.41 s | 0.172; 12.1 |
+| 0c29798, loads of 600, 70 and 150 s | 4.05 s | 6.39 s | 16.49 s | 0.153; 10.3 |
+
+A height takes 0.8 s, so the floor of the maximum is about 3.6 s: the spreading of a transfer, a wait for the next proposal, the prepare, and `Δ`.
+At 9c5c0ca the network thread took 0.092 of a core, consensus 0.029, the verifier 0.025 and the ledger 0.020.
+
+The second `combined` run missed 15 s through one episode of about 20 s. Its logs were not kept. A run of attacker-led heights that reaches backoff
+would explain it, and 150 s holds too few heights to estimate that tail. The backoff rule also changed between the two commits, so a regression is not excluded.

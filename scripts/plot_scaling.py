@@ -8,7 +8,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 STYLES = {"real": {"color": "#0072b2", "marker": "o"}, "simulated": {"color": "#e69f00", "marker": "s"}}
-NODE_TICKS = [16, 64, 200, 800, 5000]
+NODE_TICKS = [16, 64, 200, 800, 2000, 5000]
 
 
 def main() -> None:
@@ -29,9 +29,9 @@ def main() -> None:
             if points:
                 label = f"{source}, {column.split('_')[0]}"
                 axes.plot(*zip(*points, strict=True), linestyle=line_style, markersize=4, label=label, **style)
-    for axes, label, target in [(latency_axes, "Submit to final (s)", 15), (cpu_axes, "Cores per node", 0.2)]:
+    for axes, label, target in [(latency_axes, "Submit to final (s)", 5), (cpu_axes, "Cores per node", 0.15)]:
         axes.axhline(target, color="gray", linestyle="--", label="target")
-        axes.set(xscale="log", xlabel="Nodes", ylabel=label, ylim=(0, 1.1 * target))
+        axes.set(xscale="log", xlabel="Nodes", ylabel=label, ylim=(0, 1.4 * target))
         axes.set_xticks(NODE_TICKS, map(str, NODE_TICKS))
         axes.legend(loc="lower right", ncols=2, fontsize="small")
     figure.savefig(arguments.output_file)
