@@ -1,5 +1,6 @@
 """What real nodes tell clients and operators when the assumptions about signers fail."""
 
+import shutil
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -8,7 +9,7 @@ import pytest
 import urllib3
 from processes import start_process, stop_process
 
-from devnet import BINARY, create_address, run_command, run_devnet, wait_until
+from devnet import BINARY, create_address, run_devnet, wait_until
 from nilvara import Client, UnresolvedError
 from nilvara.transaction import Transfer, sign_transaction
 
@@ -18,13 +19,11 @@ def fetch_json(url: str, path: str) -> Any:
 
 
 def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path) -> None:
-    # Each honest node has a quorum together with the attacker.
-    with run_devnet(tmp_path, 3, "--attacker-share", 0.48, "--attack", "silent") as devnet, ExitStack() as stack:
-        urls, genesis = devnet.urls[:2], devnet.client.genesis
-        run_command("fault", "--devnet", devnet.directory, "partition", 0, 1)
-        attacker = devnet.nodes[2]
-        stop_process(attacker["pid"])
-        start_process(stack, [argument.replace("silent", "equivocate") for argument in attacker["command"]])
+    # Two devnets have the same genesis and keys, so the signer equivocates, and each side has a quorum.
+    with run_devnet(tmp_path, 1, "--no-proxy") as devnet, ExitStack() as stack:
+        shutil.copytree(devnet.directory, tmp_path / "rival/devnet", ignore=shutil.ignore_patterns("nodes", "devnet.*"))
+        rival = stack.enter_context(run_devnet(tmp_path / "rival", 1, "--no-proxy"))
+        urls, genesis = devnet.urls + rival.urls, devnet.client.genesis
         wait_until(lambda: all(fetch_json(url, "status")["final_height"] for url in urls))
         operation = Transfer(create_address(), "USD", "1").to_operation(genesis)
         transactions = [sign_transaction(genesis, key, 0, 0, 1_000_000, [operation]) for key in devnet.keys[:2]]
@@ -32,7 +31,12 @@ def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path) -> None:
             urllib3.request("POST", f"{url}/v1/transactions", json={"transaction": transaction.encoding.hex()})
             assert Client([url]).wait_for_outcomes([transaction.id], timeout=180)[0].is_final
 
-        run_command("fault", "--devnet", devnet.directory, "heal")
+        stop_process(rival.nodes[0]["pid"])
+        command = rival.nodes[0]["command"]
+        config_file = Path(command[command.index("--config") + 1])
+        bootstrap = f'bootstrap_addresses = ["{devnet.nodes[0]["peer_address"]}"]'
+        config_file.write_text(config_file.read_text().replace("bootstrap_addresses = []", bootstrap))
+        start_process(stack, command)
         wait_until(lambda: all(fetch_json(url, "status")["withheld_reason"] == "halted" for url in urls))
         for url, transaction in zip(urls, transactions, strict=True):
             with pytest.raises(UnresolvedError, match=r"pending \(halted\)"):
