@@ -29,6 +29,20 @@ async fn copy_node(directory: &Path, devnet: &Devnet, index: usize, name: &str) 
     config.write(&directory.join(format!("{name}.toml"))).unwrap();
 }
 
+/// Returns just after both survivors have finalized the same new block. `successor create` refuses a node that is behind.
+async fn wait_for_equal_final_heights(devnet: &Devnet) {
+    let [first, second] = SURVIVORS.map(|index| devnet.create_client(index).unwrap());
+    let get_final_height = async |client: &NodeClient| client.get_status().await.unwrap().final_height;
+    let start_height = get_final_height(&first).await;
+    loop {
+        let heights = tokio::join!(get_final_height(&first), get_final_height(&second));
+        if heights.0 == heights.1 && heights.0 > start_height {
+            return;
+        }
+        sleep(POLL_INTERVAL / 10).await;
+    }
+}
+
 /// Sends a transfer, and pauses the survivors after its block is committed and before it is final. Returns the transfer
 /// and its height once `lost_node` has reported it final.
 async fn pause_before_finalization(
@@ -48,6 +62,7 @@ async fn pause_before_finalization(
         while lost_node.get_consensus().await.unwrap().committed_height < status.tip_height + 2 {
             sleep(POLL_INTERVAL).await;
         }
+        wait_for_equal_final_heights(devnet).await;
         SURVIVORS.iter().for_each(|&index| devnet.pause_node(index).unwrap());
         let paused_height = lost_node.get_status().await.unwrap().final_height;
         sleep(FINALITY_WAIT).await;
