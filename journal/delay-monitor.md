@@ -106,7 +106,7 @@ stopped finality. Block version 3 also withholds finality while the monitor is s
 | Rule | Corrects |
 |---|---|
 | No delay is negative | A local clock that is behind, which used to hide any delay |
-| No delay exceeds the round trip of a nonce | A local clock that is ahead. A node asks only while blocks are still being prepared, or once a minute, because 800 requests cost each node 5 MB |
+| No delay exceeds the round trip of a nonce | A local clock that is ahead. A node asks only while blocks are still being prepared, or every 32 s (at first 64 s), because 800 requests cost each node 5 MB |
 | Three late heartbeats in a row, while neither side is suspended, reset the signer's offset | A remote clock that is behind |
 
 The third came from a failing test: with the first two, a clock 3 s behind stayed late at all peers for good. Stamping heartbeats with
