@@ -44,7 +44,9 @@ pub fn list_legs(body: &TransactionBody) -> impl Iterator<Item = Leg<'_>> {
             Some(Leg { operation_index, kind, sender, recipient, asset, amount, reference })
         };
         match operation {
-            Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => [None, None],
+            Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) | Operation::Guard(_) => {
+                [None, None]
+            }
             Operation::Transfer(transfer) => {
                 let parties = (body.sender, transfer.recipient);
                 [

@@ -51,6 +51,7 @@ macro_rules! define_reason {
             OfferWithdrawn,
             OfferUnauthorized,
             OfferConsumed,
+            GuardConflict,
         }
 
         impl From<PendingReason> for Reason {
@@ -75,6 +76,7 @@ impl From<RejectionReason> for Reason {
             RejectionReason::OfferWithdrawn => Self::OfferWithdrawn,
             RejectionReason::OfferUnauthorized => Self::OfferUnauthorized,
             RejectionReason::OfferConsumed => Self::OfferConsumed,
+            RejectionReason::GuardConflict => Self::GuardConflict,
         }
     }
 }

@@ -113,8 +113,14 @@ pub struct Transfer {
     pub amount: u64,
 }
 
-pub const UNREPLAYED_REASONS: [&str; 5] =
-    ["insufficient_reserve", "supply_overflow", "offer_withdrawn", "offer_unauthorized", "offer_consumed"];
+pub const UNREPLAYED_REASONS: [&str; 6] = [
+    "insufficient_reserve",
+    "supply_overflow",
+    "offer_withdrawn",
+    "offer_unauthorized",
+    "offer_consumed",
+    "guard_conflict",
+];
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ExecutionResult {

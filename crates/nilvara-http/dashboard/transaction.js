@@ -30,6 +30,7 @@ const TRANSACTION_REASONS = {
   offer_withdrawn: "The maker had withdrawn the offer. Only the fee was paid.",
   offer_unauthorized: "The keys that signed the offer do not control the maker's account. Only the fee was paid.",
   offer_consumed: "The withdrawal came too late: look up the exchange itself. Only the fee was paid.",
+  guard_conflict: "A concurrent transaction of the sender may have made the same payment. Only the fee was paid.",
   conflict: "Another transaction of the sender used its sequence number. This one moved no funds.",
 };
 const RESEND_ADVICE =
@@ -40,6 +41,7 @@ const ADVICE = {
   halted: "Treat it as neither paid nor failed, and do not pay again. Tell the node's operator now.",
   not_seen: `Check the id and the network's name above. ${RESEND_ADVICE} ${NO_NEW_PAYMENT}`,
   history_unavailable: `Look it up on a node that stores the whole history. ${NO_NEW_PAYMENT}`,
+  guard_conflict: "Search the sender's payments for the reference before you pay again: its client may have signed again.",
   conflict: "Open the transaction that won before you pay again: it may be the same payment.",
 };
 

@@ -50,7 +50,7 @@ pub fn list_credits(body: &TransactionBody) -> impl Iterator<Item = (&PublicKey,
         Operation::Exchange(exchange) => {
             Some((&exchange.terms.taker, &exchange.terms.maker_asset, exchange.terms.maker_amount))
         }
-        Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => None,
+        Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) | Operation::Guard(_) => None,
     });
     let terms = body.find_exchange().map(|exchange| &exchange.terms);
     transfers.chain(terms.map(|terms| (&terms.maker, &terms.taker_asset, terms.taker_amount)))
@@ -156,7 +156,7 @@ impl<'a> Executor<'a> {
         let result = self.apply_transaction(transaction, overdraft, before_fee);
         if matches!(result, Ok(Execution::Included)) {
             self.transaction_count += 1;
-            self.free_operation_count -= transaction.body().operations.len() as u64;
+            self.free_operation_count -= transaction.body().count_operations() as u64;
             return result;
         }
         self.writer.roll_back(before_fee);
@@ -181,7 +181,7 @@ impl<'a> Executor<'a> {
         let body = transaction.body();
         if self.has_current_rules {
             check_signer_order(body)?;
-        } else if transaction.approvals().is_some() {
+        } else if transaction.approvals().is_some() || body.find_guard().is_some() {
             return Err(InclusionError::TransactionVersion);
         }
         let minimum = compute_minimum_fee(self.genesis, transaction);
@@ -191,7 +191,7 @@ impl<'a> Executor<'a> {
         if is_noncanonical_exchange(self.genesis, body) {
             return Err(InclusionError::NoncanonicalExchange);
         }
-        if body.operations.len() as u64 > self.free_operation_count {
+        if body.count_operations() as u64 > self.free_operation_count {
             return Err(InclusionError::OperationLimit);
         }
         find_unknown_asset(self.genesis, body).map_or(Ok(()), |asset| Err(InclusionError::UnknownAsset(asset)))
@@ -257,6 +257,9 @@ impl<'a> Executor<'a> {
         let body = transaction.body();
         if self.height > body.expiry_height {
             return Ok(Some((RejectionReason::Expired, &body.sender)));
+        }
+        if body.find_guard().is_some_and(|guard| !self.writer.apply_guard(transaction, guard, sender, self.height)) {
+            return Ok(Some((RejectionReason::GuardConflict, &body.sender)));
         }
         for operation in &body.operations {
             if let Err(failure) = self.writer.execute_operation(transaction, sender, operation) {

@@ -12,6 +12,7 @@ mod cell;
 mod currency_table;
 mod error;
 mod execution;
+mod guard;
 mod hashed_slab;
 mod ledger;
 mod mempool;

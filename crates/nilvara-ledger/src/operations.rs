@@ -39,7 +39,7 @@ impl DeltaWriter<'_> {
                     transaction.approvals().map(|approvals| &approvals.maker),
                 )?;
             }
-            Operation::Noop => {}
+            Operation::Noop | Operation::Guard(_) => {}
             Operation::WithdrawOffer(terms) => self.withdraw_offer(terms)?,
             Operation::SetPolicy(policy) => self.set_policy(sender, policy),
         }

@@ -54,7 +54,7 @@ impl KeyHasher {
             accounts.extend(operations.filter_map(|operation| match operation {
                 Operation::Transfer(transfer) => Some(transfer.recipient),
                 Operation::Exchange(exchange) => Some(exchange.terms.maker),
-                Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) => None,
+                Operation::Noop | Operation::WithdrawOffer(_) | Operation::SetPolicy(_) | Operation::Guard(_) => None,
             }));
             for ((lane_key, sequence), index) in slots.drain(..).zip(first_index..) {
                 entries.push(Entry::new(self.hash_slot(&lane_key, sequence), height, index));

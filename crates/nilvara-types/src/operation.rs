@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amount, ApprovalList, Asset, Domain, Hash, NetworkId, PublicKey, Signature, SignatureClaim, SigningPolicy,
+    Amount, ApprovalList, Asset, Domain, Guard, Hash, NetworkId, PublicKey, Signature, SignatureClaim, SigningPolicy,
     TransactionFormatError,
     decoding::{convert_error, decode_length},
 };
@@ -82,6 +82,8 @@ pub enum Operation {
     WithdrawOffer(Box<ExchangeTerms>),
     /// Replaces the keys that control the sender.
     SetPolicy(SigningPolicy),
+    /// A condition on the transfers before it. It counts toward neither the fee nor a limit on operations.
+    Guard(Guard),
 }
 
 impl Operation {
@@ -93,7 +95,7 @@ impl Operation {
             Self::Exchange(exchange) => {
                 is_issued(&exchange.terms.maker_asset) || is_issued(&exchange.terms.taker_asset)
             }
-            Self::Noop => false,
+            Self::Noop | Self::Guard(_) => false,
             Self::WithdrawOffer(_) | Self::SetPolicy(_) => true,
         }
     }

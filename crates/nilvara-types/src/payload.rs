@@ -32,6 +32,8 @@ pub enum RejectionReason {
     OfferUnauthorized,
     /// The taker's slot was consumed before this withdrawal of an offer.
     OfferConsumed,
+    /// A condition of the [`Guard`](crate::Guard) has failed, so another transaction may have made the same payment.
+    GuardConflict,
 }
 
 /// The rejected transactions of one block as (index, reason), by ascending index. All others settled.

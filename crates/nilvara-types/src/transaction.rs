@@ -8,8 +8,9 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Amount, ApprovalList, Approvals, Authorization, Domain, Exchange, InvalidKey, LaneKey, MAX_POLICY_KEYS,
-    MAX_REFERENCE_BYTES, NetworkId, Operation, PublicKey, SecretKey, Signature, SignatureClaim, TransactionId,
+    Amount, ApprovalList, Approvals, Authorization, Domain, Exchange, GUARD_BUCKET_COUNT, Guard, InvalidKey, LaneKey,
+    MAX_LOCKS_PER_TRANSFER, MAX_POLICY_KEYS, MAX_REFERENCE_BYTES, NetworkId, Operation, PublicKey, SecretKey,
+    Signature, SignatureClaim, TransactionId,
     decoding::{convert_error, decode_list},
     hash::Hash,
     verify_batch,
@@ -73,16 +74,25 @@ pub enum TransactionFormatError {
     ExchangeSlotMismatch,
     #[error("an exchange must have no nonce, because its terms alone determine the transaction id")]
     ExchangeWithNonce,
+    #[error("a guard must be the last operation, and follow only transfers")]
+    GuardPosition,
+    #[error("guard has {0} locks, the limit is {MAX_LOCKS_PER_TRANSFER} per transfer")]
+    LockCount(usize),
+    #[error("lock has bucket {0}, expected less than {GUARD_BUCKET_COUNT}")]
+    LockBucket(u16),
 }
 
 impl TransactionBody {
     pub fn check_format(&self) -> Result<(), TransactionFormatError> {
-        if !(1..=MAX_OPERATIONS).contains(&self.operations.len()) {
-            return Err(TransactionFormatError::OperationCount(self.operations.len()));
+        let operations = &self.operations[..self.count_operations()];
+        if !(1..=MAX_OPERATIONS).contains(&operations.len()) {
+            return Err(TransactionFormatError::OperationCount(operations.len()));
         }
-        for operation in &self.operations {
+        self.find_guard().map_or(Ok(()), |guard| guard.check_format(operations))?;
+        for operation in operations {
             let (reference, smallest_amount) = match operation {
                 Operation::Noop => continue,
+                Operation::Guard(_) => return Err(TransactionFormatError::GuardPosition),
                 Operation::WithdrawOffer(_) | Operation::SetPolicy(_) if self.operations.len() > 1 => {
                     return Err(TransactionFormatError::OperationNotAlone);
                 }
@@ -131,13 +141,22 @@ impl TransactionBody {
         if let [Operation::Exchange(exchange)] = self.operations.as_slice() { Some(exchange) } else { None }
     }
 
+    pub fn find_guard(&self) -> Option<&Guard> {
+        if let Some(Operation::Guard(guard)) = self.operations.last() { Some(guard) } else { None }
+    }
+
+    /// Returns the number of operations without the guard.
+    pub fn count_operations(&self) -> usize {
+        self.operations.len() - usize::from(self.find_guard().is_some())
+    }
+
     /// Returns the minimum fee in units of `operation_fee`, if `signature_count` keys sign for the sender. An offer
     /// determines the id of its exchange, so that fee cannot depend on the taker's policy.
     pub fn count_fee_units(&self, signature_count: usize) -> u64 {
         if self.find_exchange().is_some() {
             1
         } else {
-            (self.operations.len() + signature_count.saturating_sub(1)) as u64
+            (self.count_operations() + signature_count.saturating_sub(1)) as u64
         }
     }
 
@@ -342,7 +361,7 @@ impl TransactionBody {
             return Err(convert_error(TransactionFormatError::Version(version)));
         }
         let (sender, lane, sequence, expiry_height, fee) = BorshDeserialize::deserialize_reader(reader)?;
-        let operations = decode_list(reader, MAX_OPERATIONS, TransactionFormatError::OperationCount)?;
+        let operations = decode_list(reader, MAX_OPERATIONS + 1, TransactionFormatError::OperationCount)?;
         let nonce = (version == VERSION_WITH_NONCE).then(|| u64::deserialize_reader(reader)).transpose()?;
         Ok(Self { sender, lane, sequence, expiry_height, fee, operations, nonce })
     }

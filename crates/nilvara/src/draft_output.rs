@@ -43,6 +43,8 @@ pub fn print_draft(output: Output, draft: &Draft) -> Result<()> {
                 fields.extend(list_terms_fields(genesis, "Withdraws", terms)?);
                 result["withdrawn_offer"] = json!({ "taker": terms.taker, "reference": terms.reference });
             }
+            Operation::Guard(guard) => fields
+                .push(("Guard", format!("rejected after a conflicting payment above height {}", guard.read_height))),
             Operation::SetPolicy(policy) => {
                 fields.push(("Gives control to", format!("any {} of these keys", policy.threshold)));
                 fields.extend(policy.keys.iter().map(|key| ("  Key", key.to_string())));

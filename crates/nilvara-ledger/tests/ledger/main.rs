@@ -5,6 +5,7 @@ mod cancellation;
 mod currencies;
 mod execution;
 mod fixture;
+mod guards;
 mod invalid_keys;
 mod mempool;
 mod model;

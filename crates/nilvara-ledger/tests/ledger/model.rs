@@ -108,6 +108,7 @@ impl ModelState {
                 Operation::Transfer(transfer) => {
                     next.move_funds(body.sender, transfer.recipient, &transfer.asset, transfer.amount)?
                 }
+                Operation::Guard(_) => unreachable!("`guards.rs` has the model of guards"),
                 Operation::SetPolicy(policy) => {
                     next.open_account(policy.keys[0]);
                     next.open_account(body.sender).policy = Some(policy.clone());

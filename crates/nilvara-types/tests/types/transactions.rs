@@ -116,7 +116,7 @@ fn verification_covers_the_network_and_the_maker_and_marks_only_valid_batches() 
 fn decoder_refuses_an_oversized_length_before_reading_further() {
     let bytes = encode(&create_transaction(create_transfer(1, "")));
     for (offset, length, expected) in [
-        (OPERATION_COUNT_OFFSET, 257, TransactionFormatError::OperationCount(257)),
+        (OPERATION_COUNT_OFFSET, 258, TransactionFormatError::OperationCount(258)),
         (OPERATION_COUNT_OFFSET, u32::MAX, TransactionFormatError::OperationCount(u32::MAX as usize)),
         (REFERENCE_LENGTH_OFFSET, 141, TransactionFormatError::ReferenceLength(141)),
     ] {

@@ -1,0 +1,49 @@
+//! Checks and records a [`Guard`] in cells of its sender, whose number does not grow with the number of payments.
+
+use nilvara_types::{GUARD_BUCKET_COUNT, Guard, Link, Lock, Transaction};
+
+use crate::{
+    state::DeltaWriter,
+    tables::{AccountIndex, CellKey, Field},
+};
+
+const FIRST_LOCK_ATTRIBUTE: u16 = 4_096;
+const FIRST_LINK_ATTRIBUTE: u16 = FIRST_LOCK_ATTRIBUTE + 2 * GUARD_BUCKET_COUNT;
+/// Lanes that are equal modulo this count share a cell, which can only cause a further rejection.
+const LINK_CELL_COUNT: u16 = 1_024;
+
+impl DeltaWriter<'_> {
+    /// Returns whether the conditions of `guard` hold at `height`, and if so records its locks and its link.
+    pub fn apply_guard(
+        &mut self,
+        transaction: &Transaction,
+        guard: &Guard,
+        account: AccountIndex,
+        height: u64,
+    ) -> bool {
+        let create_key = |number| CellKey { account, field: Field::Attribute(number) };
+        let create_lock_key = |lock: Lock| create_key(FIRST_LOCK_ATTRIBUTE + lock.0);
+        // A cell has the height modulo 2^32 and then the owner, so the computed age is at most the true one.
+        let has_concurrent_holder = |writer: &Self, lock| {
+            let value = writer.get_value(create_lock_key(lock));
+            let age = (height as u32).wrapping_sub((value >> 32) as u32);
+            u64::from(age) < height.saturating_sub(guard.read_height)
+                && (guard.owner == 0 || value as u32 != guard.owner)
+        };
+        let link_key = create_key(FIRST_LINK_ATTRIBUTE + transaction.body().lane % LINK_CELL_COUNT);
+        if matches!(guard.link, Link::After(prefix) if prefix != self.get_value(link_key))
+            || guard.locks.iter().flat_map(|lock| lock.list_conflicts()).any(|lock| has_concurrent_holder(self, lock))
+        {
+            return false;
+        }
+        for &lock in &guard.locks {
+            // Owner 0 keeps another owner's shared lock visible to the later transactions of this owner.
+            let owner = if guard.owner == 0 || has_concurrent_holder(self, lock) { 0 } else { guard.owner };
+            self.set_value(create_lock_key(lock), height << 32 | u64::from(owner));
+        }
+        if guard.link != Link::Unlinked {
+            self.set_value(link_key, transaction.id().digest.get_prefix());
+        }
+        true
+    }
+}
