@@ -21,11 +21,31 @@ Simulated as in [leader-tickets.md](leader-tickets.md). Seconds:
 The guess was that split votes would contest heights and lose under attack. That was wrong: early mining has the lower
 latency in every case. The gain is largest with a silent quarter, where the vote bound is the last condition, and its votes start sooner.
 
-It is off for three reasons:
+It was left off for three reasons:
 
 - A third more heights are a third more signatures and certificates, and 800 nodes have no CPU time or bandwidth to spare.
 - In a partition each side mines the full limit of votes on its own candidate. After one heal the vote work rose from 8 to 19,
   and finality stalled for longer than the target of 15 s.
 - Honest votes split again, which is what each stall of `9b2e6f3` exploited. No attacker here aims at that.
 
-It is the first thing to try if latency must fall further, once retargeting discounts such heights.
+## Only at slow heights
+
+With chosen delays, p99 reached 67 s against a limit of 60 s. A slow height has CPU time and bandwidth to spare, and
+[vote expiry](vote-expiry.md) keeps a partition's votes from retargeting. So miners now move to their candidate once the tip has a certain age.
+
+Simulated p99 in seconds. The first two rows are seeds 0 and 1 of the campaign's `chosen` scenario. The others have ordinary delays, 17 nodes
+with 783 relays, bursts, and 25 minutes:
+
+| Attack | Never | In backoff | After `Δ` | After `Δ/2` |
+|---|---|---|---|---|
+| `withhold`, chosen | 60.1, 59.6 | 45.4, 44.3 | 45.4, 44.1 | |
+| `combined`, chosen | 48.9, 48.4 | 43.6, 39.0 | 45.3, 40.0 | |
+| `silent` | 5.15 | | 5.15 | 4.8 |
+| `withhold` | 11.2 | | 11.9 | 10.2 |
+| `combined` | 12.2 | | 11.0 | 10.7 |
+
+An age beats backoff because it also helps with ordinary delays. The rule uses `T + Δ/2` = 1.25 s, just over a healthy height of
+800 nodes, so that such a network signs no more often. The variant keeps the age of zero.
+
+Two other ways to shorten the attacker's heights were rejected on paper. Skipping keys that were late once only makes it split into
+2,500 keys. No order of leaders bounds its runs, because any `n` small keys are all its own with probability 4⁻ⁿ.

@@ -117,12 +117,15 @@ pub struct EngineOptions {
 pub enum Variant {
     /// Outside backoff, recent votes are tickets that rank their miners. See `journal/leader-tickets.md`.
     TicketRanks,
-    /// Miners vote on the best validated block before it is prepared. See `journal/early-mining.md`.
+    /// Miners vote on their candidate at fast heights too. That gains 0.3 s, but costs a third more heights and
+    /// signatures. See `journal/early-mining.md`.
     EarlyMining,
     /// A commit leaves with the signer's next prepare. See `journal/deferred-commit.md`.
     DeferredCommit,
     /// Without rule L5. See `journal/backoff.md`.
     NoBackoff,
+    /// Without rule C7. Unsafe. See `journal/vote-expiry.md`.
+    NoVoteExpiry,
     /// Without rule F2. Unsafe.
     NoAgeWait,
     /// Without rule F3. Unsafe.

@@ -18,6 +18,7 @@ mod status;
 mod timing;
 mod tree;
 mod vote_bound;
+mod vote_expiry;
 
 pub use certificates::CertificatePool;
 pub use consensus::*;

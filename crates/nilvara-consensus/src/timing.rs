@@ -18,6 +18,14 @@ pub(crate) struct Timing {
     pub slow_height_duration: Duration,
     /// How long a block whose payload is being fetched delays worse ranks.
     pub payload_timeout: Duration,
+    /// The age of the tip from which miners vote on their candidate (rule C2).
+    pub early_mining_timeout: Duration,
+    /// After a height this long, a leader omits the late votes around it (rule C7).
+    pub vote_omission_timeout: Duration,
+    /// After a height this long, a signer delays the blocks that include them.
+    pub vote_expiry_timeout: Duration,
+    /// That delay, within which the block of another leader is prepared.
+    pub expired_block_delay: Duration,
     pub heartbeat_interval: Duration,
     /// The shortest time between two heartbeats of one signer.
     pub min_heartbeat_interval: Duration,
@@ -37,13 +45,18 @@ impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
         let delay_bound = Duration::from_millis(parameters.delay_bound_ms);
         let block_interval = Duration::from_millis(parameters.block_interval_ms);
+        let backoff_timeout = (10 * delay_bound).max(8 * block_interval);
         Self {
             delay_bound,
             rank_step: delay_bound / 4,
             backoff_step: delay_bound * 5 / 2,
-            backoff_timeout: (10 * delay_bound).max(8 * block_interval),
+            backoff_timeout,
             slow_height_duration: 2 * (delay_bound + block_interval),
             payload_timeout: delay_bound.max(block_interval) / 4,
+            early_mining_timeout: block_interval + delay_bound / 2,
+            vote_omission_timeout: backoff_timeout,
+            vote_expiry_timeout: backoff_timeout + 2 * delay_bound,
+            expired_block_delay: 6 * delay_bound,
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
             report_timeout: 5 * delay_bound,

@@ -34,6 +34,8 @@ pub struct TreeBlock {
     /// The time from the request of the payload to its validation.
     pub(crate) payload_duration: Duration,
     pub(crate) bound: BlockBound,
+    /// When the block arrived, if it had expired votes (rule C7).
+    pub(crate) expired_time: Option<Duration>,
     votes: Vec<Vote>,
     fingerprints: HashSet<u64>,
 }
@@ -51,6 +53,7 @@ impl TreeBlock {
             is_persisted: false,
             payload_duration: Duration::ZERO,
             bound,
+            expired_time: None,
             votes: Vec::new(),
             fingerprints: HashSet::default(),
         }
@@ -67,6 +70,10 @@ impl TreeBlock {
     /// Returns the verified votes on this block, in the order of their arrival.
     pub fn votes(&self) -> &[Vote] {
         &self.votes
+    }
+
+    pub(crate) fn has_vote(&self, vote: &Vote) -> bool {
+        self.fingerprints.contains(&vote.get_fingerprint())
     }
 
     pub fn has_transactions(&self) -> bool {

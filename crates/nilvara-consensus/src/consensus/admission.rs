@@ -86,7 +86,11 @@ impl Consensus {
         let state = check_transition(&self.genesis, &parent.state, block)?;
         let bound = self.vote_bound.create_bound(block, &parent.bound, self.find_signer_index());
         let epoch = block.get_epoch(self.parameters().epoch_length);
-        self.tree.insert_block(TreeBlock::new(block.clone(), epoch, state, source, bound));
+        let mut entry = TreeBlock::new(block.clone(), epoch, state, source, bound);
+        let is_expired =
+            source != LOCAL_PEER && self.vote_expiry.has_expired_votes(self.parameters(), &self.tree, block);
+        entry.expired_time = is_expired.then_some(self.now.monotonic);
+        self.tree.insert_block(entry);
         for &vote in block.body().votes.iter().chain(&block.body().late_votes) {
             // A vote on an uncle is valid at the work of the ancestor of its height, which may be lower.
             match self

@@ -81,7 +81,10 @@ impl Consensus {
         let work = parent.block.header().vote_work;
         if !vote.meets_work(work) {
             self.penalize_peer(source, format!("vote {} does not meet work {work}", vote.hash()));
-        } else if parent.votes().len() < max_count && parent.insert_vote(vote, vote.miner() == self.miner) {
+        } else if parent.votes().len() < max_count
+            && !self.vote_expiry.is_closed(&self.genesis.parameters, parent)
+            && parent.insert_vote(vote, vote.miner() == self.miner)
+        {
             self.vote_bound.record_work(work);
             self.broadcast_message(source, ConsensusMessage::Vote(vote));
         }

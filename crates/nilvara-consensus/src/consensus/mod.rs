@@ -44,6 +44,7 @@ use crate::{
     status::ConsensusStatus,
     timing::Timing,
     vote_bound::{BlockBound, VoteRiskTracker},
+    vote_expiry::VoteExpiry,
 };
 
 pub struct Consensus {
@@ -72,6 +73,7 @@ pub struct Consensus {
     /// The time of the latest request of each missing block.
     block_requests: BTreeMap<Hash, Duration>,
     mining_job: Option<MiningJob>,
+    vote_expiry: VoteExpiry,
 
     leader_draw: Arc<LeaderDraw>,
     round: Option<Round>,
@@ -109,7 +111,10 @@ impl Consensus {
             is_disk_trusted,
             options,
         } = setup;
-        let (timing, key, time) = (Timing::new(&genesis.parameters), keyring.public_key(), now.monotonic);
+        let (mut timing, key, time) = (Timing::new(&genesis.parameters), keyring.public_key(), now.monotonic);
+        if options.variant == Some(Variant::NoVoteExpiry) {
+            [timing.vote_omission_timeout, timing.vote_expiry_timeout] = [Duration::from_millis(u64::MAX); 2];
+        }
         let (state, block) = match snapshot {
             Some(snapshot) => (ChainState::from_snapshot(&genesis, &snapshot)?, snapshot.block),
             None => (ChainState::from_genesis(&genesis), Arc::new(genesis.build_block())),
@@ -145,6 +150,7 @@ impl Consensus {
             pool: CertificatePool::new(checkpoint, height),
             block_requests: BTreeMap::new(),
             mining_job: None,
+            vote_expiry: VoteExpiry::new(timing, time),
             round: None,
             candidate: None,
             proposal: None,
@@ -276,11 +282,14 @@ impl Consensus {
         self.request_reports();
     }
 
-    /// Rules C2 and C4.
+    /// Rules C2, C4 and C7.
     fn update_mining_job(&mut self) {
-        let early_parent = self.candidate.filter(|_| self.options.variant == Some(Variant::EarlyMining));
+        let tip_time = self.tree.tip().get_prepare_time().expect("the tip is prepared");
+        let is_slow = self.poll_timer(tip_time + self.timing.early_mining_timeout);
+        let early_parent = self.candidate.filter(|_| is_slow || self.options.variant == Some(Variant::EarlyMining));
         let parent = early_parent.and_then(|hash| self.tree.find_block(&hash)).unwrap_or(self.tree.tip());
         let is_mining = parent.votes().len() < self.parameters().get_vote_limit()
+            && !self.vote_expiry.is_closed(self.parameters(), parent)
             && !self.is_syncing
             && self.finality.conflict.is_none();
         let job = is_mining.then(|| MiningJob { parent: parent.hash(), work: parent.block.header().vote_work });
@@ -329,6 +338,7 @@ impl Engine for Consensus {
                 break;
             }
         }
+        self.vote_expiry.record_position(now.monotonic, self.get_position(), self.pool.highest_height());
         self.try_resume();
         self.run_round();
         self.sign_statements();

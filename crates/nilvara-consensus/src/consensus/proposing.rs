@@ -1,7 +1,8 @@
 //! Runs the round of the height above the tip: starts it, relays and fetches the blocks that are due, and proposes.
 
-use std::{cmp::Reverse, sync::Arc};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
+use foldhash::HashSet;
 use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, Phase, PublicKey, is_quorum};
 
 use super::Consensus;
@@ -35,7 +36,7 @@ impl Consensus {
             if leader == self.key && self.is_active() {
                 self.propose_block(rank);
             }
-            let Some(block) = self.relay_blocks(&leader) else {
+            let Some(block) = self.relay_blocks(&round, &leader) else {
                 let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
                 disqualified_count += usize::from(is_expected && self.list_round_blocks(&leader).count() > 1);
                 continue;
@@ -114,9 +115,13 @@ impl Consensus {
     }
 
     /// Relays the blocks of a `leader` that is due. Fetches and returns its block unless it has two (rule L4).
-    fn relay_blocks(&mut self, leader: &PublicKey) -> Option<&TreeBlock> {
+    fn relay_blocks(&mut self, round: &Round, leader: &PublicKey) -> Option<&TreeBlock> {
+        // The delay of rule C7 runs only while another block can be prepared.
+        let start_time = round.start_time.max(self.finality.hold_end_time);
+        let is_delayed = |time: Duration| self.now.monotonic < time.max(start_time) + self.timing.expired_block_delay;
         let is_eligible = |block: &&TreeBlock| {
             self.tree.is_descendant(block.hash(), self.tree.committed())
+                && (block.is_relayed || !block.expired_time.is_some_and(is_delayed))
                 && !(block.has_transactions() && self.count_uncommitted_heights() > 2 * MAX_UNCOMMITTED_HEIGHTS)
         };
         let hashes: Vec<Hash> = self.list_round_blocks(leader).filter(is_eligible).map(TreeBlock::hash).collect();
@@ -134,6 +139,11 @@ impl Consensus {
         self.tree.find_block(&hash)
     }
 
+    /// Returns the blocks whose votes this node's child of `parent` includes as late votes (rule C7).
+    pub fn collect_vote_parents(&self, parent: &TreeBlock) -> HashSet<Hash> {
+        self.vote_expiry.collect_vote_parents(&self.tree, parent)
+    }
+
     /// Returns a block on `parent`, which has `k` votes, with every vote and prepare that it can include. `None` if this
     /// node lacks the prepare certificate of `parent`.
     pub fn assemble_draft(&self, parent: &TreeBlock) -> Option<BlockDraft> {
@@ -141,9 +151,14 @@ impl Consensus {
             || parent.block.header().version < nilvara_types::BLOCK_VERSION;
         let statement = self.pool.build_statement(self.epoch(), parent.height(), parent.hash(), Phase::Prepare);
         let certificate = if is_first { None } else { Some(self.pool.build_full_certificate(statement)?) };
-        let blocks = self.tree.list_blocks(..=parent.height());
+        let vote_parents = self.collect_vote_parents(parent);
+        let blocks = self.tree.list_blocks(..=parent.height()).filter(|block| vote_parents.contains(&block.hash()));
         let mut sources: Vec<_> =
             blocks.map(|block| VoteSource { block: &block.block, votes: block.votes() }).collect();
+        if sources.is_empty() {
+            let votes = &parent.votes()[..self.parameters().votes_per_block as usize];
+            sources.push(VoteSource { block: &parent.block, votes });
+        }
         sources.sort_by_key(|source| (source.block.height(), Reverse(source.votes.len())));
         Some(
             self.add_handover(&parent.state, BlockDraft::assemble(&self.genesis, &parent.state, &sources, certificate)),

@@ -120,6 +120,7 @@ impl Consensus {
         }
         self.signing.resume_signing(height, self.pool.checkpoint().get_end_height());
         self.finality.catch_up_height.get_or_insert(height);
+        self.vote_expiry.record_resumption(self.now.wall_ms, &self.tree);
         let tip_hash = self.tree.tip().hash();
         let certificate = self
             .pool

@@ -4,3 +4,4 @@ mod cluster;
 mod finality;
 mod repair;
 mod restarts;
+mod vote_expiry;

@@ -46,6 +46,8 @@ pub struct Participant {
     pub peer_keys: BTreeMap<PeerId, PublicKey>,
     /// By the height and hash of their parent.
     pub own_votes: BTreeMap<(u64, Hash), OwnVotes>,
+    /// Whether its blocks have the votes for which signers delay them (rule C7).
+    pub includes_expired_votes: bool,
     /// With the height of its parent.
     job: Option<(u64, MiningJob)>,
 }
@@ -61,6 +63,7 @@ impl Participant {
             peer_tips: BTreeMap::new(),
             peer_keys: BTreeMap::new(),
             own_votes: BTreeMap::new(),
+            includes_expired_votes: false,
             job: None,
             consensus: Consensus::new(setup, now)?,
         })
@@ -232,7 +235,13 @@ impl Participant {
         let mut votes = self.list_own_votes(&parent.block).to_vec();
         let honest_votes = parent.votes().iter().filter(|vote| !self.keyrings.contains_key(&vote.miner()));
         votes.extend(honest_votes.take(quorum_size.saturating_sub(votes.len())));
-        let ancestors = self.tree().list_blocks(..parent.height()).map(|entry| &*entry.block);
+        let vote_parents = self.consensus.collect_vote_parents(parent);
+        let is_included = |block: &Block| self.includes_expired_votes || vote_parents.contains(&block.hash());
+        if !is_included(&parent.block) {
+            votes.truncate(quorum_size);
+        }
+        let ancestors =
+            self.tree().list_blocks(..parent.height()).map(|entry| &*entry.block).filter(|block| is_included(block));
         let mut sources =
             Vec::from_iter(ancestors.map(|block| VoteSource { block, votes: self.list_own_votes(block) }));
         sources.push(VoteSource { block: &parent.block, votes: &votes });

@@ -86,7 +86,7 @@ impl Strategy for PrivateFork {
 }
 
 /// Lets its ranks time out, sends its block once part of the weight has prepared another, and releases its votes in
-/// one burst just before they expire. In a stall it fills the vote limits of earlier heights, which earns weight.
+/// one burst just before they expire. In a stall it fills the vote limits of earlier heights, to gain weight.
 struct Withhold {
     release_height: u64,
 }
@@ -102,10 +102,10 @@ impl Strategy for Withhold {
     }
 
     fn run_step(&mut self, participant: &mut Participant) -> Option<Arc<Block>> {
-        let (tree, now) = (participant.tree(), participant.now.monotonic);
-        let tip_height = tree.tip().height();
+        let (tip_height, now) = (participant.tree().tip().height(), participant.now.monotonic);
         if participant.consensus.round().is_some_and(|round| now > round.start_time + 8 * participant.delay_bound()) {
-            self.release_height = 0;
+            (self.release_height, participant.includes_expired_votes) = (0, true);
+            let tree = participant.tree();
             let has_room = |entry: &&TreeBlock| {
                 entry.votes().len() + participant.list_own_votes(&entry.block).len()
                     < participant.parameters().get_vote_limit()

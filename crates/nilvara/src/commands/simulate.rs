@@ -88,8 +88,8 @@ pub struct Arguments {
     /// The resolution of the simulated clock. The default is 25ms, or 5ms with --network links.
     #[arg(long, value_parser = parse_duration)]
     tick: Option<Duration>,
-    /// Changes or removes one rule at every node: ticket-ranks, early-mining, deferred-commit, no-backoff, no-age-wait
-    /// or no-vote-bound.
+    /// Changes or removes one rule at every node: ticket-ranks, early-mining, deferred-commit, no-backoff,
+    /// no-vote-expiry, no-age-wait or no-vote-bound.
     #[arg(long, value_parser = parse_variant)]
     variant: Option<Variant>,
     /// The rule whose confirmations are counted and checked.

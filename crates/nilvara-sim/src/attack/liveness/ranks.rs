@@ -48,6 +48,7 @@ impl Strategy for PayloadShrinking {
             participant.add_count("displaced_blocks", 1);
             participant.send_message(&Audience::All, ConsensusMessage::Block(block));
         }
+        participant.publish_message(&Audience::All, ConsensusMessage::Certificate(certificate));
         None
     }
 }

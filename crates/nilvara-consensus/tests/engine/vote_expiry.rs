@@ -1,0 +1,98 @@
+//! Rule C7, at one node that receives the best leader's block after a stall.
+
+use std::sync::Arc;
+
+use nilvara_consensus::chain::BlockDraft;
+use nilvara_types::{Block, BlockHeader, ConsensusMessage, PayloadCommitment, Vote};
+
+use crate::cluster::Cluster;
+
+#[derive(Clone, Copy, Debug)]
+enum VoteParent {
+    Tip,
+    Ancestor,
+    ForgedUncle,
+}
+
+/// Isolates every node for `seconds`, from before the start of a height. Returns a node that does not lead that height.
+fn stall_cluster(seconds: f64) -> (Cluster, usize) {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(15.0);
+    while cluster.nodes.iter().any(|node| node.engine.round().is_some()) {
+        cluster.run_seconds(0.125);
+    }
+    cluster.nodes.iter_mut().enumerate().for_each(|(index, node)| node.side = index);
+    cluster.run_seconds(seconds);
+    let index = (find_leader_index(&cluster, 0) + 1) % cluster.nodes.len();
+    (cluster, index)
+}
+
+fn find_leader_index(cluster: &Cluster, index: usize) -> usize {
+    let engine = &cluster.nodes[index].engine;
+    let leader = engine.leader_draw().list_leaders(engine.tree().tip().height() + 1)[0];
+    cluster.nodes.iter().position(|node| node.key.public_key() == leader).unwrap()
+}
+
+/// Gives node `index` a block of the best leader with `vote_count` late votes that no node has seen.
+fn inject_block(cluster: &mut Cluster, index: usize, vote_parent: VoteParent, vote_count: u64) -> Arc<Block> {
+    let (engine, key) = (&cluster.nodes[index].engine, &cluster.nodes[find_leader_index(cluster, index)].key);
+    let tip = engine.tree().tip();
+    let mut body = engine.assemble_draft(tip).unwrap().body().clone();
+    let parent = match vote_parent {
+        VoteParent::Tip => tip.hash(),
+        VoteParent::Ancestor => tip.block.parent(),
+        VoteParent::ForgedUncle => {
+            body.uncle_headers = vec![BlockHeader { timestamp_ms: 1, ..tip.block.header().clone() }];
+            body.uncle_headers[0].compute_hash()
+        }
+    };
+    body.late_votes = (0..vote_count).map(|nonce| Vote::new(parent, key.public_key(), 0, nonce)).collect();
+    body.late_votes.sort_by_key(Vote::hash);
+    let draft = BlockDraft::from_body(engine.genesis(), &tip.state, body).unwrap();
+    let block = Arc::new(draft.sign_block(key, PayloadCommitment::default()));
+    cluster.inject_message(index, ConsensusMessage::Block(block.clone()));
+    block
+}
+
+fn is_accepted(cluster: &mut Cluster, index: usize, vote_parent: VoteParent, vote_count: u64) -> bool {
+    let block = inject_block(cluster, index, vote_parent, vote_count);
+    cluster.run_seconds(1.0);
+    assert_eq!(cluster.penalty_count, 0);
+    cluster.nodes[index].engine.candidate() == Some(block.hash())
+}
+
+#[test]
+fn only_a_block_with_many_unknown_votes_from_a_long_stall_is_delayed() {
+    for vote_parent in [VoteParent::Tip, VoteParent::Ancestor, VoteParent::ForgedUncle] {
+        for (seconds, vote_count, expected) in [(15.0, 3_000, true), (30.0, 2_000, true), (30.0, 3_000, false)] {
+            let (mut cluster, index) = stall_cluster(seconds);
+            let actual = is_accepted(&mut cluster, index, vote_parent, vote_count);
+            assert_eq!(actual, expected, "{vote_count} votes on {vote_parent:?} after {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn nodes_that_disagree_on_the_expiry_prepare_the_block_in_the_end() {
+    let (mut cluster, index) = stall_cluster(15.0);
+    let block = inject_block(&mut cluster, index, VoteParent::Tip, 3_000);
+    let leader_index = find_leader_index(&cluster, index);
+    cluster.nodes[leader_index].is_paused = true;
+    cluster.run_seconds(15.0);
+    // The quorum needs node `index`, which prepares no block that is worse than `block`.
+    cluster.nodes.iter_mut().for_each(|node| node.side = 0);
+    cluster.run_seconds(12.0);
+    assert_eq!(cluster.get_status(index).tip_height, block.height() - 1);
+    cluster.run_seconds(20.0);
+    assert!(cluster.nodes[index].disk.stored_blocks.iter().any(|(stored, _)| *stored == block));
+}
+
+#[test]
+fn a_leader_omits_late_votes_before_a_signer_would_delay_them() {
+    for (seconds, has_late_votes) in [(19.0, true), (21.0, false)] {
+        let (cluster, index) = stall_cluster(seconds);
+        let engine = &cluster.nodes[index].engine;
+        let draft = engine.assemble_draft(engine.tree().tip()).unwrap();
+        assert_eq!(!draft.body().late_votes.is_empty(), has_late_votes, "after {seconds} s");
+    }
+}

@@ -1,0 +1,50 @@
+# Votes mined during a stall
+
+## Problem
+
+Honest miners stop at `C` votes on a stalled tip. An attacker keeps mining, on each of the last 32 heights, and on a chain of forged uncles
+above the tip. After half an hour it holds 250,000 valid late votes, a seventh of an epoch. About 18 such stalls in one window gave it a third
+of the weight (computed), while `signer_risk` stayed at 1e-30. It had 43.5% of the included work in a simulated run of 70 minutes with a partition of one hour.
+
+## Options
+
+The first five were rejected on paper.
+
+| Option | Result |
+|---|---|
+| Equal weight per height or slice, or a cap at a percentile | An attacker that chooses delays mines on fast heights during slow ones, and gets 46 to 60%. Any rule that discounts honest work fails so |
+| Honest miners fill the earlier heights too | The attacker's blocks select its own votes, for about half of the 250,000. No help if all honest nodes are down |
+| Honest miners continue with votes of doubling work | Exact while they run and keep their memory. If they restart, one long stall gives the attacker most of an epoch |
+| A stall marker in the chain, from timestamps or a full height | The attacker forges it in each of its blocks, to void the honest votes that it has just omitted: 31% |
+| Leaders omit the old votes | The attacker's own eight blocks of the next 32 still carry 65,000 |
+| **Leaders omit them, and signers delay a block that has them** | Rule C7 |
+
+The chain has no clock that the attacker cannot set, but each signer has one. Refusing the block would be simpler. But signers that
+disagree at the threshold would then never prepare the same block, so the block is only delayed, for as long as another leader needs.
+
+Leaders apply the rule `2Δ` sooner and to one more height than signers, because the sides of a partition can stall one height apart.
+A node that was cut off alone must not apply it as a signer: the attacker could feed old votes to the other leaders, and delay 32 heights.
+
+## Result
+
+Simulated with `scripts/attack_campaign.py run --attacks withhold --scenarios partition hour --seeds 2`. The attacker's share of the included work:
+
+| Scenario | `--variant no-vote-expiry` | Rule C7 |
+|---|---|---|
+| Four partitions of a minute | 27.1%, 26.9% | 24.4%, 22.8% |
+| One of an hour, in a run of 4,000 blocks | 30.1%, 30.7% | 24.9%, 24.9% |
+
+## What remains
+
+Per stall, computed:
+
+- The attacker can include the votes that it published in the first 24 s, and `C/4` more, if it leads one of the next two heights: at most about 7,000.
+- A delayed block still wins if no honest block is prepared within `6Δ`. That needs about four leading keys, or a ninth of the honest weight that
+  missed the stall while the attacker withholds its prepares. Each such block has up to `C` votes, so the worst case is that of the fifth option.
+
+The signer bound allows for 1% of lacking votes, which equals about 5,000 extra votes of the attacker in every epoch.
+
+## A wrong guess
+
+The existing attackers include all their votes, so the rule delayed their blocks after each start, and made them weaker. One test noticed,
+because it asserts that its attacker wins blocks. They now omit what an honest leader omits, except `withhold` after a stall.
