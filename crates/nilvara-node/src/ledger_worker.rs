@@ -26,6 +26,7 @@ use crate::{
 };
 
 const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
+const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(strum::IntoStaticStr)]
 pub enum LedgerTask {
@@ -82,7 +83,7 @@ impl LedgerWorker {
         tasks: &Receiver<LedgerTask>,
         submissions: &Receiver<Vec<Submission>>,
     ) -> anyhow::Result<()> {
-        let ticker = crossbeam_channel::tick(REGOSSIP_INTERVAL);
+        let ticker = crossbeam_channel::tick(EVICTION_INTERVAL);
         let sample_ticker = crossbeam_channel::tick(CONGESTION_SAMPLE_INTERVAL);
         loop {
             select_biased! {
@@ -90,8 +91,10 @@ impl LedgerWorker {
                     let task = task?;
                     time_task((&task).into(), || self.handle_task(task))?;
                 }
-                recv(sample_ticker) -> _ => self.sample_congestion(),
-                recv(ticker) -> _ => time_task("MaintainMempool", || self.maintain_mempool()),
+                recv(sample_ticker) -> _ => time_task("Regossip", || self.regossip_transactions()),
+                recv(ticker) -> _ => {
+                    time_task("EvictStale", || self.ledger.evict_stale(self.get_time()));
+                }
                 recv(submissions) -> batch => {
                     let batch = batch?.into_iter();
                     time_task("Admit", || batch.for_each(|submission| self.admit_submission(submission)));
@@ -286,23 +289,15 @@ impl LedgerWorker {
         }
     }
 
-    fn sample_congestion(&mut self) {
-        let is_withheld = self.context.consensus_status.read().withheld_reason.is_some();
-        if is_withheld
-            || self.network.is_overloaded()
-            || self.network.is_congested()
-            || !self.network.get_backlog().is_zero()
-        {
-            self.regossip_policy.record_congestion(self.get_time());
-        }
-    }
-
-    fn maintain_mempool(&mut self) {
-        let now = self.get_time();
-        self.ledger.evict_stale(now);
+    fn regossip_transactions(&mut self) {
+        let (now, reason) = (self.get_time(), self.context.consensus_status.read().withheld_reason);
+        let is_congested =
+            self.network.is_overloaded() || self.network.is_congested() || !self.network.get_backlog().is_zero();
         let expected_wait =
             REGOSSIP_INTERVAL + Duration::from_millis(self.context.genesis.parameters.block_interval_ms);
-        let Some(arrived_by) = self.regossip_policy.find_arrival_limit(now, expected_wait) else { return };
+        let Some(arrived_by) = self.regossip_policy.poll_arrival_limit(now, reason, is_congested, expected_wait) else {
+            return;
+        };
         let mut waiting = self.ledger.list_local_waiting(arrived_by, MAX_REGOSSIP_COUNT);
         waiting.truncate(compute_regossip_count(waiting.len(), self.context.ledger.get_mempool_usage().waiting_count));
         if !waiting.is_empty() {

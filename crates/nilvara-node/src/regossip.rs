@@ -1,6 +1,9 @@
-//! When a node gossips the transactions of its clients again. See `journal/overload.md`.
+//! When a node gossips the transactions of its clients again. See `journal/overload.md` and
+//! `journal/intermittent-failures.md`.
 
 use std::time::Duration;
+
+use nilvara_types::PendingReason;
 
 /// The interval at which a client's transaction that no block contains is gossiped again.
 pub const REGOSSIP_INTERVAL: Duration = Duration::from_secs(5);
@@ -12,17 +15,36 @@ pub const MAX_REGOSSIP_COUNT: usize = 16_384;
 pub struct RegossipPolicy {
     /// When the node last had a backlog, an overloaded network thread or withheld finality.
     congestion_time: Duration,
+    /// Whether the node has lacked a quorum of signers since it last gossiped again.
+    was_partitioned: bool,
+    next_regossip_time: Duration,
 }
 
 impl RegossipPolicy {
-    pub fn record_congestion(&mut self, now: Duration) {
-        self.congestion_time = now;
-    }
-
-    /// Returns the time by which a waiting transaction must have arrived to be gossiped again. It must have waited for
-    /// `expected_wait` without congestion.
-    pub fn find_arrival_limit(&self, now: Duration, expected_wait: Duration) -> Option<Duration> {
-        now.checked_sub(expected_wait).filter(|time| *time >= self.congestion_time)
+    /// If it is time to gossip again, returns the time by which a waiting transaction must have arrived. It must have waited
+    /// for `expected_wait` without congestion, unless a partition has just ended, whose other side has not received it.
+    pub fn poll_arrival_limit(
+        &mut self,
+        now: Duration,
+        withheld_reason: Option<PendingReason>,
+        is_congested: bool,
+        expected_wait: Duration,
+    ) -> Option<Duration> {
+        use PendingReason::{DelayExceeded, Halted, InsufficientSigners};
+        self.was_partitioned |= withheld_reason == Some(InsufficientSigners);
+        if is_congested || withheld_reason.is_some() {
+            self.congestion_time = now;
+        }
+        let is_suspended = matches!(withheld_reason, Some(InsufficientSigners | DelayExceeded | Halted));
+        if is_congested || is_suspended || now < self.next_regossip_time {
+            return None;
+        }
+        let arrival_limit = match std::mem::take(&mut self.was_partitioned) {
+            true => now,
+            false => now.checked_sub(expected_wait).filter(|time| *time >= self.congestion_time)?,
+        };
+        self.next_regossip_time = now + REGOSSIP_INTERVAL;
+        Some(arrival_limit)
     }
 }
 
@@ -38,12 +60,40 @@ pub fn compute_regossip_count(overdue_count: usize, waiting_count: usize) -> usi
 mod tests {
     use super::*;
 
+    /// Each sample has the time in seconds, the withheld reason, whether the network is congested, and the expected limit.
+    fn assert_arrival_limits(samples: &[(u64, Option<PendingReason>, bool, Option<u64>)]) {
+        let (mut policy, seconds) = (RegossipPolicy::default(), Duration::from_secs);
+        for &(now, withheld_reason, is_congested, expected) in samples {
+            let limit = policy.poll_arrival_limit(seconds(now), withheld_reason, is_congested, seconds(5));
+            assert_eq!(limit, expected.map(seconds), "at {now} s");
+        }
+    }
+
     #[test]
     fn a_wait_during_congestion_is_no_reason_to_gossip_again() {
-        let (mut policy, seconds) = (RegossipPolicy::default(), Duration::from_secs);
-        assert_eq!(policy.find_arrival_limit(seconds(20), seconds(5)), Some(seconds(15)));
-        policy.record_congestion(seconds(18));
-        assert_eq!([20, 23].map(|now| policy.find_arrival_limit(seconds(now), seconds(5))), [None, Some(seconds(18))]);
+        for (withheld_reason, is_congested) in [(None, true), (Some(PendingReason::DelayExceeded), false)] {
+            assert_arrival_limits(&[
+                (10, None, false, Some(5)),
+                (11, None, false, None),
+                (18, withheld_reason, is_congested, None),
+                (20, None, false, None),
+                (23, None, false, Some(18)),
+            ]);
+        }
+    }
+
+    #[test]
+    fn the_end_of_a_partition_skips_the_wait_once_but_not_the_rate_limit() {
+        let [partitioned, syncing] = [PendingReason::InsufficientSigners, PendingReason::Syncing].map(Some);
+        assert_arrival_limits(&[
+            (20, partitioned, false, None),
+            (21, syncing, true, None),
+            (22, syncing, false, Some(22)),
+            (23, partitioned, false, None),
+            (24, syncing, false, None),
+            (27, syncing, false, Some(27)),
+            (40, syncing, false, None),
+        ]);
     }
 
     #[test]
