@@ -30,8 +30,10 @@ use crate::{
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(180);
 const STARTUP_POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A devnet without a quorum of intact disks never catches up, and is announced after this time.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Short, because a node whose peers run on other machines may have none yet.
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
+const DEPLOYMENT_CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const LOG_TAIL_BYTES: u64 = 1_500;
 
@@ -57,14 +59,15 @@ impl Devnet {
         for index in options.list_local_nodes() {
             devnet.wait_until_ready(index).await?;
         }
-        tokio::time::timeout(CATCH_UP_TIMEOUT, devnet.wait_for_catch_up(options)).await.unwrap_or(Ok(()))?;
+        let timeout = if options.hosts.is_empty() { CATCH_UP_TIMEOUT } else { DEPLOYMENT_CATCH_UP_TIMEOUT };
+        tokio::time::timeout(timeout, devnet.wait_for_catch_up(options)).await.unwrap_or(Ok(()))?;
         devnet.manifest.write(&devnet.directory)?;
         Ok(devnet)
     }
 
     /// A node refuses submissions and account queries until it has compared its final height with a peer's.
     async fn wait_for_catch_up(&self, options: &DevnetOptions) -> Result<()> {
-        for index in options.list_local_nodes() {
+        for index in options.list_local_nodes().filter(|&index| self.manifest.nodes[index].honest) {
             let client = self.create_client(index)?;
             while client.get_status().await?.withheld_reason == Some(nilvara_api::Reason::Syncing) {
                 tokio::time::sleep(STARTUP_POLL_INTERVAL).await;
