@@ -2,6 +2,7 @@
 
 use std::{fs, path::Path, process::Command, time::Duration};
 
+use nilvara_client::NodeClient;
 use nilvara_testbed::{AccountSet, Manifest};
 use serde_json::{Value, json};
 use tokio::process::Child;
@@ -46,6 +47,17 @@ fn get_counts(report: &Value) -> [u64; 4] {
     ["submitted_count", "final_count", "rejected_count", "pending_count"].map(|name| report[name].as_u64().unwrap())
 }
 
+/// Returns the number of final transactions in each final block, from height 1.
+async fn count_final_transactions(client: &NodeClient) -> Vec<usize> {
+    let mut counts = Vec::new();
+    for height in 1..=client.get_status().await.unwrap().final_height {
+        let block = client.get_executed_block(height).await.unwrap();
+        let indexes = (0..).take(block.payload.len());
+        counts.push(indexes.filter(|&index| block.rejections.find_reason(index).is_none()).count());
+    }
+    counts
+}
+
 #[tokio::test]
 async fn workload_settles_only_while_connected_and_survives_a_restart() {
     let temporary_directory = tempfile::tempdir().unwrap();
@@ -72,12 +84,23 @@ async fn workload_settles_only_while_connected_and_survives_a_restart() {
     let report = run_json_command(directory, "load --devnet . --transfers transfers.csv --history history.jsonl").await;
     assert_eq!(get_counts(&report), [5, 3, 2, 0]);
 
-    // All three runs have settled, the one sent during the partition too.
     let history = fs::read_to_string(directory.join("history.jsonl")).unwrap();
     let records: Vec<Value> = history.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
     let blocks = records.iter().filter(|record| record["type"] == "block");
-    let outcomes = blocks.flat_map(|block| block["transactions"].as_array().unwrap());
-    assert_eq!(outcomes.filter(|outcome| outcome["status"] == "final").count(), 9);
+    let outcomes = blocks.map(|block| block["transactions"].as_array().unwrap().iter());
+    let recorded_counts =
+        Vec::from_iter(outcomes.map(|block| block.filter(|entry| entry["status"] == "final").count()));
+    // All three runs settle, without a resend of the second. Each has its own lanes, so the third can overtake the second.
+    for node in Manifest::read(directory).unwrap().nodes {
+        let client = NodeClient::new(&node.api_url).unwrap();
+        wait_until("the transfers from the partition are final", TIMEOUT, async || {
+            let counts = count_final_transactions(&client).await;
+            counts.len() >= recorded_counts.len() && counts.iter().sum::<usize>() >= 9
+        })
+        .await;
+        let counts = count_final_transactions(&client).await;
+        assert_eq!((counts.iter().sum::<usize>(), &counts[..recorded_counts.len()]), (9, &recorded_counts[..]));
+    }
     let address = AccountSet::read(directory).unwrap().accounts[0].address.to_string();
     assert!(records.iter().any(|record| record["type"] == "balance" && record["address"] == address));
     assert_eq!(get_counts(&records.last().unwrap()["report"]), [5, 3, 2, 0]);
