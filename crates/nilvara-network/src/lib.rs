@@ -38,6 +38,6 @@ pub use rate_limit::{Rate, TokenBucket};
 pub use service::*;
 pub use transport::{DelayControllerFactory, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Identity};
 pub use wire::{
-    frame::{BlockFrame, Channel, ControlFrame, Frame, PayloadFrame},
+    frame::{BlockFrame, Channel, ControlFrame, Frame, PayloadFrame, SyncFrame},
     manifest::{Availability, TransactionKeys},
 };

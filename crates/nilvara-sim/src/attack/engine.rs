@@ -152,6 +152,12 @@ impl AttackEngine {
                     }
                     continue;
                 }
+                // Another side of a partition would fetch the candidate, and halt on the certificate that it carries.
+                Effect::Send { message: ConsensusMessage::Progress(progress), .. }
+                    if policy.signing == Signing::Everything =>
+                {
+                    progress.candidate = None;
+                }
                 Effect::Broadcast { message: ConsensusMessage::ReportRequest(_), source: None }
                 | Effect::Send { message: ConsensusMessage::Progress(_), .. }
                     if policy.sends_heartbeats => {}
@@ -212,7 +218,10 @@ impl AttackEngine {
                 let is_rival = |other: &Statement| other.height == statement.height && other.block != statement.block;
                 let has_rival = signing == Signing::Everything && self.seen_statements.iter().any(is_rival);
                 participant.add_count("rival_signatures", has_rival.into());
-                participant.publish_signatures(statement);
+                match signing == Signing::Everything && !participant.is_current_epoch(&statement) {
+                    true => participant.send_signatures(statement),
+                    false => participant.publish_signatures(statement),
+                }
             }
             while self.seen_statements.len() > MAX_SEEN_STATEMENT_COUNT {
                 self.seen_statements.pop_first();
@@ -247,6 +256,14 @@ impl Engine for AttackEngine {
             Input::Message { source, message } if !self.strategy.observe_message(*source, message) => return,
             Input::Message { source, message: ConsensusMessage::Vote(vote) } => {
                 participant.peer_tips.entry(*source).and_modify(|tip| *tip = vote.parent());
+            }
+            // A peer answers its own summary with the prepares on its candidate, which the attacker may have missed.
+            Input::Message { source, message: ConsensusMessage::Progress(progress) }
+                if progress.candidate.is_some() && self.strategy.get_policy().signing == Signing::Everything =>
+            {
+                let mut progress = progress.clone();
+                progress.candidate_signers.fill(0);
+                participant.send_message(&Audience::Peer(*source), ConsensusMessage::Progress(progress));
             }
             Input::Message { message: ConsensusMessage::Attestation(attestation), .. } => {
                 self.new_statements

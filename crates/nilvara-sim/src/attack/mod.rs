@@ -15,6 +15,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 pub use chunk_delays::ChunkDelays;
 pub(crate) use chunk_delays::find_first_chunk_block;
 pub use engine::AttackEngine;
+use nilvara_network::{Action, ActionHook, Frame, SyncFrame};
 use nilvara_types::{ParseError, PublicKey, SecretKey};
 pub use payloads::{AttackerAccount, COLD_TRANSFER_COUNT};
 pub(crate) use stolen_keys::create_stolen_keys_factory;
@@ -98,4 +99,18 @@ pub struct AttackOptions {
     pub account: Option<Arc<AttackerAccount>>,
     /// Written by the engine, and read by the driver that serves payloads.
     pub chunk_delays: ChunkDelays,
+}
+
+impl AttackOptions {
+    /// Returns the hook that edits the frames of a real process. `equivocate` answers no sync request, because the blocks
+    /// that it has stored from one side of a partition would halt the other.
+    pub fn create_action_hook(&self) -> ActionHook {
+        let (mut delay_chunks, attack) = (self.chunk_delays.create_action_hook(), self.attack);
+        Box::new(move |actions| {
+            delay_chunks(actions);
+            if attack == AttackKind::Equivocate {
+                actions.retain(|action| !matches!(action, Action::Send(_, Frame::Sync(SyncFrame::Response(..)))));
+            }
+        })
+    }
 }

@@ -173,19 +173,34 @@ impl Participant {
         self.consensus.pool().build_statement(epoch, block.height(), block.hash(), phase)
     }
 
-    /// Returns the signature of each own key that has weight, or none if `statement` is not of the current epoch.
+    /// Returns the signature of each own key that has weight. The indexes are those of the current table. They also hold in
+    /// another epoch or on another side of a fork, until a key enters or leaves.
     fn sign_statement(&self, statement: Statement) -> Vec<Attestation> {
         let (checkpoint, message) = (self.consensus.pool().checkpoint(), statement.compute_signing_hash());
-        let keyrings = self.keyrings.iter().filter(|_| statement.boundary == checkpoint.boundary);
-        let signers = keyrings.filter_map(|(key, keyring)| Some((checkpoint.table.find_index(key)?, keyring)));
+        let signers =
+            self.keyrings.iter().filter_map(|(key, keyring)| Some((checkpoint.table.find_index(key)?, keyring)));
         signers
             .map(|(signer_index, keyring)| Attestation { statement, signer_index, signature: keyring.sign(&message) })
             .collect()
     }
 
+    pub fn is_current_epoch(&self, statement: &Statement) -> bool {
+        statement.boundary == self.consensus.pool().checkpoint().boundary
+    }
+
+    /// Does nothing unless `statement` is of the current epoch.
     pub fn publish_signatures(&mut self, statement: Statement) {
+        if self.is_current_epoch(&statement) {
+            for attestation in self.sign_statement(statement) {
+                self.publish_message(&Audience::All, ConsensusMessage::Attestation(attestation));
+            }
+        }
+    }
+
+    /// Signs for a side of a fork whose epoch [`Self::consensus`] has left or cannot follow.
+    pub fn send_signatures(&mut self, statement: Statement) {
         for attestation in self.sign_statement(statement) {
-            self.publish_message(&Audience::All, ConsensusMessage::Attestation(attestation));
+            self.send_message(&Audience::All, ConsensusMessage::Attestation(attestation));
         }
     }
 

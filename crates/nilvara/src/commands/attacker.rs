@@ -54,8 +54,8 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         format!("an attacker runs only in a devnet, and {} is not usable as one", genesis_file.display())
     })?;
     let chunk_delays = ChunkDelays::default();
-    let action_hook = Some(chunk_delays.create_action_hook());
     let options = AttackOptions { attack: arguments.attack, account: Some(Arc::new(account)), chunk_delays };
+    let action_hook = Some(options.create_action_hook());
     node::run(
         arguments.node,
         add_peers,

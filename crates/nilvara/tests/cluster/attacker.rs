@@ -2,12 +2,18 @@
 
 use std::{fs, process::Command, time::Duration};
 
+use nilvara_api::Reason;
 use nilvara_config::{read_genesis, write_genesis};
-use nilvara_testbed::{DevnetOptions, LoadOptions, Manifest, run_load};
+use nilvara_testbed::{DevnetOptions, Fault, LoadOptions, Manifest, NodeSet, run_load};
 use nilvara_types::{Genesis, NATIVE_ASSET, OpeningBalance, SecretKey};
 
-use crate::process::{BINARY, start_devnet};
+use crate::{
+    process::{BINARY, start_devnet},
+    wait_until,
+};
 
+const TIMEOUT: Duration = Duration::from_secs(300);
+const EPOCH_LENGTH: u64 = 6;
 /// The attacker leads one block in four, and one load lasts for about ten blocks.
 const MAX_LOAD_COUNT: usize = 12;
 
@@ -39,4 +45,39 @@ async fn attacker_double_spends_without_effect_in_a_devnet_and_refuses_another_n
     let output = Command::new(BINARY).args(&attacker.command[1..]).output().unwrap();
     let error = String::from_utf8_lossy(&output.stderr);
     assert!(!output.status.success() && error.contains("an attacker runs only in a devnet"), "{error}");
+}
+
+/// Over a third of the weight is outside the protocol's assumptions, and gives each honest node a quorum.
+#[tokio::test(flavor = "multi_thread")]
+async fn equivocating_38_percent_serves_both_sides_across_epochs_and_both_halt_at_the_heal() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = DevnetOptions::new(directory.path(), 3);
+    // The attacker is silent until the partition, because its twin blocks could halt connected nodes.
+    (options.attacker_share, options.attack) = (Some(0.38), Some("silent".parse().unwrap()));
+    options.attacker_key_count = 2;
+    options.parameter_overrides = vec![format!("epoch_length={EPOCH_LENGTH}").parse().unwrap()];
+    let mut devnet = start_devnet(&options).await;
+    devnet.kill_node(2).unwrap();
+    devnet.apply_fault(&Fault::Partition { sides: vec![NodeSet(vec![0]), NodeSet(vec![1])], one_way: false }).unwrap();
+    let arguments = devnet.manifest().nodes[2].command[1..].iter();
+    let arguments = arguments.map(|argument| if argument == "silent" { "equivocate" } else { argument });
+    let _attacker = tokio::process::Command::new(BINARY).args(arguments).kill_on_drop(true).spawn().unwrap();
+
+    let clients = [0, 1].map(|index| devnet.create_client(index).unwrap());
+    for client in &clients {
+        wait_until("a block of the second epoch is final", TIMEOUT, async || {
+            let status = client.get_status().await.unwrap();
+            assert_ne!(status.withheld_reason, Some(Reason::Halted), "the attacker has revealed the fork");
+            status.final_height > EPOCH_LENGTH
+        })
+        .await;
+    }
+    let [first, second] = clients.each_ref().map(|client| client.get_block_bytes(EPOCH_LENGTH));
+    assert!(first.await.unwrap() != second.await.unwrap());
+
+    devnet.apply_fault(&Fault::Heal).unwrap();
+    for client in &clients {
+        let is_halted = async || client.get_status().await.unwrap().withheld_reason == Some(Reason::Halted);
+        wait_until("the node halts", TIMEOUT, is_halted).await;
+    }
 }
