@@ -57,6 +57,8 @@ pub struct ConsensusWorker {
     applied_height: u64,
     /// The height up to which the engine knows that blocks are stored, or has requested that.
     engine_height: u64,
+    /// The engine's final height when it last stopped reporting `syncing`.
+    catch_up_height: Option<u64>,
     next_status_time: Duration,
 }
 
@@ -72,6 +74,7 @@ impl ConsensusWorker {
             core: Core::default(),
             built_payloads: BTreeMap::new(),
             engine_height: 0,
+            catch_up_height: None,
             next_status_time: Duration::ZERO,
         };
         if let Some(conflict) = worker.launcher.conflict.take() {
@@ -239,10 +242,22 @@ impl ConsensusWorker {
         }
     }
 
+    /// Extends `syncing` until clients see the block with which the engine has caught up. The store and the ledger follow later.
+    fn extend_syncing(&mut self, status: &mut ConsensusStatus) {
+        if status.withheld_reason == Some(PendingReason::Syncing) {
+            self.catch_up_height = None;
+        } else if status.conflict_height.is_none()
+            && self.context.finality.borrow().height < *self.catch_up_height.get_or_insert(status.final_height)
+        {
+            status.withheld_reason = Some(PendingReason::Syncing);
+        }
+    }
+
     fn publish_status(&mut self, now: Now) {
         self.next_status_time = now.monotonic + STATUS_INTERVAL;
-        let status =
+        let mut status =
             self.core.engine().map_or_else(|| self.build_status_without_engine(), |engine| engine.get_status(now));
+        self.extend_syncing(&mut status);
         let (reason, final_height) = (status.withheld_reason, status.final_height);
         let previous = std::mem::replace(&mut *self.context.consensus_status.write(), Arc::new(status));
         match reason {

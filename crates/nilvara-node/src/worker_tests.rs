@@ -26,9 +26,9 @@ use crate::{
 const TIMEOUT: Duration = Duration::from_secs(120);
 const RISK: BlockRisk = BlockRisk { vote_risk: None, signer_risk: 0.0 };
 
-/// Forwards its inputs to the test, and returns the test's effects.
+/// Forwards its inputs to the test, and returns the test's effects and status.
 #[derive(Clone)]
-struct ScriptedEngine(Sender<Input>, Receiver<Effect>);
+struct ScriptedEngine(Sender<Input>, Receiver<Effect>, Arc<parking_lot::Mutex<ConsensusStatus>>);
 
 impl Engine for ScriptedEngine {
     fn handle_input(&mut self, _now: Now, input: Input) {
@@ -41,7 +41,7 @@ impl Engine for ScriptedEngine {
     }
 
     fn get_status(&self, _now: Now) -> ConsensusStatus {
-        ConsensusStatus::default()
+        self.2.lock().clone()
     }
 }
 
@@ -54,6 +54,7 @@ struct Node {
     history: TestHistory,
     inputs: Receiver<Input>,
     effects: Sender<Effect>,
+    engine_status: Arc<parking_lot::Mutex<ConsensusStatus>>,
     submissions: Sender<Vec<Submission>>,
     /// The ledger thread gets no task while this is locked.
     ledger_gate: Arc<parking_lot::Mutex<()>>,
@@ -76,7 +77,8 @@ impl Node {
         let network = nilvara_network::start(setup, |_| true).unwrap();
 
         let ((input_sender, inputs), (effects, effect_receiver)) = (unbounded(), unbounded());
-        let engine = ScriptedEngine(input_sender, effect_receiver);
+        let engine = ScriptedEngine(input_sender, effect_receiver, Arc::default());
+        let engine_status = engine.2.clone();
         let launcher = EngineLauncher {
             create_engine: Box::new(move |_, _| Ok(Box::new(engine.clone()))),
             setup: EngineSetup::new(genesis, Arc::new(create_key()), [0; 32]),
@@ -94,7 +96,7 @@ impl Node {
         thread::spawn(move || consensus.run_tasks(&queues.consensus));
         thread::spawn(move || storage.run_tasks(&queues.storage));
         thread::spawn(move || ledger.run_tasks(&gated_tasks, &submission_receiver));
-        Self { context, history, inputs, effects, submissions, ledger_gate, _directory: directory }
+        Self { context, history, inputs, effects, engine_status, submissions, ledger_gate, _directory: directory }
     }
 
     fn wait_for_input(&self, is_expected: impl Fn(&Input) -> bool) {
@@ -112,6 +114,17 @@ impl Node {
     async fn wait_for_final_height(&self, height: u64) {
         let mut finality = self.context.finality.subscribe();
         tokio::time::timeout(TIMEOUT, finality.wait_for(|state| state.height == height)).await.unwrap().unwrap();
+    }
+
+    /// Sets the engine's status, which must have a new `final_height`, and returns the reason that the node publishes for it.
+    fn publish_status(&self, final_height: u64, withheld_reason: Option<PendingReason>) -> Option<PendingReason> {
+        *self.engine_status.lock() = ConsensusStatus { final_height, withheld_reason, ..ConsensusStatus::default() };
+        while self.context.consensus_status.read().final_height != final_height {
+            assert!(self.context.started_at.elapsed() < TIMEOUT, "final_height {final_height} is not published");
+            self.context.send_input(Input::Syncing(false));
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.context.consensus_status.read().withheld_reason
     }
 
     fn validate_blocks(&self, last_height: u64) {
@@ -155,6 +168,17 @@ async fn only_a_final_finalization_advances_the_reported_block() {
     assert_eq!((node.context.store.get_stored_height(), node.context.finality.borrow().height), (3, 0));
     node.finalize_block(4, true);
     node.wait_for_final_height(4).await;
+}
+
+#[tokio::test]
+async fn syncing_lasts_until_clients_see_the_block_that_ended_it() {
+    let node = Node::start();
+    node.validate_blocks(2);
+    assert_eq!(node.publish_status(1, Some(PendingReason::Syncing)), Some(PendingReason::Syncing));
+    assert_eq!(node.publish_status(2, None), Some(PendingReason::Syncing));
+    [1, 2].into_iter().for_each(|height| node.finalize_block(height, true));
+    node.wait_for_final_height(2).await;
+    assert_eq!(node.publish_status(3, None), None);
 }
 
 #[test]
