@@ -35,7 +35,14 @@ pub struct DataDirectory {
     /// Whether the format file exists. It is written after the first log segment.
     pub is_initialized: bool,
     pub has_legacy_format: bool,
-    _lock: File,
+    lock: File,
+}
+
+impl Drop for DataDirectory {
+    /// Closing the file would not release the lock while a child of another thread is between `fork` and `exec`.
+    fn drop(&mut self) {
+        self.lock.unlock().ok();
+    }
 }
 
 impl DataDirectory {
@@ -58,7 +65,7 @@ impl DataDirectory {
                 return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
             }
         }
-        Ok(Self { path, is_initialized, has_legacy_format, _lock: lock })
+        Ok(Self { path, is_initialized, has_legacy_format, lock })
     }
 
     /// Creates the subdirectories, removes interrupted writes, and makes an earlier process's renames durable.

@@ -1,6 +1,4 @@
 //! Which data directories are trusted after real copies and restores.
-//!
-//! This is one test in a separate binary because a forked child briefly shares the directory locks of all running tests.
 
 mod common;
 

@@ -1,6 +1,4 @@
 //! A write that the kernel cuts short, as on a full disk.
-//!
-//! This is a separate test binary because a forked child briefly shares the directory locks of all running tests.
 
 mod common;
 
