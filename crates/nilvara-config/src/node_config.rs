@@ -8,7 +8,7 @@ use std::{
 };
 
 use nilvara_types::Hash;
-use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde::{Deserialize, Deserializer, Serialize, de::Error as _};
 
 use crate::{FileError, NetworkConfig, access_file};
 
@@ -58,13 +58,18 @@ pub struct ConsensusConfig {
     pub checkpoint: Option<Hash>,
     /// Replaces the chain's reference hash rate in the vote bound, in attempts per second of all honest miners.
     pub reference_hash_rate: Option<f64>,
-    /// This and the next two settings have no effect. Files of the first release contain them.
-    #[serde(skip_serializing)]
-    restart_timeout: IgnoredAny,
-    #[serde(skip_serializing)]
-    sign_without_margin: IgnoredAny,
-    #[serde(skip_serializing)]
-    propose_eagerly: IgnoredAny,
+    /// `devnet` and `successor create` of the first release wrote this and the next setting into every file, as `false`.
+    #[serde(skip_serializing, deserialize_with = "require_false")]
+    sign_without_margin: (),
+    #[serde(skip_serializing, deserialize_with = "require_false")]
+    propose_eagerly: (),
+}
+
+fn require_false<'de, D: Deserializer<'de>>(deserializer: D) -> Result<(), D::Error> {
+    match bool::deserialize(deserializer)? {
+        true => Err(D::Error::custom("this setting no longer exists; delete it")),
+        false => Ok(()),
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

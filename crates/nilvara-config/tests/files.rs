@@ -127,7 +127,7 @@ fn minimal_config_has_safe_defaults_and_resolved_paths() {
 fn config_round_trip_preserves_optional_settings() {
     let (_directory, path) = create_path("node.toml");
     let sections =
-        "[consensus]\nrestart_timeout = '1m 30s'\nreference_hash_rate = 5000\n[storage]\nretained_heights = 500";
+        "[consensus]\npropose_eagerly = false\nreference_hash_rate = 5000\n[storage]\nretained_heights = 500";
     fs::write(&path, format!("{MINIMAL_CONFIG}{sections}")).unwrap();
     NodeConfig::read(&path).unwrap().write(&path).unwrap();
     let config = NodeConfig::read(&path).unwrap();
@@ -146,6 +146,8 @@ fn invalid_config_names_the_cause() {
         (format!("{MINIMAL_CONFIG}[storage]\nretained_height = 1"), "unknown field `retained_height`"),
         (format!("{MINIMAL_CONFIG}[api]\nlisten_address = '7420'"), "invalid socket address"),
         (format!("{MINIMAL_CONFIG}[consensus]\ncheckpoint = 'abc'"), "64 hexadecimal digits"),
+        (format!("{MINIMAL_CONFIG}[consensus]\nrestart_timeout = '3s'"), "unknown field `restart_timeout`"),
+        (format!("{MINIMAL_CONFIG}[consensus]\nsign_without_margin = true"), "no longer exists"),
     ] {
         fs::write(&path, content).unwrap();
         assert_error(NodeConfig::read(&path), &path, expected_cause);
