@@ -81,7 +81,7 @@ impl Reporter {
             let cost = max_request_interval.mul_f64((MIN_FULL_RATE_SHARE / weight_share).clamp(1.0, 10.0));
             let age = Duration::from_millis(now.wall_ms.saturating_sub(request.timestamp_ms));
             let to_requester =
-                if age > self.timing.report_timeout { Requester::StaleSigner } else { Requester::Signer };
+                if age > self.timing.max_request_age { Requester::StaleSigner } else { Requester::Signer };
             (to_requester(request.key), cost, max_request_interval * SIGNER_REQUEST_BURST)
         } else {
             (Requester::Peer(source), delay_bound, delay_bound * PEER_REQUEST_BURST)

@@ -11,7 +11,7 @@ const MAX_OPEN_NONCES: usize = 8;
 
 pub(crate) struct ReportCollector {
     timing: Timing,
-    start_time: Duration,
+    first_request_time: Option<Duration>,
     /// The latest nonces with the times of their requests, oldest first.
     nonces: VecDeque<(u64, Duration)>,
     /// The requests since reports were last unnecessary.
@@ -32,8 +32,14 @@ pub(crate) fn is_reduced_quorum(weight: u128, table: &SignerTable) -> bool {
 }
 
 impl ReportCollector {
-    pub fn new(timing: Timing, start_time: Duration) -> Self {
-        Self { timing, start_time, nonces: VecDeque::new(), attempt_count: 0, reports: HashMap::default() }
+    pub fn new(timing: Timing) -> Self {
+        Self {
+            timing,
+            first_request_time: None,
+            nonces: VecDeque::new(),
+            attempt_count: 0,
+            reports: HashMap::default(),
+        }
     }
 
     /// Returns whether a request is due. A repeated one also needs `can_succeed`.
@@ -56,6 +62,7 @@ impl ReportCollector {
             self.nonces.pop_front();
         }
         self.nonces.push_back((nonce, now));
+        self.first_request_time.get_or_insert(now);
         self.attempt_count += 1;
     }
 
@@ -75,7 +82,7 @@ impl ReportCollector {
     }
 
     pub fn is_sufficient(&self, now: Duration, weight: u128, table: &SignerTable) -> bool {
-        is_quorum(weight, table.compute_total_weight())
-            || (now >= self.start_time + self.timing.report_timeout && is_reduced_quorum(weight, table))
+        let has_timed_out = self.first_request_time.is_some_and(|time| now >= time + self.timing.report_timeout);
+        is_quorum(weight, table.compute_total_weight()) || (has_timed_out && is_reduced_quorum(weight, table))
     }
 }

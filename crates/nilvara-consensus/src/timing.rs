@@ -29,8 +29,11 @@ pub(crate) struct Timing {
     pub heartbeat_interval: Duration,
     /// The shortest time between two heartbeats of one signer.
     pub min_heartbeat_interval: Duration,
-    /// The time after which a restarted node accepts fewer reports (rule R2).
+    /// The time after its first request at which a restarted node accepts fewer reports (rule R2). Every timely report has
+    /// arrived by then: it takes a round trip and at most `min_heartbeat_interval`.
     pub report_timeout: Duration,
+    /// An older report request may be a replay.
+    pub max_request_age: Duration,
     /// The time between two report requests grows from `Δ` to this.
     pub max_request_interval: Duration,
     /// The time without a new tip after which a node asks a peer for what it lacks (rule L6).
@@ -59,7 +62,8 @@ impl Timing {
             expired_block_delay: 6 * delay_bound,
             heartbeat_interval: 2 * delay_bound,
             min_heartbeat_interval: delay_bound / 2,
-            report_timeout: 5 * delay_bound,
+            report_timeout: delay_bound * 5 / 2,
+            max_request_age: 5 * delay_bound,
             max_request_interval: 16 * delay_bound,
             repair_timeout: delay_bound + 2 * block_interval,
             withheld_timeout: 3 * (delay_bound + block_interval),

@@ -161,7 +161,7 @@ impl Consensus {
             last_signed_height: None,
             monitor: DelayMonitor::new(timing, key),
             reporter: Reporter::new(timing),
-            report_collector: ReportCollector::new(timing, time),
+            report_collector: ReportCollector::new(timing),
             duplicate_key_time: None,
             vote_bound,
             repair: RepairSchedule::default(),

@@ -46,7 +46,7 @@ fn finality_resumes_with_a_third_of_the_disks_empty() {
     let mut cluster = Cluster::new(6);
     cluster.run_seconds(4.0);
     (0..6).for_each(|index| cluster.restart_node(index, (index < 2).then(Disk::default)));
-    cluster.run_seconds(9.0);
+    cluster.run_seconds(4.75);
     assert!(!cluster.get_status(0).signing.is_disk_trusted && !cluster.get_status(5).signing.is_signing);
     cluster.run_seconds(4.0);
     cluster.assert_progress();
