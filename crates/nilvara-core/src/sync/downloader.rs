@@ -22,13 +22,20 @@ const MIN_PIECE_BYTES: u32 = 8 << 10;
 /// sync builds on a link of any bandwidth.
 const TARGET_TRANSFER_DURATION: Duration = Duration::from_millis(500);
 const MAX_PIECE_GROWTH_FACTOR: f64 = 4.0;
-/// An attempt is overdue after this time plus [`OVERDUE_FACTOR`] typical durations per piece.
+/// An attempt is overdue after this time, plus [`OVERDUE_FACTOR`] typical transfer durations per piece, plus round trips.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const OVERDUE_FACTOR: u32 = 3;
+/// After this many pieces an honest peer's piece size has adapted, so round trips no longer dominate.
+const MAX_COUNTED_ROUND_TRIPS: u32 = 8;
+/// A peer can overstate an item's length, so pieces count only for an item up to this length, or up to twice that
+/// of the longest verified item.
+const MIN_PLAUSIBLE_BYTES: usize = 2 << 20;
 /// The limit, over all fetches, on attempts that duplicate an overdue one.
 const MAX_HEDGE_COUNT: usize = 4;
 /// How long a peer that sent invalid data is not queried.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(30);
+/// How long such a peer, or one that a hedge has overtaken, is asked last.
+const DEMOTION_DURATION: Duration = Duration::from_secs(300);
 
 /// A connected peer.
 pub struct Source {
@@ -38,11 +45,14 @@ pub struct Source {
     /// Whether the peer has claimed a height that the engine does not reach by itself.
     pub is_ahead: bool,
     min_duration: Duration,
-    /// The duration of the last response, plus the time lost on the peer since.
+    /// Of the last response of any kind.
+    last_duration: Option<Duration>,
+    /// The duration of the last piece, or the timeout after a failure.
     expected_duration: Duration,
     piece_bytes: u32,
     open_request_count: u32,
     excluded_until: Duration,
+    pub demoted_until: Duration,
 }
 
 impl Source {
@@ -73,6 +83,7 @@ struct Attempt {
     peer: PeerId,
     status: PeerStatus,
     start_time: Duration,
+    /// The pieces that have stated a plausible length.
     piece_count: u32,
     bytes: Vec<u8>,
     state: AttemptState,
@@ -105,8 +116,10 @@ pub struct Downloader {
     fetches: BTreeMap<FetchKey, Fetch>,
     open_requests: BTreeMap<u64, OpenRequest>,
     last_request_id: u64,
-    /// The moving average of the duration of a response other than a status.
-    typical_duration: Duration,
+    /// Both are medians over the peers, which a minority cannot inflate.
+    typical_round_trip: Duration,
+    typical_transfer_duration: Duration,
+    max_verified_bytes: usize,
 }
 
 impl Downloader {
@@ -120,10 +133,12 @@ impl Downloader {
             status: PeerStatus::default(),
             is_ahead: false,
             min_duration: REQUEST_TIMEOUT,
+            last_duration: None,
             expected_duration: REQUEST_TIMEOUT,
             piece_bytes: MIN_PIECE_BYTES,
             open_request_count: 0,
             excluded_until: Duration::ZERO,
+            demoted_until: Duration::ZERO,
         });
     }
 
@@ -148,15 +163,18 @@ impl Downloader {
             (Ok(Some(piece)), _) => source.record_piece(duration, piece.bytes.len()),
             _ => source.expected_duration = REQUEST_TIMEOUT,
         }
+        source.last_duration = Some(duration);
+        self.typical_round_trip = self.compute_median(|source| source.last_duration.map(|_| source.min_duration));
+        self.typical_transfer_duration =
+            self.compute_median(|source| Some(source.last_duration?.saturating_sub(source.min_duration)));
         let mut attempts = self.fetches.get_mut(&request.key).into_iter().flat_map(|fetch| &mut fetch.attempts);
         let Some(attempt) = attempts.find(|attempt| attempt.state == AttemptState::Waiting { request_id }) else {
             return;
         };
         attempt.state = AttemptState::Failed;
         let Some(response) = response.transpose() else { return };
-        if !matches!(request.key.0, Item::Status { .. }) {
-            self.typical_duration = (self.typical_duration * 7 + duration) / 8;
-        }
+        let plausible_length = MIN_PLAUSIBLE_BYTES.max(2 * self.max_verified_bytes) as u64;
+        attempt.piece_count += u32::from(response.as_ref().is_ok_and(|piece| piece.total_length <= plausible_length));
         let max_total_length = request.key.0.get_max_length(self.max_payload_bytes);
         let append_piece = |piece| attempt.append_piece(piece, request.max_length, max_total_length);
         if let Err(error) = response.map_err(Into::into).and_then(append_piece) {
@@ -164,13 +182,22 @@ impl Downloader {
         }
     }
 
+    fn compute_median(&self, get_duration: impl Fn(&Source) -> Option<Duration>) -> Duration {
+        let mut durations = Vec::from_iter(self.sources.values().filter_map(get_duration));
+        durations.sort_unstable();
+        durations.get(durations.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
     fn exclude_source(&mut self, peer: PeerId, error: &anyhow::Error) {
         self.effects.push(SyncEffect::Penalize { peer, reason: format!("invalid sync response: {error}") });
-        self.sources.entry(peer).and_modify(|source| source.excluded_until = self.now + EXCLUSION_DURATION);
+        self.sources.entry(peer).and_modify(|source| {
+            (source.excluded_until, source.demoted_until) =
+                (self.now + EXCLUSION_DURATION, self.now + DEMOTION_DURATION);
+        });
     }
 
     /// Fetches `item` from one peer after another until `verify_item` accepts it: by descending priority, and then by
-    /// expected duration. Yields `None` once every peer that has a priority has failed.
+    /// expected duration, with demoted peers last. Yields `None` once every peer that has a priority has failed.
     pub fn poll_item<Value, Priority: Ord>(
         &mut self,
         item: Item,
@@ -202,9 +229,10 @@ impl Downloader {
             fetch.failed_peers.push(attempt.peer);
             match (attempt.state == AttemptState::Complete).then(|| verify_item(&attempt.bytes, &attempt.status)) {
                 Some(Ok(value)) => {
-                    for slower in fetch.attempts {
+                    self.max_verified_bytes = self.max_verified_bytes.max(attempt.bytes.len());
+                    for slower in fetch.attempts.iter().filter(|other| other.start_time < attempt.start_time) {
                         let source = self.sources.entry(slower.peer);
-                        source.and_modify(|source| source.expected_duration += self.now - slower.start_time);
+                        source.and_modify(|source| source.demoted_until = self.now + DEMOTION_DURATION);
                     }
                     return Poll::Ready(Some(value));
                 }
@@ -228,7 +256,9 @@ impl Downloader {
     }
 
     fn is_overdue(&self, attempt: &Attempt) -> bool {
-        let allowance = HEDGE_DELAY + self.typical_duration * OVERDUE_FACTOR * (attempt.piece_count + 1);
+        let allowance = HEDGE_DELAY
+            + self.typical_round_trip * (OVERDUE_FACTOR + attempt.piece_count.min(MAX_COUNTED_ROUND_TRIPS))
+            + self.typical_transfer_duration * OVERDUE_FACTOR * (attempt.piece_count + 1);
         self.now >= attempt.start_time + allowance
     }
 
@@ -246,14 +276,21 @@ impl Downloader {
                 && fetch.attempts.iter().all(|attempt| attempt.peer != source.peer)
         };
         let get_rank = |source: &&Source| {
-            (Reverse(get_priority(source)), source.expected_duration * (source.open_request_count + 1))
+            (
+                source.demoted_until > self.now,
+                Reverse(get_priority(source)),
+                source.expected_duration * (source.open_request_count + 1),
+            )
         };
         let eligible: Vec<_> = self.sources.values().filter(is_eligible).collect();
         let has_capacity = |source: &&Source| key.1.is_some() || source.open_request_count < MAX_OPEN_REQUESTS_PER_PEER;
         let hedge_count: usize = self.fetches.values().map(|other| other.attempts.len().saturating_sub(1)).sum();
+        let is_at_limit = hedge_count + fetch.attempts.len() > MAX_HEDGE_COUNT;
         if let Some(&Source { peer, status, .. }) = eligible.iter().copied().filter(has_capacity).min_by_key(get_rank)
-            && (fetch.attempts.is_empty() || hedge_count + fetch.attempts.len() <= MAX_HEDGE_COUNT)
+            && (fetch.attempts.len() != 1 || !is_at_limit)
         {
+            // An overdue hedge is replaced, so that faulty peers cannot hold all of them.
+            fetch.failed_peers.extend(fetch.attempts.pop_if(|_| is_at_limit).map(|attempt| attempt.peer));
             let (start_time, state) = (self.now, AttemptState::Idle);
             fetch.attempts.push(Attempt { peer, status, start_time, piece_count: 0, bytes: Vec::new(), state });
         }
@@ -287,7 +324,6 @@ impl Attempt {
             remaining_length.is_some_and(|length| length.min(max_length.into()) == bytes.len() as u64);
         ensure!(has_expected_length, "a piece of {} bytes does not match the requested range", bytes.len());
         self.bytes.extend(bytes);
-        self.piece_count += 1;
         self.state = if self.bytes.len() as u64 == total_length { AttemptState::Complete } else { AttemptState::Idle };
         Ok(())
     }

@@ -24,7 +24,8 @@ use super::{
 const MAX_RANGE_COUNT: usize = 2;
 /// A backfill shares the link with consensus.
 const MAX_BACKFILL_FETCHES: usize = 4;
-/// Bounds the memory of the blocks that are fetched ahead.
+/// These two bound the memory of the blocks that are fetched ahead.
+const MAX_PREFETCHED_BLOCKS: usize = 128;
 const MAX_PREFETCHED_TRANSACTIONS: u64 = 400_000;
 
 /// Consecutive headers that a verified commit certificate commits.
@@ -177,13 +178,16 @@ impl Replay {
         Poll::Ready(Ok(Some(range)))
     }
 
-    /// Fetches the next blocks of the first range. Returns `false` if no peer delivers one of them.
+    /// Fetches the next blocks, also beyond one that is late. Returns `false` if no peer delivers the block at `next_height`.
     fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
-        let (range, mut transaction_count) = (&self.ranges[0], 0);
+        let (mut pending_count, mut transaction_count) = (0, 0);
         let fetch_count = if self.max_height.is_some() { MAX_BACKFILL_FETCHES } else { MAX_CONCURRENT_FETCHES };
-        for header in range.get_headers_from(self.next_height).iter().take(fetch_count) {
+        let headers = self.ranges.iter().flat_map(|range| {
+            range.proof.headers.iter().filter(|header| (self.next_height..=range.last_height).contains(&header.height))
+        });
+        for header in headers.take(MAX_PREFETCHED_BLOCKS) {
             let height = header.height;
-            if height > range.last_height || transaction_count >= MAX_PREFETCHED_TRANSACTIONS {
+            if pending_count == fetch_count || transaction_count >= MAX_PREFETCHED_TRANSACTIONS {
                 break;
             }
             transaction_count += u64::from(header.payload.transaction_count);
@@ -194,8 +198,8 @@ impl Replay {
             let item = Item::Block { height };
             match downloader.poll_item(item, get_priority, |bytes, _| verify_block(&*setup.keyring, header, bytes)) {
                 Poll::Ready(Some(block)) => drop(self.blocks.insert(height, block)),
-                Poll::Ready(None) => return false,
-                Poll::Pending => {}
+                Poll::Ready(None) => return height > self.next_height,
+                Poll::Pending => pending_count += 1,
             }
         }
         true
@@ -203,7 +207,9 @@ impl Replay {
 
     fn take_batch(&mut self) -> CommittedBatch {
         let (range, mut blocks) = (&self.ranges[0], Vec::new());
-        while let Some(block) = self.blocks.remove(&self.next_height) {
+        while self.next_height <= range.last_height
+            && let Some(block) = self.blocks.remove(&self.next_height)
+        {
             blocks.push((block, BlockRisk { vote_risk: None, signer_risk: range.signer_risk }));
             self.next_height += 1;
         }

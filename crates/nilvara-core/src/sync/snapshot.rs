@@ -20,9 +20,9 @@ use super::{
 const CLAIM_TIMEOUT: Duration = Duration::from_secs(15);
 const METADATA_TIMEOUT: Duration = Duration::from_secs(300);
 /// Once a snapshot is proven, a newer claim has this long, plus the time that the proven one took.
-const NEWER_CLAIM_TIMEOUT: Duration = Duration::from_secs(4);
+const NEWER_CLAIM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The time for the statuses of the other peers to arrive, so that the fastest peer cannot impose an old snapshot.
-const MIN_SELECTION_DURATION: Duration = Duration::from_secs(1);
+const STATUS_WAIT: Duration = Duration::from_secs(1);
 const CHUNK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A download that no peer serves is abandoned after this many retries.
 const MAX_CHUNK_RETRY_COUNT: u32 = 20;
@@ -68,8 +68,8 @@ impl SnapshotSelection {
             min_height,
             candidates: BTreeMap::new(),
             newest: None,
-            start_time: now,
-            progress_time: now,
+            start_time: now + STATUS_WAIT,
+            progress_time: now + STATUS_WAIT,
             timeout: CLAIM_TIMEOUT,
         }
     }
@@ -92,6 +92,9 @@ impl SnapshotSelection {
         downloader: &mut Downloader,
     ) -> Poll<Option<Box<VerifiedSnapshot>>> {
         let now = downloader.now;
+        if now < self.start_time {
+            return Poll::Pending;
+        }
         let mut is_pending = self.poll_epochs(setup, downloader).is_pending();
         if self.required_boundary.is_none() {
             for source in downloader.sources.values().filter(|source| source.is_ahead) {
@@ -102,7 +105,10 @@ impl SnapshotSelection {
                 is_pending |= height >= self.min_height && self.poll_candidate(setup, downloader, height).is_pending();
             }
         }
-        if now < self.start_time + MIN_SELECTION_DURATION || is_pending && now < self.progress_time + self.timeout {
+        let has_newer_claim =
+            |source: &Source| source.status.snapshot_height >= self.min_height && source.demoted_until <= now;
+        is_pending &= self.newest.is_none() || downloader.sources.values().any(has_newer_claim);
+        if is_pending && now < self.progress_time + self.timeout {
             return Poll::Pending;
         }
         let epoch_proofs = std::mem::take(&mut self.epoch_proofs);
@@ -116,8 +122,6 @@ impl SnapshotSelection {
             let end_height = (epoch + 1) * self.first_checkpoint.epoch_length;
             let get_priority = |source: &Source| (source.status.snapshot_height >= end_height).then_some(());
             if self.has_failed_epoch || downloader.sources.values().find_map(get_priority).is_none() {
-                // The peer that failed may have been the first of several to send its status.
-                self.has_failed_epoch &= downloader.now >= self.start_time + MIN_SELECTION_DURATION;
                 return Poll::Ready(());
             }
             let polled = downloader.poll_item(Item::EpochProof { epoch }, get_priority, |bytes, _| {

@@ -14,6 +14,7 @@ use super::{
     downloader::Downloader,
     fork::check_old_certificate,
     history::{History, read_checkpoint},
+    protocol::PeerStatus,
     replay::{Replay, ReplayOutput},
     snapshot::{SnapshotDownload, SnapshotSelection},
     survey::Survey,
@@ -56,6 +57,10 @@ pub struct Synchronizer {
     proven_height: u64,
     /// The jobs that have ended since `own_height` last advanced.
     failed_job_count: u32,
+    /// The result of [`Self::prefers_snapshot`] when the job started.
+    preferred_snapshot: bool,
+    /// Whether a changed preference has ended a job since `own_height` last advanced.
+    has_switched_job: bool,
     unapplied_count: usize,
     is_syncing: bool,
 }
@@ -75,6 +80,8 @@ impl Synchronizer {
             own_height: 0,
             proven_height: 0,
             failed_job_count: 0,
+            preferred_snapshot: false,
+            has_switched_job: false,
             unapplied_count: 0,
             is_syncing: false,
             setup,
@@ -107,7 +114,7 @@ impl Synchronizer {
         let stored_height = history.get_stored_height();
         let own_height = stored_height.max(committed_height);
         if own_height > std::mem::replace(&mut self.own_height, own_height) {
-            self.failed_job_count = 0;
+            (self.failed_job_count, self.has_switched_job) = (0, false);
         }
         self.search_checkpoint(history, stored_height);
         if now >= self.tick_time {
@@ -119,6 +126,18 @@ impl Synchronizer {
         conflicts.extend(old_certificates.filter_map(|found| check_old_certificate(&self.setup, history, found)));
         conflicts.into_iter().for_each(|conflict| self.report_conflict(conflict));
         self.survey.compare_heights(&mut self.downloader, own_height);
+        // The first statuses, on which a job starts, may be those of faulty peers.
+        let has_tried_job = match self.job {
+            Job::Idle => self.failed_job_count > 0,
+            Job::Replay(_) | Job::SelectSnapshot(_) => true,
+            Job::DownloadSnapshot(_) => false,
+        };
+        if has_tried_job
+            && self.preferred_snapshot != self.prefers_snapshot(stored_height)
+            && !std::mem::replace(&mut self.has_switched_job, true)
+        {
+            (self.job, self.failed_job_count) = (Job::Idle, 0);
+        }
         while self.poll_job(history).is_ready() {}
 
         let is_syncing = self.checkpoint_height.is_none() || own_height < self.proven_height;
@@ -205,18 +224,29 @@ impl Synchronizer {
         std::mem::replace(&mut self.job, Job::Idle)
     }
 
+    /// Returns whether at least half of the peers with a history have pruned the next block, or offer an empty node a snapshot.
+    fn prefers_snapshot(&self, stored_height: u64) -> bool {
+        let statuses =
+            self.downloader.sources.values().map(|source| source.status).filter(|status| status.stored_height > 0);
+        let suggests_snapshot = |status: &PeerStatus| match stored_height {
+            0 => status.snapshot_height > self.setup.genesis.parameters.snapshot_interval,
+            _ => status.first_height > stored_height + 1,
+        };
+        !self.setup.replays_history && 2 * statuses.clone().filter(suggests_snapshot).count() >= statuses.count()
+    }
+
     fn select_job(&mut self, history: &dyn History) -> Option<Job> {
         let (setup, now) = (&self.setup, self.downloader.now);
-        let ahead_sources = self.downloader.sources.values().filter(|source| source.is_ahead);
-        let snapshot_height = ahead_sources.map(|source| source.status.snapshot_height).max()?;
-        if now < self.retry_time || self.unapplied_count > 0 {
+        let is_behind = self.downloader.sources.values().any(|source| source.is_ahead);
+        if !is_behind || now < self.retry_time || self.unapplied_count > 0 {
             return None;
         }
         self.retry_time = now + RETRY_INTERVAL;
         let (parameters, stored_height) = (&setup.genesis.parameters, history.get_stored_height());
-        let is_joining = stored_height == 0 && snapshot_height > parameters.snapshot_interval && !setup.replays_history;
+        self.preferred_snapshot = self.prefers_snapshot(stored_height);
         // A false claim makes either kind of job fail, so the two alternate.
-        let retry_index = self.failed_job_count.checked_sub(if is_joining { 0 } else { MAX_FAILED_REPLAYS });
+        let retry_index =
+            self.failed_job_count.checked_sub(if self.preferred_snapshot { 0 } else { MAX_FAILED_REPLAYS });
         if self.checkpoint_height.is_some() && retry_index.is_none_or(|index| index % 2 == 1) {
             return Some(Job::Replay(Replay::new(setup, history, stored_height)?.into()));
         }

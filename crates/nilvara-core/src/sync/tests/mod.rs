@@ -1,6 +1,7 @@
 //! Sync against peers that serve a signed history, some of which send invalid data, stall or have another history.
 
 mod driver;
+mod faulty_peers;
 
 use std::time::Duration;
 
