@@ -31,9 +31,8 @@ paused disks lack.
 
 ## Details
 
-- A report carries the certificate and its blocks, because only some survivors hold them. One with a block without
-  transfers has 44 kB. Deriving the genesis took 0.02 to 0.6 s with a handful of accounts (development build).
-- A report does not carry final blocks. A lagging node is refused, and catches up through ordinary sync.
+- A report carries the certificate and its blocks, because only some survivors hold them.
+  Deriving the genesis took 0.02 to 0.6 s with a handful of accounts (development build).
 - Writing a report retires the key, by storing a signing state of the last possible epoch. Otherwise the lost signers
   could return, and the old network could finalize spends of funds that the successor also holds. In the rehearsal, all
   four founders restarted the old network afterwards, and its final height did not move.
@@ -41,6 +40,24 @@ paused disks lack.
   `insufficient_signers`. It now runs under a temporary key without weight.
 - The last block's hash goes into the network's name. A new genesis field would have changed every network id and both
   SDKs.
+
+## Survivors at different heights
+
+At first a report carried no stored blocks, and `create` refused a node that was behind any report. That is the ordinary case, since
+blocks become final on a timer, and the test hid it by pausing both survivors at one height.
+
+| Option | Verdict |
+|---|---|
+| Let the node catch up by sync | Works without a quorum: three nodes went from height 13 to 100. But only `tip_height` shows it, and every recovery would need another restart |
+| Each report carries a snapshot | Covers any lag, but also needs every epoch proof, and has the size of the ledger. Not built |
+| Each report carries its last 128 stored blocks | Built. That is about 37 MB at 4,000 transfers/s (computed). Sync remains for a larger lag |
+
+Rewriting the selection showed three more faults, each with a unit test now:
+
+- A signer enters an epoch when the boundary is committed, 2 s before it stores it. Its highest certificate was then of an unknown epoch
+  and was ignored, which **lost final blocks**. The reporter now recomputes the signer table, and a report spans epochs.
+- Two prepared blocks of one height were ordered by the order of the report files.
+- `outcomes.csv` omitted blocks that were stored but not yet reported final. A broker would have paid those transfers again.
 
 ## Bulk payments
 
@@ -61,6 +78,6 @@ even while it reports `syncing`, since its peers may be gone, and checks its fin
 ## Not solved
 
 - Old nodes call the adopted blocks' transfers pending for ever, and there is no receipt for them.
-- The reporters' share is computed in their own epoch. If the last block is that epoch's boundary, they also need a
+- If the last block is a boundary that no reporter has left, the reporters also need a
   third of the next table, which the command does not check.
 - Retirement belongs to the data directory. An operator who restores a backup undoes it.

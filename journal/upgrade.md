@@ -21,7 +21,7 @@ height 10 could commit its 11, while the same signers prepare 13 on a chain from
 
 Nodes pull each other's whole state, which includes the highest old certificate of the epoch, and fetch its blocks.
 
-1. A signer's *candidate* is that certificate's block, or its ancestor just below the epoch's end. It has none if that is
+1. A signer's *candidate* is that certificate's block, or its ancestor at the epoch's end. It has none if the certificate is
    below its own highest old commit.
 2. In each round it proposes the base of the newest quorum of proposals that it knows, or else its candidate.
 3. It accepts a quorum of proposals unless it has signed in a later round. A quorum of acceptances decides.
@@ -42,15 +42,52 @@ rejected on paper: with a 25% attacker that then falls silent, they can be 42%, 
 
 That was not enough, as a review showed. Four nodes upgraded, restored their directories from before the upgrade, and agreed again:
 height 80 was final with two hashes, both at a risk of 1e-30. A node now records the upgrade in a file beside its key, and then signs no
-ballot from an old directory. Detecting the copy by its timestamps would also cover a rebuilt machine, but was rejected on paper: a
-network whose directories were merely moved before the upgrade could never start.
+ballot from an old directory.
 
-## What it cannot do
+## The review of that marker
 
-A boundary's header commits to a signer table that only the old weight rules yield. The first design made the highest certified
-block the base, and so would have been stuck whenever that was a boundary. With step 1, the upgrade waits only if a third of the weight
-has signed a commit on the boundary and no running node has finalized it: about one message delay in each hour. Dropping that block
-could lose a final one, so the answer is `successor`, which needs no table.
+| Finding | Change |
+|---|---|
+| A quorum forked on rebuilt machines, or with backups at the upgrade itself | A directory is an original only if its last block is newer than the ctime of its `format` file |
+| The marker followed the first stored version 3 block, seconds after the first signatures | It precedes the first ballot |
+| A copy made during the agreement passed as an original | An original gets a disk identity at its first start |
+| A key on a read-only mount had no protection | A copy signs no ballot unless it can write the marker |
+| A start from a version 3 snapshot never wrote the marker | Every start with a signing state does |
+| `successor retire` called every old directory trusted, even beside a marker | It uses the same check |
+
+The timestamp check had been rejected on paper, because a network whose directories were merely moved could never start. So a copy does
+count once *every* signer has reported its candidate, and the copy has reached all of them. One current disk then brings in the highest
+block, and one upgraded or absent signer prevents the agreement. An override flag was rejected, because operators would use it in exactly the disaster
+that it endangers. Reports carry no nonce. Originals therefore sign one only if a third of the weight are copies, and only such an upgrade leaves a set
+that an attacker could replay to backups.
+
+Four real nodes of `9b2e6f3` were copied at height 13 and killed at 36 or 37. One run each:
+
+| Started with this release | Result |
+|---|---|
+| Three originals, then the fourth | Upgraded |
+| Three copies | `syncing` |
+| Three copies and one original | Upgraded, with the last old final block |
+| After an upgrade: three copies with their old key directories, beside one upgraded node | Caught up, and stayed `syncing` |
+| After an upgrade: all four restored over their files | `syncing` |
+| After an upgrade: all four copies with their old key directories | **A second history** |
+| After an upgrade from copies with copied keys: the three abandoned originals | **A second history** |
+
+## A stop during a boundary's commit
+
+A boundary's header commits to a signer table that only the old weight rules yield, and that was stored only with finality. The base
+therefore stayed below the boundary, and the upgrade waited for ever if a third had committed it and no node had finalized it. A commit
+*above* a finalized boundary also blocked its signer in the next epoch.
+
+| Option | Verdict |
+|---|---|
+| Drop the boundary | It may be final on a node that starts later |
+| Keep the previous table | Both receipt verifiers need an exception, and a node that did finalize the boundary has another table |
+| Found a successor | The first answer. It changes the network id |
+| Recompute the table from the old snapshot and blocks | Built, in 400 lines. It validates nothing, and the certified header checks its result |
+
+The result equals all 106 tables of three real `9b2e6f3` networks bit for bit, with a withholding attacker, stalls, and short and long windows. No run
+adopted a table with vacant weight or had over 20,000 miners. The first three archives were useless as tests, because their networks never adopted a mined table.
 
 ## Tests
 
@@ -64,4 +101,4 @@ lowest heights were upgraded first, with a debug build, and in five runs four mo
 |---|---|---|
 | 16 | 10 | New final blocks after 6 to 15 s. All seven nodes then had every node's last old final block |
 | 2 | 2 | The same, with bases at a boundary and just below a certified one |
-| 2 | 1 | Waited, with commits on a boundary that was final nowhere. `successor create` then refused the old short window, and now lengthens it |
+| 2 | 1 | Before the table was recomputed: waited, with commits on a boundary that was final nowhere. `successor create` then refused the old short window, and now lengthens it |

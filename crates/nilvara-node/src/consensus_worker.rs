@@ -37,6 +37,8 @@ pub enum ConsensusTask {
     /// Starts or replaces the engine at a block that the ledger has applied, or at the genesis block. Without an engine
     /// the node is `syncing`.
     StartEngine(Option<ChainSnapshot>),
+    /// Gives a disk without a signing state its identity, unless an engine has started.
+    AssignDiskIdentity,
     /// Starts the first engine at the base of an upgrade, unless a later snapshot has started one.
     StartUpgradedEngine {
         snapshot: ChainSnapshot,
@@ -127,7 +129,12 @@ impl ConsensusWorker {
                     self.core.handle_input(now, Input::CommittedBlocks { blocks, certificate: Some(certificate) });
                 }
             }
-            ConsensusTask::StartUpgradedEngine { .. } if self.core.engine().is_some() => {}
+            ConsensusTask::AssignDiskIdentity | ConsensusTask::StartUpgradedEngine { .. }
+                if self.core.engine().is_some() => {}
+            ConsensusTask::AssignDiskIdentity => {
+                let task = StorageTask::Persist { signing_state: Vec::new(), blocks: Vec::new(), messages: Vec::new() };
+                self.context.send_to_storage(task);
+            }
             ConsensusTask::StartUpgradedEngine { snapshot, stored_blocks, is_disk_trusted } => {
                 self.launcher.setup.is_disk_trusted |= is_disk_trusted && self.launcher.setup.signing_state.is_none();
                 self.handle_task(now, ConsensusTask::StartEngine(Some(snapshot)))?;

@@ -1,10 +1,9 @@
 //! Creates an engine and brings it to the stored block: at start-up, after an installed snapshot, or after an upgrade.
 
-use anyhow::Context as _;
 use nilvara_consensus::{ChainSnapshot, Conflict, Engine, EngineSetup, Input, Now};
 use nilvara_types::{BLOCK_VERSION, Genesis};
 
-use crate::{EngineFactory, context::Context};
+use crate::{EngineFactory, context::Context, stored_history::read_stored_block};
 
 /// Returns whether the engine's rules apply from `snapshot` on, or from the genesis block if it is `None`.
 pub fn has_current_rules(genesis: &Genesis, snapshot: Option<&ChainSnapshot>) -> bool {
@@ -33,10 +32,7 @@ impl EngineLauncher {
             (self.create_engine)(EngineSetup { snapshot, seed: rand::random(), ..self.setup.clone() }, now)?;
         while first_height <= last_height {
             let end_height = last_height.min(first_height.next_multiple_of(context.genesis.parameters.epoch_length));
-            let read_block = |height| {
-                let block = context.store.read_block(height)?.into_option();
-                block.with_context(|| format!("the store lacks the block at height {height}"))
-            };
+            let read_block = |height| read_stored_block(&context.genesis, &context.store, height);
             let blocks = (first_height..=end_height).map(read_block).collect::<anyhow::Result<_>>()?;
             let certificate =
                 context.store.read_finality_proof(end_height)?.into_option().map(|proof| proof.certificate);

@@ -1,6 +1,7 @@
 //! The node: wires consensus, ledger, storage, network and HTTP together. `docs/architecture.md` shows the threads.
 
 mod backend;
+mod boundary_table;
 mod consensus_worker;
 mod context;
 mod disk_monitor;
@@ -26,7 +27,7 @@ mod worker_tests;
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use nilvara_network::ActionHook;
 pub use runtime::run_node;
-pub use successor::{RetirementReport, StoppedNode, Successor};
+pub use successor::{CertifiedRange, RetirementReport, StoppedNode, Successor};
 
 /// Creates the consensus participant, at start-up and again after the node has installed a snapshot.
 pub type EngineFactory = Box<dyn Fn(EngineSetup, Now) -> anyhow::Result<Box<dyn Engine>> + Send>;

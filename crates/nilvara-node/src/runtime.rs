@@ -8,7 +8,7 @@ use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
-use nilvara_storage::{Recovered, Store, StoreOptions, compute_min_free_bytes, get_address_path};
+use nilvara_storage::{Recovered, StoreOptions, compute_min_free_bytes, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use tokio::{
     net::TcpListener,
@@ -29,7 +29,7 @@ use crate::{
     stored_history::StoredHistory,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
-    upgrade::{LegacyRecord, UpgradeWorker},
+    upgrade::{LegacyRecord, UpgradeWorker, open_store},
     verifier::{Submission, Submitter, run_verifier},
 };
 
@@ -99,7 +99,8 @@ fn build_engine_setup(
     EngineSetup {
         previous_keyring: previous_key.map(|key| Arc::new(key) as _),
         signing_state: recovered.signing_state.clone(),
-        is_disk_trusted: recovered.is_disk_trusted,
+        // The upgrade passes the trust on only if the node sees the agreement.
+        is_disk_trusted: recovered.is_disk_trusted && !is_upgrading,
         ..setup
     }
 }
@@ -123,7 +124,7 @@ pub fn run_node(
         initialize_thread: lower_thread_priority,
         ..StoreOptions::default()
     };
-    let (store, mut recovered) = Store::open(&config.data_directory, &genesis, &key.public_key(), store_options)?;
+    let (store, mut recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     recovered.is_retired |= LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);

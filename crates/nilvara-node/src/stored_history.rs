@@ -1,12 +1,28 @@
 //! The store as sync reads it.
 
-use std::ops::{Range, RangeInclusive};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+};
 
-use nilvara_core::sync::{History, Piece};
+use anyhow::Context as _;
+use nilvara_core::sync::{History, Piece, read_checkpoint};
 use nilvara_storage::{Result, StoreReader};
-use nilvara_types::{BlockHeader, EpochProof, FinalityProof};
+use nilvara_types::{Block, BlockHeader, Checkpoint, EpochProof, FinalityProof, Genesis};
 
 pub struct StoredHistory<'a>(pub &'a StoreReader);
+
+pub fn read_stored_block(genesis: &Genesis, store: &StoreReader, height: u64) -> anyhow::Result<Arc<Block>> {
+    if height == 0 {
+        return Ok(genesis.build_block().into());
+    }
+    store.read_block(height)?.into_option().with_context(|| format!("the store lacks the block at height {height}"))
+}
+
+pub fn read_stored_checkpoint(genesis: &Genesis, store: &StoreReader, epoch: u64) -> anyhow::Result<Checkpoint> {
+    read_checkpoint(genesis, &StoredHistory(store), epoch)
+        .with_context(|| format!("the store lacks the signer table of epoch {epoch}"))
+}
 
 fn log_failure<T>(result: Result<T>) -> Option<T> {
     result.inspect_err(|error| tracing::warn!(%error, "sync cannot read the store")).ok()

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -27,6 +28,16 @@ const LEGACY_FORMAT: &str = "nilvara-storage 1";
 /// part of the disk's identity.
 pub fn get_address_path(data_directory: &Path) -> PathBuf {
     data_directory.join(NETWORK_DIRECTORY).join(ADDRESS_FILE)
+}
+
+/// Returns when a directory of format 1 was created, copied or restored, in Unix milliseconds. `None` for any other format.
+pub fn read_legacy_creation_time_ms(data_directory: &Path) -> Result<Option<u64>> {
+    let path = data_directory.join(FORMAT_FILE);
+    if !path.try_exists().with_path(&path)? || fs::read_to_string(&path).with_path(&path)?.trim() != LEGACY_FORMAT {
+        return Ok(None);
+    }
+    let metadata = fs::metadata(&path).with_path(&path)?;
+    Ok(Some((metadata.ctime() * 1_000 + metadata.ctime_nsec() / 1_000_000) as u64))
 }
 
 /// A data directory that no other process can open while this value exists.

@@ -5,25 +5,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amount, Currency, GENESIS_VERSION, Genesis, Parameters, Profile, Signer, Work, hash::Hash};
 
-/// The parameters of a genesis of version 1. Those that [`Self::to_parameters`] ignores only enter the network id.
+/// The parameters of a genesis of version 1. The upgrade needs the public ones to recompute a signer table.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Version1Parameters {
-    votes_per_block: u32,
-    block_interval_ms: u64,
-    delay_bound_ms: u64,
-    attacker_share: f64,
-    pub(crate) risk_bound: f64,
+    pub votes_per_block: u32,
+    pub block_interval_ms: u64,
+    pub delay_bound_ms: u64,
+    pub attacker_share: f64,
+    pub risk_bound: f64,
     start_theta: f64,
     margin_theta: f64,
     initial_vote_work: Work,
     leader_timeout_ms: u64,
     holdout_ms: u64,
-    late_vote_heights: u64,
-    stall_heights: u64,
+    pub late_vote_heights: u64,
+    pub stall_heights: u64,
     stall_timeout_ms: u64,
-    epoch_length: u64,
-    window_epochs: u64,
+    pub epoch_length: u64,
+    pub window_epochs: u64,
     snapshot_interval: u64,
     max_payload_bytes: u64,
 }

@@ -6,8 +6,8 @@ use anyhow::{Context as _, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_consensus::Keyring;
 use nilvara_types::{
-    Certificate, CertificateError, Checkpoint, Domain, Hash, Phase, Signature, SignatureClaim, SignerIndex, Statement,
-    is_quorum,
+    Certificate, CertificateError, Checkpoint, Domain, Hash, Phase, Signature, SignatureClaim, Signer, SignerIndex,
+    Statement, VACANT_KEY, is_quorum,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -18,6 +18,8 @@ pub struct Base {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Step {
+    /// For the signer's first candidate. A copied disk signs no other step until it has caught up with every signer's report.
+    Report,
     /// For the base of the newest known quorum of proposals, or else for the signer's candidate.
     Propose,
     /// For a quorum of proposals of the signer's round. A quorum of these decides.
@@ -191,9 +193,32 @@ impl Agreement {
     pub fn sign_ballots(&mut self, now: Duration, keyring: &dyn Keyring, candidate: Option<Base>) {
         let Some(index) = self.checkpoint.table.find_index(&keyring.public_key()) else { return };
         while let Some(ballot) = self.select_ballot(now, index, candidate) {
-            let signature = keyring.sign(&ballot.to_statement(&self.checkpoint).compute_signing_hash());
-            self.ballots.by_signer.insert((index, ballot.step), (ballot, signature));
-            self.collect_quorums();
+            self.sign_ballot(keyring, index, ballot);
+        }
+    }
+
+    fn sign_ballot(&mut self, keyring: &dyn Keyring, index: SignerIndex, ballot: Ballot) {
+        let signature = keyring.sign(&ballot.to_statement(&self.checkpoint).compute_signing_hash());
+        self.ballots.by_signer.insert((index, ballot.step), (ballot, signature));
+        self.collect_quorums();
+    }
+
+    /// Returns the signers that have no report at or below `height`.
+    pub fn list_unreported_signers(&self, height: u64) -> impl Iterator<Item = &Signer> {
+        (0..).zip(&self.checkpoint.table.signers).filter_map(move |(index, signer)| {
+            let has_report = self.find_ballot(index, Step::Report).is_some_and(|report| report.base.height <= height);
+            (!has_report && signer.key != VACANT_KEY).then_some(signer)
+        })
+    }
+
+    /// A trusted disk reports only once no quorum can form without copies. An ordinary upgrade therefore leaves no complete
+    /// set of reports that could be replayed to backups.
+    pub fn sign_report(&mut self, keyring: &dyn Keyring, base: Base, is_copy: bool) {
+        let Some(index) = self.checkpoint.table.find_index(&keyring.public_key()) else { return };
+        let other_weight = self.list_unreported_signers(u64::MAX).map(|signer| u128::from(signer.weight)).sum();
+        let is_needed = is_copy || !is_quorum(other_weight, self.checkpoint.table.compute_total_weight());
+        if is_needed && self.find_ballot(index, Step::Report).is_none() {
+            self.sign_ballot(keyring, index, Ballot { step: Step::Report, round: 0, base });
         }
     }
 }

@@ -12,10 +12,10 @@ const RECORD_VERSION: u8 = 1;
 pub struct LegacyRecord {
     _anchor_height: u64,
     /// The epoch that `commit_height` belongs to.
-    pub epoch: u64,
+    epoch: u64,
     _prepared_block: (u64, Hash),
     _fork_height: u64,
-    pub commit_height: u64,
+    commit_height: u64,
     /// The highest certificate that a signature relied on.
     pub certificate: Option<Certificate>,
 }
@@ -32,6 +32,11 @@ impl LegacyRecord {
                 bail!("the signing state of storage format 1 has version {version}, expected {RECORD_VERSION}")
             }
         })
+    }
+
+    /// Returns the height of the key's highest commit in `epoch`, or `None` if it has signed in a later one.
+    pub fn find_commit_height(&self, epoch: u64) -> Option<u64> {
+        (self.epoch <= epoch).then_some(if self.epoch == epoch { self.commit_height } else { 0 })
     }
 
     pub fn is_retired(&self) -> bool {

@@ -5,20 +5,24 @@
 mod agreement;
 mod exchange;
 mod legacy;
-mod marker;
+mod legacy_disk;
+mod legacy_weights;
 #[cfg(test)]
 mod tests;
 
 use std::{sync::Arc, time::Duration};
 
 use agreement::{Agreement, Base};
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
 use exchange::{PeerClient, UpgradeRecord};
 pub use exchange::{REQUEST_TAG, ServedItems};
 use foldhash::HashMap;
 pub use legacy::{LegacyRecord, verify_legacy_certificate};
+use legacy_disk::UpgradeMarker;
+pub use legacy_disk::open_store;
+pub use legacy_weights::LegacyWeights;
 use nilvara_consensus::ChainSnapshot;
-use nilvara_core::sync::{SyncSetup, read_checkpoint, verify_block};
+use nilvara_core::sync::{SyncSetup, verify_block};
 use nilvara_network::Network;
 use nilvara_storage::Recovered;
 use nilvara_types::{
@@ -29,14 +33,16 @@ use rand::seq::IndexedRandom;
 use tokio::runtime::Handle;
 
 use crate::{
+    boundary_table::compute_next_table,
     consensus_worker::ConsensusTask,
     context::Context,
     storage_worker::{BatchOrigin, StorageTask},
-    stored_history::StoredHistory,
+    stored_history::{StoredHistory, read_stored_block, read_stored_checkpoint},
 };
 
 /// Enough for a ballot to reach every node of a large network.
 const PULLS_PER_ROUND: u32 = 20;
+const MAX_LOGGED_SIGNERS: usize = 8;
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A record has up to 650 bytes per signer, so a larger network pulls less often.
@@ -47,8 +53,11 @@ fn get_pull_interval(checkpoint: &Checkpoint) -> Duration {
 pub struct UpgradeWorker {
     context: Arc<Context>,
     setup: SyncSetup,
-    /// `None` if the disk may lack signatures of the key, which then signs no ballot.
+    marker: UpgradeMarker,
+    /// `None` if the disk is empty, or the key has upgraded with another one. It then signs no ballot.
     legacy_record: Option<LegacyRecord>,
+    /// Otherwise the key signs only a report.
+    is_disk_trusted: bool,
     /// The stored and the fetched blocks of version 2 that were not committed.
     old_blocks: HashMap<Hash, ExecutedBlock>,
     /// The stored tentative blocks of version 3. `None` once the engine has them.
@@ -87,16 +96,19 @@ impl EpochState {
 
 impl UpgradeWorker {
     pub fn new(context: Arc<Context>, setup: SyncSetup, recovered: &Recovered) -> Result<Self> {
-        let is_upgraded = marker::has_marker(&context)?;
-        let legacy_record = LegacyRecord::from_recovered(recovered)?.filter(|_| !is_upgraded);
-        let legacy_record = legacy_record.or(recovered.is_disk_trusted.then(Default::default));
-        if is_upgraded && recovered.signing_state.is_none() {
+        let (marker, is_disk_trusted) =
+            (UpgradeMarker::new(&context.config, &context.genesis), recovered.is_disk_trusted);
+        let is_superseded = !is_disk_trusted && (marker.is_present()? || recovered.signing_state.is_some());
+        let legacy_record = LegacyRecord::from_recovered(recovered)?.filter(|_| !is_superseded);
+        let legacy_record = legacy_record.or(is_disk_trusted.then(Default::default));
+        if is_superseded {
             tracing::warn!("this key has upgraded with another data_directory; the node waits for upgraded peers");
         }
         let (old_blocks, new_blocks): (Vec<_>, Vec<_>) =
             recovered.tentative_blocks.iter().partition(|executed| executed.block.header().version < BLOCK_VERSION);
         let new_blocks = Some(new_blocks.into_iter().map(|executed| executed.block.clone()).collect());
-        let mut worker = Self { context, setup, legacy_record, old_blocks: HashMap::default(), new_blocks };
+        let mut worker =
+            Self { context, setup, marker, legacy_record, is_disk_trusted, old_blocks: HashMap::default(), new_blocks };
         old_blocks.into_iter().for_each(|executed| worker.add_block(executed.clone()));
         Ok(worker)
     }
@@ -107,18 +119,13 @@ impl UpgradeWorker {
     }
 
     fn read_block(&self, height: u64) -> Result<Arc<Block>> {
-        if height == 0 {
-            return Ok(self.context.genesis.build_block().into());
-        }
-        let block = self.context.store.read_block(height)?.into_option();
-        block.with_context(|| format!("the store lacks the block at height {height}"))
+        read_stored_block(&self.context.genesis, &self.context.store, height)
     }
 
     /// Returns the checkpoint of the children of the stored block at `height`.
     fn read_child_checkpoint(&self, height: u64) -> Result<Checkpoint> {
         let epoch = height / self.context.genesis.parameters.epoch_length;
-        read_checkpoint(&self.context.genesis, &StoredHistory(&self.context.store), epoch)
-            .with_context(|| format!("the store lacks the signer table of epoch {epoch}"))
+        read_stored_checkpoint(&self.context.genesis, &self.context.store, epoch)
     }
 
     fn load_epoch(&self, stored_height: u64) -> Result<EpochState> {
@@ -140,7 +147,7 @@ impl UpgradeWorker {
         loop {
             let stored = self.read_block(context.store.get_stored_height())?;
             if stored.header().version == BLOCK_VERSION {
-                marker::write_marker(&context);
+                self.marker.write_or_warn();
                 *context.upgrade_items.write() = ServedItems::default();
                 return self.start_below_stored_blocks();
             }
@@ -164,12 +171,14 @@ impl UpgradeWorker {
     }
 
     fn log_wait(&self, agreement: &Agreement) {
-        let (weight_share, height) = (agreement.compute_participating_share(), agreement.checkpoint.get_end_height());
+        let weight_share = agreement.compute_participating_share();
         tracing::warn!(weight_share, "the upgrade waits for signers with over two thirds of the weight");
-        if self.legacy_record.as_ref().is_some_and(|record| record.commit_height >= height) {
+        if self.legacy_record.is_some() && !self.is_disk_trusted {
+            let signers = agreement.list_unreported_signers(u64::MAX).take(MAX_LOGGED_SIGNERS);
             tracing::warn!(
-                height,
-                "this signer waits for a peer on which the epoch boundary is final; see docs/operations.md"
+                missing_signers = ?Vec::from_iter(signers.map(|signer| signer.key.to_string())),
+                "data_directory is a copy or a restored backup, so it counts only once every signer waits for the upgrade; \
+                 see docs/operations.md"
             );
         }
     }
@@ -203,22 +212,31 @@ impl UpgradeWorker {
         Ok(())
     }
 
-    fn sign_ballots(&self, state: &mut EpochState, stored: &Block) -> Result<()> {
+    fn sign_ballots(&mut self, state: &mut EpochState, stored: &Block) -> Result<()> {
         let (context, epoch) = (&self.context, state.agreement.checkpoint.epoch);
         let stored_proof = context.store.read_finality_proof(stored.height())?.into_option();
         let relied_certificate = self.legacy_record.as_ref().and_then(|record| record.certificate.clone());
         for certificate in stored_proof.map(|proof| proof.certificate).into_iter().chain(relied_certificate) {
             state.add_certificate(certificate)?;
         }
-        if let Some(record) = self.legacy_record.as_ref().filter(|record| record.epoch <= epoch)
+        if let Some(commit_height) = self.legacy_record.as_ref().and_then(|record| record.find_commit_height(epoch))
             && context.consensus_status.read().conflict_height.is_none()
         {
-            let branch = self.list_branch(stored, state.get_target()).ok();
-            let candidate = branch.and_then(|branch| {
+            let candidate = self.list_branch(stored, state.get_target()).ok().and_then(|branch| {
                 let blocks = branch.into_iter().map(|executed| &*executed.block);
-                select_candidate(stored, blocks, record.commit_height..state.agreement.checkpoint.get_end_height())
+                select_candidate(stored, blocks, commit_height, state.agreement.checkpoint.get_end_height())
             });
-            state.agreement.sign_ballots(context.started_at.elapsed(), &*self.setup.keyring, candidate);
+            if let Some(base) = candidate {
+                state.agreement.sign_report(&*self.setup.keyring, base, !self.is_disk_trusted);
+                if !self.is_disk_trusted && state.agreement.list_unreported_signers(base.height).next().is_none() {
+                    self.marker.write_file()?;
+                    context.send_to_consensus(ConsensusTask::AssignDiskIdentity);
+                    self.is_disk_trusted = true;
+                }
+            }
+            if self.is_disk_trusted {
+                state.agreement.sign_ballots(context.started_at.elapsed(), &*self.setup.keyring, candidate);
+            }
         }
         let record =
             UpgradeRecord { epoch, certificate: state.certificate.clone(), ballots: state.agreement.ballots.clone() };
@@ -238,7 +256,7 @@ impl UpgradeWorker {
                 "the upgrade's base at height {height} omits a committed block of this node"
             );
             if self.context.consensus_status.read().committed_height >= height {
-                self.start_engine(stored.clone(), self.legacy_record.is_some())?;
+                self.start_engine(stored.clone(), self.is_disk_trusted)?;
             }
         } else if let Some(certificate) = state.agreement.find_commit_certificate()
             && let Ok(branch) = self.list_branch(stored, base)
@@ -248,9 +266,10 @@ impl UpgradeWorker {
             let risk = BlockRisk { vote_risk: None, signer_risk };
             let proof =
                 FinalityProof { headers: vec![self.old_blocks[&base.hash].block.header().clone()], certificate };
+            let next_table = compute_next_table(&self.context.genesis, &self.context.store, &branch)?;
             let blocks = branch.into_iter().map(|executed| (executed.clone(), risk)).collect();
             let (batch, origin) =
-                (CommittedBatch { blocks, proof, next_table: None }, BatchOrigin::Engine { is_final: false });
+                (CommittedBatch { blocks, proof, next_table }, BatchOrigin::Engine { is_final: false });
             self.context.send_to_storage(StorageTask::StoreBatch { batch, origin });
         }
         Ok(())
@@ -285,15 +304,17 @@ impl UpgradeWorker {
     }
 }
 
-/// Returns the highest block within `heights`, of `stored` and of a certified `branch` that extends it. `heights` starts at
-/// the signer's highest commit, which may be final elsewhere. It excludes the epoch's end, because only the rules of
-/// version 2 yield the signer table that this block commits to.
+/// Returns the highest block up to the epoch's `end_height`, of `stored` and of a certified `branch` that extends it. The
+/// branch must reach the signer's highest commit, which may be final elsewhere.
 fn select_candidate<'a>(
     stored: &'a Block,
     branch: impl Iterator<Item = &'a Block>,
-    heights: std::ops::Range<u64>,
+    commit_height: u64,
+    end_height: u64,
 ) -> Option<Base> {
-    let mut below_end = branch.take_while(|block| block.height() < heights.end);
-    let last = below_end.try_fold(stored, |parent, block| (block.parent() == parent.hash()).then_some(block))?;
-    heights.contains(&last.height()).then(|| Base { height: last.height(), hash: last.hash() })
+    let blocks = Vec::from_iter([stored].into_iter().chain(branch));
+    let is_valid = blocks.is_sorted_by(|parent, child| child.parent() == parent.hash())
+        && blocks.last()?.height() >= commit_height;
+    let candidate = blocks.iter().rfind(|block| block.height() <= end_height).filter(|_| is_valid)?;
+    Some(Base { height: candidate.height(), hash: candidate.hash() })
 }

@@ -116,15 +116,42 @@ fn a_mutated_record_decides_no_other_base() {
 }
 
 #[test]
-fn a_candidate_covers_the_own_commits_and_stays_below_the_boundary() {
+fn a_candidate_covers_the_own_commits_and_stays_within_the_epoch() {
     let create_block = |height, parent| Block::from_header(BlockHeader { height, parent, ..BlockHeader::default() });
     let first_block = Some(create_block(0, Hash::ZERO));
     let chain = std::iter::successors(first_block, |parent| Some(create_block(parent.height() + 1, parent.hash())));
     let blocks: Vec<_> = chain.take(6).collect();
-    for (heights, expected) in
-        [(0..9, Some(5)), (5..9, Some(5)), (6..9, None), (3..4, Some(3)), (4..4, None), (0..2, Some(1))]
-    {
-        assert_eq!(select_candidate(&blocks[1], blocks[2..].iter(), heights).map(|base| base.height), expected);
+    for (commit_height, end_height, expected) in [
+        (0, 9, Some(5)),
+        (5, 9, Some(5)),
+        (6, 9, None),
+        (3, 4, Some(4)),
+        (4, 4, Some(4)),
+        (5, 4, Some(4)),
+        (6, 4, None),
+    ] {
+        let candidate = select_candidate(&blocks[1], blocks[2..].iter(), commit_height, end_height);
+        assert_eq!(candidate.map(|base| base.height), expected);
     }
-    assert_eq!(select_candidate(&create_block(1, Hash::ZERO), blocks[2..].iter(), 0..9), None);
+    assert_eq!(select_candidate(&create_block(1, Hash::ZERO), blocks[2..].iter(), 0, 9), None);
+}
+
+#[test]
+fn a_commit_above_a_boundary_does_not_limit_the_next_epoch() {
+    let bytes = encode(&(0_u64, 3_u64, (65_u64, Hash::ZERO), 0_u64, 65_u64, None::<Certificate>));
+    let record: LegacyRecord = borsh::from_slice(&bytes).unwrap();
+    assert_eq!([2, 3, 4].map(|epoch| record.find_commit_height(epoch)), [None, Some(65), Some(0)]);
+}
+
+#[test]
+fn trusted_disks_report_only_if_the_quorum_needs_copies_which_must_reach_their_height() {
+    for (copy_count, expected_counts) in [(0, [4, 4]), (1, [3, 3]), (2, [2, 0]), (4, [0, 0])] {
+        let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
+        for index in 0..4 {
+            let is_copy = index < copy_count;
+            node.sign_report(&get_keyring(&checkpoint, index), create_base(if is_copy { 1 } else { 2 }), is_copy);
+        }
+        assert_eq!([1, 2].map(|height| node.list_unreported_signers(height).count()), expected_counts);
+        assert_eq!(node.compute_participating_share(), 0.0);
+    }
 }

@@ -106,7 +106,7 @@ fn retire_node(config_file: &Path, report_file: &Path, output: Output) -> Result
     let report = node.retire_key()?;
     create_file(report_file, &report.encode_signed(&node.key))?;
     let RetirementReport { signer, final_height, .. } = report;
-    let certified_height = final_height + report.blocks.len() as u64;
+    let certified_height = report.get_certified_height();
     output.print_result(
         &json!({ "signer": signer, "final_height": final_height, "certified_height": certified_height }),
         &format_fields(&[

@@ -10,6 +10,8 @@ mod process;
 mod releases;
 mod retries;
 mod simulate;
+#[path = "../support/store.rs"]
+mod store;
 mod successor;
 
 use std::path::Path;

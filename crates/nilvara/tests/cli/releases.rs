@@ -1,24 +1,20 @@
-//! This build continues from the files of a released build. `tests/releases/create_fixture.sh` creates the archive.
+//! This build continues from the files of a released build. The scripts in `tests/releases` create the archives.
 
-use std::{
-    fs,
-    path::Path,
-    process::Stdio,
-    time::{Duration, Instant},
-};
+use std::{fs, path::Path, time::Duration};
 
 use nilvara_api::Reason;
 use nilvara_client::NodeClient;
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use nilvara_storage::StoreOptions;
 use nilvara_testbed::Manifest;
 use serde_json::Value;
-use tokio::{
-    io::{AsyncBufReadExt, BufReader},
-    process::{Child, Command},
-};
+use tokio::process::{Child, Command};
 
-use crate::{process::build_command, run_command};
+use crate::{process::build_command, run_command, store::open_store};
 
+const ARCHIVE: &str = "9b2e6f3";
+const BOUNDARY_ARCHIVE: &str = "9b2e6f3-boundary";
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const TEST_TIMEOUT: Duration = Duration::from_secs(240);
 const KEY_OPTION: &str = "--key devnet/account-keys/0.key";
 const DEVNET_COMMAND: &str = "devnet --nodes 4 --account-count 4 --data-directory devnet --parameter epoch_length=16 \
@@ -40,16 +36,38 @@ async fn start_node(
     change(&mut config);
     config.write(&directory.join("node.toml")).unwrap();
     let mut command = build_command(directory, "node --config node.toml");
-    let mut process = command.env("NILVARA_LOG_LEVEL", "info").stderr(Stdio::piped()).spawn().unwrap();
-    let (mut reader, mut log) = (BufReader::new(process.stderr.take().unwrap()), String::new());
+    // An earlier process of this index may still write to the file that this one replaces.
+    let log_file =
+        tempfile::NamedTempFile::new_in(directory).unwrap().persist(directory.join(format!("{index}.log"))).unwrap();
+    let mut process = command.env("NILVARA_LOG_LEVEL", "info").stderr(log_file).spawn().unwrap();
+    let log = wait_for_log(directory, index, &mut process, "miner=").await;
+    let find_field = |prefix| log.split_whitespace().find_map(|field| field.strip_prefix(prefix)).unwrap();
+    (process, format!("http://{}", find_field("api=")), find_field("peers=").to_owned())
+}
+
+/// Returns the log of the latest process of node `index`, once it contains `text`.
+async fn wait_for_log(directory: &Path, index: usize, process: &mut Child, text: &str) -> String {
     loop {
-        assert!(reader.read_line(&mut log).await.unwrap() > 0, "the node has exited: {log}");
-        let find_field = |prefix| log.split_whitespace().find_map(|field| field.strip_prefix(prefix));
-        if let Some((address, peer_address)) = find_field("api=").zip(find_field("peers=")) {
-            tokio::spawn(async move { tokio::io::copy(&mut reader, &mut tokio::io::sink()).await });
-            return (process, format!("http://{address}"), peer_address.to_owned());
+        let exit_status = process.try_wait().unwrap();
+        let log = String::from_utf8_lossy(&fs::read(directory.join(format!("{index}.log"))).unwrap()).into_owned();
+        if log.contains(text) {
+            return log;
         }
+        assert_eq!(exit_status, None, "{log}");
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+/// Starts the nodes below `node_count`, with the keys in `directory` and the data directories in `data_root`.
+async fn start_nodes(directory: &Path, data_root: &Path, node_count: usize) -> Vec<(Child, String, String)> {
+    let mut nodes: Vec<(Child, String, String)> = Vec::new();
+    for index in 0..node_count {
+        let peer_address = nodes.first().map(|node| node.2.clone());
+        let data_directory = data_root.join(format!("devnet/nodes/{index}/data"));
+        let set_directory = |config: &mut NodeConfig| config.data_directory = data_directory;
+        nodes.push(start_node(directory, index, peer_address.as_ref(), set_directory).await);
+    }
+    nodes
 }
 
 /// Omits the column `risk`, which later votes lower only in a running node's memory.
@@ -62,10 +80,22 @@ fn read_statement(path: &Path) -> Vec<Vec<String>> {
     fs::read_to_string(path).unwrap().lines().map(parse_row).collect()
 }
 
-async fn extract_archive() -> tempfile::TempDir {
+/// Every data directory is a restored backup.
+async fn extract_backups(name: &str) -> tempfile::TempDir {
     let directory = tempfile::tempdir().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/releases/9b2e6f3.tar.xz");
-    assert!(Command::new("tar").args(["-xJf", archive]).current_dir(&directory).status().await.unwrap().success());
+    let archive = format!("{}/tests/releases/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xJf", &archive]).current_dir(&directory).status().await.unwrap().success());
+    directory
+}
+
+/// No tool can restore a ctime, so this assigns the disk identity that a node assigns to an original directory.
+async fn extract_originals(name: &str) -> tempfile::TempDir {
+    let directory = extract_backups(name).await;
+    for index in 0..4 {
+        let config_file = directory.path().join(format!("devnet/nodes/{index}/node.toml"));
+        let (mut store, _) = open_store(&config_file, StoreOptions::default());
+        store.append_signing_state(&[]).and_then(|()| store.commit()).unwrap();
+    }
     directory
 }
 
@@ -77,7 +107,7 @@ async fn wait_for_finality(url: &str, height: u64) -> u64 {
             Ok(status) if status.withheld_reason.is_none() && status.final_height > height => {
                 return status.final_height;
             }
-            _ => tokio::time::sleep(Duration::from_millis(100)).await,
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
         }
     }
 }
@@ -101,7 +131,7 @@ async fn check_upgrade(directory: &Path) {
     let status = NodeClient::new(&waiting_url).unwrap().get_status().await.unwrap();
     assert!(status.withheld_reason.is_some() && status.final_height / 16 > first_epoch);
     while node.get_status().await.unwrap().tip_height < status.final_height {
-        tokio::time::sleep(Duration::from_millis(100)).await;
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
     process.kill().await.unwrap();
     let (mut node_1, ..) = start_node(directory, 1, Some(&peer_address), |_| ()).await;
@@ -162,58 +192,84 @@ async fn check_upgrade(directory: &Path) {
         wait_for_finality(&url, final_height).await;
         let follower = NodeClient::new(&url).unwrap();
         while follower.get_status().await.unwrap().first_stored_height > 1 {
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 }
 
 #[tokio::test]
 async fn the_network_and_the_broker_files_of_release_9b2e6f3_continue() {
-    tokio::time::timeout(TEST_TIMEOUT, check_upgrade(extract_archive().await.path())).await.unwrap();
+    tokio::time::timeout(TEST_TIMEOUT, check_upgrade(extract_originals(ARCHIVE).await.path())).await.unwrap();
+}
+
+async fn check_boundary_upgrade(directory: &Path) {
+    let mut boundary_height = 0;
+    for index in 0..4 {
+        let config_file = directory.join(format!("devnet/nodes/{index}/node.toml"));
+        let (_, recovered) = open_store(&config_file, StoreOptions::default());
+        let commit_height = u64::from_le_bytes(recovered.legacy_signing_state.unwrap()[65..73].try_into().unwrap());
+        boundary_height = (recovered.stored_height + 1).next_multiple_of(8);
+        assert!(commit_height >= boundary_height, "node {index} has not committed the boundary");
+    }
+    // The next boundary needs the recomputed signer table, and a second one that of version 3.
+    for (_, url, _) in &start_nodes(directory, directory, 3).await {
+        wait_for_finality(url, boundary_height + 8).await;
+        let proof = NodeClient::new(url).unwrap().get_epoch_proof(boundary_height / 8 - 1).await.unwrap();
+        let header = &proof.finality.headers[0];
+        assert_eq!((header.version, header.next_table_hash), (2, Some(proof.next_table.compute_hash())));
+    }
 }
 
 #[tokio::test]
-async fn backups_from_before_the_upgrade_do_not_start_a_second_history() {
-    let (directory, backup) = (extract_archive().await, extract_archive().await);
-    let start_quorum = async |data_root: &Path| {
-        let mut nodes: Vec<(Child, String, String)> = Vec::new();
-        for index in 0..3 {
-            let peer_address = nodes.first().map(|node| node.2.clone());
-            let data_directory = data_root.join(format!("devnet/nodes/{index}/data"));
-            let set_directory = |config: &mut NodeConfig| config.data_directory = data_directory;
-            nodes.push(start_node(directory.path(), index, peer_address.as_ref(), set_directory).await);
-        }
-        nodes
-    };
-    let mut nodes = start_quorum(directory.path()).await;
+async fn signers_that_stopped_during_the_commit_of_an_epoch_boundary_upgrade() {
+    let directory = extract_originals(BOUNDARY_ARCHIVE).await;
+    tokio::time::timeout(TEST_TIMEOUT, check_boundary_upgrade(directory.path())).await.unwrap();
+}
+
+async fn check_backups() {
+    // A network whose directories were all moved upgrades, once every signer runs.
+    let moved = extract_backups(ARCHIVE).await;
+    let mut nodes = start_nodes(moved.path(), moved.path(), 4).await;
     let old_height = NodeClient::new(&nodes[0].1).unwrap().get_status().await.unwrap().final_height;
-    let start_time = Instant::now();
     for (_, url, _) in &nodes {
-        tokio::time::timeout(TEST_TIMEOUT, wait_for_finality(url, old_height + 32)).await.unwrap();
+        wait_for_finality(url, old_height + 16).await;
     }
-    let upgrade_duration = start_time.elapsed();
     for (process, ..) in &mut nodes {
         process.kill().await.unwrap();
     }
 
-    let nodes = start_quorum(backup.path()).await;
-    tokio::time::sleep(upgrade_duration).await;
-    for (_, url, _) in &nodes {
-        let status = NodeClient::new(url).unwrap().get_status().await.unwrap();
-        assert_eq!((status.withheld_reason, status.is_signing), (Some(Reason::Syncing), false));
-    }
+    let assert_no_agreement = async |directory: &Path, data_root: &Path, node_count, expected_warning| {
+        let mut nodes = start_nodes(directory, data_root, node_count).await;
+        for (index, (process, url, _)) in nodes.iter_mut().enumerate() {
+            wait_for_log(directory, index, process, expected_warning).await;
+            wait_for_log(directory, index, process, "weight_share=0.0").await;
+            let status = NodeClient::new(url).unwrap().get_status().await.unwrap();
+            assert_eq!((status.withheld_reason, status.is_signing), (Some(Reason::Syncing), false));
+        }
+    };
+    // All nodes restore their data, and a quorum restores its keys as well, on rebuilt machines.
+    let (restored, rebuilt) = (extract_backups(ARCHIVE).await, extract_backups(ARCHIVE).await);
+    tokio::join!(
+        assert_no_agreement(moved.path(), restored.path(), 4, "has upgraded with another data_directory"),
+        assert_no_agreement(rebuilt.path(), rebuilt.path(), 3, "is a copy or a restored backup"),
+    );
+}
+
+#[tokio::test]
+async fn backups_from_before_the_upgrade_do_not_start_a_second_history() {
+    tokio::time::timeout(TEST_TIMEOUT, check_backups()).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_devnet_of_release_9b2e6f3_resumes_with_its_command() {
-    let directory = extract_archive().await;
+    let directory = extract_backups(ARCHIVE).await;
     run_command(directory.path(), &DEVNET_COMMAND.replace("16", "17")).await.assert_failure("--parameter");
     let mut process = build_command(directory.path(), DEVNET_COMMAND).spawn().unwrap();
     let height = read_last_outcome(directory.path())["position"]["height"].as_u64().unwrap();
     let wait_for_nodes = async {
         while Manifest::read(&directory.path().join("devnet")).is_err() {
             assert_eq!(process.try_wait().unwrap(), None);
-            tokio::time::sleep(Duration::from_millis(100)).await;
+            tokio::time::sleep(POLL_INTERVAL).await;
         }
         for node in Manifest::read(&directory.path().join("devnet")).unwrap().nodes {
             wait_for_finality(&node.api_url, height + 16).await;
@@ -226,7 +282,7 @@ async fn a_devnet_of_release_9b2e6f3_resumes_with_its_command() {
 
 #[tokio::test]
 async fn survivors_that_cannot_upgrade_found_a_successor() {
-    let directory = extract_archive().await;
+    let directory = extract_originals(ARCHIVE).await;
     let run = async |arguments: &str| {
         run_command(directory.path(), &format!("successor {arguments} --json")).await.parse_json(0)
     };
@@ -234,6 +290,23 @@ async fn survivors_that_cannot_upgrade_found_a_successor() {
         run(&format!("retire --config devnet/nodes/{index}/node.toml --output {index}.report")).await;
     }
     let successor = run("create --config devnet/nodes/0/node.toml --output-directory next 0.report 3.report").await;
+    // Node 3 is an epoch behind.
+    assert_eq!(
+        run("create --config devnet/nodes/3/node.toml --output-directory next-3 3.report 0.report").await,
+        successor
+    );
     assert!(successor["last_height"].as_u64() > read_last_outcome(directory.path())["position"]["height"].as_u64());
     assert_eq!(read_genesis(&directory.path().join("next/genesis.json")).unwrap().version1_parameters, None);
+}
+
+#[tokio::test]
+async fn backups_from_before_the_upgrade_do_not_count_toward_a_successor() {
+    let directory = extract_backups(ARCHIVE).await;
+    for index in [0, 3] {
+        let arguments =
+            format!("successor retire --config devnet/nodes/{index}/node.toml --output {index}.report --json");
+        run_command(directory.path(), &arguments).await.parse_json(0);
+    }
+    let arguments = "successor create --config devnet/nodes/0/node.toml --output-directory next 0.report 3.report";
+    run_command(directory.path(), arguments).await.assert_failure("those from trusted disks 0.0%");
 }

@@ -1,10 +1,12 @@
-//! Half of the signers are lost just after they have reported a block final that no survivor has finalized.
+//! Half of the signers are lost just after they have reported a block final that no survivor has finalized. One survivor is
+//! several blocks behind the other.
 
 use std::{fs, path::Path, time::Duration};
 
 use nilvara_api::Status;
 use nilvara_client::{Client, NodeClient};
 use nilvara_config::{NodeConfig, write_key_file};
+use nilvara_storage::StoreOptions;
 use nilvara_testbed::{AccountSet, Devnet, DevnetOptions};
 use nilvara_types::{Operation, Transaction, TransactionBody, Transfer};
 use serde_json::Value;
@@ -13,6 +15,7 @@ use tokio::{process::Command, time::sleep};
 use crate::{
     process::{build_command, start_devnet},
     run_command,
+    store::open_store,
 };
 
 const SURVIVORS: [usize; 2] = [0, 1];
@@ -29,29 +32,33 @@ async fn copy_node(directory: &Path, devnet: &Devnet, index: usize, name: &str) 
     config.write(&directory.join(format!("{name}.toml"))).unwrap();
 }
 
-/// Returns just after both survivors have finalized the same new block. `successor create` refuses a node that is behind.
-async fn wait_for_equal_final_heights(devnet: &Devnet) {
-    let [first, second] = SURVIVORS.map(|index| devnet.create_client(index).unwrap());
-    let get_final_height = async |client: &NodeClient| client.get_status().await.unwrap().final_height;
-    let start_height = get_final_height(&first).await;
-    loop {
-        let heights = tokio::join!(get_final_height(&first), get_final_height(&second));
-        if heights.0 == heights.1 && heights.0 > start_height {
-            return;
-        }
-        sleep(POLL_INTERVAL / 10).await;
-    }
+/// Reads a copy of a paused node's disk.
+async fn read_stored_height(devnet: &Devnet, index: usize) -> u64 {
+    let directory = tempfile::tempdir().unwrap();
+    copy_node(directory.path(), devnet, index, "copy").await;
+    open_store(&directory.path().join("copy.toml"), StoreOptions::default()).1.stored_height
 }
 
-/// Sends a transfer, and pauses the survivors after its block is committed and before it is final. Returns the transfer
-/// and its height once `lost_node` has reported it final.
+/// Pauses survivor 0, and some final blocks later survivor 1, after a transfer is committed and before it is final. Returns
+/// the transfer and its height once `lost_node` has reported it final.
 async fn pause_before_finalization(
     devnet: &Devnet,
     accounts: &AccountSet,
     lost_node: &NodeClient,
 ) -> (Transaction, u64) {
     let (key, recipient) = (accounts.derive_key(2), accounts.accounts[3].address);
+    let wait_for_new_final_block = async |first_index: usize| {
+        let tip_height = lost_node.get_status().await.unwrap().tip_height;
+        for node in (first_index..4).map(|index| devnet.create_client(index).unwrap()) {
+            while !node.get_status().await.is_ok_and(|status| status.final_height > tip_height) {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    };
     for sequence in 0.. {
+        wait_for_new_final_block(0).await;
+        devnet.pause_node(0).unwrap();
+        wait_for_new_final_block(1).await;
         let status = lost_node.get_status().await.unwrap();
         let transfer = Transfer { recipient, asset: 0.into(), amount: 7, reference: format!("adopted-{sequence}") };
         let (sender, operations) = (key.public_key(), vec![Operation::Transfer(transfer)]);
@@ -59,20 +66,19 @@ async fn pause_before_finalization(
             TransactionBody { sender, lane: 0, sequence, expiry_height: u64::MAX, fee: 10, operations, nonce: None };
         let transaction = body.sign(&status.network_id, &key).unwrap();
         lost_node.submit_transactions(std::slice::from_ref(&transaction)).await.unwrap();
-        while lost_node.get_consensus().await.unwrap().committed_height < status.tip_height + 2 {
+        while lost_node.get_consensus().await.unwrap().committed_height < status.tip_height + 3 {
             sleep(POLL_INTERVAL).await;
         }
-        wait_for_equal_final_heights(devnet).await;
-        SURVIVORS.iter().for_each(|&index| devnet.pause_node(index).unwrap());
-        let paused_height = lost_node.get_status().await.unwrap().final_height;
+        devnet.pause_node(1).unwrap();
         sleep(FINALITY_WAIT).await;
-        for height in paused_height + 2..=lost_node.get_status().await.unwrap().final_height {
-            if lost_node.get_executed_block(height).await.unwrap().payload.contains(&transaction) {
+        let stored_heights = [read_stored_height(devnet, 0).await, read_stored_height(devnet, 1).await];
+        let has_expected_lag = (2..128).contains(&stored_heights[1].saturating_sub(stored_heights[0]));
+        for height in stored_heights[1] + 1..=lost_node.get_status().await.unwrap().final_height {
+            if has_expected_lag && lost_node.get_executed_block(height).await.unwrap().payload.contains(&transaction) {
                 return (transaction, height);
             }
         }
         SURVIVORS.iter().for_each(|&index| devnet.resume_node(index).unwrap());
-        sleep(FINALITY_WAIT).await;
     }
     unreachable!("the test's timeout ends the loop")
 }
@@ -109,7 +115,7 @@ async fn check_recovery(directory: &Path) {
     let mut devnet = start_devnet(&options).await;
     let (accounts, lost_node) = (AccountSet::read(devnet.directory()).unwrap(), devnet.create_client(2).unwrap());
     devnet.pause_node(0).unwrap();
-    copy_node(directory, &devnet, 0, "lagging").await;
+    copy_node(directory, &devnet, 0, "backup").await;
     devnet.resume_node(0).unwrap();
     let old_outcome = send_transfer(directory, &accounts).await;
     let old_id = old_outcome["id"].as_str().unwrap();
@@ -130,7 +136,7 @@ async fn check_recovery(directory: &Path) {
         let config = NodeConfig::read(&devnet.manifest().nodes[index].config_file).unwrap();
         config.write(&directory.join(format!("{index}.toml"))).unwrap();
     }
-    for name in ["0", "1", "lagging"] {
+    for name in ["0", "1", "backup"] {
         let arguments = format!("successor retire --config {name}.toml --output {name}.report --json");
         let result = run_command(directory, &arguments).await.parse_json(0);
         assert!(result["final_height"].as_u64().unwrap() < adopted_height, "{result}");
@@ -146,8 +152,7 @@ async fn check_recovery(directory: &Path) {
     for (config, reports, expected) in [
         ("0.toml", "0.report 0.report", "25.0% of the signer weight"),
         ("0.toml", "0.report altered.report", "the signature is invalid"),
-        ("lagging.toml", "0.report 1.report", "run both nodes until this one has caught up"),
-        ("0.toml", "lagging.report 1.report", "those from trusted disks 25.0%"),
+        ("0.toml", "backup.report 1.report", "those from trusted disks 25.0%"),
     ] {
         create_successor(config, "refused", reports).await.assert_failure(expected);
     }

@@ -1,0 +1,235 @@
+//! Replaces a network that has permanently lost a third of its signer weight. See `journal/successor-network.md`.
+//!
+//! A lost node may have reported blocks final that no survivor has. But any set with a third of the weight contains a
+//! signer of each commit certificate, and that signer has stored a certified block at or above it. The highest
+//! certified block among the survivors therefore extends every final block, and the successor starts from it.
+
+mod report;
+mod retirement;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use anyhow::{Context as _, Result, ensure};
+use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use nilvara_risk::{GenesisError, MAX_WINDOW_EPOCHS, check_parameters};
+use nilvara_storage::{Recovered, Store, StoreOptions};
+use nilvara_types::{
+    BlockHeader, Checkpoint, ExecutedBlock, Genesis, OpeningBalance, SecretKey, Signer, SignerTable, Work,
+    compute_opening_balances_hash,
+};
+pub use report::{CertifiedRange, RetirementReport};
+
+use crate::{recovery::recover_state, stored_history::read_stored_checkpoint, upgrade::open_store};
+
+/// The stored blocks that a report carries, for survivors that are behind.
+const RECENT_HEIGHT_COUNT: u64 = 128;
+
+pub struct Successor {
+    pub genesis: Genesis,
+    pub balances: Vec<OpeningBalance>,
+    /// The block of the old network whose state the successor starts from.
+    pub last_header: BlockHeader,
+    /// The last blocks up to `last_header`, which some survivor never reports as final.
+    pub adopted_blocks: Vec<ExecutedBlock>,
+    /// The founders' share of the old network's signer weight.
+    pub weight_share: f64,
+    /// The part of `weight_share` whose reports come from trusted disks.
+    pub trusted_weight_share: f64,
+}
+
+/// The files of a node that is not running. Holds the lock of its data directory.
+pub struct StoppedNode {
+    pub config: NodeConfig,
+    pub key: SecretKey,
+    genesis: Arc<Genesis>,
+    store: Store,
+    recovered: Recovered,
+}
+
+impl StoppedNode {
+    pub fn open(config: NodeConfig) -> Result<Self> {
+        let (genesis, key) = (Arc::new(read_genesis(&config.genesis_file)?), read_key_file(&config.key_file)?);
+        nilvara_risk::check_genesis(&genesis)?;
+        let directory = &config.data_directory;
+        ensure!(directory.is_dir(), "data_directory {} does not exist", directory.display());
+        let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
+        let options =
+            StoreOptions { previous_key: previous_key.map(|key| key.public_key()), ..StoreOptions::default() };
+        let (store, recovered) = open_store(&config, &genesis, &key.public_key(), options)?;
+        Ok(Self { config, key, genesis, store, recovered })
+    }
+
+    fn read_header(&self, height: u64) -> Result<Option<BlockHeader>> {
+        Ok(match height {
+            0 => Some(self.genesis.build_block().header().clone()),
+            _ => self.store.create_reader().read_header(height)?.into_option(),
+        })
+    }
+
+    fn read_checkpoint(&self, epoch: u64) -> Result<Checkpoint> {
+        read_stored_checkpoint(&self.genesis, &self.store.create_reader(), epoch)
+    }
+
+    /// Returns the stored blocks above `height`, as far down as the store holds them without a gap.
+    fn read_blocks_above(&self, height: u64) -> Result<Vec<ExecutedBlock>> {
+        let (reader, mut blocks) = (self.store.create_reader(), Vec::new());
+        for height in (height..self.recovered.stored_height).rev() {
+            let Some((executed, _)) = reader.read_executed_block(height + 1)?.into_option() else { break };
+            blocks.push(executed);
+        }
+        blocks.reverse();
+        Ok(blocks)
+    }
+
+    /// Returns the verified blocks of `report` that extend the `stored` block.
+    fn verify_report<'a>(&self, report: &'a RetirementReport, stored: &BlockHeader) -> Result<Vec<&'a ExecutedBlock>> {
+        ensure!(report.network_id == self.genesis.compute_network_id(), "it is of network {}", report.network_id);
+        let height = report.final_height;
+        let is_same_block = self.read_header(height)?.is_none_or(|header| header.compute_hash() == report.final_hash);
+        ensure!(is_same_block, "its final block at height {height} conflicts with this node's");
+
+        let is_new = |executed: &&ExecutedBlock| {
+            executed.block.height() > stored.height && executed.block.header().version >= stored.version
+        };
+        let mut checkpoint = self.read_checkpoint(stored.height / self.genesis.parameters.epoch_length)?;
+        let (mut blocks, mut parent) = (Vec::new(), stored.compute_hash());
+        for range in &report.ranges {
+            let Some(first) = range.blocks.iter().find(is_new).map(|executed| &executed.block) else { continue };
+            let (height, own_height) = (first.height() - 1, stored.height);
+            ensure!(
+                !blocks.is_empty() || height == own_height,
+                "its blocks start above height {height}, and this node has stored up to {own_height}; start both nodes \
+                 with their old configurations, and stop them once this node's tip_height has reached {}",
+                report.final_height
+            );
+            ensure!(first.parent() == parent, "its block at height {height} conflicts with this node's");
+            checkpoint = range.verify_blocks(checkpoint)?;
+            blocks.extend(range.blocks.iter().filter(is_new).inspect(|executed| parent = executed.block.hash()));
+        }
+        Ok(blocks)
+    }
+
+    /// Returns the blocks from the child of `stored` to the highest certified block of `reports`.
+    fn select_branch(&self, reports: &[RetirementReport], stored: &BlockHeader) -> Result<Vec<ExecutedBlock>> {
+        let mut highest = (None, Vec::new());
+        for report in reports {
+            let blocks =
+                self.verify_report(report, stored).with_context(|| format!("the report of {}", report.signer))?;
+            if !blocks.is_empty() && report.find_rank() > highest.0 {
+                highest = (report.find_rank(), blocks);
+            }
+        }
+        for RetirementReport { signer, final_height, final_hash, .. } in reports {
+            ensure!(
+                *final_height <= stored.height || highest.1.iter().any(|executed| executed.block.hash() == *final_hash),
+                "the report of {signer} has a final block at height {final_height} that the highest certified chain lacks"
+            );
+        }
+        Ok(highest.1.into_iter().cloned().collect())
+    }
+
+    /// Returns the same successor on every node, for the same `reports` in any order.
+    pub fn derive_successor(&self, reports: &[RetirementReport]) -> Result<Successor> {
+        let mut last_header =
+            self.read_header(self.recovered.stored_height)?.context("the store lacks its last block")?;
+        let branch = self.select_branch(reports, &last_header)?;
+        let final_heights = reports.iter().map(|report| report.final_height);
+        let (min_height, max_height) = (final_heights.clone().min().unwrap_or(0), final_heights.max().unwrap_or(0));
+        let listed_height = min_height.max(max_height.saturating_sub(RECENT_HEIGHT_COUNT));
+        let mut adopted_blocks = self.read_blocks_above(listed_height)?;
+        let mut ledger =
+            recover_state(&self.config, &self.genesis, &self.store.create_reader(), &self.recovered)?.ledger;
+        for ExecutedBlock { block, payload, .. } in branch {
+            let executed = (ledger.apply_final(&block, payload))
+                .with_context(|| format!("the reported block at height {} does not execute", block.height()))?;
+            last_header = block.header().clone();
+            let (payload, rejections) = (executed.transactions, Arc::unwrap_or_clone(executed.rejections));
+            adopted_blocks.push(ExecutedBlock { block, payload, rejections });
+        }
+        let balances = ledger.reader().list_balances();
+        let boundaries = self.list_window_boundaries(last_header.height, &adopted_blocks)?;
+        let old_table = self.find_newest_table(&boundaries, reports)?;
+
+        let select_founders = |requires_trust: bool| {
+            let reports = reports.iter().filter(|report| report.is_disk_trusted || !requires_trust);
+            let reporters: BTreeSet<_> = reports.map(|report| report.signer).collect();
+            let mut table = old_table.clone();
+            table.signers.retain(|signer| reporters.contains(&signer.key));
+            (table.compute_total_weight() as f64 / old_table.compute_total_weight() as f64, table.signers)
+        };
+        let ((weight_share, founders), (trusted_weight_share, _)) = (select_founders(false), select_founders(true));
+        // The founders then reach the target vote rate with unchanged hash rates.
+        let vote_work = (self.compute_median_work(&boundaries) as f64 * weight_share).ceil() as Work;
+        let genesis = build_genesis(&self.genesis, &last_header, founders, vote_work, &balances);
+        nilvara_risk::check_genesis(&genesis)?;
+        Ok(Successor { genesis, balances, last_header, adopted_blocks, weight_share, trusted_weight_share })
+    }
+
+    /// Returns the headers of the last `window_epochs` boundaries up to `last_height`, newest first.
+    fn list_window_boundaries(&self, last_height: u64, adopted_blocks: &[ExecutedBlock]) -> Result<Vec<BlockHeader>> {
+        let (parameters, reader) = (&self.genesis.parameters, self.store.create_reader());
+        let read_boundary = |epoch: u64| {
+            let mut headers = adopted_blocks.iter().map(|executed| executed.block.header());
+            if let Some(header) = headers.find(|header| header.height == (epoch + 1) * parameters.epoch_length) {
+                return Ok(header.clone());
+            }
+            let proof = reader.read_epoch_proof(epoch)?;
+            Ok(proof.with_context(|| format!("the store lacks the proof of epoch {epoch}"))?.finality.headers.remove(0))
+        };
+        (0..last_height / parameters.epoch_length)
+            .rev()
+            .take(parameters.window_epochs as usize)
+            .map(read_boundary)
+            .collect()
+    }
+
+    /// Returns the table of the last of `boundaries`, or the previous table if no reporter has committed that boundary.
+    fn find_newest_table(&self, boundaries: &[BlockHeader], reports: &[RetirementReport]) -> Result<SignerTable> {
+        let tables = reports.iter().flat_map(|report| &report.ranges).flat_map(|range| &range.next_table);
+        let stored_height = self.recovered.stored_height;
+        let reported = (boundaries.iter().take_while(|header| header.height > stored_height))
+            .find_map(|header| tables.clone().find(|table| header.next_table_hash == Some(table.compute_hash())));
+        match reported {
+            Some(table) => Ok(table.clone()),
+            None => Ok(self.read_checkpoint(stored_height / self.genesis.parameters.epoch_length)?.table),
+        }
+    }
+
+    /// Returns the median `vote_work` at the starts of the signer window's epochs. That of the last block may reflect a
+    /// strong miner that has left.
+    fn compute_median_work(&self, boundaries: &[BlockHeader]) -> Work {
+        let parameters = &self.genesis.parameters;
+        let mut works = Vec::from_iter(boundaries.iter().map(|header| header.vote_work));
+        works.resize(parameters.window_epochs as usize, parameters.initial_vote_work);
+        works.sort_unstable();
+        works[(works.len() - 1) / 2]
+    }
+}
+
+/// The name contains the last block's hash, so the network id is new and no old signature is valid under it.
+fn build_genesis(
+    predecessor: &Genesis,
+    last_header: &BlockHeader,
+    founders: Vec<Signer>,
+    initial_vote_work: Work,
+    balances: &[OpeningBalance],
+) -> Genesis {
+    let mut genesis = Genesis {
+        name: predecessor.format_successor_name(&last_header.compute_hash()),
+        timestamp_ms: last_header.timestamp_ms,
+        version1_parameters: None,
+        founders,
+        opening_balances_hash: compute_opening_balances_hash(balances),
+        ..predecessor.clone()
+    };
+    let parameters = &mut genesis.parameters;
+    parameters.initial_vote_work = initial_vote_work;
+    // A genesis of version 1 may have a signer window that a new one cannot have.
+    parameters.window_epochs = parameters.window_epochs.min(MAX_WINDOW_EPOCHS);
+    while let Err(GenesisError::SignerWindow { .. }) = check_parameters(parameters) {
+        parameters.epoch_length *= 2;
+    }
+    genesis
+}

@@ -1,0 +1,193 @@
+use std::{ops::RangeInclusive, path::Path};
+
+use nilvara_config::{write_genesis, write_key_file};
+use nilvara_consensus::{
+    SIGNING_STATE_VERSION,
+    chain::{BlockDraft, ChainState, VoteSource, check_transition},
+    signing::DurableState,
+};
+use nilvara_core::sync::test_history::{TestHistory, create_key};
+use nilvara_fuzz::{Format, fuzz_decoder};
+use nilvara_ledger::{Ledger, MempoolLimits, Selection};
+use nilvara_types::{Block, BlockRisk, Certificate, Hash, Phase, Statement, Vote, encode};
+use tempfile::TempDir;
+
+use super::*;
+
+fn create_fixture() -> TestHistory {
+    TestHistory::new(3, 4, 1).with_blocks(4, None)
+}
+
+fn write_config(fixture: &TestHistory, directory: &Path) -> NodeConfig {
+    let (genesis_file, key_file) = (directory.join("genesis.json"), directory.join("node.key"));
+    write_genesis(&genesis_file, &fixture.genesis, &fixture.balances).unwrap();
+    write_key_file(&key_file, &create_key()).unwrap();
+    NodeConfig { genesis_file, key_file, data_directory: directory.into(), ..NodeConfig::default() }
+}
+
+/// Opens a node with the key of the fixture's only signer. It has reported all but its last stored block as final.
+fn open_node(fixture: &TestHistory, stored_height: u64) -> (StoppedNode, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let StoppedNode { config, mut store, .. } = StoppedNode::open(write_config(fixture, directory.path())).unwrap();
+    for height in 1..=stored_height {
+        let blocks = [(fixture.blocks[&height].clone(), BlockRisk { vote_risk: None, signer_risk: 0.0 })];
+        store
+            .append_finalization(&blocks, &fixture.proofs[&height], Some(&fixture.genesis.build_signer_table()))
+            .unwrap();
+        store.append_reported_block(height - 1, blocks[0].0.block.parent()).unwrap();
+    }
+    store.commit().unwrap();
+    drop(store);
+    (StoppedNode::open(config).unwrap(), directory)
+}
+
+fn sign_certificate(checkpoint: &Checkpoint, block: &Block, phase: Phase) -> Certificate {
+    let Checkpoint { epoch, boundary, .. } = *checkpoint;
+    let statement = Statement { epoch, boundary, height: block.height(), block: block.hash(), phase };
+    Certificate { statement, signatures: vec![(0, create_key().sign(&statement.compute_signing_hash()))].into() }
+}
+
+/// The first epoch has prepared the block at the end of `heights`. The report has the blocks up to their start.
+fn create_report(fixture: &TestHistory, heights: RangeInclusive<usize>) -> RetirementReport {
+    let checkpoint = Checkpoint::from_genesis(&fixture.genesis);
+    let mut blocks = Vec::from_iter(fixture.blocks.values().take(*heights.end()).cloned());
+    let certificate = sign_certificate(&checkpoint, &blocks.last().unwrap().block, Phase::Prepare);
+    let later_headers = blocks.drain(heights.start()..).map(|executed| executed.block.header().clone()).collect();
+    RetirementReport {
+        network_id: checkpoint.network_id,
+        signer: create_key().public_key(),
+        is_disk_trusted: true,
+        final_height: 0,
+        final_hash: checkpoint.boundary,
+        ranges: vec![CertifiedRange { blocks, later_headers, certificate, next_table: None }],
+    }
+}
+
+fn format_refusal(node: &StoppedNode, report: RetirementReport) -> String {
+    format!("{:#}", node.derive_successor(&[report]).err().unwrap())
+}
+
+#[test]
+fn the_highest_certificate_applies_up_to_the_end_of_its_epoch() {
+    let fixture = create_fixture();
+    let (node, _directory) = open_node(&fixture, 0);
+    for (heights, expected_height) in
+        [([1..=1, 2..=2], 2), ([2..=2, 1..=1], 2), ([1..=1, 3..=4], 3), ([1..=4, 2..=2], 2)]
+    {
+        let reports = heights.map(|heights| create_report(&fixture, heights));
+        let expected = fixture.blocks.values().take(expected_height);
+        assert!(node.derive_successor(&reports).unwrap().adopted_blocks.iter().eq(expected));
+    }
+    assert!(format_refusal(&node, create_report(&fixture, 4..=4)).contains("height 4 is above epoch 0"));
+}
+
+#[test]
+fn rivals_of_one_height_are_ordered_by_their_certificates_and_not_by_the_reports() {
+    let fixtures = [create_fixture(), TestHistory::new(3, 4, 1).with_blocks(4, Some(3))];
+    let (node, _directory) = open_node(&fixtures[0], 0);
+    let derive_header = |first: usize, heights| {
+        let reports = [create_report(&fixtures[first], 3..=3), create_report(&fixtures[1 - first], heights)];
+        node.derive_successor(&reports).unwrap().last_header
+    };
+    assert_eq!(derive_header(0, 3..=3), derive_header(1, 3..=3));
+    for first in 0..2 {
+        assert_eq!(&derive_header(first, 3..=4), fixtures[1 - first].blocks[&3].block.header());
+    }
+}
+
+#[test]
+fn survivors_at_any_recent_height_derive_the_same_successor() {
+    let fixture = TestHistory::new(50, 1_000, 1).with_blocks(150, None);
+    let mut nodes = [22, 50, 99, 149, 150].map(|height| open_node(&fixture, height));
+    let reports = Vec::from_iter(nodes.iter_mut().map(|(node, _)| node.retire_key().unwrap()));
+    let expected_genesis = nodes[4].0.derive_successor(&reports).unwrap().genesis;
+    for (node, _) in &nodes {
+        let successor = node.derive_successor(&reports).unwrap();
+        assert_eq!(successor.genesis, expected_genesis);
+        assert!(successor.adopted_blocks.iter().eq(fixture.blocks.values().skip(21)));
+    }
+    let refusal = format_refusal(&open_node(&fixture, 21).0, reports[4].clone());
+    assert!(refusal.contains("its blocks start above height 22, and this node has stored up to 21"), "{refusal}");
+}
+
+#[test]
+fn a_final_block_outside_the_adopted_chain_is_refused() {
+    let fixture = create_fixture();
+    let (node, _directory) = open_node(&fixture, 1);
+    for final_height in 1..=4 {
+        let report = RetirementReport { final_height, final_hash: Hash::ZERO, ..create_report(&fixture, 3..=3) };
+        assert!(format_refusal(&node, report).contains(&format!("final block at height {final_height}")));
+    }
+}
+
+#[test]
+fn the_blocks_above_a_committed_boundary_that_is_not_stored_are_adopted() {
+    let (mut fixture, directory, key) = (TestHistory::new(3, 4, 1), tempfile::tempdir().unwrap(), create_key());
+    Arc::make_mut(&mut fixture.genesis).parameters.initial_vote_work = 1;
+    let StoppedNode { config, mut store, genesis, .. } =
+        StoppedNode::open(write_config(&fixture, directory.path())).unwrap();
+    let mut ledger = Ledger::from_genesis(genesis.clone(), &fixture.balances, MempoolLimits::default()).unwrap();
+    let (mut block, mut state) = (Arc::new(genesis.build_block()), ChainState::from_genesis(&genesis));
+    let (mut certificate, mut evidence) = (None, Vec::new());
+    for height in 1..=8 {
+        let vote_count = genesis.parameters.votes_per_block.into();
+        let votes = Vec::from_iter((0..vote_count).map(|nonce| Vote::new(block.hash(), key.public_key(), 0, nonce)));
+        let draft = BlockDraft::assemble(&genesis, &state, &[VoteSource { block: &block, votes: &votes }], certificate);
+        let miners = vec![key.public_key(); votes.len()];
+        let built = ledger.build_payload(block.hash(), height, &miners, Selection::Given(&[])).unwrap();
+        let checkpoint = state.build_checkpoint(&genesis);
+        block = Arc::new(draft.sign_block(&key, built.commitment()));
+        state = check_transition(&genesis, &state, &block).unwrap();
+        let results = ledger.apply_final(&block, built.transactions().clone()).unwrap();
+        let (payload, rejections) = (results.transactions, Arc::unwrap_or_clone(results.rejections));
+        store.append_block(&ExecutedBlock { block: block.clone(), payload, rejections }).unwrap();
+        let is_boundary = genesis.parameters.is_epoch_boundary(height);
+        certificate = (!is_boundary).then(|| sign_certificate(&checkpoint, &block, Phase::Prepare));
+        evidence.extend(is_boundary.then(|| sign_certificate(&checkpoint, &block, Phase::Commit)));
+    }
+    store.append_signing_state(&encode(&(SIGNING_STATE_VERSION, DurableState::default(), evidence))).unwrap();
+    store.commit().unwrap();
+    drop(store);
+
+    let mut node = StoppedNode::open(config).unwrap();
+    let successor = node.retire_key().and_then(|report| node.derive_successor(&[report])).unwrap();
+    assert_eq!((successor.last_header.compute_hash(), successor.adopted_blocks.len()), (block.parent(), 7));
+}
+
+#[test]
+fn a_successor_has_a_valid_signer_window_even_if_its_predecessor_lacks_one() {
+    let mut predecessor = Genesis::clone(&create_fixture().genesis);
+    (predecessor.parameters.epoch_length, predecessor.parameters.window_epochs) = (1, 100);
+    let genesis = build_genesis(&predecessor, &BlockHeader::default(), predecessor.founders.clone(), 1, &[]);
+    assert_eq!(nilvara_risk::check_genesis(&genesis), Ok(()));
+}
+
+#[test]
+fn the_report_of_an_untrusted_disk_makes_a_founder_and_adds_no_trusted_weight() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = write_config(&create_fixture(), directory.path());
+    for _ in 0..2 {
+        let mut node = StoppedNode::open(config.clone()).unwrap();
+        let successor = node.retire_key().and_then(|report| node.derive_successor(&[report])).unwrap();
+        assert_eq!((successor.weight_share, successor.trusted_weight_share), (1.0, 0.0));
+    }
+}
+
+#[test]
+fn a_mutated_and_signed_report_cannot_change_the_successor() {
+    let fixture = create_fixture();
+    let (node, _directory) = open_node(&fixture, 0);
+    let (mut reporter, _reporter_directory) = open_node(&fixture, 4);
+    let ranges = reporter.retire_key().unwrap().ranges;
+    let honest_report = RetirementReport { ranges, ..create_report(&fixture, 3..=3) };
+    let expected = node.derive_successor(std::slice::from_ref(&honest_report)).unwrap();
+    fuzz_decoder("retirement report", Format::Binary, &[encode(&honest_report)], |bytes| {
+        let Some(report) = nilvara_fuzz::decode_canonical(bytes) else { return false };
+        let Ok(successor) = node.derive_successor(&[report, honest_report.clone()]) else { return false };
+        let list_outcomes = |successor: &Successor| {
+            Vec::from_iter(successor.adopted_blocks.iter().map(|block| encode(&(&block.payload, &block.rejections))))
+        };
+        assert_eq!((&successor.genesis, list_outcomes(&successor)), (&expected.genesis, list_outcomes(&expected)));
+        true
+    });
+}

@@ -1,0 +1,12 @@
+//! Opens the data directory of a stopped node.
+
+use std::path::Path;
+
+use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use nilvara_storage::{Recovered, Store, StoreOptions};
+
+pub fn open_store(config_file: &Path, options: StoreOptions) -> (Store, Recovered) {
+    let config = NodeConfig::read(config_file).unwrap();
+    let (genesis, key) = (read_genesis(&config.genesis_file).unwrap(), read_key_file(&config.key_file).unwrap());
+    Store::open(&config.data_directory, &genesis, &key.public_key(), options).unwrap()
+}
