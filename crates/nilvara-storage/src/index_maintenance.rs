@@ -51,6 +51,35 @@ impl Index {
         Ok(())
     }
 
+    /// Indexes the log's blocks that no run covers. A placeholder covers damaged ones until peers have replaced them.
+    pub fn add_unflushed_blocks(&self, history: &History, options: &StoreOptions) -> Result<()> {
+        let heights = history.list_log_heights(self.get_flushed_height() + 1);
+        for height in heights.filter(|height| *height > self.get_flushed_height()) {
+            match history.read_executed_block(height) {
+                Ok(Lookup::Found((executed, _))) => {
+                    self.push_block(height, executed.payload);
+                    self.flush_blocks(height, options.index_flush_entry_count)?;
+                }
+                Ok(_) => {}
+                Err(error) if error.is_damage() => {
+                    let last_height = history.view.read().get_stored_height().min(height + MAX_UNFLUSHED_BLOCKS as u64);
+                    let run = Run::create_placeholder(
+                        &self.directory,
+                        self.get_key(),
+                        self.get_flushed_height() + 1..=last_height,
+                    )?;
+                    self.update_view(|view| {
+                        view.runs.push(run.into());
+                        view.blocks.clear();
+                        view.flushed_height = last_height;
+                    });
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// Writes runs that cover `range`, from the stored blocks at `heights`.
     fn build_runs(
         &self,
@@ -196,6 +225,7 @@ impl IndexWriter {
                 }
                 result => result,
             });
+        merger.replace_job(());
         let flusher = Worker::spawn("index-flush", MAX_QUEUED_BLOCKS, options, failure.clone(), move |height| {
             flushed.index.flush_blocks(height, flushed.options.index_flush_entry_count)?;
             merger.replace_job(());

@@ -21,6 +21,8 @@ const ENTRY_BYTES: usize = 16;
 const INDEX_BITS: u32 = 26;
 pub const MAX_HEIGHT: u64 = u64::MAX >> INDEX_BITS;
 
+const PLACEHOLDER_LEVEL: u8 = u8::MAX;
+
 /// Pages per sequential read or write.
 const BATCH_PAGE_COUNT: usize = 64;
 
@@ -84,7 +86,15 @@ impl Run {
         let file = RecordFile::open(path)?;
         let header_extent = file.read_header(0)?.1;
         let entries = file.read_header(header_extent.get_end_offset())?.1;
-        Ok(Self { header: file.decode_extent(header_extent)?, file, is_damaged: false.into(), entries })
+        let header: RunHeader = file.decode_extent(header_extent)?;
+        Ok(Self { header, file, is_damaged: (header.level == PLACEHOLDER_LEVEL).into(), entries })
+    }
+
+    /// Writes a run that counts as damaged, so that look-ups fail until it is rebuilt.
+    pub fn create_placeholder(directory: &Path, index_key: [u8; 16], heights: RangeInclusive<u64>) -> Result<Self> {
+        let (first_height, last_height) = heights.into_inner();
+        let header = RunHeader { index_key, first_height, last_height, level: PLACEHOLDER_LEVEL, entry_count: 0 };
+        Self::create(directory, header, std::iter::empty(), || Ok(()))
     }
 
     /// Writes the ascending `entries`. `check_source` runs after each batch, and its error abandons the file.
@@ -161,6 +171,9 @@ impl Run {
 
     /// Returns the first `max_count` entries in `range`.
     pub fn find_entries(&self, range: &RangeInclusive<Entry>, max_count: usize) -> Result<Vec<Entry>> {
+        if self.header.level == PLACEHOLDER_LEVEL {
+            return Err(self.file.create_corruption_error(0, "the run waits for the replacement of a damaged block"));
+        }
         let (mut index, mut page) = self.find_page(*range.start())?;
         let mut entries = Vec::new();
         loop {

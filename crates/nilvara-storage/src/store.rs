@@ -9,7 +9,7 @@ use nilvara_types::{
 };
 
 use crate::{
-    Lookup, Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
+    Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
     directory::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY,
         read_available_bytes,
@@ -105,6 +105,7 @@ impl Store {
             epoch_length: genesis.parameters.epoch_length,
         };
         reader.open_archive()?;
+        reader.index.add_unflushed_blocks(&reader.history, &options)?;
         let failure = WriteFailure::default();
         let (close_sender, close_signal) = crossbeam_channel::bounded(0);
         let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes / SNAPSHOT_RESERVE_DIVISOR);
@@ -127,7 +128,6 @@ impl Store {
             failure,
             _directory: directory,
         };
-        store.index_unflushed_blocks()?;
         store.erase_new_key_mark()?;
         let (state, signer) = (&store.log.state, store.get_signer());
         let recovered = Recovered {
@@ -141,18 +141,6 @@ impl Store {
             conflict: state.evidence.clone().map(|evidence| (evidence, state.reporting.conflict_height.max(1))),
         };
         Ok((store, recovered))
-    }
-
-    fn index_unflushed_blocks(&self) -> Result<()> {
-        for height in self.log.history.list_log_heights(self.reader.index.get_flushed_height() + 1) {
-            self.failure.guard_write(|| {
-                if let Lookup::Found((executed, _)) = self.reader.read_executed_block(height)? {
-                    self.index_writer.add_block(height, executed.payload);
-                }
-                Ok(())
-            })?;
-        }
-        Ok(())
     }
 
     /// Replaces the mark of a new key with an empty signing state, so that the mark cannot outlive a signature.

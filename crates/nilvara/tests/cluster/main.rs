@@ -6,7 +6,10 @@ mod membership;
 mod overload;
 #[path = "../support/process.rs"]
 mod process;
+mod repair;
 mod single_signer;
+#[path = "../support/store.rs"]
+mod store;
 
 use std::time::{Duration, Instant};
 
