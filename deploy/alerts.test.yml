@@ -14,6 +14,7 @@ tests:
       - {series: 'nilvara_key_duplicated', values: 0x10 1x20}
       - {series: 'nilvara_signing', values: 1x10 0x20}
       - {series: 'nilvara_peers', values: 2x10 1x20}
+      - {series: 'nilvara_state_usage_ratio', values: 0.5x10 0.9x20}
       - {series: 'nilvara_mempool_usage_ratio', values: 0.5x10 0.9x20}
       - {series: 'nilvara_disk_available_bytes', values: 60000000000x10 40000000000x20}
       - {series: 'nilvara_own_weight_ratio', values: 0.1x31}
@@ -45,6 +46,7 @@ tests:
           - {labels: '{alertname="NilvaraNotSigning"}', value: 1}
           - {labels: '{alertname="NilvaraSlowBlocks"}', value: 1}
           - {labels: '{alertname="NilvaraFewPeers"}', value: 1}
+          - {labels: '{alertname="NilvaraStateNearlyFull"}', value: 1}
           - {labels: '{alertname="NilvaraMempoolNearlyFull"}', value: 1}
           - {labels: '{alertname="NilvaraLowDiskSpace"}', value: 1}
           - {labels: '{alertname="NilvaraDiskFilling"}', value: 1}

@@ -62,6 +62,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "Clients are about to get HTTP 429"}
+      - alert: NilvaraStateNearlyFull
+        expr: nilvara_state_usage_ratio > 0.75
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "New accounts, balances or lanes cost at least 16 times their base price"}
       - alert: NilvaraLowDiskSpace
         expr: nilvara_disk_available_bytes < 50e9
         for: 5m

@@ -40,6 +40,8 @@ pub struct Account {
     pub signing_policy: SigningPolicy,
     /// The lanes in use. Every other lane starts at sequence number 0.
     pub lanes: Vec<Lane>,
+    /// Whether the ledger is so full that a new lane is impossible, or would lock over half of the unreserved native balance.
+    pub should_reuse_lanes: bool,
     #[serde(flatten)]
     pub freshness: Freshness,
 }
@@ -99,16 +101,25 @@ pub struct Prices {
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub operation_fee: Amount,
-    /// Added to the sender's reserve for each account that it creates.
-    #[serde_as(as = "DisplayFromStr")]
-    #[schema(value_type = String)]
-    pub account_reserve: Amount,
-    /// The same for each balance or lane after an account's first eight.
-    #[serde_as(as = "DisplayFromStr")]
-    #[schema(value_type = String)]
-    pub cell_reserve: Amount,
-    /// The same for each currency.
+    pub accounts: PoolUsage,
+    /// The balances after an account's first eight cells.
+    pub balances: PoolUsage,
+    /// The cells of lanes, guards and signing policies after an account's first eight cells.
+    pub sender_cells: PoolUsage,
+    /// Added to the sender's reserve for each currency that it creates.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]
     pub currency_reserve: Amount,
+}
+
+/// The price and the capacity of one kind of state.
+#[serde_as]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct PoolUsage {
+    pub count: u64,
+    pub capacity: u64,
+    /// Added to the sender's reserve for each one that it creates. Null once `count` has reached `capacity`.
+    #[serde_as(as = "Option<DisplayFromStr>")]
+    #[schema(value_type = Option<String>, required)]
+    pub reserve: Option<Amount>,
 }

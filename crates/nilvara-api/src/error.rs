@@ -14,8 +14,10 @@ pub enum ErrorCode {
     InvalidSignature,
     /// The transaction breaks a rule of the network, such as the minimum fee. No node accepts it.
     InvalidTransaction,
-    /// The sender's native balance does not cover the fee, or the reserve for a new lane.
+    /// The sender's native balance does not cover the fee, or the reserve for the transaction's bytes or new lane.
     UnfundedFee,
+    /// The transaction would open a lane, and the ledger has reached its capacity for lanes.
+    StateFull,
     /// The signatures are valid, but their keys do not satisfy the sender's signing policy.
     UnauthorizedSigner,
     /// The node holds too many pending transactions with this sequence number. Any of them may still become final.
@@ -46,7 +48,7 @@ impl ErrorCode {
             | Self::InvalidSignature
             | Self::InvalidTransaction
             | Self::UnauthorizedSigner => 400,
-            Self::UnfundedFee => 402,
+            Self::UnfundedFee | Self::StateFull => 402,
             Self::ForbiddenHost => 403,
             Self::NotFound => 404,
             Self::MethodNotAllowed => 405,

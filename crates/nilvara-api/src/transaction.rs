@@ -52,6 +52,7 @@ macro_rules! define_reason {
             OfferUnauthorized,
             OfferConsumed,
             GuardConflict,
+            StateFull,
         }
 
         impl From<PendingReason> for Reason {
@@ -77,6 +78,7 @@ impl From<RejectionReason> for Reason {
             RejectionReason::OfferUnauthorized => Self::OfferUnauthorized,
             RejectionReason::OfferConsumed => Self::OfferConsumed,
             RejectionReason::GuardConflict => Self::GuardConflict,
+            RejectionReason::StateFull => Self::StateFull,
         }
     }
 }

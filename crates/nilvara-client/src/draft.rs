@@ -7,6 +7,7 @@ use nilvara_types::{
     ApprovalList, Approvals, Genesis, Hash, Operation, PublicKey, SecretKey, SigningPolicy, Transaction,
     TransactionBody,
 };
+use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::{Client, Error, FIRST_EXCHANGE_LANE, Offer, VersionedFile, WaitOptions};
@@ -177,12 +178,22 @@ impl Client {
         operations: Vec<Operation>,
         validity: Duration,
     ) -> Result<Draft, Error> {
-        let lane = rand::random_range(FIRST_EXCHANGE_LANE..=u16::MAX);
+        let lane = self.select_draft_lane(&sender).await?.unwrap_or(0);
         let sequence = self.get_lane_state(&sender, lane).await?.next_free_sequence;
         let expiry_height = self.compute_expiry_height(validity).await?;
         let body =
             TransactionBody { sender, lane, sequence, expiry_height, fee: 0, operations, nonce: Some(rand::random()) };
         self.create_draft(DraftKind::Transaction, body, Approvals::default()).await
+    }
+
+    /// Returns a random lane that payments never use. In a full ledger, returns such a lane that `address` has, if any.
+    pub(crate) async fn select_draft_lane(&self, address: &PublicKey) -> Result<Option<u16>, Error> {
+        let account = self.get_account(address).await?;
+        if !account.should_reuse_lanes {
+            return Ok(Some(rand::random_range(FIRST_EXCHANGE_LANE..=u16::MAX)));
+        }
+        let lanes = account.lanes.iter().filter(|view| view.lane >= FIRST_EXCHANGE_LANE && view.next_sequence > 0);
+        Ok(lanes.choose(&mut rand::rng()).map(|view| view.lane))
     }
 
     /// Replaces the keys of the account that `key` controls alone, and returns the outcome.

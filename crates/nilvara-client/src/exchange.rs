@@ -181,7 +181,7 @@ impl Client {
     /// Like [`Self::sign_offer`], for keys on other machines.
     pub async fn prepare_offer(&self, maker: PublicKey, request: OfferRequest) -> Result<Draft, Error> {
         let OfferRequest { taker, maker_pays, taker_pays, reference, validity } = request;
-        let taker_lane = rand::random_range(FIRST_EXCHANGE_LANE..=u16::MAX);
+        let taker_lane = self.select_draft_lane(&taker).await?.unwrap_or(FIRST_EXCHANGE_LANE);
         let terms = ExchangeTerms {
             maker,
             maker_asset: maker_pays.0,

@@ -29,6 +29,7 @@ const TRANSACTION_REASONS = {
   supply_overflow: "The currency's supply would have exceeded its limit. Only the fee was paid.",
   offer_withdrawn: "The maker had withdrawn the offer. Only the fee was paid.",
   offer_unauthorized: "The keys that signed the offer do not control the maker's account. Only the fee was paid.",
+  state_full: "The ledger has no capacity for the new account, balance or keys. Only the fee was paid.",
   offer_consumed: "The withdrawal came too late: look up the exchange itself. Only the fee was paid.",
   guard_conflict: "A concurrent transaction of the sender may have made the same payment. Only the fee was paid.",
   conflict: "Another transaction of the sender used its sequence number. This one moved no funds.",

@@ -10,7 +10,7 @@ use crate::{
     cell::TipDifferences,
     execution::{check_signer_order, find_unknown_asset, is_noncanonical_exchange, list_credits},
     policy::Policies,
-    pricing::{LanePrice, compute_minimum_fee},
+    pricing::{InclusionPrice, compute_byte_reserve, compute_minimum_fee},
     tables::{CellKey, Field, Tables},
 };
 
@@ -71,10 +71,12 @@ pub enum AdmissionError {
     )]
     CannotPayFee { balance: Amount, required: u128 },
     #[error(
-        "the sender's native balance is {balance} minor units, but its fees and the reserve with this new lane total \
-         {required}; transfer the native currency to the sender first"
+        "the sender's native balance is {balance} minor units, but its fees and its reserve with this transaction's \
+         new lane and bytes total {required}; transfer the native currency to the sender first"
     )]
-    CannotOpenLane { balance: Amount, required: u128 },
+    CannotCoverReserve { balance: Amount, required: u128 },
+    #[error("the ledger has no capacity for the new lane {0}; sign in lane 0 or in a lane that the sender has used")]
+    LaneCapacity(u16),
     #[error("the signing keys do not satisfy the sender's signing policy; sign with the account's current keys")]
     Unauthorized,
     #[error("{MAX_SLOT_CANDIDATES} other transactions with this sender, lane and sequence are pending")]
@@ -98,25 +100,28 @@ pub struct SenderState {
     /// The next sequence of the transaction's lane in the final state.
     pub next_sequence: u64,
     pub native_balance: Amount,
-    /// Present if the transaction opens a lane.
-    pub lane_price: Option<LanePrice>,
+    /// Present if the transaction opens a lane, or if its fee does not pay for its bytes.
+    pub inclusion_price: Option<InclusionPrice>,
 }
 
 impl SenderState {
     /// With `tip`, the native balance is the larger of the final one and that at the tip.
     #[inline]
-    pub fn read(genesis: &Genesis, tables: &Tables, tip: Option<&TipDifferences>, body: &TransactionBody) -> Self {
+    pub fn read(genesis: &Genesis, tables: &Tables, tip: Option<&TipDifferences>, transaction: &Transaction) -> Self {
+        let (body, byte_reserve) = (transaction.body(), compute_byte_reserve(genesis.operation_fee, transaction));
         let Some(account) = tables.find_account(&body.sender) else { return Self::default() };
         let read_balance = |index| {
             let cell = &tables.cells[index];
             tip.map_or(0, |tip| tip.compute_tip_value(index, cell)).max(cell.final_value)
         };
+        let lane = CellKey { account, field: Field::Sequence(body.lane) };
         Self {
-            next_sequence: tables.get_final_cell_value(CellKey { account, field: Field::Sequence(body.lane) }),
+            next_sequence: tables.get_final_cell_value(lane),
             native_balance: tables
                 .find_cell(CellKey { account, field: Field::Balance(NATIVE_ASSET) })
                 .map_or(0, read_balance),
-            lane_price: (body.sequence == 0).then(|| LanePrice::new(genesis, tables, account)),
+            inclusion_price: (body.sequence == 0 || byte_reserve > 0)
+                .then(|| InclusionPrice::new(genesis, tables, lane, byte_reserve)),
         }
     }
 }
@@ -151,7 +156,7 @@ pub fn check_includable(
     if u128::from(body.fee) < minimum {
         return Err(AdmissionError::FeeTooLow { fee: body.fee, minimum });
     }
-    let state = SenderState::read(genesis, tables, tip, body);
+    let state = SenderState::read(genesis, tables, tip, transaction);
     if body.sequence < state.next_sequence {
         return Err(AdmissionError::SequenceConsumed { sequence: body.sequence, next_sequence: state.next_sequence });
     }

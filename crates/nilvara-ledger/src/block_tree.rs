@@ -23,6 +23,7 @@ pub struct TentativeBlock {
     pub hash: Hash,
     pub parent: Hash,
     pub height: u64,
+    pub version: u8,
     pub payload: ExecutedPayload,
     pub delta: Arc<Delta>,
     /// Present at snapshot heights.
@@ -41,6 +42,7 @@ struct RivalFilter {
 pub struct BlockTree {
     pub final_hash: Hash,
     pub final_height: u64,
+    final_version: u8,
     blocks: HashMap<Hash, TentativeBlock>,
     children: HashMap<Hash, Vec<Hash>>,
     /// The blocks that have transactions. A stall adds thousands of blocks that have none.
@@ -52,12 +54,17 @@ pub struct BlockTree {
 }
 
 impl BlockTree {
-    pub fn new(final_hash: Hash, final_height: u64) -> Self {
-        Self { final_hash, final_height, ..Self::default() }
+    pub fn new(final_hash: Hash, final_height: u64, final_version: u8) -> Self {
+        Self { final_hash, final_height, final_version, ..Self::default() }
     }
 
     pub fn get_block(&self, hash: &Hash) -> Result<&TentativeBlock, PayloadError> {
         self.blocks.get(hash).ok_or(PayloadError::UnknownBlock(*hash))
+    }
+
+    /// `hash` is a tentative block or the final block.
+    pub fn get_version(&self, hash: &Hash) -> Result<u8, PayloadError> {
+        Ok(if *hash == self.final_hash { self.final_version } else { self.get_block(hash)?.version })
     }
 
     /// Checks that `parent` is known and that its children have `height`.
@@ -89,6 +96,12 @@ impl BlockTree {
             self.active_branch.push_back(hash);
         }
         Ok(())
+    }
+
+    /// Empties the active branch.
+    pub fn revert_to_final(&mut self, state: &mut State) {
+        let final_hash = self.final_hash;
+        self.activate_branch(state, &final_hash).expect("the final block is the tree's root");
     }
 
     /// Adds a block whose delta is `unbound_delta` or not applied. None of its transactions arrived before `first_arrival`.
@@ -130,7 +143,7 @@ impl BlockTree {
         state.finalize_delta(&block.delta);
         let mut siblings = self.children.remove(&self.final_hash).unwrap_or_default();
         siblings.retain(|sibling| sibling != hash);
-        (self.final_hash, self.final_height) = (block.hash, block.height);
+        (self.final_hash, self.final_height, self.final_version) = (block.hash, block.height, block.version);
         Ok((block, self.remove_subtrees(siblings)))
     }
 

@@ -31,8 +31,10 @@ pub enum InclusionError {
     SequenceGap { sequence: u64, next_sequence: u64 },
     #[error("the sender's native balance is below the fee of {fee}")]
     CannotPayFee { fee: Amount },
-    #[error("the sender's native balance is below its reserve with this new lane")]
-    CannotOpenLane,
+    #[error("the sender's native balance is below its reserve with this transaction's new lane and bytes")]
+    CannotCoverReserve,
+    #[error("the transaction opens a lane beyond the ledger's capacity")]
+    LaneCapacity,
     #[error("the signers do not satisfy the sender's signing policy")]
     Unauthorized,
     #[error("transaction version 3 needs block version 3")]
@@ -87,6 +89,8 @@ pub enum SnapshotError {
     MissingChunk(usize),
     #[error("the snapshot's height {height} is below the final height {final_height}")]
     Outdated { height: u64, final_height: u64 },
+    #[error("the snapshot lacks rows of the final state, so it belongs to another history")]
+    OtherHistory,
     #[error("the snapshot matches its state_root but is malformed: {0}")]
     Malformed(&'static str),
 }

@@ -9,11 +9,11 @@ use nilvara_types::{
 
 use crate::{
     InclusionError, PayloadError,
+    capacity::{CAPACITY_KEY, Capacity, Pool},
     operations::Failure,
     prefetch::split_batches,
     pricing::{
-        StatePrices, can_reward_create_account, compute_max_growth_units, compute_max_operation_count,
-        compute_minimum_fee,
+        PriceSchedule, compute_byte_reserve, compute_max_growth_units, compute_max_operation_count, compute_minimum_fee,
     },
     state::{Delta, DeltaWriter, Savepoint, State},
     tables::{AccountIndex, CellKey, Field},
@@ -74,6 +74,12 @@ pub enum Execution<'a> {
     Deferred { debtor: &'a PublicKey },
 }
 
+#[derive(Clone, Copy)]
+pub struct BlockVersions {
+    pub parent: u8,
+    pub child: u8,
+}
+
 /// Executes one child of the tip.
 pub struct Executor<'a> {
     genesis: &'a Genesis,
@@ -81,7 +87,7 @@ pub struct Executor<'a> {
     /// Whether the block's version is at least [`RULES_VERSION`].
     has_current_rules: bool,
     height: u64,
-    prices: StatePrices,
+    prices: PriceSchedule,
     /// The limit on [`DeltaWriter::growth_units`].
     max_growth_units: u64,
     free_operation_count: u64,
@@ -94,14 +100,23 @@ impl<'a> Executor<'a> {
     pub fn new(
         genesis: &'a Genesis,
         state: &'a mut State,
-        block_version: u8,
+        versions: BlockVersions,
         height: u64,
         rewarded_miners: &[PublicKey],
     ) -> Self {
-        let (mut writer, has_current_rules) = (state.begin_delta(), block_version >= RULES_VERSION);
-        let parent_counts = writer.tables().count_rows();
-        let can_create_account = !has_current_rules || can_reward_create_account(parent_counts);
+        let (mut writer, has_current_rules) = (state.begin_delta(), versions.child >= RULES_VERSION);
+        let counts = writer.tables().count_rows();
+        let mut capacity = Capacity::from_state(genesis, writer.tables(), |cell| writer.get_cell_value(cell));
+        // A large genesis, a successor and an upgraded network all start at the base prices.
+        if has_current_rules && versions.parent < RULES_VERSION && capacity < Capacity::from_counts(counts.pools) {
+            capacity = Capacity::from_counts(counts.pools);
+            writer.set_value(CAPACITY_KEY, capacity.0);
+        }
+        let prices = PriceSchedule { operation_fee: genesis.operation_fee, capacity, counts };
         for miner in rewarded_miners {
+            // Nobody holds a reserve for the account that a reward creates.
+            let can_create_account =
+                !has_current_rules || !capacity.is_nearly_full(Pool::Accounts, writer.tables().count_rows().pools);
             if can_create_account || writer.find_account(miner).is_some() {
                 writer.mint_reward(miner, genesis.vote_reward);
             }
@@ -114,7 +129,6 @@ impl<'a> Executor<'a> {
         } else {
             (u64::MAX, u64::MAX)
         };
-        let prices = StatePrices::new(genesis, parent_counts);
         Self {
             genesis,
             writer,
@@ -205,10 +219,12 @@ impl<'a> Executor<'a> {
         before_fee: Savepoint,
     ) -> Result<Execution<'t>, InclusionError> {
         let sender = self.consume_slot(transaction)?;
-        // A rejected transaction opens its lane too, so it cannot be included without that reserve.
-        if !self.raise_reserve(sender, before_fee) {
-            return Err(InclusionError::CannotOpenLane);
-        }
+        // A rejected transaction has its lane and its bytes too, so it cannot be included without their reserve.
+        let byte_reserve = compute_byte_reserve(self.genesis.operation_fee, transaction);
+        self.raise_reserve(sender, before_fee, byte_reserve).map_err(|reason| match reason {
+            RejectionReason::StateFull => InclusionError::LaneCapacity,
+            _ => InclusionError::CannotCoverReserve,
+        })?;
         self.check_growth()?;
         let before_operations = self.writer.create_savepoint();
         if let Some((reason, debtor)) = self.execute_operations(transaction, sender, before_operations)? {
@@ -258,7 +274,9 @@ impl<'a> Executor<'a> {
         if self.height > body.expiry_height {
             return Ok(Some((RejectionReason::Expired, &body.sender)));
         }
-        if body.find_guard().is_some_and(|guard| !self.writer.apply_guard(transaction, guard, sender, self.height)) {
+        if body.find_guard().is_some_and(|guard| {
+            !self.writer.apply_guard(transaction, guard, sender, self.height, self.prices.capacity)
+        }) {
             return Ok(Some((RejectionReason::GuardConflict, &body.sender)));
         }
         for operation in &body.operations {
@@ -267,23 +285,28 @@ impl<'a> Executor<'a> {
             }
             self.check_growth()?;
         }
-        Ok((!self.raise_reserve(sender, start)).then_some((RejectionReason::InsufficientReserve, &body.sender)))
+        Ok(self.raise_reserve(sender, start, 0).err().map(|reason| (reason, &body.sender)))
     }
 
     fn check_growth(&self) -> Result<(), InclusionError> {
         if self.writer.growth_units() > self.max_growth_units { Err(InclusionError::GrowthLimit) } else { Ok(()) }
     }
 
-    /// Adds the price of the rows since `start` to the reserve of `account`. Returns `false` if there are such rows and
-    /// its balance does not cover the reserve.
+    /// Adds `byte_reserve` and the price of the rows since `start` to the reserve of `account`. If there is either, its
+    /// balance must cover the reserve.
     #[inline]
-    fn raise_reserve(&mut self, account: AccountIndex, start: Savepoint) -> bool {
-        let growth_units = self.writer.growth_units() - start.growth_units;
-        if growth_units == 0 || !self.has_current_rules {
-            return true;
+    fn raise_reserve(
+        &mut self,
+        account: AccountIndex,
+        start: Savepoint,
+        byte_reserve: Amount,
+    ) -> Result<(), RejectionReason> {
+        if (self.writer.growth_units() == start.growth_units && byte_reserve == 0) || !self.has_current_rules {
+            return Ok(());
         }
-        let currency_count = self.writer.tables().count_rows().currencies - start.counts.currencies;
-        self.writer.increase_reserve(account, self.prices.compute_reserve(growth_units, currency_count as u64));
-        self.writer.covers_reserve(account)
+        let row_reserve = self.prices.compute_reserve(start.counts, self.writer.tables().count_rows());
+        self.writer
+            .increase_reserve(account, row_reserve.ok_or(RejectionReason::StateFull)?.saturating_add(byte_reserve));
+        self.writer.covers_reserve(account).then_some(()).ok_or(RejectionReason::InsufficientReserve)
     }
 }

@@ -3,6 +3,7 @@
 use nilvara_types::{GUARD_BUCKET_COUNT, Guard, Link, Lock, Transaction};
 
 use crate::{
+    capacity::{Capacity, Pool},
     state::DeltaWriter,
     tables::{AccountIndex, CellKey, Field},
 };
@@ -20,12 +21,17 @@ impl DeltaWriter<'_> {
         guard: &Guard,
         account: AccountIndex,
         height: u64,
+        capacity: Capacity,
     ) -> bool {
         let create_key = |number| CellKey { account, field: Field::Attribute(number) };
-        let create_lock_key = |lock: Lock| create_key(FIRST_LOCK_ATTRIBUTE + lock.0);
+        // A pool never shrinks, so a lock that has used the fallback cell always will.
+        let select_lock_key = |writer: &Self, lock: Lock| {
+            let key = create_key(FIRST_LOCK_ATTRIBUTE + lock.0);
+            if writer.can_use_cell(key, capacity) { key } else { CellKey { account, field: Field::FALLBACK_LOCK } }
+        };
         // A cell has the height modulo 2^32 and then the owner, so the computed age is at most the true one.
         let has_concurrent_holder = |writer: &Self, lock| {
-            let value = writer.get_value(create_lock_key(lock));
+            let value = writer.get_value(select_lock_key(writer, lock));
             let age = (height as u32).wrapping_sub((value >> 32) as u32);
             u64::from(age) < height.saturating_sub(guard.read_height)
                 && (guard.owner == 0 || value as u32 != guard.owner)
@@ -39,11 +45,17 @@ impl DeltaWriter<'_> {
         for &lock in &guard.locks {
             // Owner 0 keeps another owner's shared lock visible to the later transactions of this owner.
             let owner = if guard.owner == 0 || has_concurrent_holder(self, lock) { 0 } else { guard.owner };
-            self.set_value(create_lock_key(lock), height << 32 | u64::from(owner));
+            self.set_value(select_lock_key(self, lock), height << 32 | u64::from(owner));
         }
-        if guard.link != Link::Unlinked {
+        if guard.link != Link::Unlinked && self.can_use_cell(link_key, capacity) {
             self.set_value(link_key, transaction.id().digest.get_prefix());
         }
         true
+    }
+
+    /// A guard adds no cell to a nearly full pool. That can only cause further rejections, and keeps payments affordable.
+    fn can_use_cell(&self, key: CellKey, capacity: Capacity) -> bool {
+        !capacity.is_nearly_full(Pool::from_cell(key), self.tables().count_rows().pools)
+            || self.tables().find_cell(key).is_some()
     }
 }

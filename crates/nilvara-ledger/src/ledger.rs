@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use nilvara_types::{
-    BLOCK_VERSION, Block, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey, Transaction,
-    compute_transactions_root,
+    BLOCK_VERSION, Block, FIRST_BLOCK_VERSION, Genesis, Hash, OpeningBalance, Payload, PayloadCommitment, PublicKey,
+    Transaction, compute_transactions_root,
 };
 use parking_lot::RwLock;
 
@@ -13,7 +13,7 @@ use crate::{
     Selection, SnapshotError, SnapshotExport, SnapshotImporter, SnapshotManifest,
     admission::{check_includable, is_admissible_signer},
     block_tree::{BlockTree, TentativeBlock},
-    execution::{Executor, count_payload_bytes},
+    execution::{BlockVersions, Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
     policy::Policies,
     prefetch::{prefetch_senders, split_batches},
@@ -64,7 +64,7 @@ impl Ledger {
         limits: MempoolLimits,
     ) -> Result<Self, GenesisError> {
         let initial = InitialState::from_genesis(&genesis, balances)?;
-        let tree = BlockTree::new(genesis.build_block().hash(), 0);
+        let tree = BlockTree::new(genesis.build_block().hash(), 0, FIRST_BLOCK_VERSION);
         Ok(Self::new(genesis, initial, tree, limits))
     }
 
@@ -73,7 +73,7 @@ impl Ledger {
         importer: SnapshotImporter,
         limits: MempoolLimits,
     ) -> Result<Self, SnapshotError> {
-        let tree = BlockTree::new(importer.block_hash, importer.height);
+        let tree = BlockTree::new(importer.block_hash, importer.height, importer.block_version);
         Ok(Self::new(genesis, importer.into_state()?, tree, limits))
     }
 
@@ -81,7 +81,7 @@ impl Ledger {
         let (state, mut manifest_builder) = (State::new(initial), ManifestBuilder::default());
         // Hashes the keys now, which keeps that work out of the validation of the first snapshot block.
         let final_manifest = Some(manifest_builder.build_manifest(&state));
-        let mempool = Arc::new(RwLock::new(Mempool::new(limits)));
+        let mempool = Arc::new(RwLock::new(Mempool::new(limits, genesis.operation_fee)));
         Self { genesis, state, tree, mempool, manifest_builder, final_manifest, next_eviction_time: Duration::ZERO }
     }
 
@@ -91,8 +91,9 @@ impl Ledger {
         if importer.height < self.tree.final_height {
             return Err(SnapshotError::Outdated { height: importer.height, final_height: self.tree.final_height });
         }
-        let tree = BlockTree::new(importer.block_hash, importer.height);
-        self.state.replace_state(importer.into_state()?);
+        let tree = BlockTree::new(importer.block_hash, importer.height, importer.block_version);
+        self.tree.revert_to_final(&mut self.state);
+        self.state.install_snapshot(importer)?;
         self.final_manifest = Some(self.manifest_builder.build_manifest(&self.state));
         let old_tree = std::mem::replace(&mut self.tree, tree);
         self.release_blocks(old_tree.into_blocks());
@@ -206,7 +207,8 @@ impl Ledger {
         };
         let max_payload_bytes = self.genesis.parameters.max_payload_bytes;
         let limits = SelectionLimits::new(selection, &candidates, max_payload_bytes, mempool.limits.funding_timeout);
-        let mut executor = Executor::new(&self.genesis, &mut self.state, BLOCK_VERSION, height, rewarded_miners);
+        let versions = BlockVersions { parent: self.tree.get_version(&parent)?, child: BLOCK_VERSION };
+        let mut executor = Executor::new(&self.genesis, &mut self.state, versions, height, rewarded_miners);
         let transactions = select_transactions(&mut executor, &candidates, limits);
         let (delta, rejections) = executor.into_results();
         drop(mempool);
@@ -220,7 +222,8 @@ impl Ledger {
             state_root: manifest.as_ref().map(SnapshotManifest::compute_root),
         };
         let payload = ExecutedPayload { transactions: Arc::new(transactions), rejections: Arc::new(rejections) };
-        let block = TentativeBlock { hash: Hash::ZERO, parent, height, payload, delta, manifest };
+        let block =
+            TentativeBlock { hash: Hash::ZERO, parent, height, version: versions.child, payload, delta, manifest };
         Ok(BuiltPayload { commitment, rewarded_miners: rewarded_miners.to_vec(), block })
     }
 
@@ -321,8 +324,7 @@ impl Ledger {
     /// Captures the final state. At a snapshot height, its manifest matches the final header's `state_root`.
     pub fn export_snapshot(&mut self) -> SnapshotExport {
         let manifest = self.final_manifest.get_or_insert_with(|| {
-            let final_hash = self.tree.final_hash;
-            self.tree.activate_branch(&mut self.state, &final_hash).expect("the final block is the tree's root");
+            self.tree.revert_to_final(&mut self.state);
             self.manifest_builder.build_manifest(&self.state)
         });
         SnapshotExport::new(&mut self.state, manifest.clone())
@@ -349,15 +351,23 @@ impl Ledger {
         self.tree.activate_branch(&mut self.state, &parent)?;
         self.tree.mark_superseded_rivals(&self.state);
         let rewarded_miners = block.body().list_rewarded_miners();
-        let mut executor =
-            Executor::new(&self.genesis, &mut self.state, block.header().version, height, &rewarded_miners);
+        let versions = BlockVersions { parent: self.tree.get_version(&parent)?, child: block.header().version };
+        let mut executor = Executor::new(&self.genesis, &mut self.state, versions, height, &rewarded_miners);
         let result = executor.execute_transactions(&transactions);
         let (delta, rejections) = executor.into_results();
         let manifest = result
             .and_then(|()| self.check_results(&stated, height, rejections.compute_hash()))
             .inspect_err(|_| self.state.revert_delta(&delta))?;
         let payload = ExecutedPayload { transactions, rejections: Arc::new(rejections) };
-        Ok(TentativeBlock { hash: block.hash(), parent, height, payload, delta: delta.into(), manifest })
+        Ok(TentativeBlock {
+            hash: block.hash(),
+            parent,
+            height,
+            version: versions.child,
+            payload,
+            delta: delta.into(),
+            manifest,
+        })
     }
 
     /// Compares the results of the block at the tip with `stated`, and returns its manifest.

@@ -3,10 +3,10 @@
 //! An admitted transaction is *waiting* while no validated block contains it. Only waiting transactions count against
 //! the limit. An admitted transaction leaves when a final block consumes its slot, or when it is evicted as stale.
 
-use std::{hash::BuildHasher, hint::black_box, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{hash::BuildHasher, hint::black_box, num::Wrapping, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use foldhash::{HashSet, quality::RandomState};
-use nilvara_types::{Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
+use nilvara_types::{Amount, Genesis, Hash, LaneKey, PublicKey, Transaction, TransactionBody, TransactionId};
 use smallvec::SmallVec;
 
 use crate::{
@@ -15,6 +15,7 @@ use crate::{
     arrival_order::{Arrival, ArrivalOrder},
     block_tree::BlockTree,
     hashed_slab::HashedSlab,
+    pricing::compute_byte_reserve,
     selection::Candidates,
     sequence_runs::SequenceRuns,
     state::State,
@@ -84,6 +85,8 @@ struct Sender {
     waiting_bytes: usize,
     pending_fees: u128,
     pending_native_payments: u128,
+    /// Only the transactions of rival blocks can make this overflow, which merely weakens [`Self::check_funds`].
+    pending_byte_reserve: Wrapping<Amount>,
     /// The number of lanes whose sequence 0 is pending.
     new_lane_count: usize,
     /// The (lane, sequence) of each pending slot.
@@ -95,21 +98,28 @@ impl Sender {
         body.sequence == 0 && !self.sequences.contains_range(body.lane, 0..1)
     }
 
-    /// Checks that the native balance covers the fees and the new lanes of `body` and of the pending transactions.
+    /// Checks that the native balance covers the fees, bytes and new lanes of `body` and of the pending transactions.
     fn check_funds(&self, body: &TransactionBody, state: SenderState) -> Result<(), AdmissionError> {
         let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(body.fee));
         if fees > u128::from(balance) || balance == 0 {
             return Err(AdmissionError::CannotPayFee { balance, required: fees });
         }
-        let Some(price) = state.lane_price else { return Ok(()) };
-        let required = fees + price.compute_required_balance(self.new_lane_count + usize::from(self.is_new_lane(body)));
-        if required > u128::from(balance) { Err(AdmissionError::CannotOpenLane { balance, required }) } else { Ok(()) }
+        let Some(price) = state.inclusion_price else { return Ok(()) };
+        let lane_count = if body.sequence == 0 { self.new_lane_count + usize::from(self.is_new_lane(body)) } else { 0 };
+        let reserve = price.compute_required_balance(lane_count, self.pending_byte_reserve.0.into());
+        let required = fees + reserve.ok_or(AdmissionError::LaneCapacity(body.lane))?;
+        if required > u128::from(balance) {
+            Err(AdmissionError::CannotCoverReserve { balance, required })
+        } else {
+            Ok(())
+        }
     }
 }
 
 /// What is derived from the entries.
 #[derive(Default)]
 struct Indexes {
+    operation_fee: Amount,
     senders: HashedSlab<Sender>,
     waiting: ArrivalOrder,
     waiting_bytes: usize,
@@ -125,6 +135,7 @@ impl Indexes {
         let body = entry.transaction.body();
         let sender = &mut self.senders[entry.sender];
         sender.pending_fees += u128::from(body.fee);
+        sender.pending_byte_reserve += compute_byte_reserve(self.operation_fee, &entry.transaction);
         sender.pending_native_payments += sum_native_payments(body);
         let has_successors = sender.sequences.contains_at_or_after(body.lane, body.sequence);
         sender.new_lane_count += usize::from(sender.is_new_lane(body));
@@ -147,6 +158,7 @@ impl Indexes {
         let body = entry.transaction.body();
         let sender = &mut self.senders[entry.sender];
         sender.pending_fees -= u128::from(body.fee);
+        sender.pending_byte_reserve -= compute_byte_reserve(self.operation_fee, &entry.transaction);
         sender.pending_native_payments -= sum_native_payments(body);
         if is_last_of_slot {
             sender.sequences.remove(body.lane, body.sequence);
@@ -191,8 +203,8 @@ pub struct Mempool {
 }
 
 impl Mempool {
-    pub fn new(limits: MempoolLimits) -> Self {
-        Self { limits, ..Self::default() }
+    pub fn new(limits: MempoolLimits, operation_fee: Amount) -> Self {
+        Self { limits, indexes: Indexes { operation_fee, ..Indexes::default() }, ..Self::default() }
     }
 
     /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].
@@ -415,9 +427,10 @@ impl Mempool {
         let tables = state.tables.read();
         let senders: HashSet<_> = self.list_waiting(arrived_by).map(|transaction| &transaction.body().sender).collect();
         let is_includable = |transaction: &Transaction| {
-            let sender = SenderState::read(genesis, &tables, Some(&state.tip), transaction.body());
-            let reserve = sender.lane_price.map_or(0, |price| price.compute_required_balance(1));
-            u128::from(transaction.body().fee) + reserve <= sender.native_balance.into()
+            let sender = SenderState::read(genesis, &tables, Some(&state.tip), transaction);
+            let lane_count = usize::from(transaction.body().sequence == 0);
+            let reserve = sender.inclusion_price.map_or(Some(0), |price| price.compute_required_balance(lane_count, 0));
+            reserve.is_some_and(|reserve| u128::from(transaction.body().fee) + reserve <= sender.native_balance.into())
                 && is_admissible_signer(&tables, &state.tip, transaction)
         };
         let mut stale_transactions = Vec::new();

@@ -1,28 +1,38 @@
-//! The reserve that new state costs, and the limits of one block. See `journal/state-reserve.md`.
+//! The price of new state and of bytes, and the limits of one block. See `journal/state-reserve.md`.
 //!
 //! State is measured in *units* that take up to about 80 bytes of memory.
 
 use nilvara_types::{Amount, Genesis, MAX_OPERATIONS, Transaction};
 
-use crate::tables::{AccountIndex, CellKey, Field, RowCounts, Tables};
+use crate::{
+    capacity::{Capacity, Pool},
+    tables::{CellKey, Field, RowCounts, Tables},
+};
 
 /// An account with its first [`PREPAID_CELL_COUNT`] cells. Each further cell is one unit.
 pub const ACCOUNT_UNITS: u64 = 4;
 pub const PREPAID_CELL_COUNT: usize = 8;
 /// The reserve for one unit in an empty ledger, in operation fees.
 const BASE_PRICE_FEES: u64 = 100;
-/// The price doubles with this many units, so the size of the state is logarithmic in the funds spent on it.
-const DOUBLING_UNITS: u64 = 1 << 22;
 /// A currency costs as much as this many units, including its row, doubled for every [`DOUBLING_CURRENCY_COUNT`] that exist.
 const CURRENCY_PRICE_UNITS: u64 = 256;
 const DOUBLING_CURRENCY_COUNT: u64 = 2_048;
-/// Nobody holds a reserve for the account that a vote reward creates, so rewards create none in a larger state.
-const MAX_REWARD_GROWTH_UNITS: u64 = 4 * DOUBLING_UNITS;
 const GROWTH_UNITS_PER_MILLISECOND: u64 = 16;
 /// Exceeds the growth of any one transaction.
 const MIN_BLOCK_GROWTH_UNITS: u64 = 4_096;
 /// A no-op has one encoded byte but takes as much memory as a transfer, so bytes alone do not bound a block's memory.
 const PAYLOAD_BYTES_PER_OPERATION: u64 = 32;
+/// Bounds the bytes that a transaction has besides its transfers and its signatures after the first.
+const UNPRICED_BYTE_COUNT: usize = 208;
+/// Each started multiple of this many further bytes costs one operation fee. A further signature has this length.
+const BYTES_PER_FEE: usize = 96;
+
+/// Returns the part of the price of the transaction's bytes that its fee does not pay, and that its sender's reserve gains.
+#[inline]
+pub fn compute_byte_reserve(operation_fee: Amount, transaction: &Transaction) -> Amount {
+    let fee_count = transaction.encoded_length().saturating_sub(UNPRICED_BYTE_COUNT).div_ceil(BYTES_PER_FEE);
+    operation_fee.saturating_mul(fee_count as u64).saturating_sub(transaction.body().fee)
+}
 
 pub fn compute_minimum_fee(genesis: &Genesis, transaction: &Transaction) -> u128 {
     let signature_count = transaction.approvals().map_or(1, |approvals| approvals.sender.0.len());
@@ -37,94 +47,142 @@ pub fn compute_max_operation_count(genesis: &Genesis) -> u64 {
     (genesis.parameters.max_payload_bytes / PAYLOAD_BYTES_PER_OPERATION).max(MAX_OPERATIONS as u64)
 }
 
-pub fn can_reward_create_account(counts: RowCounts) -> bool {
-    count_state_units(counts) < MAX_REWARD_GROWTH_UNITS
+fn compute_price(operation_fee: Amount, unit_count: u64, doubling_count: u64) -> Amount {
+    operation_fee.saturating_mul((BASE_PRICE_FEES * unit_count) << doubling_count)
 }
 
-/// Includes the prepaid cells.
-fn count_state_units(counts: RowCounts) -> u64 {
-    ACCOUNT_UNITS * counts.accounts as u64 + counts.cells as u64
+/// The use of one pool.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PoolUsage {
+    pub row_count: u64,
+    pub capacity: u64,
+    /// What one more row adds to its sender's reserve, in minor units of the native asset. `None` if the pool is full.
+    pub price: Option<Amount>,
 }
 
-fn double_repeatedly(price: Amount, doubling_count: u64) -> Amount {
-    price.saturating_mul(2_u64.saturating_pow(doubling_count as u32))
-}
-
-fn compute_unit_price(genesis: &Genesis, counts: RowCounts) -> Amount {
-    double_repeatedly(genesis.operation_fee.saturating_mul(BASE_PRICE_FEES), count_state_units(counts) / DOUBLING_UNITS)
-}
-
-/// What a transaction adds to its sender's reserve, in minor units of the native asset.
+/// The prices in the children of the final block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StatePrices {
-    /// A balance or a lane beyond an account's first eight. The price of one unit.
-    pub cell: Amount,
-    pub account: Amount,
+    pub accounts: PoolUsage,
+    /// Lanes, guards and signing policies.
+    pub sender_cells: PoolUsage,
+    pub balances: PoolUsage,
     pub currency: Amount,
 }
 
 impl StatePrices {
-    /// Returns the prices in the children of a block whose state has `counts`.
-    pub(crate) fn new(genesis: &Genesis, counts: RowCounts) -> Self {
-        let cell = compute_unit_price(genesis, counts);
-        let currency = double_repeatedly(
-            cell.saturating_mul(CURRENCY_PRICE_UNITS),
-            counts.currencies as u64 / DOUBLING_CURRENCY_COUNT,
-        );
-        Self { cell, account: cell.saturating_mul(ACCOUNT_UNITS), currency }
-    }
-
-    /// Returns the reserve for `growth_units`, which include [`ACCOUNT_UNITS`] for each of `currency_count` currencies.
-    pub(crate) fn compute_reserve(&self, growth_units: u64, currency_count: u64) -> Amount {
-        let surcharge = (self.currency - self.account).saturating_mul(currency_count);
-        self.cell.saturating_mul(growth_units).saturating_add(surcharge)
+    /// Returns the used share of the fullest pool, for monitoring.
+    pub fn compute_usage_ratio(&self) -> f64 {
+        let pools = [self.accounts, self.balances, self.sender_cells];
+        pools.iter().map(|pool| pool.row_count as f64 / pool.capacity as f64).fold(0.0, f64::max)
     }
 }
 
-/// What opening lanes costs one sender, according to the final state.
+/// The prices in the children of a block whose state has `counts`.
 #[derive(Clone, Copy)]
-pub struct LanePrice {
+pub struct PriceSchedule {
+    pub operation_fee: Amount,
+    pub capacity: Capacity,
+    pub counts: RowCounts,
+}
+
+impl PriceSchedule {
+    #[inline]
+    pub fn from_final_state(genesis: &Genesis, tables: &Tables) -> Self {
+        let capacity = Capacity::from_state(genesis, tables, |cell| tables.cells[cell].final_value);
+        Self { operation_fee: genesis.operation_fee, capacity, counts: tables.final_counts }
+    }
+
+    /// Returns `None` if `pool` is full.
+    pub fn compute_row_price(&self, pool: Pool) -> Option<Amount> {
+        let unit_count = if pool == Pool::Accounts { ACCOUNT_UNITS } else { 1 };
+        Some(compute_price(self.operation_fee, unit_count, self.capacity.count_doublings(pool, self.counts.pools)?))
+    }
+
+    fn compute_currency_price(&self) -> Amount {
+        compute_price(self.operation_fee, CURRENCY_PRICE_UNITS, self.counts.currencies as u64 / DOUBLING_CURRENCY_COUNT)
+    }
+
+    /// Returns the reserve for the rows between `start` and `end`, or `None` if they exceed the capacity of a pool.
+    pub fn compute_reserve(&self, start: RowCounts, end: RowCounts) -> Option<Amount> {
+        let mut reserve = self.compute_currency_price().saturating_mul((end.currencies - start.currencies) as u64);
+        for pool in Pool::ALL.into_iter().filter(|&pool| end.pools[pool] > start.pools[pool]) {
+            let is_within_capacity = u64::from(end.pools[pool]) <= self.capacity.get_limit(pool);
+            let price = self.compute_row_price(pool).filter(|_| is_within_capacity)?;
+            reserve = reserve.saturating_add(price.saturating_mul((end.pools[pool] - start.pools[pool]).into()));
+        }
+        Some(reserve)
+    }
+
+    pub fn to_prices(self) -> StatePrices {
+        let [accounts, sender_cells, balances] =
+            [Pool::Accounts, Pool::SenderCells, Pool::Balances].map(|pool| PoolUsage {
+                row_count: self.counts.pools[pool].into(),
+                capacity: self.capacity.get_limit(pool),
+                price: self.compute_row_price(pool),
+            });
+        StatePrices { accounts, sender_cells, balances, currency: self.compute_currency_price() }
+    }
+}
+
+/// What the inclusion of a transaction adds to its sender's reserve, according to the final state.
+#[derive(Clone, Copy)]
+pub struct InclusionPrice {
     reserve: Amount,
-    cell_price: Amount,
+    byte_reserve: Amount,
+    /// `None` if the pool of the transaction's lane is full.
+    lane_price: Option<Amount>,
+    /// How many lanes the sender can open without a reserve.
     prepaid_count: usize,
 }
 
-impl LanePrice {
-    pub fn new(genesis: &Genesis, tables: &Tables, account: AccountIndex) -> Self {
+impl InclusionPrice {
+    /// `lane` is the cell of the transaction's lane, which need not exist.
+    #[inline]
+    pub fn new(genesis: &Genesis, tables: &Tables, lane: CellKey, byte_reserve: Amount) -> Self {
         Self {
-            reserve: tables.get_final_cell_value(CellKey { account, field: Field::RESERVE }),
-            cell_price: compute_unit_price(genesis, tables.final_counts),
-            prepaid_count: tables.count_unused_prepaid_cells(account, tables.final_counts),
+            reserve: tables.get_final_cell_value(CellKey { field: Field::RESERVE, ..lane }),
+            byte_reserve,
+            lane_price: PriceSchedule::from_final_state(genesis, tables).compute_row_price(Pool::from_cell(lane)),
+            prepaid_count: tables.count_unused_prepaid_cells(lane.account, tables.final_counts),
         }
     }
 
-    /// Returns the native balance that must remain after the sender has opened `lane_count` lanes.
-    pub fn compute_required_balance(&self, lane_count: usize) -> u128 {
-        match lane_count.saturating_sub(self.prepaid_count) {
+    /// Returns the native balance that must remain after the sender has opened `lane_count` lanes, and after its other
+    /// transactions have added `pending_byte_reserve`. Returns `None` if it cannot open the last of those lanes.
+    pub fn compute_required_balance(&self, lane_count: usize, pending_byte_reserve: u128) -> Option<u128> {
+        let lane_reserve = match lane_count.saturating_sub(self.prepaid_count) {
+            0 if self.byte_reserve == 0 => return Some(0),
             0 => 0,
-            priced_count => u128::from(self.reserve) + priced_count as u128 * u128::from(self.cell_price),
-        }
+            priced_count => priced_count as u128 * u128::from(self.lane_price?),
+        };
+        Some(u128::from(self.reserve) + lane_reserve + u128::from(self.byte_reserve) + pending_byte_reserve)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use nilvara_types::Profile;
+    use nilvara_types::DEFAULT_ACCOUNT_CAPACITY;
 
     use super::*;
 
     /// Pins the table in `docs/ledger.md`.
     #[test]
-    fn state_grows_with_the_logarithm_of_the_reserves() {
-        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
-        let count_affordable_thousands = |major_units: u64| {
-            let (mut balance, mut counts) = (major_units * 1_000_000, RowCounts::default());
-            while let Some(remainder) = balance.checked_sub(1_000 * StatePrices::new(&genesis, counts).account) {
-                (balance, counts.accounts, counts.cells) = (remainder, counts.accounts + 1_000, counts.cells + 1_000);
+    fn no_balance_buys_more_than_the_capacity() {
+        let count_affordable_thousands = |pool, major_units: u64| {
+            let (mut balance, capacity) = (major_units * 1_000_000, Capacity(DEFAULT_ACCOUNT_CAPACITY.into()));
+            let mut schedule = PriceSchedule { operation_fee: 10, capacity, counts: RowCounts::default() };
+            while let Some(remainder) =
+                schedule.compute_row_price(pool).and_then(|price| balance.checked_sub(250 * price))
+            {
+                balance = remainder;
+                schedule.counts.pools[pool] += 250;
             }
-            (counts.accounts / 1_000, can_reward_create_account(counts))
+            schedule.counts.pools[pool] / 1_000
         };
-        let results = [102, 1_000_000, 1_000_000_000].map(count_affordable_thousands);
-        assert_eq!(results, [(25, true), (6_852, false), (15_214, false)]);
+        let results = [102, 10_000, 1_000_000, u64::MAX / 1_000_000].map(|balance| {
+            [Pool::Accounts, Pool::SenderCells, Pool::Balances].map(|pool| count_affordable_thousands(pool, balance))
+        });
+        assert_eq!(results, [[25, 102, 102], [1_172, 4_691, 2_437], [1_404, 5_618, 2_871], [1_500, 6_000, 3_000]]);
     }
 }

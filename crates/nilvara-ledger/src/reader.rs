@@ -7,21 +7,22 @@ use std::{
 
 use foldhash::HashSet;
 use nilvara_types::{
-    Amount, AssetId, Genesis, InvalidKey, IssuedCurrency, LaneKey, OpeningBalance, Operation, PublicKey, SigningPolicy,
-    Transaction, TransactionId,
+    Amount, AssetId, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET, OpeningBalance, Operation, PublicKey,
+    SigningPolicy, Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
     admission::{SenderState, check_includable},
+    capacity::Pool,
     cell::TipDifferences,
     execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
     opening_state::list_opening_balances,
     policy::Policies,
     prefetch::{prefetch_execution, split_batches},
-    pricing::StatePrices,
+    pricing::{PriceSchedule, StatePrices},
     tables::{Field, Tables},
 };
 
@@ -115,7 +116,22 @@ impl LedgerReader {
 
     /// Returns the prices in the child of the final block.
     pub fn get_state_prices(&self) -> StatePrices {
-        StatePrices::new(&self.genesis, self.tables.read().final_counts)
+        PriceSchedule::from_final_state(&self.genesis, &self.tables.read()).to_prices()
+    }
+
+    /// Returns whether `key` has no prepaid cell left, and the price of a lane has risen to over half of its unreserved funds.
+    pub fn should_reuse_lanes(&self, key: &PublicKey) -> bool {
+        let tables = self.tables.read();
+        let schedule = PriceSchedule::from_final_state(&self.genesis, &tables);
+        let [balance, reserve] =
+            [Field::Balance(NATIVE_ASSET), Field::RESERVE].map(|field| tables.get_final_value(key, field));
+        schedule.capacity.count_doublings(Pool::SenderCells, schedule.counts.pools) != Some(0)
+            && schedule
+                .compute_row_price(Pool::SenderCells)
+                .is_none_or(|price| price > balance.saturating_sub(reserve) / 2)
+            && tables
+                .find_account(key)
+                .is_some_and(|account| tables.count_unused_prepaid_cells(account, schedule.counts) == 0)
     }
 
     /// Returns the lowest sequence of a lane that no final block has consumed.
@@ -187,7 +203,7 @@ impl LedgerReader {
             let next_sequence = if follows_gap { next_sequence } else { sequence };
             mempool.check_capacity(
                 transaction,
-                SenderState { next_sequence, native_balance: balance, lane_price: None },
+                SenderState { next_sequence, native_balance: balance, inclusion_price: None },
             )?;
         }
         if !follows_gap {

@@ -198,7 +198,7 @@ impl Selector<'_, '_> {
                     self.schedule_deadline(index, self.candidates.arrival_times[index]);
                 }
             }
-            Err(InclusionError::CannotPayFee { .. } | InclusionError::CannotOpenLane) => {
+            Err(InclusionError::CannotPayFee { .. } | InclusionError::CannotCoverReserve) => {
                 self.wait_for_credit(index, sender)
             }
             Err(InclusionError::SequenceGap { .. }) => {

@@ -36,6 +36,14 @@ enum Column {
 }
 
 impl Column {
+    fn count_rows(self, counts: RowCounts) -> usize {
+        match self {
+            Self::AccountKeys => counts.accounts,
+            Self::Currencies => counts.currencies,
+            Self::CellKeys | Self::CellValues => counts.cells,
+        }
+    }
+
     fn count_row_bytes(self) -> usize {
         match self {
             Self::AccountKeys => 32,
@@ -138,6 +146,7 @@ impl SnapshotManifest {
             accounts: self.account_count as usize,
             cells: self.cell_count as usize,
             currencies: self.currency_count as usize,
+            ..RowCounts::default()
         }
     }
 }
@@ -212,6 +221,7 @@ impl SnapshotExport {
 pub struct SnapshotImporter {
     pub(crate) block_hash: Hash,
     pub(crate) height: u64,
+    pub(crate) block_version: u8,
     manifest: SnapshotManifest,
     chunks: Vec<Option<Vec<u8>>>,
 }
@@ -229,7 +239,13 @@ impl SnapshotImporter {
             return Err(SnapshotError::Malformed("the chunk count does not match the row counts"));
         }
         let chunks = vec![None; manifest.chunk_hashes.len()];
-        Ok(Self { block_hash: header.compute_hash(), height: header.height, manifest, chunks })
+        Ok(Self {
+            block_hash: header.compute_hash(),
+            height: header.height,
+            block_version: header.version,
+            manifest,
+            chunks,
+        })
     }
 
     /// Verifies and stores one chunk. Chunks may arrive in any order, and an error leaves the importer usable.
@@ -251,6 +267,15 @@ impl SnapshotImporter {
     }
 
     pub(crate) fn into_state(self) -> Result<InitialState, SnapshotError> {
+        let mut tables = Tables::with_capacity(self.manifest.account_count as usize);
+        let native_supply = self.extend_tables(&mut tables)?;
+        Ok(InitialState { tables, native_supply })
+    }
+
+    /// Advances `tables`, whose rows must all be final, and returns the native supply. An error changes nothing.
+    ///
+    /// The rows of an earlier state are a prefix of the snapshot's, so a node never holds two states.
+    pub(crate) fn extend_tables(self, tables: &mut Tables) -> Result<Amount, SnapshotError> {
         if let Some(index) = self.list_missing_chunks().next() {
             return Err(SnapshotError::MissingChunk(index));
         }
@@ -259,27 +284,37 @@ impl SnapshotImporter {
         if !list_chunk_ranges(counts).map(count_bytes).eq(self.list_chunks().map(Vec::len)) {
             return Err(SnapshotError::Malformed("a chunk's length does not match the row counts"));
         }
-        let mut tables = Tables::with_capacity(counts.accounts);
-        for (range, bytes) in list_chunk_ranges(counts).zip(self.chunks.into_iter().flatten()) {
-            decode_rows(&mut tables, range, &bytes)?;
+        let old_counts = tables.count_rows();
+        let mut chunks = list_chunk_ranges(counts).zip(self.chunks.into_iter().flatten()).collect::<Vec<_>>();
+        let value_chunks = chunks.split_off(chunks.partition_point(|((column, _), _)| *column != Column::CellValues));
+        let get_value = |cell: usize| {
+            u64::from_le_bytes(value_chunks[cell / CELLS_PER_CHUNK].1.as_chunks().0[cell % CELLS_PER_CHUNK])
+        };
+        let native_supply = append_keys(tables, counts, chunks)
+            .and_then(|()| check_supplies(tables, get_value))
+            .inspect_err(|_| tables.truncate_rows(old_counts))?;
+        for ((_, rows), bytes) in value_chunks {
+            for (cell, &value) in rows.clone().zip(bytes.as_chunks().0) {
+                tables.cells[cell as u32].final_value = u64::from_le_bytes(value);
+            }
+            tables.insert_lane_entries(&tables.build_lane_entries(rows.start.max(old_counts.cells)..rows.end));
         }
-        let native_supply = check_supplies(&tables)?;
-        (tables.final_height, tables.final_counts) = (self.height, counts);
-        Ok(InitialState { tables, native_supply })
+        (tables.final_height, tables.final_counts) = (self.height, tables.count_rows());
+        Ok(native_supply)
     }
 }
 
 /// Checks the invariants that keep a credit from overflowing. Returns the native supply.
-fn check_supplies(tables: &Tables) -> Result<Amount, SnapshotError> {
+fn check_supplies(tables: &Tables, get_value: impl Fn(usize) -> u64) -> Result<Amount, SnapshotError> {
     let mut supplies: HashMap<_, Amount> = HashMap::default();
-    for cell in tables.cells.iter_from(0) {
+    for (index, cell) in tables.cells.iter_from(0).enumerate() {
         if let Field::Balance(asset) = cell.get_key().field {
             let supply = supplies.entry(asset).or_default();
-            *supply = supply.checked_add(cell.final_value).ok_or(SnapshotError::Malformed("a supply overflows"))?;
+            *supply = supply.checked_add(get_value(index)).ok_or(SnapshotError::Malformed("a supply overflows"))?;
         }
     }
     for row in &tables.currencies.rows {
-        let mut values = row.cells.iter().map(|&cell| u128::from(tables.cells[cell].final_value));
+        let mut values = row.cells.iter().map(|&cell| u128::from(get_value(cell as usize)));
         if values.next() != Some(values.sum()) {
             return Err(SnapshotError::Malformed("the balances of an issued currency do not sum to its supply"));
         }
@@ -287,8 +322,29 @@ fn check_supplies(tables: &Tables) -> Result<Amount, SnapshotError> {
     Ok(supplies.get(&NATIVE_ASSET).copied().unwrap_or(0))
 }
 
-/// Adds a chunk to `tables`, which must hold all earlier chunks.
-fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) -> Result<(), SnapshotError> {
+/// Checks that the rows of `tables` are a prefix of the key columns in `chunks`, which have `counts`, and appends the rest.
+fn append_keys(
+    tables: &mut Tables,
+    counts: RowCounts,
+    chunks: Vec<(ChunkRange, Vec<u8>)>,
+) -> Result<(), SnapshotError> {
+    let old_counts = tables.count_rows();
+    if list_chunk_ranges(old_counts).any(|(column, rows)| rows.end > column.count_rows(counts)) {
+        return Err(SnapshotError::OtherHistory);
+    }
+    for ((column, rows), bytes) in chunks {
+        let old_rows = rows.start..column.count_rows(old_counts).clamp(rows.start, rows.end);
+        let (old_bytes, new_bytes) = bytes.split_at(old_rows.len() * column.count_row_bytes());
+        if !old_rows.is_empty() && encode_rows(tables, (column, old_rows), |_| []) != old_bytes {
+            return Err(SnapshotError::OtherHistory);
+        }
+        decode_keys(tables, column, new_bytes)?;
+    }
+    Ok(())
+}
+
+/// Appends rows of a key column to `tables`, which must hold all earlier rows and columns.
+fn decode_keys(tables: &mut Tables, column: Column, bytes: &[u8]) -> Result<(), SnapshotError> {
     match column {
         Column::AccountKeys => {
             for &key in bytes.as_chunks().0 {
@@ -315,13 +371,8 @@ fn decode_rows(tables: &mut Tables, (column, rows): ChunkRange, bytes: &[u8]) ->
                     key.ok_or(SnapshotError::Malformed("a cell key has an unknown kind, account or currency"))?,
                 );
             }
-            tables.insert_lane_entries(&tables.build_lane_entries(rows));
         }
-        Column::CellValues => {
-            for (cell, &value) in rows.zip(bytes.as_chunks().0) {
-                tables.cells[cell as u32].final_value = u64::from_le_bytes(value);
-            }
-        }
+        Column::CellValues => unreachable!("the values are no key column"),
     }
     Ok(())
 }

@@ -12,6 +12,7 @@ use nilvara_types::{Amount, IssuedCurrency, NATIVE_ASSET, PublicKey, Transaction
 use parking_lot::{Mutex, RwLock, RwLockUpgradableReadGuard, RwLockWriteGuard};
 
 use crate::{
+    SnapshotError, SnapshotImporter,
     cell::TipDifferences,
     currency_table::CurrencyIndex,
     policy::Policies,
@@ -27,6 +28,7 @@ const LOCK_BATCH_SIZE: usize = 1024;
 /// The effect of one block on the state of its parent.
 pub struct Delta {
     parent_counts: RowCounts,
+    counts: RowCounts,
     new_accounts: Vec<PublicKey>,
     new_currencies: Vec<IssuedCurrency>,
     new_cells: Vec<CellKey>,
@@ -70,14 +72,14 @@ impl State {
         capture
     }
 
-    /// Replaces the whole state. Existing readers see the new state.
-    pub fn replace_state(&mut self, initial: InitialState) {
+    /// Advances the final state, which must be the tip, to a snapshot. Existing readers see the new state.
+    pub fn install_snapshot(&mut self, importer: SnapshotImporter) -> Result<(), SnapshotError> {
         for capture in self.captures.drain(..).filter_map(|capture| capture.upgrade()) {
             let tables = self.tables.read();
             capture.lock().resolve_all_logs(&tables);
         }
-        let _old_tables = std::mem::replace(&mut *self.tables.write(), initial.tables);
-        (self.tip, self.native_supply) = (TipDifferences::default(), initial.native_supply);
+        self.native_supply = importer.extend_tables(&mut self.tables.write())?;
+        Ok(())
     }
 
     /// Starts the delta of a child of the tip.
@@ -137,8 +139,7 @@ impl State {
             *value = value.wrapping_add(difference);
         }
         tables.final_height += 1;
-        tables.final_counts.accounts += delta.new_accounts.len();
-        tables.final_counts.cells += delta.new_cells.len();
+        tables.final_counts = delta.counts;
         let list_captures = || self.captures.iter().filter_map(Weak::upgrade);
         list_captures().for_each(|capture| capture.lock().record_differences(&delta.differences));
         let tables = RwLockWriteGuard::downgrade(tables);
@@ -303,6 +304,7 @@ impl DeltaWriter<'_> {
         self.differences.shrink_to_fit();
         Delta {
             parent_counts: self.parent_counts,
+            counts: self.tables.count_rows(),
             new_accounts: self.tables.accounts.iter_from(self.parent_counts.accounts).map(|row| row.key).collect(),
             new_currencies: self.tables.currencies.rows[self.parent_counts.currencies..]
                 .iter()

@@ -10,6 +10,7 @@ use nilvara_types::{Asset, AssetId, Hash, LaneKey, PublicKey};
 
 use crate::{
     account_index::AccountHashTable,
+    capacity::{Pool, PoolCounts},
     cell::{Cell, TipDifferences},
     currency_table::{CurrencyIndex, CurrencyTable},
     hashed_slab::IndexTable,
@@ -22,6 +23,8 @@ pub type CellIndex = u32;
 
 /// Fills the cache line of an account. Covers the native asset, four currencies and three lanes.
 pub const INLINE_CELL_COUNT: usize = 8;
+// A cell counts toward a pool exactly if it is not inline.
+const _: () = assert!(INLINE_CELL_COUNT == PREPAID_CELL_COUNT);
 const TAG_BITS: u32 = 4;
 /// This many consecutive accounts share a map of their further cells, which keeps each map shallow.
 const OVERFLOW_GROUP_SIZE: usize = 16;
@@ -45,6 +48,10 @@ impl Field {
     pub const WITHDRAWAL: Self = Self::Attribute(1);
     /// See [`crate::policy`].
     pub const POLICY: Self = Self::Attribute(2);
+    /// See [`crate::capacity::CAPACITY_KEY`].
+    pub const CAPACITY: Self = Self::Attribute(13);
+    /// Stands for each lock of a [guard](crate::guard) that has no cell of its own.
+    pub const FALLBACK_LOCK: Self = Self::Attribute(14);
 
     /// Returns the field for the key at `position` in the account's signing policy.
     pub fn from_key_position(position: u8) -> Self {
@@ -133,6 +140,7 @@ pub struct RowCounts {
     pub accounts: usize,
     pub cells: usize,
     pub currencies: usize,
+    pub pools: PoolCounts,
 }
 
 pub struct LaneEntry {
@@ -148,6 +156,9 @@ pub struct Tables {
     pub currencies: CurrencyTable,
     /// The accounts with a [`Field::POLICY`] cell. For all others, a look-up here is cheaper than one among the cells.
     pub policy_accounts: HashMap<PublicKey, AccountIndex>,
+    /// The [`Field::CAPACITY`] cell, if there is one.
+    pub capacity_cell: Option<CellIndex>,
+    pool_counts: PoolCounts,
     pub final_height: u64,
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
@@ -164,7 +175,12 @@ impl Tables {
     }
 
     pub fn count_rows(&self) -> RowCounts {
-        RowCounts { accounts: self.accounts.len(), cells: self.cells.len(), currencies: self.currencies.rows.len() }
+        RowCounts {
+            accounts: self.accounts.len(),
+            cells: self.cells.len(),
+            currencies: self.currencies.rows.len(),
+            pools: self.pool_counts,
+        }
     }
 
     pub fn hash_key(&self, key: &PublicKey) -> u32 {
@@ -239,6 +255,7 @@ impl Tables {
     pub fn push_account(&mut self, key: PublicKey) -> AccountIndex {
         let index = self.accounts.push(Account { key, inline_cells: [CellReference::NONE; INLINE_CELL_COUNT] });
         self.account_indexes.push_account(self.hash_key(&key));
+        self.pool_counts[Pool::Accounts] += 1;
         self.overflow_cells.resize_with(self.accounts.len().div_ceil(OVERFLOW_GROUP_SIZE), BTreeMap::new);
         index
     }
@@ -249,10 +266,12 @@ impl Tables {
         let insert_inline = |reference| self.accounts[key.account].replace_inline_cell(CellReference::NONE, reference);
         if !CellReference::new(index, key.field).is_some_and(insert_inline) {
             self.overflow_cells[key.account as usize / OVERFLOW_GROUP_SIZE].insert(key, index);
+            self.pool_counts[Pool::from_cell(key)] += 1;
         }
         match key.field {
             Field::IssuedBalance(currency) => self.currencies.rows[usize::from(currency)].cells.push(index),
             Field::POLICY => self.policy_accounts.extend([(self.accounts[key.account].key, key.account)]),
+            Field::CAPACITY => self.capacity_cell = Some(index),
             _ => {}
         }
         index
@@ -292,6 +311,8 @@ impl Tables {
             }
         }
         self.currencies.truncate_rows(counts.currencies);
+        self.capacity_cell.take_if(|cell| *cell as usize >= counts.cells);
+        self.pool_counts = counts.pools;
         while self.accounts.len() > counts.accounts
             && let Some(account) = self.accounts.pop()
         {
@@ -335,7 +356,7 @@ mod tests {
             }
             if step % 500 == 0 {
                 keys.truncate(keys.len() / 3);
-                tables.truncate_rows(RowCounts { accounts: accounts.len(), cells: keys.len(), currencies: 0 });
+                tables.truncate_rows(RowCounts { accounts: accounts.len(), cells: keys.len(), ..RowCounts::default() });
             }
         }
     }

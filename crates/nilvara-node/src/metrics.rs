@@ -130,6 +130,11 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
             "Share of max_mempool_bytes in use",
             mempool.waiting_bytes as f64 / context.config.ledger.max_mempool_bytes as f64,
         ),
+        (
+            "nilvara_state_usage_ratio",
+            "Share of its capacity that the fullest kind of ledger state uses",
+            context.ledger.get_state_prices().compute_usage_ratio(),
+        ),
         ("nilvara_peers", "Connected peers", network.list_peers().len() as f64),
     ];
     let counters = [

@@ -1,5 +1,7 @@
 //! The definition of a network.
 
+use std::num::NonZeroU32;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +14,8 @@ use crate::{
 
 /// The version of new networks.
 pub const GENESIS_VERSION: u32 = 2;
+/// Block validity depends on this value, so it must never change.
+pub const DEFAULT_ACCOUNT_CAPACITY: u32 = 1_500_000;
 const SUCCESSOR_SEPARATOR: &str = " after ";
 /// Leaves space for the separator and a hash in a name of 128 bytes.
 const MAX_BASE_NAME_BYTES: usize = 57;
@@ -41,6 +45,8 @@ pub struct Genesis {
     /// The signers of epoch 0. Only the ratios of their weights matter.
     pub founders: Vec<Signer>,
     pub opening_balances_hash: Hash,
+    /// Replaces [`DEFAULT_ACCOUNT_CAPACITY`], which scales every limit on the size of the state.
+    pub account_capacity: Option<NonZeroU32>,
 }
 
 pub fn compute_opening_balances_hash(balances: &[OpeningBalance]) -> Hash {
@@ -67,7 +73,12 @@ impl Genesis {
             vote_reward: 1_000,
             founders,
             opening_balances_hash: compute_opening_balances_hash(balances),
+            account_capacity: None,
         }
+    }
+
+    pub fn get_account_capacity(&self) -> u32 {
+        self.account_capacity.map_or(DEFAULT_ACCOUNT_CAPACITY, NonZeroU32::get)
     }
 
     pub fn compute_network_id(&self) -> NetworkId {

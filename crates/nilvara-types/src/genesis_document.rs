@@ -1,5 +1,7 @@
 //! The versions of a genesis as its file has it and as its network id hashes it.
 
+use std::num::NonZeroU32;
+
 use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 
@@ -86,6 +88,14 @@ pub(crate) struct GenesisDocument<P> {
     vote_reward: Amount,
     founders: Vec<Signer>,
     opening_balances_hash: Hash,
+    #[borsh(serialize_with = "encode_if_present")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    account_capacity: Option<NonZeroU32>,
+}
+
+/// The last field needs no tag, and a genesis without it keeps its network id.
+fn encode_if_present(value: &Option<NonZeroU32>, writer: &mut impl std::io::Write) -> std::io::Result<()> {
+    value.map_or(Ok(()), |value| BorshSerialize::serialize(&value, writer))
 }
 
 impl From<Genesis> for GenesisDocument<StoredParameters> {
@@ -104,6 +114,7 @@ impl From<Genesis> for GenesisDocument<StoredParameters> {
             vote_reward: genesis.vote_reward,
             founders: genesis.founders,
             opening_balances_hash: genesis.opening_balances_hash,
+            account_capacity: genesis.account_capacity,
         }
     }
 }
@@ -132,6 +143,7 @@ impl TryFrom<GenesisDocument<serde_json::Value>> for Genesis {
             vote_reward: document.vote_reward,
             founders: document.founders,
             opening_balances_hash: document.opening_balances_hash,
+            account_capacity: document.account_capacity,
         })
     }
 }

@@ -34,6 +34,8 @@ pub enum RejectionReason {
     OfferConsumed,
     /// A condition of the [`Guard`](crate::Guard) has failed, so another transaction may have made the same payment.
     GuardConflict,
+    /// A new account, balance or signing policy would exceed the ledger's capacity.
+    StateFull,
 }
 
 /// The rejected transactions of one block as (index, reason), by ascending index. All others settled.

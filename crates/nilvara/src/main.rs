@@ -19,6 +19,7 @@ mod commands {
     pub mod load;
     pub mod node;
     pub mod pay;
+    pub mod prices;
     pub mod receipt;
     pub mod risk;
     pub mod simulate;
@@ -84,6 +85,8 @@ enum Command {
     Status(commands::status::Arguments),
     /// Prints the final balances of an account.
     Balance(commands::balance::Arguments),
+    /// Prints the fee, and the reserve and the capacity of each kind of state.
+    Prices(commands::prices::Arguments),
     /// Fetches or verifies the proof that a transaction settled.
     Receipt(commands::receipt::Arguments),
     /// Swaps two currencies between two accounts, so that both legs settle or neither does.
@@ -126,6 +129,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Statement(arguments) => commands::statement::run(arguments),
         Command::Find(arguments) => commands::find::run(arguments),
         Command::Status(arguments) => commands::status::run(arguments),
+        Command::Prices(arguments) => commands::prices::run(arguments),
         Command::Balance(arguments) => commands::balance::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),
         Command::Exchange(arguments) => commands::exchange::run(arguments),

@@ -57,6 +57,7 @@ pub async fn get_account(
         reserve: state.reserve,
         signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
         lanes: lanes.into_values().collect(),
+        should_reuse_lanes: context.backend.ledger().should_reuse_lanes(&address),
         freshness,
     }))
 }

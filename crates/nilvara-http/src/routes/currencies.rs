@@ -1,7 +1,7 @@
 //! Issued currencies, and the prices of transactions and state.
 
 use axum::{Json, extract::State};
-use nilvara_api::{CurrencySupply, ErrorResponse, Holder, HolderQuery, MAX_BATCH_LENGTH, Prices};
+use nilvara_api::{CurrencySupply, ErrorResponse, Holder, HolderQuery, MAX_BATCH_LENGTH, PoolUsage, Prices};
 use nilvara_ledger::{CurrencyState, StatePrices};
 use nilvara_types::IssuedCurrency;
 
@@ -31,11 +31,16 @@ pub async fn get_supply(
     Ok(Json(CurrencySupply { name, height, supply, holder_count, holders, freshness }))
 }
 
-/// The fee of an operation, and the reserves that new state costs.
+/// The fee of an operation, the reserves that new state costs, and the capacity that is left.
 #[utoipa::path(get, path = "/v1/prices", responses((status = OK, body = Prices), (status = "default", body = ErrorResponse)))]
 pub async fn get_prices(State(context): SharedContext) -> Result<Json<Prices>> {
     context.check_current()?;
-    let StatePrices { cell, account, currency } = context.backend.ledger().get_state_prices();
+    let StatePrices { accounts, balances, sender_cells, currency } = context.backend.ledger().get_state_prices();
     let operation_fee = context.backend.genesis().operation_fee;
-    Ok(Json(Prices { operation_fee, account_reserve: account, cell_reserve: cell, currency_reserve: currency }))
+    let [accounts, balances, sender_cells] = [accounts, balances, sender_cells].map(|pool| PoolUsage {
+        count: pool.row_count,
+        capacity: pool.capacity,
+        reserve: pool.price,
+    });
+    Ok(Json(Prices { operation_fee, accounts, balances, sender_cells, currency_reserve: currency }))
 }

@@ -241,7 +241,10 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
         SubmitError::Syncing => context.create_unavailable_error().0,
         SubmitError::Admission(error) => {
             let code = match error {
-                AdmissionError::CannotPayFee { .. } | AdmissionError::CannotOpenLane { .. } => ErrorCode::UnfundedFee,
+                AdmissionError::CannotPayFee { .. } | AdmissionError::CannotCoverReserve { .. } => {
+                    ErrorCode::UnfundedFee
+                }
+                AdmissionError::LaneCapacity(_) => ErrorCode::StateFull,
                 AdmissionError::Unauthorized => ErrorCode::UnauthorizedSigner,
                 AdmissionError::TooManyConflicts => ErrorCode::SequenceInUse,
                 _ if error.is_retryable() => ErrorCode::Overloaded,

@@ -181,6 +181,11 @@ impl Chain {
 
     /// Checks a child of the final block with `version`, whose header states that all of `transactions` settle.
     pub fn check_settlement(&mut self, version: u8, transactions: &[Transaction]) -> Result<(), PayloadError> {
+        let block = self.create_settling_block(version, transactions);
+        self.ledger.check_payload(&block, transactions.to_vec().into(), START).map(drop)
+    }
+
+    pub fn create_settling_block(&self, version: u8, transactions: &[Transaction]) -> Block {
         let commitment = PayloadCommitment {
             transaction_count: transactions.len() as u32,
             transactions_root: compute_transactions_root(transactions),
@@ -188,7 +193,7 @@ impl Chain {
             state_root: None,
         };
         let header = BlockHeader { version, ..*create_child(&self.final_block, &[], commitment).header() };
-        self.ledger.check_payload(&Block::from_header(header), transactions.to_vec().into(), START).map(drop)
+        Block::from_header(header)
     }
 
     pub fn get_account(&self, account: u32) -> AccountState {

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod cancellation;
+mod capacity;
 mod currencies;
 mod execution;
 mod fixture;

@@ -56,8 +56,13 @@ impl ModelState {
         CELL_PRICE * (self.0.values().map(ModelAccount::count_units).sum::<u64>() + 256 * u64::from(has_currency))
     }
 
-    fn charge_growth(&mut self, sender: PublicKey, previous: &Self) -> Result<(), RejectionReason> {
-        let price = self.compute_price() - previous.compute_price();
+    fn charge_growth(
+        &mut self,
+        sender: PublicKey,
+        previous: &Self,
+        byte_reserve: Amount,
+    ) -> Result<(), RejectionReason> {
+        let price = self.compute_price() - previous.compute_price() + byte_reserve;
         self.open_account(sender).reserve += price;
         if price > 0 { self.open_account(sender).check_reserve() } else { Ok(()) }
     }
@@ -71,7 +76,8 @@ impl ModelState {
         let balance = next.open_account(body.sender).balances.get_mut(&Asset::NATIVE)?;
         *balance = balance.checked_sub(body.fee)?;
         next.open_account(body.sender).sequences.insert(body.lane, body.sequence + 1);
-        next.charge_growth(body.sender, self).ok().map(|()| next)
+        let byte_price = FEE * (208..transaction.encoded_length()).step_by(96).count() as u64;
+        next.charge_growth(body.sender, self, byte_price.saturating_sub(body.fee)).ok().map(|()| next)
     }
 
     fn move_funds(
@@ -116,7 +122,7 @@ impl ModelState {
                 Operation::Noop | Operation::WithdrawOffer(_) => unreachable!("the simulation generates neither"),
             }
         }
-        next.charge_growth(body.sender, self)?;
+        next.charge_growth(body.sender, self, 0)?;
         *self = next;
         Ok(())
     }

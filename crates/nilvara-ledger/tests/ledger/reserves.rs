@@ -34,8 +34,8 @@ fn lane_beyond_the_prepaid_cells_needs_its_reserve_for_admission_and_inclusion()
     let noops: Vec<_> = (0..9).map(|lane| create_transaction(0, lane, 0, &[Operation::Noop])).collect();
     let results = chain.ledger.admit_transactions(&noops, Origin::Peer, START);
     assert_eq!(results[..8], [Ok(Admission::Admitted); 8]);
-    assert_eq!(results[8], Err(AdmissionError::CannotOpenLane { balance: 1_090, required: 2_090 }));
-    let cause = InclusionError::CannotOpenLane;
+    assert_eq!(results[8], Err(AdmissionError::CannotCoverReserve { balance: 1_090, required: 2_090 }));
+    let cause = InclusionError::CannotCoverReserve;
     assert_eq!(chain.check_settlement(3, &noops), Err(PayloadError::Transaction { index: 8, cause }));
     assert_eq!(chain.check_settlement(2, &noops), Ok(()));
     assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, noops[..8]);
@@ -67,13 +67,37 @@ fn operations_of_a_block_are_limited_by_its_payload_size() {
     assert_eq!(chain.check_settlement(2, &transactions), Ok(()));
 }
 
+/// Returns a payment of account 0 with `byte_count` encoded bytes.
+fn create_long_payment(sequence: u64, byte_count: usize, fee: Amount) -> Transaction {
+    let transaction = edit_transaction(create_transaction(0, 0, sequence, &[create_transfer(0, USD, 1)]), |body| {
+        let Operation::Transfer(transfer) = &mut body.operations[0] else { unreachable!("expected a transfer") };
+        (transfer.reference, body.fee) = ("x".repeat(byte_count - 174), fee);
+    });
+    assert_eq!(transaction.encoded_length(), byte_count);
+    transaction
+}
+
 #[test]
-fn large_state_raises_the_price_and_rewards_create_no_account() {
-    let balances = (0..3_360_000).map(|account| (account, NATIVE_ASSET, 1_000_000));
-    let (mut chain, miner) = (Setup::new(&Vec::from_iter(balances)).create_chain(), u32::MAX);
-    chain.append_final(&[derive_key(miner)], WHOLE_MEMPOOL);
-    assert_eq!(chain.settle_all(&[create_transaction(0, 0, 0, &[create_transfer(miner, NATIVE_ASSET, 1)])]), []);
-    chain.append_final(&[derive_key(miner)], WHOLE_MEMPOOL);
-    assert_eq!(chain.get_account(miner).balances, [(NATIVE_ASSET, 1 + REWARD)]);
-    assert_eq!(chain.get_account(0).reserve, 16 * ACCOUNT_PRICE);
+fn bytes_that_the_fee_does_not_pay_lock_a_reserve_even_after_a_rejection() {
+    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 1_000)]).create_chain();
+    for ((byte_count, fee, expected_reserve), sequence) in
+        [(304, FEE, 0), (305, 2 * FEE, 0), (305, FEE, FEE), (305, FEE + 3, 2 * FEE - 3)].into_iter().zip(0..)
+    {
+        assert_eq!(chain.settle_all(&[create_long_payment(sequence, byte_count, fee)]), [(0, InsufficientFunds)]);
+        assert_eq!(chain.get_account(0).reserve, expected_reserve);
+    }
+}
+
+#[test]
+fn bytes_need_their_reserve_for_admission_and_inclusion() {
+    let mut chain = Setup::new(&[(0, NATIVE_ASSET, 5 * FEE), (0, USD, 1)]).create_chain();
+    let payments = [0, 1, 2].map(|sequence| create_long_payment(sequence, 305, FEE));
+    let refusal = AdmissionError::CannotCoverReserve { balance: 50, required: 60 };
+    let results = chain.ledger.admit_transactions(&payments, Origin::Peer, START);
+    assert_eq!(results, [Ok(Admission::Admitted), Ok(Admission::Admitted), Err(refusal)]);
+    let cause = InclusionError::CannotCoverReserve;
+    assert_eq!(chain.check_settlement(3, &payments), Err(PayloadError::Transaction { index: 2, cause }));
+    assert_eq!(*chain.append_final(&[], WHOLE_MEMPOOL).transactions, payments[..2]);
+    assert_eq!(chain.admit_one(&payments[2]), Err(AdmissionError::CannotCoverReserve { balance: 30, required: 40 }));
+    assert_eq!(chain.check_settlement(2, &payments[2..]), Ok(()));
 }

@@ -85,6 +85,26 @@ fn installation_keeps_readers_and_unconsumed_transactions() {
 }
 
 #[test]
+fn snapshot_of_another_history_is_refused_and_changes_nothing() {
+    let setup = Setup::with_two_accounts();
+    let mut source = setup.create_chain();
+    advance_to_snapshot(&mut source);
+    // The first state differs in a cell key, and the second has more accounts than the snapshot.
+    for recipient_count in [1, 20] {
+        let mut chain = setup.create_chain();
+        let transfers = Vec::from_iter((1..=recipient_count).map(|recipient| create_transfer(recipient, USD, 1)));
+        chain.settle_all(&[create_transaction(0, 7, 0, &transfers)]);
+        let expected: Vec<_> = chain.ledger.export_snapshot().into_chunks().collect();
+        let payment = create_transaction(1, 0, 0, &[create_transfer(ACCOUNT_COUNT, EUR, 1)]);
+        let (block, _) = chain.propose_block(Selection::Given(&[payment]));
+        assert_eq!(chain.ledger.install_snapshot(source.copy_snapshot()), Err(SnapshotError::OtherHistory));
+        assert_eq!(chain.ledger.export_snapshot().into_chunks().collect::<Vec<_>>(), expected);
+        chain.finalize_block(&block);
+        assert_eq!(chain.get_account(ACCOUNT_COUNT).balances, [(EUR, 1)]);
+    }
+}
+
+#[test]
 fn chunk_encoding_is_pinned() {
     let mut chain = Setup::new(&[(0, EUR, 0x0102), (1, NATIVE_ASSET, FEE + 7)]).create_chain();
     chain.settle_all(&[create_transaction(1, 0x0304, 0, &[Operation::Noop])]);

@@ -48,6 +48,7 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
     };
     let balances = accounts.list_opening_balances();
     let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &balances);
+    let genesis = Genesis { account_capacity: options.account_capacity, ..genesis };
     nilvara_risk::check_genesis(&genesis)?;
 
     if let Some(existing) = existing {
@@ -83,6 +84,7 @@ fn check_same_network(options: &DevnetOptions, existing: &Genesis, requested: &G
     for (is_same, option_names) in [
         (existing.founders == requested.founders, "--nodes, --attacker-share, --attacker-keys or --seed"),
         (has_same_parameters, "--profile or --parameter"),
+        (existing.account_capacity == requested.account_capacity, "--account-capacity"),
         (has_same_accounts, "--accounts or --account-count"),
     ] {
         ensure!(is_same, "it was created with another {option_names}; repeat those options or use a new directory");

@@ -1,6 +1,6 @@
 //! The options of a devnet.
 
-use std::{ops::Range, path::PathBuf, str::FromStr};
+use std::{num::NonZeroU32, ops::Range, path::PathBuf, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use nilvara_sim::attack::{AttackKind, DEFAULT_KEY_COUNT, check_key_count};
@@ -39,6 +39,9 @@ pub struct DevnetOptions {
     /// The number of generated accounts, spread over 300 brokers.
     #[arg(long, default_value_t = DEFAULT_ACCOUNT_COUNT, conflicts_with = "accounts_file")]
     pub account_count: usize,
+    /// The `account_capacity` of the genesis. Default 1500000.
+    #[arg(long)]
+    pub account_capacity: Option<NonZeroU32>,
     /// Determines all node and account keys.
     #[arg(long, default_value_t = 0)]
     pub seed: u64,
@@ -82,6 +85,7 @@ impl DevnetOptions {
             config_overrides: Vec::new(),
             accounts_file: None,
             account_count: DEFAULT_ACCOUNT_COUNT,
+            account_capacity: None,
             seed: 0,
             attacker_share: None,
             attack: None,

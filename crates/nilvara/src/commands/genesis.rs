@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashSet},
+    num::NonZeroU32,
     path::PathBuf,
     time::{Instant, SystemTime, UNIX_EPOCH},
 };
@@ -54,6 +55,9 @@ pub struct Arguments {
     /// The reward per included vote, in minor units of NIL. Default 1000.
     #[arg(long)]
     vote_reward: Option<Amount>,
+    /// The limit on accounts, which scales every limit on the state and so the memory of a node. Default 1500000.
+    #[arg(long)]
+    account_capacity: Option<NonZeroU32>,
     /// The UTC time of the genesis block, such as 2030-01-31T12:00:00Z. Default: now. Equal inputs with an equal
     /// timestamp give an equal network id.
     #[arg(long, value_parser = humantime::parse_rfc3339_weak)]
@@ -145,6 +149,7 @@ fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)
         Genesis::new(&arguments.name, timestamp_ms.try_into()?, parameters, &arguments.currencies, founders, &[]);
     genesis.operation_fee = arguments.operation_fee.unwrap_or(genesis.operation_fee);
     genesis.vote_reward = arguments.vote_reward.unwrap_or(genesis.vote_reward);
+    genesis.account_capacity = arguments.account_capacity;
     check_genesis(&genesis)?;
     let balances = arguments.balances_file.as_ref().map(|path| read_balances_table(path, arguments.encoding, &genesis));
     let balances = balances.transpose()?.unwrap_or_default();

@@ -17,6 +17,7 @@ from .follower import EventFollower
 from .genesis import Amount, Currency, Genesis
 from .keys import SecretKey
 from .policy import SigningPolicy
+from .prices import PoolUsage, Prices
 from .receipt import ReceiptSummary, TrustAnchor, verify_receipt
 from .status import Balances, Event, Freshness, Position, ReferenceMatches, Risk, TransactionStatus
 from .transaction import Leg, Transaction, Transfer
@@ -38,7 +39,9 @@ __all__ = [
     "Leg",
     "NilvaraError",
     "Offer",
+    "PoolUsage",
     "Position",
+    "Prices",
     "ReceiptSummary",
     "ReferenceMatches",
     "RejectedError",

@@ -36,6 +36,15 @@ def merge_lane_views(accounts: list[Json], lane: int) -> tuple[int, list[range]]
     return next_sequence, gaps
 
 
+def select_draft_lane(pool: NodePool, address: str) -> int | None:
+    """Returns a random lane that payments never use. In a full ledger, returns one that `address` has, if any."""
+    account = fetch_account(pool, address)
+    if not account["should_reuse_lanes"]:
+        return secrets.choice(EXCHANGE_LANES)
+    lanes = [int(view["lane"]) for view in account["lanes"] if view["lane"] in EXCHANGE_LANES and view["next_sequence"]]
+    return secrets.choice(lanes) if lanes else None
+
+
 def compute_expiry_height(pool: NodePool, validity: float) -> int:
     """Returns the height that the chain reaches after `validity` seconds, at the measured rate."""
     if not 0 < validity < 2**32:
@@ -50,6 +59,6 @@ def create_unsigned_offer(pool: NodePool, maker: Payer, taker: Payer, reference:
         currency = pool.genesis.get_currency(asset)
         return OfferLeg(address.lower(), currency.code, currency.to_major_units(currency.to_minor_units(amount)))
 
-    legs, lane = (create_leg(*maker), create_leg(*taker)), secrets.choice(EXCHANGE_LANES)
+    legs, lane = (create_leg(*maker), create_leg(*taker)), select_draft_lane(pool, taker[0]) or EXCHANGE_LANES[0]
     expiry_height = compute_expiry_height(pool, validity)
     return Offer(pool.genesis, *legs, reference, lane, get_lane_state(pool, taker[0], lane)[0], expiry_height)

@@ -8,14 +8,14 @@ from typing import NamedTuple
 
 from ._address import parse_address
 from ._encoding import MAX_U64, Reader
-from ._lanes import compute_expiry_height, create_unsigned_offer, fetch_account, get_lane_state
+from ._lanes import compute_expiry_height, create_unsigned_offer, fetch_account, get_lane_state, select_draft_lane
 from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
 from ._payment_key import SHARED_LANES
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
 from .client import Client
 from .draft import Draft, DraftKind
 from .errors import InvalidInputError, RejectedError, UnresolvedError, verify_condition
-from .exchange import EXCHANGE_LANES, Offer
+from .exchange import Offer
 from .genesis import Amount
 from .keys import SecretKey
 from .policy import SigningPolicy
@@ -146,7 +146,8 @@ class Account:
 
     def _prepare_operations(self, operations: Sequence[bytes], validity: float) -> Draft:
         """Like an offer, a draft takes a random lane that payments never use, so drafts can settle in any order."""
-        lane, expiry_height = secrets.choice(EXCHANGE_LANES), compute_expiry_height(self._pool, validity)
+        lane = select_draft_lane(self._pool, self.address) or 0
+        expiry_height = compute_expiry_height(self._pool, validity)
         sequence, _ = get_lane_state(self._pool, self.address, lane)
         return self._create_draft(lane, sequence, expiry_height, operations, secrets.randbits(64))
 

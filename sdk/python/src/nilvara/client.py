@@ -14,6 +14,7 @@ from .currency import Supply, SupplyAudit, audit_supply, fetch_supply
 from .errors import InvalidInputError, RequestError, verify_condition
 from .follower import EventFollower
 from .genesis import Genesis
+from .prices import Prices
 from .receipt import TrustAnchor, build_receipt
 from .status import Balances, Event, Freshness, ReferenceMatches, TransactionStatus
 
@@ -41,6 +42,10 @@ class Client:
         )
         balances.freshness = Freshness.from_json(account)
         return balances
+
+    def get_prices(self) -> Prices:
+        """Returns the fee, and the reserve and the capacity of each kind of state."""
+        return Prices.from_json(self.pool.fetch_from_any("prices"), self.genesis.currencies[0])
 
     def get_supply(self, currency: str, *, from_index: int = 0) -> Supply:
         """Returns the final supply of the currency `CODE:ISSUER`, and its holders from `from_index` on."""

@@ -127,6 +127,8 @@ class Genesis:
             encode_list([struct.pack("<32sQ", *founder) for founder in self.founders]),
             bytes.fromhex(document["opening_balances_hash"]),
         ]
+        if (account_capacity := document.get("account_capacity")) is not None:
+            fields.append(struct.pack("<I", account_capacity))
         self.network_id = compute_hash(Domain.GENESIS, b"".join(fields))
 
     @classmethod
