@@ -3,7 +3,7 @@
 use foldhash::fast::RandomState;
 use indexmap::{IndexMap, IndexSet};
 
-use crate::record::{Fault, Header, LoadCounts, Request, RiskFigures};
+use crate::record::{Fault, Guard, Header, LoadCounts, Policy, Request, RiskFigures};
 
 /// An interned address, hash, asset, reason or error code.
 #[derive(Clone, Copy, Eq, Hash, PartialEq)]
@@ -41,6 +41,7 @@ pub struct History {
     pub claims: Vec<FinalClaim>,
     pub height_reads: Vec<HeightRead>,
     pub balance_reads: Vec<BalanceRead>,
+    pub supply_reads: Vec<SupplyRead>,
     /// The line and the figures of every answer that must state a risk.
     pub risks: Vec<(u64, RiskFigures)>,
     pub halts: Vec<Halt>,
@@ -53,6 +54,16 @@ pub struct History {
 }
 
 impl History {
+    /// Format version 1 has no policies, reserves, supplies or cancellations.
+    pub fn has_account_details(&self) -> bool {
+        self.header.version > 1
+    }
+
+    /// Returns `None` unless `asset` is `CODE:ISSUER`, with an issuer that the history names elsewhere too.
+    pub fn find_issuer(&self, asset: Symbol) -> Option<Symbol> {
+        self.symbols.find_symbol(self.symbols.get_text(asset).split_once(':')?.1)
+    }
+
     pub fn get_id(&self, transaction: TransactionIndex) -> &str {
         self.transactions.get_index(transaction).expect("the reader issues only valid indexes").0
     }
@@ -104,7 +115,42 @@ pub struct Transaction {
     pub expiry_height: u64,
     pub fee: u64,
     pub transfers: Box<[Transfer]>,
+    pub byte_count: u32,
+    pub operation_count: u16,
+    /// `None` instead of [`NO_DETAILS`], which most transactions have.
+    pub details: Option<Box<TransactionDetails>>,
 }
+
+impl Transaction {
+    pub fn get_details(&self) -> &TransactionDetails {
+        self.details.as_deref().unwrap_or(&NO_DETAILS)
+    }
+}
+
+#[derive(PartialEq)]
+pub struct TransactionDetails {
+    pub is_cancellation: bool,
+    /// Empty if the key of the sender's address has signed without approvals.
+    pub signers: Vec<Symbol>,
+    /// The same for the maker of an exchange.
+    pub maker_signers: Vec<Symbol>,
+    pub policy: Option<Policy<Symbol>>,
+    /// The offer that an exchange accepts.
+    pub offer: Option<Symbol>,
+    /// A withdrawn offer, and its taker's slot.
+    pub withdrawal: Option<(Symbol, Slot)>,
+    pub guard: Option<Guard>,
+}
+
+pub static NO_DETAILS: TransactionDetails = TransactionDetails {
+    is_cancellation: false,
+    signers: Vec::new(),
+    maker_signers: Vec::new(),
+    policy: None,
+    offer: None,
+    withdrawal: None,
+    guard: None,
+};
 
 pub struct Transfer {
     pub sender: Symbol,
@@ -113,23 +159,19 @@ pub struct Transfer {
     pub amount: u64,
 }
 
-pub const UNREPLAYED_REASONS: [&str; 6] = [
-    "insufficient_reserve",
-    "supply_overflow",
-    "offer_withdrawn",
-    "offer_unauthorized",
-    "offer_consumed",
-    "guard_conflict",
-];
-
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ExecutionResult {
     Settled,
     InsufficientFunds,
     Expired,
     Conflict,
-    /// A rejection whose cause the history does not record, as an index into [`UNREPLAYED_REASONS`].
-    Unreplayed(u8),
+    InsufficientReserve,
+    SupplyOverflow,
+    OfferWithdrawn,
+    OfferUnauthorized,
+    OfferConsumed,
+    GuardConflict,
+    StateFull,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -167,6 +209,9 @@ pub struct Block {
     pub height: u64,
     pub hash: Symbol,
     pub parent_hash: Symbol,
+    pub version: u8,
+    /// Pairs of miner and vote count.
+    pub rewards: Vec<(Symbol, u32)>,
     pub entries: Vec<(TransactionIndex, ExecutionResult)>,
 }
 
@@ -202,4 +247,22 @@ pub struct BalanceRead {
     pub request: Request,
     pub height: u64,
     pub account: AccountBalances,
+    /// `None` in format version 1.
+    pub details: Option<AccountDetails>,
+}
+
+pub struct AccountDetails {
+    pub reserve: u64,
+    pub supplies: Vec<(Symbol, u64)>,
+    pub policy: Policy<Symbol>,
+}
+
+pub struct SupplyRead {
+    pub line: u64,
+    pub height: u64,
+    pub asset: Symbol,
+    pub supply: u64,
+    pub holder_count: usize,
+    /// Pairs of address and balance. May be only the first holders.
+    pub holders: Vec<(Symbol, u64)>,
 }

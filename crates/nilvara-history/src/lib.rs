@@ -7,20 +7,25 @@ mod checks {
     pub mod answers;
     pub mod chain;
     pub mod halting;
-    pub mod ledger;
     pub mod monotonicity;
+    pub mod replay;
+    pub mod slots;
     pub mod withholding;
 }
 mod history;
 mod reader;
 mod record;
+mod replay {
+    pub mod execution;
+    pub mod state;
+}
 mod report;
 
 use std::io::BufRead;
 
 use anyhow::Result;
 
-use crate::checks::{answers, chain, halting, ledger, monotonicity, withholding};
+use crate::checks::{answers, chain, halting, monotonicity, slots, withholding};
 pub use crate::report::{Check, Report, Verdict};
 
 /// Facts about the run that a client history does not record.
@@ -41,9 +46,10 @@ pub fn check_history(input: impl BufRead, options: &CheckOptions) -> Result<Repo
         chain::check_completeness(&history, &chain),
         chain::check_final_prefix(&history),
         answers::check_positions(&history, &chain),
-        ledger::check_sequences(&history, &chain),
-        ledger::check_balances(&history, &chain),
+        slots::check_sequences(&history, &chain),
     ];
+    checks.extend(checks::replay::check_replay(&history, &chain));
+    checks.extend(history.has_account_details().then(|| slots::check_cancellations(&history)));
     checks.extend(monotonicity::check_monotonicity(&history, &chain, options));
     checks.extend([
         withholding,

@@ -5,12 +5,15 @@ use std::io::{BufRead, Read};
 use anyhow::{Context, Result, bail, ensure};
 
 use crate::history::{
-    AccountBalances, Answer, BalanceRead, Block, ExecutionResult, FinalClaim, Halt, HeightRead, History, Outcome,
-    Position, Slot, State, Transaction, TransactionIndex, Transfer, UNREPLAYED_REASONS,
+    AccountBalances, AccountDetails, Answer, BalanceRead, Block, ExecutionResult, FinalClaim, Halt, HeightRead,
+    History, NO_DETAILS, Outcome, Position, Slot, State, SupplyRead, Symbol, Transaction, TransactionDetails,
+    TransactionIndex, Transfer,
 };
-use crate::record::{Balances, BlockStatus, Record, Request, StatusAnswer, TransactionRecord};
+use crate::record::{
+    Balances, BlockStatus, Policy, Record, Request, StatusAnswer, TransactionRecord, WithdrawalRecord,
+};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 /// A `block` record of a million transactions has about 160 MB.
 const MAX_LINE_BYTES: u64 = 256 << 20;
 
@@ -42,15 +45,18 @@ fn parse_amount(text: &str) -> Result<u64> {
 }
 
 fn parse_result(answer: &StatusAnswer) -> Result<ExecutionResult> {
-    let reason_index = UNREPLAYED_REASONS.iter().position(|&reason| Some(reason) == answer.reason);
-    if let ("rejected", Some(index)) = (answer.status, reason_index) {
-        return Ok(ExecutionResult::Unreplayed(index as u8));
-    }
     Ok(match (answer.status, answer.reason) {
         ("final", None) => ExecutionResult::Settled,
         ("rejected", Some("insufficient_funds")) => ExecutionResult::InsufficientFunds,
         ("rejected", Some("expired")) => ExecutionResult::Expired,
         ("rejected", Some("conflict")) => ExecutionResult::Conflict,
+        ("rejected", Some("insufficient_reserve")) => ExecutionResult::InsufficientReserve,
+        ("rejected", Some("supply_overflow")) => ExecutionResult::SupplyOverflow,
+        ("rejected", Some("offer_withdrawn")) => ExecutionResult::OfferWithdrawn,
+        ("rejected", Some("offer_unauthorized")) => ExecutionResult::OfferUnauthorized,
+        ("rejected", Some("offer_consumed")) => ExecutionResult::OfferConsumed,
+        ("rejected", Some("guard_conflict")) => ExecutionResult::GuardConflict,
+        ("rejected", Some("state_full")) => ExecutionResult::StateFull,
         (status, reason) => bail!("transaction {} has invalid status {status:?} with reason {reason:?}", answer.id),
     })
 }
@@ -61,7 +67,11 @@ impl History {
         match record {
             Record::Header(header) => {
                 let version = header.version;
-                ensure!(version == FORMAT_VERSION, "format version is {version}, expected {FORMAT_VERSION}");
+                ensure!(
+                    (1..=FORMAT_VERSION).contains(&version),
+                    "format version is {version}, expected 1 to {FORMAT_VERSION}"
+                );
+                ensure!(version == 1 || header.account_capacity > 0, "`account_capacity` is missing or 0");
                 self.symbols.intern_text(&header.genesis_hash);
                 self.symbols.intern_text(&header.native_asset);
                 self.header = header;
@@ -70,7 +80,7 @@ impl History {
                 let account = self.parse_balances(address, balances)?;
                 self.opening_balances.push(account);
             }
-            Record::Transaction(transaction) => self.add_transaction(transaction)?,
+            Record::Transaction(transaction) => self.add_transaction(*transaction)?,
             Record::Submit { request, results } => {
                 for answer in results {
                     self.add_submission(answer.id, request.request_time_us)?;
@@ -95,13 +105,15 @@ impl History {
                 let max_final_height = if is_final { u64::MAX } else { height.saturating_sub(1) };
                 self.height_reads.push(HeightRead { line, request, max_final_height, may_be_syncing: true });
             }
-            Record::Block { time_us, node, height, hash, parent_hash, transactions } => {
+            Record::Block { time_us, node, height, hash, parent_hash, version, rewards, transactions } => {
                 ensure!(height > 0, "a `block` record has height 0");
                 self.add_claim(node, time_us, height, hash);
                 let entries = transactions.iter().map(|entry| Ok((self.find_index(entry.id)?, parse_result(entry)?)));
                 let entries = entries.collect::<Result<_>>()?;
                 let (hash, parent_hash) = (self.symbols.intern_text(hash), self.symbols.intern_text(parent_hash));
-                self.blocks.push(Block { line, height, hash, parent_hash, entries });
+                let rewards =
+                    rewards.into_iter().map(|(miner, count)| (self.symbols.intern_text(miner), count)).collect();
+                self.blocks.push(Block { line, height, hash, parent_hash, version, rewards, entries });
             }
             Record::NodeStatus { request, final_height, final_hash, withheld_reason, conflict_height } => {
                 self.halts.extend((withheld_reason == Some("halted")).then_some(Halt {
@@ -114,9 +126,26 @@ impl History {
                 self.height_reads.push(HeightRead { line, request, max_final_height: final_height, may_be_syncing });
             }
             Record::Unreachable { time_us, node } => self.outages.push((node, time_us)),
-            Record::Balance { request, address, height, balances } => {
+            Record::Balance { request, address, height, balances, reserve, supplies, signing_policy } => {
+                let details = match reserve.zip(signing_policy) {
+                    Some((reserve, policy)) => Some(AccountDetails {
+                        reserve: parse_amount(reserve)?,
+                        supplies: self.parse_amounts(supplies)?,
+                        policy: self.intern_policy(&policy),
+                    }),
+                    None if self.has_account_details() => {
+                        bail!("a `balance` record lacks `reserve` or `signing_policy`")
+                    }
+                    None => None,
+                };
                 let account = self.parse_balances(address, balances)?;
-                self.balance_reads.push(BalanceRead { line, request, height, account });
+                self.balance_reads.push(BalanceRead { line, request, height, account, details });
+                self.height_reads.push(HeightRead { line, request, max_final_height: height, may_be_syncing: false });
+            }
+            Record::Supply { request, asset, height, supply, holder_count, holders } => {
+                let (asset, supply, holders) =
+                    (self.symbols.intern_text(asset), parse_amount(supply)?, self.parse_amounts(holders)?);
+                self.supply_reads.push(SupplyRead { line, height, asset, supply, holder_count, holders });
                 self.height_reads.push(HeightRead { line, request, max_final_height: height, may_be_syncing: false });
             }
             Record::Fault(fault) => self.faults.push(fault),
@@ -129,10 +158,20 @@ impl History {
         self.transactions.get_index_of(id).with_context(|| format!("id {id} has no earlier `transaction` record"))
     }
 
+    fn parse_amounts(&mut self, amounts: Balances) -> Result<Vec<(Symbol, u64)>> {
+        amounts.iter().map(|(name, amount)| Ok((self.symbols.intern_text(name), parse_amount(amount)?))).collect()
+    }
+
     fn parse_balances(&mut self, address: &str, balances: Balances) -> Result<AccountBalances> {
-        let amounts =
-            balances.iter().map(|(asset, amount)| Ok((self.symbols.intern_text(asset), parse_amount(amount)?)));
-        Ok(AccountBalances { amounts: amounts.collect::<Result<_>>()?, address: self.symbols.intern_text(address) })
+        Ok(AccountBalances { amounts: self.parse_amounts(balances)?, address: self.symbols.intern_text(address) })
+    }
+
+    fn intern_keys(&mut self, keys: &[&str]) -> Vec<Symbol> {
+        keys.iter().map(|key| self.symbols.intern_text(key)).collect()
+    }
+
+    fn intern_policy(&mut self, policy: &Policy<&str>) -> Policy<Symbol> {
+        Policy { threshold: policy.threshold, keys: self.intern_keys(&policy.keys) }
     }
 
     fn add_transaction(&mut self, record: TransactionRecord) -> Result<()> {
@@ -147,6 +186,17 @@ impl History {
                 [transfer.sender, transfer.recipient, transfer.asset].map(|text| self.symbols.intern_text(text));
             transfers.push(Transfer { sender, recipient, asset, amount: parse_amount(transfer.amount)? });
         }
+        let details = TransactionDetails {
+            is_cancellation: record.is_cancellation,
+            signers: self.intern_keys(&record.signers),
+            maker_signers: self.intern_keys(&record.maker_signers),
+            policy: record.policy.map(|policy| self.intern_policy(&policy)),
+            offer: record.offer.map(|offer| self.symbols.intern_text(offer)),
+            withdrawal: record.withdrawal.map(|WithdrawalRecord { offer, taker, lane, sequence }| {
+                (self.symbols.intern_text(offer), Slot { sender: self.symbols.intern_text(taker), lane, sequence })
+            }),
+            guard: record.guard,
+        };
         let transaction = Transaction {
             signing_time_us: (!is_foreign).then_some(record.time_us),
             first_submission_time_us: u64::MAX,
@@ -158,6 +208,9 @@ impl History {
             expiry_height: record.expiry_height,
             fee: parse_amount(record.fee)?,
             transfers: transfers.into(),
+            byte_count: record.byte_count,
+            operation_count: record.operation_count,
+            details: (details != NO_DETAILS).then(|| details.into()),
         };
         self.transactions.insert(record.id.into(), transaction);
         Ok(())

@@ -12,7 +12,7 @@ pub enum Record<'a> {
         address: &'a str,
         balances: Balances<'a>,
     },
-    Transaction(TransactionRecord<'a>),
+    Transaction(Box<TransactionRecord<'a>>),
     Submit {
         #[serde(flatten)]
         request: Request,
@@ -51,6 +51,10 @@ pub enum Record<'a> {
         height: u64,
         hash: &'a str,
         parent_hash: &'a str,
+        #[serde(default)]
+        version: u8,
+        #[serde(default)]
+        rewards: Vec<(&'a str, u32)>,
         transactions: Vec<StatusAnswer<'a>>,
     },
     NodeStatus {
@@ -71,6 +75,19 @@ pub enum Record<'a> {
         address: &'a str,
         height: u64,
         balances: Balances<'a>,
+        reserve: Option<&'a str>,
+        #[serde(default)]
+        supplies: Balances<'a>,
+        signing_policy: Option<Policy<&'a str>>,
+    },
+    Supply {
+        #[serde(flatten)]
+        request: Request,
+        asset: &'a str,
+        height: u64,
+        supply: &'a str,
+        holder_count: usize,
+        holders: Balances<'a>,
     },
     Fault(Fault),
     End {
@@ -78,7 +95,7 @@ pub enum Record<'a> {
     },
 }
 
-/// Decimal amounts by asset.
+/// Decimal amounts by asset or by holder.
 pub type Balances<'a> = BTreeMap<&'a str, &'a str>;
 
 #[derive(Default, Deserialize)]
@@ -89,6 +106,12 @@ pub struct Header {
     pub risk_bound: f64,
     pub delay_bound_ms: u64,
     pub nodes: Vec<Node>,
+    #[serde(default)]
+    pub operation_fee: u64,
+    #[serde(default)]
+    pub vote_reward: u64,
+    #[serde(default)]
+    pub account_capacity: u32,
 }
 
 #[derive(Deserialize)]
@@ -117,6 +140,45 @@ pub struct TransactionRecord<'a> {
     pub expiry_height: u64,
     pub fee: &'a str,
     pub transfers: Vec<TransferRecord<'a>>,
+    #[serde(default)]
+    pub byte_count: u32,
+    #[serde(default)]
+    pub operation_count: u16,
+    #[serde(default)]
+    pub is_cancellation: bool,
+    #[serde(default)]
+    pub signers: Vec<&'a str>,
+    #[serde(default)]
+    pub maker_signers: Vec<&'a str>,
+    pub policy: Option<Policy<&'a str>>,
+    pub offer: Option<&'a str>,
+    pub withdrawal: Option<WithdrawalRecord<'a>>,
+    pub guard: Option<Guard>,
+}
+
+#[derive(Clone, Deserialize, PartialEq)]
+pub struct Policy<Key> {
+    pub threshold: u8,
+    pub keys: Vec<Key>,
+}
+
+#[derive(Deserialize)]
+pub struct WithdrawalRecord<'a> {
+    pub offer: &'a str,
+    pub taker: &'a str,
+    pub lane: u32,
+    pub sequence: u64,
+}
+
+#[derive(Deserialize, PartialEq)]
+pub struct Guard {
+    pub read_height: u64,
+    pub owner: u32,
+    /// Twice the bucket, plus 1 if the lock is exclusive.
+    pub locks: Vec<u16>,
+    /// The value by which a successor names this transaction.
+    pub link: Option<u64>,
+    pub predecessor: Option<u64>,
 }
 
 #[derive(Deserialize)]

@@ -135,7 +135,7 @@ fn every_truncation_is_an_error() {
 #[test]
 fn malformed_history_is_an_error_that_names_the_cause() {
     for (text, expected) in [
-        (mutate_record("header", json!({"version": 2})).to_text(), "format version is 2"),
+        (mutate_record("header", json!({"version": 3})).to_text(), "format version is 3"),
         (mutate_record("payment", json!({"fee": "-1"})).to_text(), "line 3: amount \"-1\""),
         (mutate_record("sender", json!({"position": null})).to_text(), "no `position`"),
         (Fixture::new().remove_record("header").to_text(), "`header` must be line 1"),
@@ -238,14 +238,14 @@ fn only_the_issuer_sends_an_issued_asset_without_a_balance() {
 }
 
 #[test]
-fn only_a_foreign_transaction_may_have_an_unreplayed_rejection() {
+fn wrong_rejection_reason_fails_also_for_a_foreign_transaction() {
     let fixture = mutate_record(
         "block 1",
         create_block(30, 1, &[("payment", None), ("overdraft", Some("insufficient_reserve"))]),
     );
     fixture.assert_failures(&["balance_replay"]);
     let fixture = fixture.set_fields("end", json!({"report": {"submitted_count": 3, "final_count": 2}}));
-    fixture.set_fields("overdraft", json!({"kind": "foreign"})).assert_failures(&[]);
+    fixture.set_fields("overdraft", json!({"kind": "foreign"})).assert_failures(&["balance_replay"]);
 }
 
 #[test]

@@ -10,16 +10,19 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use indexmap::IndexMap;
 use nilvara_api::{ErrorCode, Position, Reason, Risk, Status, TransactionStatus, list_legs};
-use nilvara_types::{Asset, ExecutedBlock, Operation, Transaction, TransactionId};
+use nilvara_types::{
+    Asset, Domain, ExchangeTerms, ExecutedBlock, Hash, Link, Operation, PublicKey, Transaction, TransactionId,
+};
 use parking_lot::Mutex;
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::plan::{Environment, Kind};
 use crate::{Manifest, fault::FaultEvent, manifest::FAULT_LOG_FILE, system::get_unix_time};
 
-const HISTORY_VERSION: u32 = 1;
+const HISTORY_VERSION: u32 = 2;
 const BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(Serialize)]
@@ -56,7 +59,7 @@ impl From<&Risk> for RiskFigures {
 #[derive(Serialize)]
 pub(super) struct BlockAnswer {
     #[serde(flatten)]
-    pub fields: serde_json::Value,
+    pub fields: Value,
     #[serde(flatten)]
     pub risk: Option<RiskFigures>,
 }
@@ -114,6 +117,9 @@ impl History {
                 "delay_bound_ms": genesis.parameters.delay_bound_ms,
                 "block_interval_ms": genesis.parameters.block_interval_ms,
                 "votes_per_block": genesis.parameters.votes_per_block,
+                "operation_fee": genesis.operation_fee,
+                "vote_reward": genesis.vote_reward,
+                "account_capacity": genesis.get_account_capacity(),
                 "nodes": nodes.collect::<Vec<_>>(),
             })
         });
@@ -190,7 +196,7 @@ impl History {
                 [Operation::Exchange(exchange)] => body.expiry_height.min(exchange.terms.expiry_height),
                 _ => body.expiry_height,
             };
-            json!({
+            let mut record = json!({
                 "id": transaction.id(),
                 "kind": kind,
                 "sender": body.sender,
@@ -199,7 +205,11 @@ impl History {
                 "expiry_height": expiry_height,
                 "fee": body.fee.to_string(),
                 "transfers": transfers.collect::<Vec<_>>(),
-            })
+                "byte_count": transaction.encoded_length(),
+                "operation_count": body.count_operations(),
+            });
+            add_details(&mut record, transaction);
+            record
         });
     }
 
@@ -210,11 +220,20 @@ impl History {
                 let status = if reason.is_some() { Status::Rejected } else { Status::Final };
                 json!({"id": transaction.id(), "status": status, "reason": reason})
             });
+            let mut rewards = IndexMap::<_, u32>::new();
+            executed
+                .block
+                .body()
+                .list_rewarded_miners()
+                .into_iter()
+                .for_each(|miner| *rewards.entry(miner).or_default() += 1);
             json!({
                 "node": node_index,
                 "height": executed.block.header().height,
                 "hash": executed.block.hash(),
                 "parent_hash": executed.block.header().parent,
+                "version": executed.block.header().version,
+                "rewards": Vec::from_iter(rewards),
                 "transactions": transactions.collect::<Vec<_>>(),
             })
         });
@@ -236,5 +255,34 @@ impl History {
         let Some(writer) = &self.writer else { return Ok(()) };
         let file = std::mem::replace(&mut *writer.lock(), Err(io::ErrorKind::BrokenPipe.into()));
         file.and_then(|mut file| file.flush()).context("cannot write the history file")
+    }
+}
+
+/// Adds the fields that a plain transfer lacks.
+fn add_details(record: &mut Value, transaction: &Transaction) {
+    let identify_offer = |terms: &ExchangeTerms| PublicKey(Hash::compute(Domain::OfferWithdrawal, terms).0);
+    if let Some(approvals) = transaction.approvals() {
+        record["signers"] = json!(approvals.sender.list_keys());
+        record["maker_signers"] = json!(approvals.maker.list_keys());
+    }
+    match transaction.body().operations.last() {
+        Some(Operation::Noop) => record["is_cancellation"] = transaction.body().is_cancellation().into(),
+        Some(Operation::SetPolicy(policy)) => record["policy"] = json!(policy),
+        Some(Operation::Exchange(exchange)) => record["offer"] = json!(identify_offer(&exchange.terms)),
+        Some(Operation::WithdrawOffer(terms)) => {
+            let ExchangeTerms { taker, taker_lane: lane, taker_sequence: sequence, .. } = **terms;
+            record["withdrawal"] =
+                json!({"offer": identify_offer(terms), "taker": taker, "lane": lane, "sequence": sequence});
+        }
+        Some(Operation::Guard(guard)) => {
+            record["guard"] = json!({
+                "read_height": guard.read_height,
+                "owner": guard.owner,
+                "locks": Vec::from_iter(guard.locks.iter().map(|lock| lock.0)),
+                "link": (guard.link != Link::Unlinked).then(|| transaction.id().digest.get_prefix()),
+                "predecessor": if let Link::After(prefix) = guard.link { Some(prefix) } else { None },
+            });
+        }
+        Some(Operation::Transfer(_)) | None => {}
     }
 }

@@ -3,6 +3,7 @@
 //! It does not ask for each transaction's outcome. It follows every node's stream of final heights, downloads each
 //! final block once, and joins the two. So its work grows with transfers plus nodes, not with their product.
 
+mod account_workload;
 mod blocks;
 mod chain_workload;
 mod file_workload;
@@ -21,7 +22,10 @@ mod tracker;
 
 use std::{
     pin::pin,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, Instant},
 };
 
@@ -58,6 +62,7 @@ struct Run {
     history: History,
     tracker: Mutex<Tracker>,
     samples: sampling::Samples,
+    account_workload: account_workload::AccountWorkload,
     is_backlog_full: AtomicBool,
     highest_final_height: watch::Sender<u64>,
     /// The height up to which blocks have been settled and recorded.
@@ -119,12 +124,20 @@ pub async fn run_load(options: &LoadOptions, interruption: impl Future<Output = 
     if run.history.is_enabled() {
         sampling_tasks.spawn(sampling::poll_balances(run.clone()));
     }
+    let mut account_tasks = JoinSet::new();
+    if options.account_worker_count > 0 {
+        let lane = setup::reserve_first_lane(&options.directory)?;
+        for worker_index in 0..options.account_worker_count {
+            account_tasks.spawn(account_workload::run_worker(run.clone(), worker_index, lane));
+        }
+    }
     let mut metrics = MetricsCollector::new(run.clients.len());
     tokio::select! {
-        () = drive_workload(&run, workload, &mut metrics) => {}
+        () = drive_workload(&run, workload, &mut account_tasks, &mut metrics) => {}
         () = interruption => {}
     }
     run.tracker.lock().statistics.end_stall(run.get_elapsed_time());
+    account_tasks.shutdown().await;
     sampling_tasks.shutdown().await;
     metrics.scrape_nodes(&run).await;
     if run.history.is_enabled() {
@@ -134,6 +147,7 @@ pub async fn run_load(options: &LoadOptions, interruption: impl Future<Output = 
 
     let mut report = run.tracker.lock().statistics.build_report();
     report.elapsed_seconds = run.get_elapsed_time().as_secs_f64();
+    report.pending_account_operation_count = run.account_workload.pending_count.load(Ordering::Relaxed);
     report.nodes = metrics.build_report(report.final_count + report.rejected_count);
     if run.history.is_enabled() && manifest.control_address.is_some() {
         run.history.record_faults(&options.directory)?;
@@ -172,6 +186,7 @@ async fn start_run(
     let run = Arc::new(Run {
         tracker: Mutex::new(Tracker::new(clients.len(), options.resend_timeout, statistics)),
         samples: sampling::Samples::new(clients.len()),
+        account_workload: Default::default(),
         environment,
         clients,
         history,
@@ -198,7 +213,12 @@ async fn resend_overdue_transactions(run: Arc<Run>) {
     }
 }
 
-async fn drive_workload(run: &Arc<Run>, workload: Workload, metrics: &mut MetricsCollector) {
+async fn drive_workload(
+    run: &Arc<Run>,
+    workload: Workload,
+    account_tasks: &mut JoinSet<()>,
+    metrics: &mut MetricsCollector,
+) {
     let options = &run.environment.options;
     metrics.scrape_nodes(run).await;
     let mut sending_tasks = JoinSet::new();
@@ -211,7 +231,11 @@ async fn drive_workload(run: &Arc<Run>, workload: Workload, metrics: &mut Metric
     metrics.scrape_nodes(run).await;
     metrics.end_sending_phase();
 
+    run.account_workload.is_stopping.store(true, Ordering::Relaxed);
     let wait_for_outcomes = async {
+        while let Some(result) = account_tasks.join_next().await {
+            result.expect("an account worker does not panic");
+        }
         while run.tracker.lock().count_backlog() > 0 {
             sleep(POLL_INTERVAL).await;
         }

@@ -19,6 +19,8 @@ pub(super) enum Kind {
     RetrySame,
     ConflictPair,
     Overdraft,
+    /// Sent by [`super::account_workload`], outside the schedule and its statistics.
+    AccountOperation,
     /// Found in a block, but not sent by this run.
     Foreign,
 }

@@ -58,6 +58,8 @@ pub struct LoadReport {
     /// How far the load generator itself fell behind its schedule.
     pub max_schedule_lag_seconds: f64,
     pub elapsed_seconds: f64,
+    /// The transactions of `--account-workers` without an outcome. No other count includes them.
+    pub pending_account_operation_count: u64,
     /// Answered requests of `--query-rate`.
     pub query_count: u64,
     pub query_failure_count: u64,
@@ -135,6 +137,7 @@ impl fmt::Display for LoadReport {
         let counts = [
             ("conflicting blocks", self.conflicting_block_count),
             ("skipped", self.skipped_count),
+            ("pending operations", self.pending_account_operation_count),
             ("resends", self.resend_count),
             ("node outages", self.outage_count),
             ("status queries", self.query_count),

@@ -156,16 +156,22 @@ pub(super) async fn record_closing_balances(run: &Run) {
     addresses.for_each_concurrent(CONCURRENT_BALANCE_COUNT, |address| record_balance(run, address)).await;
 }
 
-async fn record_balance(run: &Run, address: PublicKey) {
+pub(super) async fn record_balance(run: &Run, address: PublicKey) {
     let node_index = run.find_available_node(rand::random_range(0..run.clients.len()));
     let request = run.history.start_request(node_index);
     if let Some(Ok(account)) = run.cancel_on_outage(node_index, run.clients[node_index].get_account(&address)).await {
         let balances = account.balances.iter().map(|(code, amount)| (code.clone(), amount.to_string()));
         let balances: serde_json::Value = balances.collect();
-        run.history.record_answer(
-            "balance",
-            request,
-            || json!({"address": address, "height": account.height, "balances": balances}),
-        );
+        let supplies = account.supplies.iter().map(|(name, amount)| (name.to_string(), amount.to_string()));
+        run.history.record_answer("balance", request, || {
+            json!({
+                "address": address,
+                "height": account.height,
+                "balances": balances,
+                "reserve": account.reserve.to_string(),
+                "supplies": supplies.collect::<serde_json::Value>(),
+                "signing_policy": account.signing_policy,
+            })
+        });
     }
 }

@@ -30,10 +30,17 @@ const FINALITY_POLL_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) fn read_environment(options: &LoadOptions, node_count: usize) -> Result<Environment> {
     let directory = &options.directory;
     let (genesis, accounts) = (read_genesis(&directory.join(GENESIS_FILE))?, AccountSet::read(directory)?);
+    let (worker_count, account_count) = (options.account_worker_count, accounts.accounts.len());
+    ensure!(
+        worker_count <= account_count,
+        "--account-workers is {worker_count}, but the devnet has {account_count} accounts"
+    );
+    Ok(Environment::new(options.clone(), genesis, accounts, node_count, reserve_first_lane(directory)?))
+}
+
+pub(super) fn reserve_first_lane(directory: &Path) -> Result<u16> {
     let counter_path = directory.join(LANE_COUNTER_FILE);
-    let first_lane =
-        reserve_lanes(&counter_path).with_context(|| format!("cannot update {}", counter_path.display()))?;
-    Ok(Environment::new(options.clone(), genesis, accounts, node_count, first_lane))
+    reserve_lanes(&counter_path).with_context(|| format!("cannot update {}", counter_path.display()))
 }
 
 /// Gives each run lanes of its own, so that it conflicts with neither a concurrent run nor the pending transactions of

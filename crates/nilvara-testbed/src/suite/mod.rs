@@ -32,6 +32,16 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 /// The kinds of history evidence that every scenario must produce.
 const REQUIRED_EVIDENCE: [&str; 5] =
     ["decided_double_spends", "replayed_rejections", "compared_accounts", "outcomes_from_several_nodes", "resends"];
+/// The same for a load with account workers.
+const REQUIRED_ACCOUNT_EVIDENCE: [&str; 6] = [
+    "multiple_signatures",
+    "replaced_policies",
+    "positive_reserves",
+    "positive_supplies",
+    "decided_cancellations",
+    "decided_withdrawals",
+];
+const DEFAULT_ACCOUNT_WORKER_COUNT: usize = 16;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct SuiteOptions {
@@ -53,6 +63,9 @@ pub struct SuiteOptions {
     /// Runs the nodes with another build of `nilvara`, which must have the same formats.
     #[arg(long, value_name = "FILE")]
     node_binary: Option<PathBuf>,
+    /// Passes `--account-workers N` to the load. Default: 16 in the scenario account-operations, and 0 in the others.
+    #[arg(long = "account-workers", value_name = "N")]
+    account_worker_count: Option<usize>,
 }
 
 #[derive(Debug, Serialize)]
@@ -113,6 +126,11 @@ fn build_load_options(options: &SuiteOptions, scenario: Scenario, directory: &Pa
         burst_rate: (scenario == Scenario::CatchUp).then_some(3.0 * rate),
         burst_interval: Duration::from_secs(20),
         history_file: Some(directory.join(HISTORY_FILE)),
+        account_worker_count: options.account_worker_count.unwrap_or(if scenario == Scenario::AccountOperations {
+            DEFAULT_ACCOUNT_WORKER_COUNT
+        } else {
+            0
+        }),
         timeout: OUTCOME_TIMEOUT,
         ..LoadOptions::new(directory, rate, MAX_LOAD_DURATION)
     }
@@ -161,7 +179,8 @@ async fn run_scenario(
         kept_directory: None,
     };
     let load_result = load.and_then(|load| check_outcomes(report.load.insert(load)));
-    let history_result = history.and_then(|history| check_evidence(scenario, report.history.insert(history)));
+    let history_result =
+        history.and_then(|history| check_evidence(scenario, &load_options, report.history.insert(history)));
     let errors = [fault_result, exit_result, load_result, history_result].into_iter().filter_map(Result::err);
     report.failures.extend(harness.invariant_failures.into_iter().chain(errors).map(|error| format!("{error:#}")));
     Ok(report)
@@ -169,13 +188,16 @@ async fn run_scenario(
 
 fn check_outcomes(load: &LoadReport) -> Result<()> {
     ensure!(load.pending_count == 0, "{} transfers remain pending", load.pending_count);
+    let pending_count = load.pending_account_operation_count;
+    ensure!(pending_count == 0, "{pending_count} account operations remain pending");
     ensure!(load.unexpected_rejection_count == 0, "{} valid transfers were rejected", load.unexpected_rejection_count);
     Ok(())
 }
 
-fn check_evidence(scenario: Scenario, history: &nilvara_history::Report) -> Result<()> {
+fn check_evidence(scenario: Scenario, load: &LoadOptions, history: &nilvara_history::Report) -> Result<()> {
     ensure!(history.verdict == Verdict::Passed && history.warning_count == 0, "the history check reports:\n{history}");
-    for kind in REQUIRED_EVIDENCE.into_iter().chain(scenario.get_required_evidence()) {
+    let account_evidence = REQUIRED_ACCOUNT_EVIDENCE.into_iter().filter(|_| load.account_worker_count > 0);
+    for kind in REQUIRED_EVIDENCE.into_iter().chain(account_evidence).chain(scenario.get_required_evidence()) {
         ensure!(history.count_evidence(kind) > 0, "the history has no evidence of the kind {kind}");
     }
     Ok(())

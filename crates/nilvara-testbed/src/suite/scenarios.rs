@@ -48,6 +48,7 @@ pub enum Scenario {
     StrongMiner,
     Bandwidth,
     Loss,
+    AccountOperations,
 }
 
 impl fmt::Display for Scenario {
@@ -59,7 +60,10 @@ impl fmt::Display for Scenario {
 impl Scenario {
     pub(super) fn has_short_epochs(self) -> bool {
         use Scenario::*;
-        matches!(self, Kill | KillAll | PartitionMinority | PartitionFlapping | OldDisk | EmptyDisk | Pruning)
+        matches!(
+            self,
+            Kill | KillAll | PartitionMinority | PartitionFlapping | OldDisk | EmptyDisk | Pruning | AccountOperations
+        )
     }
 
     /// Returns the smallest network that can be divided as the scenario requires.
@@ -79,7 +83,9 @@ impl Scenario {
                 Some("pending_answers")
             }
             Kill | KillAll | Pause | OldDisk | EmptyDisk | FullDisk | CatchUp | Pruning | OldDisksThird
-            | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner => Some("returns_after_outage"),
+            | OldDisksMost | IsolatedPair | EmptyDisksThird | ClockAhead | StrongMiner | AccountOperations => {
+                Some("returns_after_outage")
+            }
             ClockStep | Bandwidth | Loss => None,
         }
     }
@@ -129,6 +135,12 @@ impl Scenario {
                 degrade_links(harness, Fault::Bandwidth { rate, nodes: Vec::new() }).await
             }
             Self::Loss => degrade_links(harness, Fault::Loss { share: 0.1 }).await,
+            Self::AccountOperations => {
+                for scenario in [Self::PartitionFlapping, Self::KillAll, Self::OldDisk] {
+                    Box::pin(scenario.inject_faults(harness, rate)).await?;
+                }
+                Ok(())
+            }
         }
     }
 }

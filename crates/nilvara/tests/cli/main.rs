@@ -1,5 +1,6 @@
 //! The commands and the SDK, against the real binary.
 
+mod account_history;
 mod accounts;
 mod back_office;
 mod broker;
