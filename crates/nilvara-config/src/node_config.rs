@@ -98,6 +98,9 @@ impl Default for LedgerConfig {
     }
 }
 
+/// A segment has 8 KiB of overhead, and start-up reads the last one.
+const SEGMENT_BYTES_RANGE: std::ops::RangeInclusive<u64> = 32 << 10..=1 << 30;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct StorageConfig {
@@ -108,6 +111,10 @@ pub struct StorageConfig {
     /// The node deletes its oldest blocks while the disk has less free space than this. `None` is 2% of the file system, but
     /// at least 2 GiB or a quarter of it. With 0 the node keeps every block, and stops when the disk is full.
     pub min_free_bytes: Option<u64>,
+    /// The number of recent heights that keep all their certificates. `None` is 1,024. See `journal/compaction.md`.
+    pub certificate_heights: Option<u64>,
+    /// The size of a log segment, which is the unit of compaction and pruning. `None` is 64 MiB.
+    pub segment_bytes: Option<u64>,
     /// An empty node executes every block instead of starting at a snapshot and fetching older blocks afterwards. Off
     /// because joining then takes time in proportion to the history. Turn it on to audit every state root. See
     /// `journal/sync.md`.
@@ -123,6 +130,10 @@ impl NodeConfig {
             }
             if let Some(rate) = config.consensus.reference_hash_rate.filter(|rate| !(rate.is_finite() && *rate > 0.0)) {
                 return Err(format!("consensus.reference_hash_rate is {rate}, expected a finite number above 0").into());
+            }
+            if let Some(length) = config.storage.segment_bytes.filter(|length| !SEGMENT_BYTES_RANGE.contains(length)) {
+                let (min, max) = SEGMENT_BYTES_RANGE.into_inner();
+                return Err(format!("storage.segment_bytes is {length}, expected {min} to {max}").into());
             }
             let directory = path.parent().unwrap_or(Path::new(""));
             let fields = [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];

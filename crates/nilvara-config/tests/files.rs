@@ -144,6 +144,7 @@ fn invalid_config_names_the_cause() {
         (MINIMAL_CONFIG.replace("100", "inf"), "hash_rate is inf"),
         (MINIMAL_CONFIG.replace("hash_rate = 100", ""), "missing field `hash_rate`"),
         (format!("{MINIMAL_CONFIG}[storage]\nretained_height = 1"), "unknown field `retained_height`"),
+        (format!("{MINIMAL_CONFIG}[storage]\nsegment_bytes = 64"), "segment_bytes is 64, expected 32768 to"),
         (format!("{MINIMAL_CONFIG}[api]\nlisten_address = '7420'"), "invalid socket address"),
         (format!("{MINIMAL_CONFIG}[consensus]\ncheckpoint = 'abc'"), "64 hexadecimal digits"),
         (format!("{MINIMAL_CONFIG}[consensus]\nrestart_timeout = '3s'"), "unknown field `restart_timeout`"),

@@ -117,12 +117,15 @@ pub fn run_node(
     let key = read_key_file(&config.key_file)?;
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
     let min_free_bytes = config.storage.min_free_bytes.unwrap_or(compute_min_free_bytes(&config.data_directory)?);
+    let default_options = StoreOptions::default();
     let store_options = StoreOptions {
+        segment_bytes: config.storage.segment_bytes.unwrap_or(default_options.segment_bytes),
+        certificate_heights: config.storage.certificate_heights.unwrap_or(default_options.certificate_heights),
         retained_heights: config.storage.retained_heights,
         min_free_bytes,
         previous_key: previous_key.as_ref().map(SecretKey::public_key),
         initialize_thread: lower_thread_priority,
-        ..StoreOptions::default()
+        ..default_options
     };
     let (store, mut recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     recovered.is_retired |= LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());

@@ -58,8 +58,8 @@ impl History for StoredHistory<'_> {
     }
 
     fn read_block(&self, height: u64, range: Range<u64>) -> Option<Piece> {
-        let total_length = log_failure(self.0.read_summary(height))?.into_option()?.encoded_length?;
-        Some(Piece { total_length, bytes: log_failure(self.0.read_block_bytes(height, range))?.into_option()? })
+        let (total_length, bytes) = log_failure(self.0.read_block_bytes(height, range))?.into_option()?;
+        Some(Piece { total_length, bytes })
     }
 
     fn read_snapshot(&self, height: u64, chunk_index: Option<u32>, range: Range<u64>) -> Option<Piece> {

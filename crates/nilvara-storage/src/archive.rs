@@ -9,7 +9,7 @@ use nilvara_types::{BlockRisk, CommittedBatch, encode};
 
 use crate::{
     Result, StorageError, StoreReader,
-    block_record::{StoredBlock, encode_record},
+    block_record::{StoredBlock, encode_pruned_record, encode_record},
     directory::read_available_bytes,
     log::FinalizationRecord,
     record::{AtomicFile, RecordKind},
@@ -93,8 +93,10 @@ impl ArchiveWriter {
     pub fn append_batch(mut self, batch: CommittedBatch) -> Result<Option<Self>> {
         let (segment, writer) = (self.segment, &mut self.file.writer);
         let mut heights = segment.first_height + self.blocks.len() as u64..=segment.number;
+        let last_old_height = self.reader.get_last_old_height();
         for (executed, risk) in &batch.blocks {
-            let (layout, content) = encode_record(executed)?;
+            let is_old = executed.block.height() <= last_old_height;
+            let (layout, content) = if is_old { encode_pruned_record(executed) } else { encode_record(executed) }?;
             if heights.next() != Some(layout.height) {
                 return Err(StorageError::InvalidWrite(format!("height {} is not the archive's next", layout.height)));
             }

@@ -1,4 +1,7 @@
 //! The log record of a block: its layout, the encoded [`ExecutedBlock`], and one slot per transaction.
+//!
+//! The part of the [`Block`] after its header is stored as one LZ4 block if that is shorter. The layout and the slots refer to the
+//! uncompressed encoding, so the record's length tells how many bytes that has saved. In storage format 1 it is always 0.
 
 use std::{ops::Range, sync::Arc};
 
@@ -28,7 +31,7 @@ pub struct BlockLayout {
     encoded_length: u32,
 }
 
-fn measure_encoding(value: &impl BorshSerialize) -> usize {
+pub fn measure_encoding(value: &impl BorshSerialize) -> usize {
     borsh::object_length(value).expect("a block has a canonical encoding")
 }
 
@@ -51,6 +54,17 @@ impl BlockLayout {
     pub fn get_encoded_length(&self) -> Option<u64> {
         (self.encoded_length > self.block_length).then_some(self.encoded_length.into())
     }
+
+    /// Returns the length of the encoded transactions and rejections.
+    pub fn get_payload_length(&self) -> u64 {
+        (self.encoded_length - self.block_length).into()
+    }
+
+    /// Returns the length of the record without compression.
+    fn get_record_length(&self) -> u64 {
+        let slots_length = u64::from(self.transaction_count) * SLOT_BYTES + size_of::<u32>() as u64;
+        LAYOUT_BYTES + self.get_encoded_length().map_or(self.block_length.into(), |length| length + slots_length)
+    }
 }
 
 pub fn encode_record_without_payload(block: &Block) -> Vec<u8> {
@@ -58,7 +72,8 @@ pub fn encode_record_without_payload(block: &Block) -> Vec<u8> {
 }
 
 pub fn encode_record(executed: &ExecutedBlock) -> Result<(BlockLayout, Vec<u8>)> {
-    let mut layout = BlockLayout::new(&executed.block);
+    let mut layout =
+        BlockLayout { transaction_count: executed.payload.len() as u32, ..BlockLayout::new(&executed.block) };
     let mut slots = Vec::with_capacity((executed.payload.len() + 1) * SLOT_BYTES as usize);
     let mut offset = layout.block_length as usize + size_of::<u32>();
     for (index, transaction) in (0..).zip(executed.payload.iter()) {
@@ -74,9 +89,20 @@ pub fn encode_record(executed: &ExecutedBlock) -> Result<(BlockLayout, Vec<u8>)>
     }
     layout.encoded_length = encoded_length as u32;
     let mut content = Vec::with_capacity(LAYOUT_BYTES as usize + encoded_length + slots.len());
-    (layout, executed).serialize(&mut content).expect("encoding into memory cannot fail");
+    (layout, &executed.block).serialize(&mut content).expect("encoding into memory cannot fail");
+    let body_offset = LAYOUT_BYTES as usize + layout.header_length as usize;
+    let compressed_body = lz4_flex::block::compress(&content[body_offset..]);
+    if body_offset + compressed_body.len() < content.len() {
+        content.splice(body_offset.., compressed_body);
+    }
+    (&executed.payload, &executed.rejections).serialize(&mut content).expect("encoding into memory cannot fail");
     content.extend(slots);
     Ok((layout, content))
+}
+
+/// Like [`encode_record`], without the signatures of the block's certificate.
+pub fn encode_pruned_record(executed: &ExecutedBlock) -> Result<(BlockLayout, Vec<u8>)> {
+    encode_record(&ExecutedBlock { block: executed.block.prune_signatures().into(), ..executed.clone() })
 }
 
 /// A block in the log. Each method takes the file of the segment that `location` names.
@@ -91,8 +117,30 @@ impl StoredBlock {
         Ok(Self { layout: file.decode_range(location.extent, 0..LAYOUT_BYTES)?, location })
     }
 
+    /// Reads `range` of the uncompressed record after its layout.
+    fn read_range(&self, file: &RecordFile, range: Range<u64>) -> Result<Vec<u8>> {
+        let extent = self.location.extent;
+        let read_stored = |start: u64, end: u64| file.read_range(extent, LAYOUT_BYTES + start..LAYOUT_BYTES + end);
+        let (body_start, body_end) = (u64::from(self.layout.header_length), u64::from(self.layout.block_length));
+        let saved_length = self.layout.get_record_length() - extent.length;
+        if saved_length == 0 || range.end <= body_start {
+            return read_stored(range.start, range.end);
+        }
+        if range.start >= body_end {
+            return read_stored(range.start - saved_length, range.end - saved_length);
+        }
+        let mut bytes = read_stored(0, range.end.max(body_end) - saved_length)?;
+        let compressed_range = body_start as usize..(body_end - saved_length) as usize;
+        let body = lz4_flex::block::decompress(&bytes[compressed_range.clone()], (body_end - body_start) as usize);
+        bytes.splice(compressed_range, body.map_err(|error| file.create_corruption_error(extent.offset, error))?);
+        bytes.truncate(range.end as usize);
+        bytes.drain(..range.start as usize);
+        Ok(bytes)
+    }
+
     fn decode_range<T: BorshDeserialize>(&self, file: &RecordFile, range: Range<u64>) -> Result<T> {
-        file.decode_range(self.location.extent, LAYOUT_BYTES + range.start..LAYOUT_BYTES + range.end)
+        borsh::from_slice(&self.read_range(file, range)?)
+            .map_err(|error| file.create_corruption_error(self.location.extent.offset, error))
     }
 
     pub fn read_header(&self, file: &RecordFile) -> Result<BlockHeader> {
@@ -110,7 +158,7 @@ impl StoredBlock {
     /// Reads the part of `range` that lies within the encoded block.
     pub fn read_bytes(&self, file: &RecordFile, range: Range<u64>) -> Result<Vec<u8>> {
         let end = range.end.min(self.layout.encoded_length.into());
-        file.read_range(self.location.extent, LAYOUT_BYTES + range.start.min(end)..LAYOUT_BYTES + end)
+        self.read_range(file, range.start.min(end)..end)
     }
 
     pub fn read_transaction(&self, file: &RecordFile, index: u32) -> Result<(Transaction, Option<RejectionReason>)> {

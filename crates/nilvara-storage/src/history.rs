@@ -44,7 +44,7 @@ impl HistoryView {
         self.segments.partition_point(|segment| segment.first_height <= height)
     }
 
-    fn find_log_segment(&self, height: u64) -> Option<SegmentId> {
+    pub fn find_log_segment(&self, height: u64) -> Option<SegmentId> {
         self.segments[..self.count_segments_through(height)].last().copied()
     }
 
@@ -63,18 +63,30 @@ pub struct History {
 }
 
 impl History {
-    /// Calls `read` with the entry of `height` and the file of its block: from the log, and if that yields nothing, from the
-    /// archive. `read` returns `None` for data not held.
+    /// Like [`Self::read_entry`], with the current record and the file of the entry's block.
     pub fn read_height<T>(
         &self,
         height: u64,
         read: impl Fn(HeightEntry, &RecordFile) -> Result<Option<T>>,
     ) -> Result<Lookup<T>> {
+        self.read_entry(height, |entry, files| {
+            let (block, reader) = files.open_block(entry.block)?;
+            read(HeightEntry { block, ..entry }, &reader.file)
+        })
+    }
+
+    /// Calls `read` with the entry of `height` and the files that it refers to: from the log, and if that yields nothing, from
+    /// the archive. `read` returns `None` for data not held.
+    pub fn read_entry<T>(
+        &self,
+        height: u64,
+        read: impl Fn(HeightEntry, &SegmentFiles) -> Result<Option<T>>,
+    ) -> Result<Lookup<T>> {
         if height > self.view.read().get_stored_height() {
             return Ok(Lookup::NotFinal);
         }
         let read_entry = |files: &SegmentFiles, entry: Result<Option<HeightEntry>>| match entry? {
-            Some(entry) => read(entry, &*files.open_segment(entry.block.location.segment)?),
+            Some(entry) => read(entry, files),
             None => Ok(None),
         };
         let archived_segment = self.view.read().find_archived_segment(height);

@@ -8,6 +8,7 @@
 
 mod archive;
 mod block_record;
+mod compaction;
 mod directory;
 mod error;
 mod handover;
@@ -22,6 +23,7 @@ mod reader;
 mod record;
 mod segment;
 mod segment_files;
+mod segment_reader;
 mod snapshot;
 mod span_cache;
 mod store;

@@ -19,12 +19,13 @@ use crate::{
     directory::ARCHIVE_DIRECTORY,
     history::{History, HistoryView},
     identity::SignerRecord,
-    record::{RecordFile, RecordKind, read_optional_value_file, write_value_file},
+    record::{RecordKind, read_optional_value_file, write_value_file},
     segment::{
         FIRST_RECORD_OFFSET, LOG_EXTENSION, Location, ScannedSegment, SegmentId, SegmentWriter, create_segment,
         list_segments,
     },
     segment_files::{HEIGHTS_EXTENSION, HeightEntry, SegmentFiles},
+    segment_reader::SegmentReader,
 };
 
 const PRUNING_FILE: &str = "pruned";
@@ -99,7 +100,9 @@ impl LogState {
 /// Returns the state after `segment`, and the heights that it finalizes.
 fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry>)> {
     let file = &segment.file;
-    let Some((&(RecordKind::LogState, extent), records)) = segment.records.split_first() else {
+    let Some((&(RecordKind::LogState | RecordKind::CompactedLogState, extent), records)) =
+        segment.records.split_first()
+    else {
         return Err(file.create_corruption_error(FIRST_RECORD_OFFSET, "the first record is not the log state"));
     };
     let (mut state, mut entries): (LogState, _) = (file.decode_extent(extent)?, Vec::new());
@@ -122,7 +125,8 @@ fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry
                 state.legacy_signing_states.insert(key, signing_state);
             }
             RecordKind::Evidence => state.evidence = Some(file.decode_extent(extent)?),
-            RecordKind::LogState | RecordKind::Commit | RecordKind::Value => {
+            RecordKind::RecordTable => {}
+            RecordKind::LogState | RecordKind::CompactedLogState | RecordKind::Commit | RecordKind::Value => {
                 return Err(file.create_corruption_error(extent.offset, format!("unexpected {kind:?} record")));
             }
         }
@@ -183,7 +187,7 @@ impl Log {
         }
         let segment = scanned.into_writer()?;
 
-        let log_files = SegmentFiles::new(directory.clone());
+        let log_files = SegmentFiles::new(directory.clone(), SegmentReader::open_logged);
         log_files.remove_files_below(bound.first_kept_number, LOG_EXTENSION)?;
         let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
         for &id in sealed.iter().filter(|id| heights_files.binary_search(id).is_err()) {
@@ -191,7 +195,8 @@ impl Log {
         }
         let first_contiguous_height = segments[0].first_height.max(state.installed_height + 1);
         let view = HistoryView { segments, active_entries, first_contiguous_height, ..HistoryView::default() }.into();
-        let archive_files = SegmentFiles::new(directory.with_file_name(ARCHIVE_DIRECTORY));
+        let archive_files =
+            SegmentFiles::new(directory.with_file_name(ARCHIVE_DIRECTORY), SegmentReader::open_archived);
         let history = Arc::new(History { log_files, archive_files, view, damaged_heights: Default::default() });
         Ok(Self { history, state, segment, uncommitted_entries: Vec::new() })
     }
@@ -204,7 +209,10 @@ impl Log {
         blocks
             .into_iter()
             .filter(|block| connected.contains(&block.layout.parent) && connected.insert(block.layout.hash))
-            .map(|block| block.read_executed_block(&*self.history.log_files.open_segment(block.location.segment)?))
+            .map(|block| {
+                let (block, reader) = self.history.log_files.open_block(*block)?;
+                block.read_executed_block(&reader.file)
+            })
             .collect()
     }
 
@@ -313,8 +321,9 @@ impl Log {
             return Ok(None);
         }
         let files = &self.history.log_files;
-        let read_state =
-            |file: Arc<RecordFile>| file.decode_extent::<LogState>(file.read_header(FIRST_RECORD_OFFSET)?.1);
+        let read_state = |reader: Arc<SegmentReader>| {
+            reader.file.decode_extent::<LogState>(reader.file.read_header(FIRST_RECORD_OFFSET)?.1)
+        };
         let tentative_blocks = match files.open_segment(first_readable).and_then(read_state) {
             // A block that is deleted as a result counts as damaged, and is fetched again.
             Err(error) if error.is_damage() => BTreeMap::new(),

@@ -7,6 +7,8 @@ use nilvara_types::{BlockRisk, Certificate, ExecutedBlock, Hash, PublicKey, Reje
 pub struct StoreOptions {
     /// A commit that brings the active segment to this size starts a new segment.
     pub segment_bytes: u64,
+    /// The number of recent heights that compaction leaves unchanged.
+    pub certificate_heights: u64,
     /// The index writes its entries to disk once this many are in memory. An entry takes 16 bytes.
     pub index_flush_entry_count: usize,
     /// How many times index runs are merged. The default limits a run, and so the free disk space that a merge needs,
@@ -36,6 +38,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             segment_bytes: 64 << 20,
+            certificate_heights: 1_024,
             index_flush_entry_count: 1 << 19,
             max_index_level: 4,
             reserved_bytes: 256 << 20,
@@ -96,7 +99,7 @@ pub struct BlockSummary {
     /// The length of the encoded [`ExecutedBlock`]; `None` for an installed snapshot's block, which has no payload.
     pub encoded_length: Option<u64>,
     pub risk: BlockRisk,
-    /// Whether this is the last block of a finalization, and so has the shortest proof.
+    /// Whether this is the last block of a finalization, and so has the shortest proof until it is compacted.
     pub ends_finalization: bool,
 }
 

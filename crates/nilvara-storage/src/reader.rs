@@ -13,7 +13,7 @@ use nilvara_types::{
 
 use crate::{
     BlockSummary, FinalTransaction, Lookup, Result, Snapshot, StoreOptions, history::History, index::Index,
-    index_run::Entry, log::FinalizationRecord, record::read_value_file, snapshot::SnapshotSet,
+    index_run::Entry, record::read_value_file, snapshot::SnapshotSet,
 };
 
 /// A handle that reads only durable data, and never waits for the writer's I/O. Every read verifies checksums.
@@ -56,21 +56,20 @@ impl StoreReader {
         self.history.read_executed_block(height)
     }
 
-    /// Reads the part of `range` that lies within the encoded [`ExecutedBlock`].
-    pub fn read_block_bytes(&self, height: u64, range: Range<u64>) -> Result<Lookup<Vec<u8>>> {
-        self.history.read_payload(height, |entry, file| entry.block.read_bytes(file, range.clone()))
+    /// Returns the length of the encoded [`ExecutedBlock`], and the part of `range` that lies within it. Two reads are from the
+    /// same encoding if their lengths are equal.
+    pub fn read_block_bytes(&self, height: u64, range: Range<u64>) -> Result<Lookup<(u64, Vec<u8>)>> {
+        self.history.read_height(height, |entry, file| {
+            let read_bytes = |length| Ok((length, entry.block.read_bytes(file, range.clone())?));
+            entry.block.layout.get_encoded_length().map(read_bytes).transpose()
+        })
     }
 
     /// Returns a proof whose first header is at `height`.
     pub fn read_finality_proof(&self, height: u64) -> Result<Lookup<FinalityProof>> {
-        self.history.read_height(height, |entry, block_file| {
-            let (segment, extent) = (entry.finalization.segment, entry.finalization.extent);
-            let FinalizationRecord { mut proof, .. } = if segment == entry.block.location.segment {
-                block_file.decode_extent(extent)?
-            } else {
-                self.history.log_files.open_segment(segment)?.decode_extent(extent)?
-            };
-            let headers: Option<Vec<_>> = (height..entry.proven_height)
+        self.history.read_entry(height, |entry, files| {
+            let (proven_height, mut proof) = files.open_segment(entry.finalization.segment)?.read_proof(&entry)?;
+            let headers: Option<Vec<_>> = (height..proven_height)
                 .map(|height| self.read_header(height).map(Lookup::into_option))
                 .collect::<Result<_>>()?;
             Ok(headers.map(|headers| {

@@ -42,6 +42,9 @@ pub enum RecordKind {
     Value,
     Signer,
     Reporting,
+    /// The `LogState` of a compacted segment.
+    CompactedLogState,
+    RecordTable,
 }
 
 /// Paged bytes in a file. `length` excludes the checksums.
@@ -130,12 +133,16 @@ impl RecordFile {
         self.decode_range(extent, 0..extent.length)
     }
 
+    pub fn read_length(&self) -> Result<u64> {
+        Ok(self.file.metadata().with_path(&self.path)?.len())
+    }
+
     /// Returns the kind and the content's extent of the record at `offset`.
     pub fn read_header(&self, offset: u64) -> Result<(RecordKind, Extent)> {
         let header = Extent { offset, length: HEADER_BYTES };
         let (kind, length) = self.decode_extent(header)?;
         let content = Extent { offset: header.get_end_offset(), length };
-        let file_length = self.file.metadata().with_path(&self.path)?.len();
+        let file_length = self.read_length()?;
         if length > file_length || content.get_end_offset() > file_length {
             let cause = format!("the record of {length} bytes extends past the file's end at {file_length}");
             return Err(self.create_corruption_error(offset, cause));

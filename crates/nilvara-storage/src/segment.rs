@@ -167,11 +167,20 @@ impl SegmentWriter {
 
 /// Atomically creates a segment whose first group is `records`.
 pub fn create_segment(directory: &Path, id: SegmentId, records: &[(RecordKind, Vec<u8>)]) -> Result<()> {
+    write_segment(directory, id, |writer| {
+        records.iter().try_for_each(|(kind, content)| writer.append_record(*kind, content).map(drop))
+    })
+}
+
+/// Atomically creates or replaces a segment, with one group.
+pub fn write_segment(
+    directory: &Path,
+    id: SegmentId,
+    append_records: impl FnOnce(&mut RecordWriter) -> Result<()>,
+) -> Result<()> {
     write_atomically(&id.get_path(directory, LOG_EXTENSION), |writer| {
         writer.skip_bytes(FIRST_RECORD_OFFSET)?;
-        for (kind, content) in records {
-            writer.append_record(*kind, content)?;
-        }
+        append_records(writer)?;
         writer.append_record(RecordKind::Commit, &[])?;
         let watermark = Watermark { synced_length: writer.get_end_offset(), has_successor: false };
         writer.file().write_page(SLOT_OFFSETS[0], &encode(&watermark))

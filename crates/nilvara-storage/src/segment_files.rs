@@ -1,6 +1,10 @@
 //! The segments of one directory, with the heights file of each.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{BlockRisk, encode};
@@ -12,13 +16,14 @@ use crate::{
     error::PathContext,
     record::{Extent, RecordFile, RecordKind, write_atomically},
     segment::{LOG_EXTENSION, Location, SegmentId, list_segments},
+    segment_reader::SegmentReader,
 };
 
 pub const HEIGHTS_EXTENSION: &str = "heights";
 const ENTRY_BYTES: u64 = 184;
 const CACHED_FILE_COUNT: usize = 32;
 
-/// Where the log holds a final block and its proof.
+/// Where the log wrote a final block and its proof. A [`SegmentReader`] finds them after a compaction.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct HeightEntry {
     pub block: StoredBlock,
@@ -45,19 +50,37 @@ impl HeightEntry {
 
 pub struct SegmentFiles {
     pub directory: PathBuf,
-    segment_files: Cache<SegmentId, Arc<RecordFile>>,
+    open_reader: fn(&Path) -> Result<SegmentReader>,
+    segment_files: Cache<SegmentId, Arc<SegmentReader>>,
     heights_files: Cache<SegmentId, Arc<(RecordFile, Extent)>>,
 }
 
 impl SegmentFiles {
-    pub fn new(directory: PathBuf) -> Self {
-        Self { directory, segment_files: Cache::new(CACHED_FILE_COUNT), heights_files: Cache::new(CACHED_FILE_COUNT) }
+    pub fn new(directory: PathBuf, open_reader: fn(&Path) -> Result<SegmentReader>) -> Self {
+        Self {
+            directory,
+            open_reader,
+            segment_files: Cache::new(CACHED_FILE_COUNT),
+            heights_files: Cache::new(CACHED_FILE_COUNT),
+        }
     }
 
-    pub fn open_segment(&self, segment: SegmentId) -> Result<Arc<RecordFile>> {
+    pub fn open_segment(&self, segment: SegmentId) -> Result<Arc<SegmentReader>> {
         self.segment_files.get_or_insert_with(&segment, || {
-            RecordFile::open(&segment.get_path(&self.directory, LOG_EXTENSION)).map(Arc::new)
+            (self.open_reader)(&segment.get_path(&self.directory, LOG_EXTENSION)).map(Arc::new)
         })
+    }
+
+    /// Returns the current record of `block`, and its segment.
+    pub fn open_block(&self, block: StoredBlock) -> Result<(StoredBlock, Arc<SegmentReader>)> {
+        let reader = self.open_segment(block.location.segment)?;
+        Ok((reader.locate_block(block)?, reader))
+    }
+
+    /// Drops the cached descriptors of a segment whose files have been replaced.
+    pub fn close_segment(&self, segment: SegmentId) {
+        self.segment_files.remove(&segment);
+        self.heights_files.remove(&segment);
     }
 
     pub fn write_heights_file(&self, segment: SegmentId, entries: &[HeightEntry]) -> Result<()> {
@@ -66,8 +89,7 @@ impl SegmentFiles {
             writer.append_record(RecordKind::Value, &content).map(drop)
         })?;
         // The files may have replaced damaged ones.
-        self.segment_files.remove(&segment);
-        self.heights_files.remove(&segment);
+        self.close_segment(segment);
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use nilvara_types::{
 
 use crate::{
     Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
+    compaction::Compactor,
     directory::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY,
         read_available_bytes,
@@ -47,9 +48,10 @@ pub struct Store {
     index_writer: IndexWriter,
     /// The height of the latest snapshot that this process has queued.
     snapshot_height: u64,
-    /// Declared before `snapshot_writer`, so that dropping it ends that thread's pacing before the join.
+    /// Declared before `snapshot_writer` and `compactor`, so that dropping it ends their pacing before the joins.
     _close_sender: Sender<()>,
     snapshot_writer: Worker<SnapshotJob>,
+    compactor: Compactor,
     /// Deletes the segments below a number.
     segment_remover: Worker<u64>,
     /// Declared last, so that the lock outlives the background threads.
@@ -108,6 +110,7 @@ impl Store {
         reader.index.add_unflushed_blocks(&reader.history, &options)?;
         let failure = WriteFailure::default();
         let (close_sender, close_signal) = crossbeam_channel::bounded(0);
+        let compactor = Compactor::spawn(&reader, &failure, close_signal.clone());
         let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes / SNAPSHOT_RESERVE_DIVISOR);
         let write_snapshot = move |(metadata, chunks): SnapshotJob| {
             snapshot_set.write_paced_snapshot(&metadata, chunks, reserved_bytes, &close_signal)
@@ -122,6 +125,7 @@ impl Store {
             snapshot_height: 0,
             _close_sender: close_sender,
             snapshot_writer: Worker::spawn("snapshot", 1, &options, failure.clone(), write_snapshot),
+            compactor,
             segment_remover: Worker::spawn("prune", 1, &options, failure.clone(), remove_segments),
             log,
             reader,
@@ -294,6 +298,10 @@ impl Store {
             store.log.publish_heights();
             if store.log.segment.get_length() >= store.segment_bytes {
                 store.log.rotate_segment()?;
+            }
+            // After a conflict, the certificates show which keys have signed both histories.
+            if store.log.state.evidence.is_none() {
+                store.compactor.queue_old_segments();
             }
             Ok(())
         })

@@ -9,8 +9,8 @@ use crate::{Certificate, Domain, PayloadCommitment, PublicKey, Signature, Signat
 /// The version of new blocks. All versions have one header layout. Only a commit certificate validates an earlier version.
 pub const BLOCK_VERSION: u8 = 3;
 
-/// The first version with [`BlockBody::handover`].
-const HANDOVER_BLOCK_VERSION: u8 = 3;
+/// The first version with [`BlockBody::handover`] and [`BlockBody::pruned_signatures_hash`].
+const EXTENDED_BODY_VERSION: u8 = 3;
 
 /// The version of every genesis block.
 pub const FIRST_BLOCK_VERSION: u8 = 1;
@@ -56,9 +56,12 @@ pub struct BlockBody {
     /// The parent's prepare certificate, which names the block's epoch. The first block of an epoch has none, and neither
     /// has the child of a block of an earlier version.
     pub certificates: Vec<Certificate>,
-    /// Earlier versions lack this field, so [`Block`] encodes it.
+    /// Earlier versions lack this field and the next, so [`Block`] encodes them.
     #[borsh(skip)]
     pub handover: Option<KeyHandover>,
+    /// Replaces the signatures of `certificates` after [`Block::prune_signatures`].
+    #[borsh(skip)]
+    pub pruned_signatures_hash: Option<Hash>,
 }
 
 /// Gives the signer weight of `previous_key`, the block's leader, to `next_key` from the next epoch on.
@@ -69,11 +72,43 @@ pub struct KeyHandover {
 }
 
 impl BlockBody {
+    /// Returns the `body_hash` of [`BLOCK_VERSION`], which covers the certificates' signatures through their own hash. Without a
+    /// certificate it is the same in every version.
     pub fn compute_hash(&self) -> Hash {
+        if self.certificates.is_empty() {
+            return self.compute_flat_hash();
+        }
+        let statements: Vec<_> = self.certificates.iter().map(|certificate| certificate.statement).collect();
+        let fields = (&self.votes, &self.late_votes, &self.uncle_headers, statements, self.handover);
+        Hash::compute(Domain::PrunableBlockBody, &(fields, self.compute_signatures_hash()))
+    }
+
+    fn compute_flat_hash(&self) -> Hash {
         match &self.handover {
             None => Hash::compute(Domain::BlockBody, self),
             Some(handover) => Hash::compute(Domain::BlockBody, &(self, handover)),
         }
+    }
+
+    fn compute_signatures_hash(&self) -> Hash {
+        self.pruned_signatures_hash.unwrap_or_else(|| {
+            let signatures: Vec<_> = self.certificates.iter().map(|certificate| &certificate.signatures).collect();
+            Hash::compute(Domain::CertificateSignatures, &signatures)
+        })
+    }
+
+    fn is_prunable(&self, version: u8) -> bool {
+        version >= EXTENDED_BODY_VERSION && !self.certificates.is_empty()
+    }
+
+    /// Returns whether `header` commits to every field.
+    fn matches_header(&self, header: &BlockHeader) -> bool {
+        let is_pruned = self.pruned_signatures_hash.is_some();
+        if !self.is_prunable(header.version) {
+            return !is_pruned && self.compute_flat_hash() == header.body_hash;
+        }
+        let has_signatures = self.certificates.iter().any(|certificate| !certificate.signatures.is_empty());
+        !(is_pruned && has_signatures) && self.compute_hash() == header.body_hash
     }
 
     /// Returns the miner of each included vote. Each entry earns one vote reward.
@@ -97,7 +132,7 @@ pub struct BodyMismatch;
 
 impl Block {
     pub fn new(header: BlockHeader, body: BlockBody, signature: Signature) -> Result<Self, BodyMismatch> {
-        if body.compute_hash() != header.body_hash {
+        if !body.matches_header(&header) {
             return Err(BodyMismatch);
         }
         Ok(Self { hash: header.compute_hash(), header, body, signature })
@@ -106,6 +141,21 @@ impl Block {
     /// Returns a placeholder with an empty body and no signature, whose encoding does not decode.
     pub fn from_header(header: BlockHeader) -> Self {
         Self { hash: header.compute_hash(), header, body: BlockBody::default(), signature: Signature([0; 64]) }
+    }
+
+    /// Returns the block without the signatures of its certificate, if its version allows that. The hash stays the same. Only a
+    /// commit certificate validates such a block.
+    pub fn prune_signatures(&self) -> Self {
+        let mut block = self.clone();
+        if self.body.is_prunable(self.header.version) {
+            block.body.pruned_signatures_hash = Some(self.body.compute_signatures_hash());
+            block.body.certificates.iter_mut().for_each(|certificate| certificate.signatures = Default::default());
+        }
+        block
+    }
+
+    pub fn has_pruned_signatures(&self) -> bool {
+        self.body.pruned_signatures_hash.is_some()
     }
 
     pub fn header(&self) -> &BlockHeader {
@@ -150,15 +200,18 @@ impl Block {
 impl BorshSerialize for Block {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (&self.header, &self.body, self.signature).serialize(writer)?;
-        if self.header.version >= HANDOVER_BLOCK_VERSION { self.body.handover.serialize(writer) } else { Ok(()) }
+        if self.header.version >= EXTENDED_BODY_VERSION {
+            (self.body.handover, self.body.pruned_signatures_hash).serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (header, mut body, signature): (BlockHeader, BlockBody, _) = BorshDeserialize::deserialize_reader(reader)?;
-        if header.version >= HANDOVER_BLOCK_VERSION {
-            body.handover = BorshDeserialize::deserialize_reader(reader)?;
+        if header.version >= EXTENDED_BODY_VERSION {
+            (body.handover, body.pruned_signatures_hash) = BorshDeserialize::deserialize_reader(reader)?;
         }
         Self::new(header, body, signature).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
     }

@@ -34,6 +34,9 @@ pub enum Domain {
     Gossip = 21,
     Checkpoint = 22,
     LedgerChunk = 23,
+    /// A body of block version 3 with a certificate.
+    PrunableBlockBody = 24,
+    CertificateSignatures = 25,
     RetirementReport = 31,
     Prepare = 32,
     Heartbeat = 33,

@@ -17,6 +17,8 @@ pub enum BlockError {
     CertificateCount(usize),
     #[error("the block's certificate is not a prepare certificate of its parent")]
     CertificateTarget,
+    #[error("the signatures of the block's certificate are pruned")]
+    PrunedSignatures,
     #[error("state_root must be present exactly at snapshot heights")]
     StateRootPresence,
     #[error("the block's votes are not strictly ascending by hash")]

@@ -23,6 +23,7 @@ pub fn check_format(parameters: &Parameters, keyring: &dyn Keyring, block: &Bloc
     let (count, limit) = (body.uncle_headers.len(), MAX_UNCLE_COUNT);
     ensure!(count <= limit, BlockError::UncleCount { count, limit });
     ensure!(body.certificates.len() <= 1, BlockError::CertificateCount(body.certificates.len()));
+    ensure!(!block.has_pruned_signatures(), BlockError::PrunedSignatures);
     if let Some(statement) = body.certificates.first().map(|certificate| certificate.statement) {
         let is_on_parent = statement.block == header.parent && Some(statement.height) == header.height.checked_sub(1);
         ensure!(is_on_parent && statement.phase == Phase::Prepare, BlockError::CertificateTarget);

@@ -178,7 +178,7 @@ impl Consensus {
         } else if !self.tree.list_ancestors(self.tree.committed().hash()).any(|ancestor| ancestor.hash() == hash) {
             return false;
         }
-        for certificate in &block.body().certificates {
+        for certificate in block.body().certificates.iter().filter(|_| !block.has_pruned_signatures()) {
             self.store_certificate(certificate);
         }
         if block.height() == self.pool.checkpoint().get_end_height() {

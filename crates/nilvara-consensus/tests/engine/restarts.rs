@@ -42,6 +42,21 @@ fn two_nodes_that_reach_only_each_other_stay_syncing() {
 }
 
 #[test]
+fn engines_restart_from_blocks_with_pruned_signatures() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    for index in 0..4 {
+        let blocks = &mut cluster.nodes[index].disk.stored_blocks;
+        blocks.iter_mut().for_each(|(block, _)| *block = block.prune_signatures().into());
+        assert!(blocks.last().unwrap().0.has_pruned_signatures());
+        cluster.restart_node(index, None);
+    }
+    cluster.run_seconds(12.0);
+    cluster.assert_progress();
+    assert_eq!(cluster.penalty_count, 0);
+}
+
+#[test]
 fn finality_resumes_with_a_third_of_the_disks_empty() {
     let mut cluster = Cluster::new(6);
     cluster.run_seconds(4.0);

@@ -85,6 +85,8 @@ struct Attempt {
     start_time: Duration,
     /// The pieces that have stated a plausible length.
     piece_count: u32,
+    /// The item's length according to the first piece.
+    total_length: Option<u64>,
     bytes: Vec<u8>,
     state: AttemptState,
 }
@@ -292,7 +294,15 @@ impl Downloader {
             // An overdue hedge is replaced, so that faulty peers cannot hold all of them.
             fetch.failed_peers.extend(fetch.attempts.pop_if(|_| is_at_limit).map(|attempt| attempt.peer));
             let (start_time, state) = (self.now, AttemptState::Idle);
-            fetch.attempts.push(Attempt { peer, status, start_time, piece_count: 0, bytes: Vec::new(), state });
+            fetch.attempts.push(Attempt {
+                peer,
+                status,
+                start_time,
+                piece_count: 0,
+                total_length: None,
+                bytes: Vec::new(),
+                state,
+            });
         }
         !eligible.is_empty()
     }
@@ -319,6 +329,11 @@ impl Attempt {
     fn append_piece(&mut self, piece: Piece, max_length: u32, max_total_length: u64) -> Result<()> {
         let Piece { total_length, bytes } = piece;
         ensure!(total_length <= max_total_length, "total_length is {total_length}, the limit is {max_total_length}");
+        // An honest peer's blocks and proofs change when it compacts or repairs them.
+        if *self.total_length.get_or_insert(total_length) != total_length {
+            self.state = AttemptState::Failed;
+            return Ok(());
+        }
         let remaining_length = total_length.checked_sub(self.bytes.len() as u64);
         let has_expected_length =
             remaining_length.is_some_and(|length| length.min(max_length.into()) == bytes.len() as u64);

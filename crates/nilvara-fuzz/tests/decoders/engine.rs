@@ -44,7 +44,8 @@ impl MutatingSigner {
         }
         header.body_hash = body.compute_hash();
         let signature = self.setup.keyring.sign(&header.compute_signing_hash());
-        Some(Arc::new(Block::new(header, body, signature).unwrap()))
+        // An earlier version has another body hash.
+        Block::new(header, body, signature).ok().map(Arc::new)
     }
 
     fn mutate_message(&mut self, sample: &ConsensusMessage) -> Option<ConsensusMessage> {

@@ -25,7 +25,7 @@ use crate::{
     history::{AccountFilter, read_page},
 };
 
-const CHUNK_BYTES: usize = 256 << 10;
+const CHUNK_BYTES: u64 = 256 << 10;
 
 /// The final block at a height, or else the pending block of the node's best chain.
 #[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path)), responses(
@@ -76,18 +76,20 @@ pub async fn get_block_transactions(
 ))]
 pub async fn get_block_bytes(State(context): SharedContext, Path(height): Path<u64>) -> Result<impl IntoResponse> {
     let permit = context.streams.acquire_permit(1)?;
-    let summary = context
-        .run_blocking(Pool::PointReads, move |context| context.read_final(height, StoreReader::read_summary))
-        .await?;
-    let length = summary.encoded_length.ok_or_else(|| context.create_history_error("this block's transactions"))?;
-    let chunks = futures::stream::iter((0..length).step_by(CHUNK_BYTES)).then(move |offset| {
-        let (context, _permit) = (context.clone(), &permit);
-        let read_chunk = move |context: &Context| {
-            let range = offset..offset + CHUNK_BYTES as u64;
-            context.read_final(height, |store, height| store.read_block_bytes(height, range))
-        };
-        async move { context.run_blocking(Pool::PointReads, read_chunk).await }
+    let read_chunk = move |context: Arc<Context>, offset: u64| async move {
+        let read = move |store: &StoreReader, height| store.read_block_bytes(height, offset..offset + CHUNK_BYTES);
+        context.run_blocking(Pool::PointReads, move |context| context.read_final(height, read)).await
+    };
+    let (length, first_chunk) = read_chunk(context.clone(), 0).await?;
+    let later_chunks = futures::stream::iter((CHUNK_BYTES..length).step_by(CHUNK_BYTES as usize)).then(move |offset| {
+        let (result, _permit) = (read_chunk(context.clone(), offset), &permit);
+        async move {
+            let (new_length, chunk) = result.await?;
+            let create_error = || HttpError::new(ErrorCode::Internal, "the block was compacted during the response");
+            (new_length == length).then_some(chunk).ok_or_else(create_error)
+        }
     });
+    let chunks = futures::stream::iter([Ok(first_chunk)]).chain(later_chunks);
     let headers = [(CONTENT_TYPE, BINARY_CONTENT_TYPE.to_owned()), (CONTENT_LENGTH, length.to_string())];
     Ok((headers, Body::from_stream(chunks.map_err(|error| error.0))))
 }

@@ -116,7 +116,8 @@ impl BlockRelay {
         let peer = context.get_peer(slot).link.peer;
         match frame {
             BlockFrame::Message(message) => match *message {
-                ConsensusMessage::Block(block) => self.deliver_block(peer, block),
+                // The engine refuses a pruned block, so it must not suppress the complete one, which has the same hash.
+                ConsensusMessage::Block(block) if !block.has_pruned_signatures() => self.deliver_block(peer, block),
                 message => self.deliveries.push((peer, message)),
             },
             BlockFrame::CompactBlock(compact) => {

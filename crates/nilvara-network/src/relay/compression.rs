@@ -120,6 +120,7 @@ impl<'a> GossipView<'a> {
             late_votes: compact.late_votes.iter().map(expand_vote).collect::<Option<_>>()?,
             uncle_headers: compact.uncle_headers.clone(),
             handover: compact.handover,
+            pruned_signatures_hash: None,
             certificates: compact
                 .certificates
                 .iter()

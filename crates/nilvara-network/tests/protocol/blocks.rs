@@ -67,6 +67,20 @@ fn a_forged_signature_does_not_hide_a_block() {
 }
 
 #[test]
+fn pruned_signatures_do_not_hide_a_block() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+    let attestation = create_attestation(1, 0);
+    let signatures = Arc::new(vec![(0, attestation.signature)]);
+    let certificates = vec![Certificate { statement: attestation.statement, signatures }];
+    let block = create_block(1, BlockBody { certificates, ..BlockBody::default() }, &[]);
+    simulation.nodes[0].is_silent = true;
+    for expected in [Arc::new(block.prune_signatures()), block].map(ConsensusMessage::Block) {
+        broadcast_message(&mut simulation, 1, expected.clone());
+        assert_eq!(trace_run(&mut simulation, 2 * SECOND).list_messages(0), [expected]);
+    }
+}
+
+#[test]
 fn a_payload_is_rebuilt_from_gossiped_transactions() {
     // One transaction of the payload conflicts with a gossiped one. A sequence range cannot tell them apart.
     for (payload_encoding, download_count) in [(PayloadEncoding::ShortIds, 1), (PayloadEncoding::SequenceRanges, 256)] {

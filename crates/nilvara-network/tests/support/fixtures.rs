@@ -40,6 +40,12 @@ pub fn create_block(height: u64, body: BlockBody, transactions: &[Transaction]) 
         transactions_root: compute_transactions_root(transactions),
         ..PayloadCommitment::default()
     };
-    let header = BlockHeader { height, body_hash: body.compute_hash(), payload, ..BlockHeader::default() };
+    let header = BlockHeader {
+        version: nilvara_types::BLOCK_VERSION,
+        height,
+        body_hash: body.compute_hash(),
+        payload,
+        ..BlockHeader::default()
+    };
     Arc::new(Block::new(header, body, Signature([9; 64])).unwrap())
 }

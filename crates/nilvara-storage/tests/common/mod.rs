@@ -22,6 +22,7 @@ pub const EPOCH_LENGTH: u64 = 20;
 pub const SMALL_FILES: StoreOptions = StoreOptions {
     previous_key: None,
     segment_bytes: 16 << 10,
+    certificate_heights: u64::MAX,
     index_flush_entry_count: 8,
     max_index_level: 4,
     reserved_bytes: 0,
@@ -102,6 +103,8 @@ pub struct Fixture {
     pub genesis: Genesis,
     pub options: StoreOptions,
     chain: Vec<ExecutedBlock>,
+    /// By signer index.
+    signer_keys: Vec<SecretKey>,
 }
 
 impl Fixture {
@@ -109,7 +112,41 @@ impl Fixture {
         let genesis = create_genesis();
         let first = create_block(&genesis.build_block(), transaction_count);
         let chain = std::iter::successors(Some(first), |parent| Some(create_block(&parent.block, transaction_count)));
-        Self { directory: TempDir::new().unwrap(), chain: chain.take(block_count).collect(), genesis, options }
+        let (chain, signer_keys) = (chain.take(block_count).collect(), vec![create_key()]);
+        Self { directory: TempDir::new().unwrap(), chain, genesis, options, signer_keys }
+    }
+
+    /// Returns a chain of 24 signers, whose blocks have compressible votes and a certificate.
+    pub fn with_certificates(block_count: usize, transaction_count: u32, options: StoreOptions) -> Self {
+        let mut fixture = Self::new(0, 0, options);
+        fixture.signer_keys = (0..24).map(|index| SecretKey::derive_insecure("storage", index)).collect();
+        fixture.signer_keys.sort_by_key(SecretKey::public_key);
+        fixture.genesis.founders =
+            fixture.signer_keys.iter().map(|key| Signer { key: key.public_key(), weight: 1 }).collect();
+        let (mut parent, table) = (Arc::new(fixture.genesis.build_block()), fixture.genesis.build_signer_table());
+        for _ in 0..block_count {
+            let (executed, height, block) = (create_block(&parent, transaction_count), parent.height(), parent.hash());
+            let statement = Statement { epoch: 0, boundary: Hash::ZERO, height, block, phase: Phase::Prepare };
+            let body = BlockBody {
+                votes: (0..20).map(|nonce| Vote::new(block, create_account(nonce % 3), 0, nonce)).collect(),
+                certificates: vec![fixture.sign_statement(statement)],
+                ..BlockBody::default()
+            };
+            let header = BlockHeader {
+                version: BLOCK_VERSION,
+                body_hash: body.compute_hash(),
+                next_table_hash: executed.block.header().next_table_hash.map(|_| table.compute_hash()),
+                ..executed.block.header().clone()
+            };
+            parent = Arc::new(Block::new(header, body, Signature([1; 64])).unwrap());
+            fixture.chain.push(ExecutedBlock { block: parent.clone(), ..executed });
+        }
+        fixture
+    }
+
+    fn sign_statement(&self, statement: Statement) -> Certificate {
+        let signatures = self.signer_keys.iter().map(|key| key.sign(&statement.compute_signing_hash()));
+        Certificate { statement, signatures: Arc::new((0..).zip(signatures).collect()) }
     }
 
     pub fn path(&self) -> &Path {
@@ -128,8 +165,7 @@ impl Fixture {
         let (block, epoch) = (&self.get_block(height).block, (height - 1) / EPOCH_LENGTH);
         let boundary = self.get_block(epoch * EPOCH_LENGTH + 1).block.parent();
         let statement = Statement { epoch, boundary, height, block: block.hash(), phase: Phase::Commit };
-        let signatures = Arc::new(vec![(0, create_key().sign(&statement.compute_signing_hash()))]);
-        FinalityProof { headers: vec![block.header().clone()], certificate: Certificate { statement, signatures } }
+        FinalityProof { headers: vec![block.header().clone()], certificate: self.sign_statement(statement) }
     }
 
     pub fn create_metadata(&self, height: u64) -> SnapshotMetadata {
@@ -194,7 +230,8 @@ impl Fixture {
         for height in heights {
             let expected = self.get_block(height).clone();
             assert_eq!(reader.read_block(height).unwrap(), Lookup::Found(expected.block.clone()));
-            assert_eq!(reader.read_block_bytes(height, 0..u64::MAX).unwrap(), Lookup::Found(encode(&expected)));
+            let expected_bytes = (encode(&expected).len() as u64, encode(&expected));
+            assert_eq!(reader.read_block_bytes(height, 0..u64::MAX).unwrap(), Lookup::Found(expected_bytes));
             assert_eq!(reader.read_executed_block(height).unwrap(), Lookup::Found((expected, create_risk(height))));
             self.assert_proven(reader, height);
             self.assert_indexed(reader, height);

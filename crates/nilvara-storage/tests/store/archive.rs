@@ -13,7 +13,7 @@ fn create_batch(fixture: &Fixture, height: u64) -> CommittedBatch {
 }
 
 /// Writes the next range that the store lacks, as sync does.
-fn fetch_missing_range(fixture: &Fixture, reader: &StoreReader) -> Option<RangeInclusive<u64>> {
+pub fn fetch_missing_range(fixture: &Fixture, reader: &StoreReader) -> Option<RangeInclusive<u64>> {
     let heights = reader.take_missing_heights()?;
     let writer = ArchiveWriter::new(reader.clone(), heights.clone()).unwrap();
     let writer =

@@ -35,7 +35,7 @@ fn readers_see_a_finalization_only_after_commit() {
     let offsets = [0, 1, 927, 928, 929, 1952, 3000, bytes.len() as u64, u64::MAX];
     for (start, end) in offsets.into_iter().flat_map(|start| offsets.map(|end| (start, end))) {
         let expected = bytes.iter().copied().take(end as usize).skip(start as usize).collect();
-        assert_eq!(reader.read_block_bytes(1, start..end).unwrap(), Lookup::Found(expected));
+        assert_eq!(reader.read_block_bytes(1, start..end).unwrap(), Lookup::Found((bytes.len() as u64, expected)));
     }
 }
 

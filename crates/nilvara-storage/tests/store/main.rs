@@ -3,6 +3,7 @@
 mod archive;
 #[path = "../common/mod.rs"]
 mod common;
+mod compaction;
 mod history;
 mod mutations;
 mod recovery;

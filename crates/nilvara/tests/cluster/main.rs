@@ -1,6 +1,7 @@
 //! Networks of node processes under load.
 
 mod attacker;
+mod compaction;
 mod devnet;
 mod membership;
 mod overload;

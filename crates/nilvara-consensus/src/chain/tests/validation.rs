@@ -34,7 +34,7 @@ fn sort_votes(mut votes: Vec<Vote>) -> Vec<Vote> {
 #[test]
 fn each_header_field_is_checked() {
     let tip = &create_tip(6);
-    assert_refused(tip, "version is 2", |header, _| header.version = 2);
+    assert_refused(tip, "version is 2", |header, body| (header.version, body.certificates) = (2, Vec::new()));
     assert_refused(tip, "timestamp_ms", |header, _| header.timestamp_ms += 1);
     assert_refused(tip, "vote_work is 5", |header, _| header.vote_work += 1);
     assert_refused(tip, "signature", |header, _| header.leader = create_key(1));
@@ -94,6 +94,9 @@ fn an_uncle_descends_from_a_recent_ancestor_and_shares_the_limit_of_its_height()
 fn only_the_first_block_of_an_epoch_lacks_its_parents_certificate() {
     let tip = &create_tip(6);
     assert_refused(tip, "lacks", |_, body| body.certificates.clear());
+    assert_refused(tip, "are pruned", |_, body| {
+        (body.certificates[0].signatures, body.pruned_signatures_hash) = (Default::default(), Some(Hash::ZERO));
+    });
     assert_refused(tip, "2 certificates", |_, body| body.certificates.extend_from_within(..));
     assert_refused(tip, "not a prepare", |_, body| body.certificates[0].statement.phase = Phase::Commit);
     assert_refused(tip, "not a prepare", |_, body| body.certificates[0].statement.height = 5);

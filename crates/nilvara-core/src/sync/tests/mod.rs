@@ -65,6 +65,22 @@ fn snapshot_download_survives_any_altered_byte_or_timeout() {
     });
 }
 
+#[test]
+fn a_peer_whose_proof_changes_between_two_pieces_is_not_penalized() {
+    let empty = TestHistory::new(1_000, 1_000, 1);
+    let source = empty.clone().with_blocks(130, None);
+    let mut compacted = source.clone();
+    let mut later_proof = source.proofs[&129].clone();
+    later_proof.headers.insert(0, source.blocks[&128].block.header().clone());
+    compacted.proofs.insert(128, later_proof);
+    let peer: Peer = Box::new(|request| {
+        (ROUND_TRIP, read_response(if request.offset == 0 { &source } else { &compacted }, request))
+    });
+    let mut driver = Driver::new(empty, vec![peer], |_| ());
+    driver.reach_height(130, 10);
+    assert_eq!(driver.penalized_peers, []);
+}
+
 /// Claims `height` at once, and answers other requests from `history` after `delay`.
 fn create_misleading_peer(history: &TestHistory, height: u64, delay: Duration) -> Peer<'_> {
     let status = PeerStatus { stored_height: height, first_height: 1, snapshot_height: height, hash: None };
