@@ -33,7 +33,14 @@ report unless the node is known to sync. Less obvious dependents were the lane p
 Refusing cursors beyond the chain catches `500000-0`, but not a foreign cursor below the final height, which skips just as
 silently. So issued cursors carry 32 bits of the network id. A separate parameter would have kept the text form, but would
 protect only programs that were changed to store it. The cost is that the Rust client of `9b2e6f3` cannot parse events, which a
-null `vote_risk` causes anyway. Cursors without a tag stay valid, because brokers have stored them.
+null `vote_risk` causes anyway.
 
-A cursor slightly ahead is normal after a failover. One without a tag may reach the node's tip, and one with the right tag 64
-heights further.
+Cursors without a tag first stayed valid, because brokers have stored them. That left the silent skip for exactly those programs.
+
+| Option | Result |
+|---|---|
+| Accept them below the upgrade height | A foreign one there still skips, and the old Python SDK builds new ones |
+| Accept one that follows an event of the account | Progress cursors follow none, and a busy account matches by chance |
+| Refuse all but `1-0`, and show the tagged form | Chosen. One edit per stored cursor, at an upgrade that stops every node anyway |
+
+A cursor slightly ahead is normal after a failover, so it may lie 64 heights beyond the node's tip.

@@ -112,7 +112,8 @@ cannot be computed from a clean row. `pay` therefore reads all bulk lanes, which
 | Compare only the ASCII characters | Confuses `Müller` with `Möller`, and all Chinese references |
 | **Refuse a row whose bytes in one encoding equal a paid reference's in another** | Chosen, for equal recipient, asset and amount. ASCII is compared only between intact Latin text and other text |
 
-A damaged copy has another lane, so two runs that start together, one with each copy, can both pay unless its form is refused.
+A damaged copy has another lane, so two runs that start together, one with each copy, could both pay until rows got
+[guards](payment-guards.md).
 
 Real processes, release builds, three runs each on a heavily loaded machine:
 

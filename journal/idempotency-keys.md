@@ -38,8 +38,16 @@ The lock tells a running call from an abandoned one, so eight threads with one t
 is written once: the first transaction's lane, sequence number and nonce locate every later attempt. Its removal is not
 synced, because an interruption during that sync would lose both the entry and the result.
 
-A status query does not remove the entry, since someone may check first and then repeat. The price is that an abandoned
-entry absorbs one later identical payment. An age limit would pay twice after a weekend, so there is none.
+A status query does not remove the entry, since someone may check first and then repeat. At first an abandoned
+entry therefore absorbed one later identical payment, which reported success. A retry and a second payment are the same call, so
+no rule can serve both.
+
+| Option | Result |
+|---|---|
+| An age limit | Pays twice after a weekend |
+| Refuse once, and remove the entry | A loop that retries until success pays twice |
+| Refuse every repetition without a flag | The ordinary retry of a stuck payment fails |
+| **Refuse if the payment was final before the call began, until a call says that it is a retry** | Chosen. Only then can a caller know of the first payment's success |
 
 ## Sharing the lane with `pay`
 
@@ -60,3 +68,5 @@ offers, and each locks a reserve. A busy sender should use `sign_transfers` and 
 
 A key alone must select its lane, or its reuse for another recipient would go unnoticed. A keyed transfer is thus not in
 its row's lane, which is why `pay` has an `idempotency_key` column.
+
+[Guards](payment-guards.md) have since replaced this section's design, and allow a lane to be pipelined.

@@ -216,4 +216,5 @@ eight nodes each has over a tenth of the weight, so none waits for `vote_risk` b
 **Changed tests.** The 15 earlier scenarios of the fault suite keep their limits, timing and workloads. The history checker accepts three more
 things: the reasons `low_hash_rate` and `halted`, of which the new `no_halt` fails the second; a risk of 1 while one key has a third; and five new
 rejection reasons without a replay, for transactions other than the load's. The script's identical transfers on both sides of a partition
-now share an idempotency key, so it no longer covers that case without one.
+had been given an idempotency key. The case without one is back, with its original assertion: as many commands exit with 0 as payments settle. The
+others must now exit with 1, and two such commands on one machine must both pay.

@@ -32,5 +32,15 @@ Two real hashes within 16 edits of each other do not occur by chance. A sender w
 error in place of `rejected`. The search tries the 1,791 ids with one wrong digit or one swap, in memory unless a variant names
 a used slot. Submissions carry their bytes and skip it.
 
-It is weaker than a checksum: two wrong digits that both lie in the low bytes of the sequence number can still give `conflict`.
-That answer now names the winner.
+That search presumed a conflict unless it found a near miss, so two wrong digits in the sequence number still gave `conflict`.
+
+| Option | Result |
+|---|---|
+| Also try two wrong digits | Moves the fault to three |
+| An index by digest | Complete, but a second index entry for every transaction |
+| Remember the losers that a node has seen | Unpaid state, and the answer changes with a restart |
+| Report a conflict only after comparing the whole lane | Chosen |
+
+A lane of over 4,096 transactions is too long for a request, so its answer is `unknown` with the winner. Programs compute their ids,
+say so, and skip the search. What remains is the mistyped id of a transaction that the node does not hold, which only a checksum
+could reveal.

@@ -148,12 +148,16 @@ def check_safe_defaults(record: Record) -> Cases:
 
 
 def check_repeated_transfers(record: Record) -> Cases:
-    """`transfer` commands that repeat one payment all exit with 0, and pay once."""
+    """Of identical `transfer` commands, as many exit with 0 as payments settle. With one key, all do and one pays."""
     final_entries = _group_entries(record["ledger"], "status")["final"]
     counts = Counter(leg[4] for entry in final_entries for leg in entry["legs"])
     for commands in record["transfer_commands"]:
         payment_count = counts[commands["reference"]]
-        yield set(commands["exit_codes"]) == {0} and payment_count == 1, (commands, payment_count)
+        exit_codes = sorted(commands["exit_codes"])
+        success_count = len(exit_codes) if commands["has_key"] else payment_count
+        expected_exit_codes = [0] * success_count + [1] * (len(exit_codes) - success_count)
+        is_correct = payment_count in commands["payment_counts"] and exit_codes == expected_exit_codes
+        yield is_correct, (commands, payment_count)
 
 
 def check_unknown_outcomes(record: Record) -> Cases:

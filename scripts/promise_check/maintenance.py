@@ -102,6 +102,9 @@ def _pay_during_partition(brokers: Brokers) -> None:
     keyed_transfers = [
         start_transfer("cli", "keyed", index, "--idempotency-key", "key-1", machine=f"side-{index}") for index in (0, 4)
     ]
+    # Both sides still have the same heights, so only the nonce distinguishes the two transactions.
+    identical_transfers = [start_transfer("cli", "identical", index, machine=f"side-{index}") for index in (0, 4)]
+    concurrent_transfers = [start_transfer("maker", "concurrent", 3) for _ in range(2)]
     interrupted_transfer = start_transfer("double_spender", "interrupted", 1)
     start_transfer("pay", "pending", 0, "--no-wait").wait(OPERATION_TIMEOUT)
     waiting_pay = start_pay("pending", 2)
@@ -114,10 +117,20 @@ def _pay_during_partition(brokers: Brokers) -> None:
     network.set_link_fault("heal")
     network.record_recovery(recorder)
 
-    resumed = [start_transfer("double_spender", "interrupted", 5)]
-    for reference, processes in [("keyed", keyed_transfers), ("interrupted", resumed)]:
+    client = Client(network.urls[5], network.genesis)
+    wait_until(lambda: client.find_transfers(brokers.recipient, "interrupted").events, OPERATION_TIMEOUT)
+    exit_code = start_transfer("double_spender", "interrupted", 5).wait(OPERATION_TIMEOUT)
+    recorder.write_entry("unknown_outcome", name="repeat of an abandoned final transfer", expected=4, actual=exit_code)
+    # Of the identical transfers on two machines, one can lose the sequence number.
+    for reference, processes, payment_counts in [
+        ("identical", identical_transfers, [1, 2]),
+        ("concurrent", concurrent_transfers, [2]),
+        ("keyed", keyed_transfers, [1]),
+        ("interrupted", [start_transfer("double_spender", "interrupted", 5, "--retry")], [1]),
+    ]:
+        fields = {"reference": reference, "payment_counts": payment_counts, "has_key": processes is keyed_transfers}
         exit_codes = [process.wait(OPERATION_TIMEOUT) for process in processes]
-        recorder.write_entry("transfer_commands", reference=reference, exit_codes=exit_codes)
+        recorder.write_entry("transfer_commands", exit_codes=exit_codes, **fields)
     waiting_pay.wait(OPERATION_TIMEOUT)
     recorder.write_entry("pay", references=["pending"], results=_read_results(network, "pending"))
 

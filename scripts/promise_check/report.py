@@ -28,6 +28,12 @@ def repeat_payment(reference_prefix: str) -> Mutation:
     return mutate_entries
 
 
+def merge_identical_payments(entries: list[Json]) -> list[Json]:
+    """Leaves one payment for the two commands that have both reported success."""
+    matches = [entry for entry in entries if any(leg[4] == "concurrent" for leg in entry["legs"])]
+    return [entry for entry in entries if entry not in matches[1:]]
+
+
 def drop_second_legs(entries: list[Json]) -> list[Json]:
     return [entry | {"legs": entry["legs"][:1]} for entry in entries]
 
@@ -56,6 +62,7 @@ FAULT_CHECKS: list[Check] = [
 ]
 MAINTENANCE_CHECKS: list[Check] = [
     (checks.check_repeated_transfers, "ledger", repeat_payment("interrupted")),
+    (checks.check_repeated_transfers, "ledger", merge_identical_payments),
     (checks.check_pay_once, "ledger", repeat_payment("pending")),
     (checks.check_unknown_outcomes, "unknown_outcome", set_fields(actual=1)),
     (checks.check_restore, "restore", set_fields(actual=False)),

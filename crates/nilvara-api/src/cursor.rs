@@ -7,7 +7,7 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 /// The first position of the final history that a reader has not consumed. It is valid on every node of its network.
 ///
-/// Its text form is `height-index-tag`, or `height-index` for one that a user has written.
+/// Its text form is `height-index-tag`. A node accepts only the start of the history, `1-0`, without the tag.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, SerializeDisplay, DeserializeFromStr)]
 pub struct Cursor {
     pub height: u64,
@@ -50,8 +50,7 @@ impl FromStr for Cursor {
                 network_tag: parts.next().map(hex::decode_to_array).transpose().ok()?,
             })
         };
-        parse_parts().ok_or_else(|| {
-            ParseError::new("cursor", "expected a cursor that a node has issued, or height-index, such as 120-0")
-        })
+        parse_parts()
+            .ok_or_else(|| ParseError::new("cursor", "expected height-index-tag as a node has issued it, or 1-0"))
     }
 }

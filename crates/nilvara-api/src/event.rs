@@ -180,6 +180,8 @@ pub struct HistoryQuery {
     pub cursor: Option<Cursor>,
     /// The last height to include. Default: the final height.
     pub to_height: Option<u64>,
+    /// Selects the account's own transactions whose guard has this lock.
+    pub lock: Option<u16>,
     /// The largest number of events to return. Default 1000, at most 4096.
     pub limit: Option<usize>,
 }

@@ -6,12 +6,14 @@ use utoipa::ToSchema;
 
 use crate::Encoded;
 
+pub const MAX_HEAD_LENGTH: usize = 16;
+
 /// The first slot of a lane that no final block has consumed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct LaneHead {
     pub final_height: u64,
     pub next_sequence: u64,
-    /// The transactions that this node holds for `next_sequence`, in the canonical encoding.
+    /// The first 16 transactions that this node holds from `next_sequence` up to a gap, in the canonical encoding.
     #[schema(value_type = Vec<String>)]
     pub pending_transactions: Vec<Encoded<Transaction>>,
 }

@@ -113,7 +113,7 @@ pub struct TransactionStatus {
     pub reason: Option<Reason>,
     /// Set for an outcome. For a conflict, the position of the transaction that consumed the sequence number.
     pub position: Option<Position>,
-    /// Present for a conflict: the transaction that consumed the sequence number.
+    /// The other transaction that consumed the sequence number. With `unknown`, `id` has either lost or is mistyped.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub conflicting_id: Option<TransactionId>,
@@ -187,6 +187,9 @@ pub struct StatusList {
 pub struct LookupRequest {
     #[schema(value_type = Vec<String>)]
     pub ids: Vec<TransactionId>,
+    /// States that the client has computed each id from its transaction, so the node needs no search for mistyped ids.
+    #[serde(default)]
+    pub are_computed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]

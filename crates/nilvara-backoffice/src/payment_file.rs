@@ -33,6 +33,8 @@ pub enum PaymentStatus {
     /// Settled on a replaced network, to which the height and the transaction id refer.
     PaidOnPredecessor,
     Rejected,
+    /// The sender has cancelled the transaction of this run that contained it.
+    Cancelled,
 }
 
 impl PaymentStatus {

@@ -2,7 +2,8 @@
 //!
 //! A payment's identity fixes its lane. A run signs only the next sequence number of a lane, and only after it has read
 //! every earlier transaction of that lane from the final history. The ledger accepts one transaction per sequence
-//! number, so each transaction is a compare-and-swap on its lane. See `journal/bulk-payments.md`.
+//! number, so each transaction is a compare-and-swap on its lane. Its guard covers the other lanes. See
+//! `journal/bulk-payments.md` and `journal/payment-guards.md`.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,22 +12,36 @@ use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
-use nilvara_types::{Asset, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody};
+use nilvara_types::{
+    Asset, Guard, Link, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody, TransactionId,
+};
 use tokio::time::Instant;
 
 use crate::{
     Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors, payment_matching::RowErrors,
-    pending_transfers::AccountPoller, sent_history::scan_settled_transactions,
+    pending_transfers::AccountPoller, row_locks::list_row_locks, sent_history::scan_settled_transactions,
 };
 
 /// How long a transaction of an interrupted run can still settle.
 const VALIDITY: Duration = Duration::from_secs(600);
 
+/// A row is rejected after this many guard conflicts, because each costs its fee.
+const MAX_GUARD_CONFLICT_COUNT: u8 = 16;
+
+/// Rows that resemble a settled payment without being equal to it.
+#[derive(Debug, thiserror::Error)]
+#[error("earlier payments contradict {row_count} of the rows:{lines}")]
+pub struct ContradictionError {
+    row_count: usize,
+    lines: String,
+}
+
 /// The part of the final history in which a run looks for earlier payments of its rows.
 #[derive(Clone, Copy, Debug)]
 pub struct HistoryScope {
     pub from_height: u64,
-    /// Also reads the wallet lanes, and so recognizes a row that `transfer` or an SDK has paid. Default true.
+    /// Also reads the other lanes and locks the references, so that `transfer` or an SDK cannot pay a row too.
+    /// Default true.
     pub includes_other_lanes: bool,
     /// With `includes_other_lanes`, first waits for a new final block and then for the network's delay bound, so that
     /// the transfers which other nodes have accepted arrive. Default true. A run that will send nothing can omit it.
@@ -53,6 +68,8 @@ pub struct PaymentRun {
     scope: HistoryScope,
     /// By lane, the sequence number below which every transaction has been read.
     next_sequences: HashMap<u16, u64>,
+    /// The final height that `next_sequences` covers.
+    read_height: u64,
 }
 
 impl PaymentRun {
@@ -69,14 +86,14 @@ impl PaymentRun {
         let mut account = client.get_account(&key.address()).await?;
         let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
-        let mut run = Self { client, key, file, scope, next_sequences: HashMap::default() };
+        let mut run = Self { client, key, file, scope, next_sequences: HashMap::default(), read_height: 0 };
         let mut errors = RowErrors::new();
         for transaction in predecessors.histories.iter().flat_map(|history| &history.transactions) {
             run.file.record_transaction(transaction, None, &mut errors);
         }
         run.read_history(&account, errors).await?;
         if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
-            let mut poller = AccountPoller::new(&run.client, &account, scope.pending_timeout);
+            let mut poller = AccountPoller::new(&run.client, account.address, account.height, scope.pending_timeout);
             if scope.awaits_propagation {
                 poller.wait_for_propagation().await?;
             }
@@ -100,6 +117,7 @@ impl PaymentRun {
     ) -> Result<()> {
         let start_time = Instant::now();
         let get_timeout = || options.timeout.saturating_sub(start_time.elapsed());
+        let mut guard_conflict_counts = vec![0; self.file.payments.len()];
         while self.file.count_payments(PaymentStatus::Unpaid) > 0 {
             let closed_count = self.file.payments.len() - self.file.count_payments(PaymentStatus::Unpaid);
             let (transactions, batches) = self.sign_round().await?;
@@ -113,9 +131,31 @@ impl PaymentRun {
             for (indexes, status) in batches.iter().zip(result.as_ref().unwrap_or_else(|error| &error.statuses)) {
                 indexes.iter().for_each(|&index| self.file.payments[index].result = convert_status(status));
             }
-            result?;
-            if self.file.count_payments(PaymentStatus::Unpaid) > 0 {
-                self.read_history(&self.client.get_account(&self.key.address()).await?, RowErrors::new()).await?;
+            let statuses = result?;
+            let is_conflict =
+                |status: &TransactionStatus| matches!(status.reason, Some(Reason::Conflict | Reason::GuardConflict));
+            let conflicts: Vec<_> = batches.iter().zip(&statuses).filter(|(_, status)| is_conflict(status)).collect();
+            let heights = conflicts.iter().filter_map(|(_, status)| status.position).map(|position| position.height);
+            if conflicts.is_empty() && self.file.count_payments(PaymentStatus::Unpaid) == 0 {
+                break;
+            }
+            let min_height = heights.fold(self.read_height, u64::max);
+            let account =
+                AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout()).get_account().await?;
+            let cancellation_ids = self.read_history(&account, RowErrors::new()).await?;
+            for (indexes, status) in conflicts {
+                let is_cancelled = status.conflicting_id.is_some_and(|id| cancellation_ids.contains(&id));
+                for &index in indexes {
+                    let result = &mut self.file.payments[index].result;
+                    guard_conflict_counts[index] += u8::from(status.reason == Some(Reason::GuardConflict));
+                    if result.status.is_settled() {
+                        continue;
+                    } else if is_cancelled {
+                        result.status = PaymentStatus::Cancelled;
+                    } else if guard_conflict_counts[index] < MAX_GUARD_CONFLICT_COUNT {
+                        *result = PaymentResult::UNPAID;
+                    }
+                }
             }
         }
         if options.max_risk.is_some() {
@@ -134,14 +174,17 @@ impl PaymentRun {
             }
         }
         let (sender, mut transactions) = (self.key.address(), Vec::new());
+        let (read_height, owner) = (self.read_height, rand::random_range(1..=u32::MAX));
         for (&lane, indexes) in &mut batches {
             // A transaction has one nonce, so a row with an idempotency key is alone in it.
             let nonce = self.file.payments[indexes[0]].nonce;
             indexes.retain(|&index| self.file.payments[index].nonce == nonce);
             indexes.truncate(MAX_OPERATIONS);
             let sequence = self.next_sequences.get(&lane).copied().unwrap_or_default();
-            let transfers = indexes.iter().map(|&index| self.file.payments[index].transfer.clone());
-            let operations = transfers.map(Operation::Transfer).collect();
+            let transfers = indexes.iter().map(|&index| &self.file.payments[index].transfer);
+            let locks = list_row_locks(transfers.clone(), self.scope.includes_other_lanes);
+            let guard = Operation::Guard(Guard { read_height, owner, locks, link: Link::Unlinked });
+            let operations = transfers.cloned().map(Operation::Transfer).chain([guard]).collect();
             let fee = self.client.genesis().operation_fee.saturating_mul(indexes.len() as u64);
             let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce };
             transactions.push(body.sign(self.client.network_id(), &self.key)?);
@@ -149,13 +192,15 @@ impl PaymentRun {
         Ok((transactions, batches.into_values().collect()))
     }
 
-    /// Reads the unread transactions of each lane in scope. Fails if any of `errors` remains.
+    /// Reads the unread transactions of each lane in scope, and returns the ids of those that pay nothing. Fails if any
+    /// of `errors` remains.
     ///
     /// Every bulk lane is in scope: a damaged reference selects another lane, and so did a reference with invisible
     /// characters or in a decomposed form before those were normalized.
-    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<()> {
+    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<HashSet<TransactionId>> {
         let (client, scope, mut ranges) = (self.client.clone(), self.scope, Vec::new());
-        let lanes = if scope.includes_other_lanes { 0 } else { FIRST_BULK_LANE }..FIRST_EXCHANGE_LANE;
+        let lanes = if scope.includes_other_lanes { 0..=u16::MAX } else { FIRST_BULK_LANE..=FIRST_EXCHANGE_LANE - 1 };
+        let mut cancellation_ids = HashSet::default();
         for view in account.lanes.iter().filter(|view| lanes.contains(&view.lane)) {
             let first_sequence = self.next_sequences.get(&view.lane).copied().unwrap_or_default();
             ranges.push((view.lane, first_sequence..view.next_sequence.max(first_sequence)));
@@ -167,6 +212,7 @@ impl PaymentRun {
             scope.from_height,
             |transaction, event| {
                 self.file.record_transaction(&transaction, Some(event), &mut errors);
+                cancellation_ids.extend(event.transfers.is_empty().then_some(event.id));
                 if let Some(nonce) = event.nonce {
                     self.file.check_key(IdempotencyKey { lane: event.lane, nonce }, &transaction, &mut errors);
                 }
@@ -174,10 +220,11 @@ impl PaymentRun {
         )
         .await?;
         self.next_sequences.extend(ranges.into_iter().map(|(lane, sequences)| (lane, sequences.end)));
+        self.read_height = self.read_height.max(account.height);
         let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
         let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
-        ensure!(errors.is_empty(), "earlier payments contradict {} of the rows:{lines}", errors.len());
-        Ok(())
+        ensure!(errors.is_empty(), ContradictionError { row_count: errors.len(), lines });
+        Ok(cancellation_ids)
     }
 
     fn check_balances(&self, account: &Account) -> Result<()> {
@@ -215,7 +262,6 @@ impl PaymentRun {
 
 fn convert_status(transaction: &TransactionStatus) -> PaymentResult {
     let status = match (transaction.status, transaction.reason) {
-        (Status::Rejected, Some(Reason::Conflict | Reason::Expired)) => return PaymentResult::UNPAID,
         (Status::Rejected, _) => PaymentStatus::Rejected,
         (Status::Final, _) => PaymentStatus::Paid,
         (Status::Pending | Status::Unknown, _) => PaymentStatus::Pending,

@@ -35,8 +35,14 @@ pub(crate) struct AccountPoller<'a> {
 }
 
 impl<'a> AccountPoller<'a> {
-    pub fn new(client: &'a Client, account: &Account, timeout: Duration) -> Self {
-        Self { client, sender: account.address, min_height: account.height, start_time: Instant::now(), timeout }
+    pub fn new(client: &'a Client, sender: PublicKey, min_height: u64, timeout: Duration) -> Self {
+        Self { client, sender, min_height, start_time: Instant::now(), timeout }
+    }
+
+    /// Returns the account at `min_height` or later.
+    pub async fn get_account(&self) -> Result<Account, PendingTransferError> {
+        let accounts = self.poll_current_views().await?;
+        Ok(accounts.into_iter().max_by_key(|account| account.height).expect("a node has answered"))
     }
 
     /// Waits until a node finalizes another block, which a partitioned node cannot, and then for the delay bound.

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use nilvara_api::{Cursor, Event, Freshness, Reason, Status, TransferKind};
+use nilvara_api::{Event, Freshness, Reason, Status, TransferKind};
 use nilvara_client::{Client, NodeClient};
 use nilvara_types::{Amount, Asset, Genesis, ISSUED_ASSET_TAG, OpeningBalance, PublicKey};
 use serde::Serialize;
@@ -85,7 +85,7 @@ impl Statement {
         let mut remainders = read_balances(to_height).await?;
         opening_balances.iter().for_each(|(asset, amount)| add_amount(&mut remainders, asset, -amount));
         let (mut events, mut row_count) = (Vec::new(), 0);
-        let scan = client.scan_history(&address, Cursor::from_height(from_height), to_height, |event| {
+        let scan = client.scan_history(&address, from_height, to_height, |event| {
             let entries = list_entries(&genesis, address, &event)?;
             entries.iter().for_each(|entry| add_amount(&mut remainders, &entry.asset, -entry.change));
             row_count += entries.len();

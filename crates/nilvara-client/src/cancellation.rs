@@ -32,7 +32,7 @@ pub enum CancellationError {
     #[error("{0} earlier sequence numbers of the lane are missing, the limit is {MAX_BATCH_LENGTH}; check the id")]
     GapTooLong(u64),
     #[error(
-        "transaction {0} lost its slot to another payment, so its sender may have signed the same payment again; \
+        "transaction {0} lost to another payment, so its sender may have signed the same payment again; \
          cancel the payment's latest transaction id"
     )]
     PaymentMayContinue(TransactionId),
@@ -75,11 +75,11 @@ impl Client {
         for sequence in gaps.into_iter().flatten() {
             transactions.push(TransactionBody { sequence, nonce: None, ..body.clone() }.sign(self.network_id(), key)?);
         }
-        self.settle_transactions(&transactions, options, |_| {}).await?;
-        let outcome = self.wait_for_outcomes(&[*id], options).await?.remove(0);
-        if (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane)
-            && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id())
-        {
+        let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
+        let outcome = self.wait_for_ids(&[*id], has_won, options).await?.remove(0);
+        let has_lost_shared_slot = (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane)
+            && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id());
+        if has_lost_shared_slot || outcome.reason == Some(Reason::GuardConflict) {
             return Err(CancellationError::PaymentMayContinue(*id).into());
         }
         Ok(Cancellation::from_target(outcome))
@@ -109,6 +109,6 @@ impl Client {
                 Some(_) => return Err(CancellationError::WithdrawalRejected(outcome.describe_state()).into()),
             }
         }
-        Ok(Cancellation::from_target(self.wait_for_outcomes(&[acceptance_id], options).await?.remove(0)))
+        Ok(Cancellation::from_target(self.wait_for_ids(&[acceptance_id], true, options).await?.remove(0)))
     }
 }

@@ -133,7 +133,12 @@ impl Client {
     pub async fn get_transaction(&self, id: &TransactionId) -> Result<TransactionStatus> {
         let get_status = |node: NodeClient| async move { node.get_transaction(id, WaitQuery::default()).await };
         let rank_status = |status: &TransactionStatus| {
-            (status.reason == Some(Reason::Halted), status.status.is_outcome(), status.status != Status::Unknown)
+            (
+                status.reason == Some(Reason::Halted),
+                status.status.is_outcome(),
+                status.status != Status::Unknown,
+                status.conflicting_id.is_some(),
+            )
         };
         Ok(self.call_all_nodes(get_status).await?.into_iter().max_by_key(rank_status).expect("a node has answered"))
     }

@@ -1,6 +1,6 @@
 //! The supply of an issued currency, and its audit. Issuing and redeeming are transfers from and to the issuer.
 
-use nilvara_api::{CurrencySupply, Cursor, Event, HolderQuery, Prices, Status};
+use nilvara_api::{CurrencySupply, Event, HolderQuery, Prices, Status};
 use nilvara_types::IssuedCurrency;
 
 use crate::{Client, RequestError};
@@ -48,7 +48,7 @@ impl Client {
             }
             Ok::<_, RequestError>(())
         };
-        self.scan_history(issuer, Cursor::from_height(1), state.height, add_event).await?;
+        self.scan_history(issuer, 1, state.height, add_event).await?;
         Ok(SupplyAudit { state, issued, redeemed })
     }
 }

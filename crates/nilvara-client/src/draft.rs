@@ -10,7 +10,7 @@ use nilvara_types::{
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, Error, FIRST_EXCHANGE_LANE, Offer, VersionedFile, WaitOptions};
+use crate::{Client, Error, FIRST_EXCHANGE_LANE, Offer, VersionedFile, WaitOptions, payment_key::create_guard};
 
 /// For a draft that is signed and sent in the call that prepares it.
 pub(crate) const IMMEDIATE_VALIDITY: Duration = Duration::from_secs(3_600);
@@ -215,8 +215,14 @@ impl Client {
         approvals: Approvals,
     ) -> Result<Draft, Error> {
         list_legs(&body).try_for_each(|leg| leg.recipient.check_validity())?;
-        let (genesis, policy) =
-            (self.genesis().clone(), self.get_account(&find_signing_account(kind, &body)).await?.signing_policy);
+        let account = self.get_account(&find_signing_account(kind, &body)).await?;
+        let transfers = body.operations.iter().filter_map(|operation| match operation {
+            Operation::Transfer(transfer) => Some(transfer),
+            _ => None,
+        });
+        let guard = create_guard(transfers, account.height);
+        body.operations.extend(guard.map(Operation::Guard));
+        let (genesis, policy) = (self.genesis().clone(), account.signing_policy);
         body.fee = genesis.operation_fee.saturating_mul(body.count_fee_units(policy.threshold.into()));
         let draft = Draft {
             version: Draft::VERSION,

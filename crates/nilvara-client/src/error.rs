@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use nilvara_api::{ApiError, ErrorCode};
+use nilvara_api::{ApiError, ErrorCode, TransactionStatus};
 use nilvara_types::{InvalidKey, NetworkId, ParseError, TransactionFormatError, TransactionId};
 
 use crate::{
@@ -38,6 +38,17 @@ pub enum Error {
     Journal { directory: PathBuf, cause: io::Error },
     #[error("the idempotency key belongs to a different payment, transaction {0}")]
     KeyReuse(TransactionId),
+    #[error(
+        "a row of `nilvara pay` has paid this recipient, asset and reference in transaction {0}; use a new reference \
+         for an additional payment"
+    )]
+    ReferenceReuse(TransactionId),
+    /// The call can be a retry or a further payment, and has paid nothing. Holds the earlier payment's outcome.
+    #[error(
+        "no new payment was made: an identical one, whose call ended without an outcome, is final as transaction {}",
+        .0.id
+    )]
+    AlreadyPaid(Box<TransactionStatus>),
     #[error(
         "this network has replaced another, on which the payment may have been made; check that, and set from_height \
          to 1 to ignore the replaced network"

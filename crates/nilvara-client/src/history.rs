@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use nilvara_api::{Cursor, Event, Freshness, HistoryQuery, LaneQuery, MAX_BATCH_LENGTH, TransferKind};
-use nilvara_types::{AssetId, PublicKey, Transfer};
+use nilvara_types::{AssetId, Lock, PublicKey, Transfer};
 use tokio::time::{Instant, sleep};
 
 use crate::{Client, NodeClient, RequestError, normalize_reference};
@@ -34,23 +34,36 @@ impl Client {
             events.extend((!event.transfers.is_empty()).then_some(event));
             Ok::<_, RequestError>(())
         };
-        self.scan_history(address, Cursor::from_height(from_height), account.height, add_event).await?;
+        self.scan_history(address, from_height, account.height, add_event).await?;
         Ok(ReferenceMatches { events, freshness: account.freshness })
     }
 
-    /// Passes every event from `cursor` through `to_height` to `visit_event`, oldest first. A node whose final height
+    /// Passes every event from `from_height` through `to_height` to `visit_event`, oldest first. A node whose final height
     /// is below `to_height` counts as failed.
     pub async fn scan_history<E: From<RequestError>>(
         &self,
         address: &PublicKey,
-        cursor: Cursor,
+        from_height: u64,
         to_height: u64,
+        visit_event: impl FnMut(Event) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.scan_filtered_history(address, from_height, to_height, None, visit_event).await
+    }
+
+    /// With `lock`, passes only the account's own transactions whose guard has it.
+    pub(crate) async fn scan_filtered_history<E: From<RequestError>>(
+        &self,
+        address: &PublicKey,
+        from_height: u64,
+        to_height: u64,
+        lock: Option<Lock>,
         mut visit_event: impl FnMut(Event) -> Result<(), E>,
     ) -> Result<(), E> {
-        let mut cursor = if cursor.height == 0 { Cursor { height: 1, index: 0, ..cursor } } else { cursor };
+        let mut cursor = Cursor::from_height(from_height.max(1)).with_network(self.network_id());
+        let lock = lock.map(|lock| lock.0);
         while cursor.height <= to_height {
             let query =
-                HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(MAX_BATCH_LENGTH) };
+                HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(MAX_BATCH_LENGTH), lock };
             let read_page = |node: NodeClient| async move {
                 let page = node.get_history(address, query).await?;
                 if (page.next_cursor.height, page.next_cursor.index) <= (cursor.height, cursor.index) {

@@ -22,6 +22,7 @@ mod error;
 mod exchange;
 mod follower;
 mod history;
+mod lane_index;
 mod node_client;
 mod payment;
 mod payment_journal;

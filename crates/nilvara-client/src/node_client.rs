@@ -123,9 +123,20 @@ impl NodeClient {
         self.fetch_json(self.add_wait(self.build_get(&format!("transactions/{id}")), query)).await
     }
 
-    /// Returns the status of up to [`MAX_BATCH_LENGTH`](nilvara_api::MAX_BATCH_LENGTH) transactions.
+    /// Like [`Self::look_up_ids`], for ids that the caller has computed from their transactions.
     pub async fn get_transactions(&self, ids: &[TransactionId], query: WaitQuery) -> Result<Vec<TransactionStatus>> {
-        let request = self.build_post("transactions/lookup").json(&LookupRequest { ids: ids.to_vec() });
+        self.look_up_ids(ids, true, query).await
+    }
+
+    /// Returns the status of up to [`MAX_BATCH_LENGTH`](nilvara_api::MAX_BATCH_LENGTH) transactions. Unless
+    /// `are_computed`, the node checks for mistyped ids.
+    pub async fn look_up_ids(
+        &self,
+        ids: &[TransactionId],
+        are_computed: bool,
+        query: WaitQuery,
+    ) -> Result<Vec<TransactionStatus>> {
+        let request = self.build_post("transactions/lookup").json(&LookupRequest { ids: ids.to_vec(), are_computed });
         self.check_results(self.fetch_json(self.add_wait(request, query)).await?, ids.iter())
     }
 

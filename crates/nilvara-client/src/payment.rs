@@ -2,21 +2,24 @@
 
 use std::io;
 
-use nilvara_api::{Reason, TransactionStatus};
-use nilvara_types::{Transaction, Transfer};
+use nilvara_api::{Reason, Status, TransactionStatus};
+use nilvara_types::{Link, Transaction, Transfer};
 use tokio::time::Instant;
 
 use crate::{
     Error, FIRST_BULK_LANE, IdempotencyKey, PaymentKey, SettlementFailure, SettlementProgress, WaitOptions, Wallet,
     payment_journal::JournalEntry,
-    shared_lane::{LaneCursor, NextStep},
+    shared_lane::{LaneCursor, NextStep, get_link},
 };
 
 /// How a call recognizes an earlier attempt of the same payment.
 #[derive(Clone, Debug)]
 pub enum Deduplication {
-    /// Resumes an identical payment of the wallet's journal whose outcome no caller has received.
+    /// Resumes an identical payment of the wallet's journal whose outcome no caller has received. If that one is final
+    /// already, the call can also be a further payment, so it fails with [`Error::AlreadyPaid`].
     Journal,
+    /// Like `Journal`, for a call that is known to be a retry.
+    Retry,
     /// Finds the key in the ledger, and needs no local state.
     Key(IdempotencyKey),
     /// The caller stores the first transaction, and passes it in a repeated call.
@@ -32,14 +35,22 @@ pub struct Payment<'a> {
     entry: Option<JournalEntry>,
     transaction: Option<Transaction>,
     is_resumed: bool,
+    /// Whether the call has resumed a journal entry without stating that it is a retry.
+    is_ambiguous: bool,
     awaits_outcome: bool,
 }
 
 impl Wallet {
     /// Pays `transfer` and returns its outcome. If an identical call on this machine ended without an outcome, by an
-    /// error, a cancellation or a crash, resumes that payment instead.
+    /// error, a cancellation or a crash, resumes that payment instead, or fails with [`Error::AlreadyPaid`] if it is
+    /// final already.
     pub async fn send_transfer(&self, transfer: Transfer, options: WaitOptions) -> Result<TransactionStatus, Error> {
         self.begin_payment(transfer, Deduplication::Journal)?.settle(options, |_| Ok(()), |_| {}).await
+    }
+
+    /// Repeats a call of [`Self::send_transfer`] that ended without an outcome, and returns the outcome of that payment.
+    pub async fn retry_transfer(&self, transfer: Transfer, options: WaitOptions) -> Result<TransactionStatus, Error> {
+        self.begin_payment(transfer, Deduplication::Retry)?.settle(options, |_| Ok(()), |_| {}).await
     }
 
     /// Pays `transfer` at most once for `idempotency_key`, whichever processes and nodes repeat the call.
@@ -65,7 +76,7 @@ impl Wallet {
             }
         }
         let (entry, transaction) = match &deduplication {
-            Deduplication::Journal => {
+            Deduplication::Journal | Deduplication::Retry => {
                 let entry = self.journal.claim_entry(self.client.network_id(), &self.address(), &transfer)?;
                 let transaction = entry.transaction.clone();
                 (Some(entry), transaction)
@@ -73,27 +84,29 @@ impl Wallet {
             Deduplication::Key(_) => (None, None),
             Deduplication::Stored(transaction) => (None, transaction.clone()),
         };
-        let is_reference_unique =
-            !transfer.reference.is_empty() && entry.as_ref().is_none_or(|entry| !entry.has_concurrent_call);
-        let cursor = match (deduplication, transaction.as_ref().map(Transaction::body)) {
-            (Deduplication::Key(key), _) => Some(LaneCursor::from_key(key)),
-            (_, Some(body)) => {
-                body.nonce.filter(|_| body.lane >= FIRST_BULK_LANE).map(|nonce| LaneCursor::new(body.lane, nonce))
-            }
-            (_, None) => is_reference_unique
-                .then(|| LaneCursor::new(PaymentKey::from_transfer(&transfer).compute_lane(), rand::random())),
-        };
         let is_resumed = transaction.is_some();
-        Ok(Payment { wallet: self, transfer, cursor, entry, transaction, is_resumed, awaits_outcome: true })
+        let is_ambiguous = is_resumed && matches!(deduplication, Deduplication::Journal);
+        let cursor = if let Deduplication::Key(key) = deduplication { Some(LaneCursor::from_key(key)) } else { None };
+        Ok(Payment {
+            wallet: self,
+            transfer,
+            cursor,
+            entry,
+            transaction,
+            is_resumed,
+            is_ambiguous,
+            awaits_outcome: true,
+        })
     }
 }
 
-impl Payment<'_> {
-    /// Signs a new payment without an idempotency key in the wallet's lane, where it cannot exclude a bulk payment.
-    pub fn use_wallet_lane(&mut self) {
-        self.cursor.take_if(|cursor| !cursor.is_keyed && !self.is_resumed);
-    }
+/// Returns whether the payment of `transaction` continues with another transaction after `status`.
+pub(crate) fn may_continue(transaction: &Transaction, status: &TransactionStatus) -> bool {
+    status.reason == Some(Reason::GuardConflict)
+        || (status.reason == Some(Reason::Conflict) && transaction.body().lane >= FIRST_BULK_LANE)
+}
 
+impl Payment<'_> {
     /// Makes [`Self::settle`] return once a node holds the transaction. That counts as the caller's result.
     pub fn skip_outcome(&mut self) {
         self.awaits_outcome = false;
@@ -104,21 +117,32 @@ impl Payment<'_> {
         self.is_resumed
     }
 
-    /// Returns the outcome. `before_sending` receives each transaction: there is another only after an unrelated
-    /// payment has taken the sequence number of the previous one.
+    /// Returns the outcome. `before_sending` receives each transaction: there is another only after the previous
+    /// one has lost to an unrelated payment.
     pub async fn settle(
         &mut self,
         options: WaitOptions,
         before_sending: impl FnMut(&Transaction) -> io::Result<()>,
         report_progress: impl FnMut(SettlementProgress),
     ) -> Result<TransactionStatus, Error> {
-        let result = self.run_attempts(options, before_sending, report_progress).await;
+        let result = async {
+            let (client, sender) = (&self.wallet.client, self.wallet.address());
+            let start_height = if self.is_ambiguous { client.get_account(&sender).await?.height } else { 0 };
+            let status = self.run_attempts(options, before_sending, report_progress).await?;
+            if status.status == Status::Final && status.position.is_some_and(|position| position.height <= start_height)
+            {
+                return Err(Error::AlreadyPaid(status.into()));
+            }
+            Ok(status)
+        };
+        let result = result.await;
+        let is_decided = matches!(result, Ok(_) | Err(Error::ReferenceReuse(_)));
         let is_refused =
             matches!(&result, Err(Error::Settlement(error)) if matches!(error.cause, SettlementFailure::Refused(_)));
-        if let Some(entry) = self.entry.take_if(|_| result.is_ok() || (is_refused && !self.is_resumed)) {
+        if let Some(entry) = self.entry.take_if(|_| is_decided || (is_refused && !self.is_resumed)) {
             self.wallet.journal.remove_entry(entry).map_err(|cause| Error::UnresolvedPayment(cause.into()))?;
         }
-        let may_have_settled = self.transaction.is_some() || self.cursor.as_ref().is_some_and(|cursor| cursor.is_keyed);
+        let may_have_settled = self.transaction.is_some() || self.cursor.is_some();
         result.map_err(|error| match error {
             Error::Request(_) | Error::LaneTimeout(_) if may_have_settled => Error::UnresolvedPayment(error.into()),
             _ => error,
@@ -133,48 +157,67 @@ impl Payment<'_> {
     ) -> Result<TransactionStatus, Error> {
         let (wallet, start_time) = (self.wallet, Instant::now());
         let get_options = || WaitOptions { timeout: options.timeout.saturating_sub(start_time.elapsed()), ..options };
-        let mut conflict = None;
         loop {
-            let step = match (&self.transaction, &mut self.cursor) {
-                (Some(transaction), _) if conflict.is_none() => NextStep::Resend(transaction.clone()),
-                (_, Some(cursor)) => {
-                    cursor
-                        .find_next_step(wallet, &self.transfer, self.transaction.as_ref(), get_options().timeout)
-                        .await?
+            let previous = self.transaction.as_ref();
+            let step = match (&mut self.cursor, previous) {
+                (Some(cursor), _) => {
+                    cursor.find_next_step(wallet, &self.transfer, previous, get_options().timeout).await?
                 }
-                (_, None) => NextStep::UseWalletLane,
+                (None, Some(transaction)) => NextStep::Resend(transaction.clone()),
+                (None, None) => {
+                    NextStep::Send(wallet.sign_transfers(std::slice::from_ref(&self.transfer), 1).await?.remove(0))
+                }
             };
-            self.is_resumed |= matches!(step, NextStep::Resend(_) | NextStep::ReportOutcome(_));
+            let previous_id = previous.map(|transaction| *transaction.id());
+            let wait_for_outcome =
+                async |id| Ok(wallet.client.wait_for_ids(&[id], true, get_options()).await?.remove(0));
             let transaction = match step {
                 NextStep::Send(transaction) => transaction,
-                // The key that signed it may be replaced by now. A new signature keeps the id.
                 NextStep::Resend(transaction) => {
+                    self.is_resumed |= previous_id != Some(*transaction.id());
+                    // The key that signed it may be replaced by now. A new signature keeps the id.
                     transaction.body().clone().sign(wallet.client.network_id(), &wallet.key)?
                 }
-                NextStep::UseWalletLane => {
-                    self.cursor = None;
-                    wallet.sign_transfers(std::slice::from_ref(&self.transfer), 1).await?.remove(0)
-                }
                 NextStep::ReportOutcome(id) => {
-                    return Ok(wallet.client.wait_for_outcomes(&[id], get_options()).await?.remove(0));
+                    self.is_resumed |= previous_id != Some(id);
+                    return wait_for_outcome(id).await;
                 }
-                NextStep::ReportCancellation => return Ok(conflict.expect("a cancellation follows a conflict")),
+                NextStep::ReportCancellation => {
+                    return wait_for_outcome(previous_id.expect("a cancellation follows a transaction")).await;
+                }
             };
             if let Some(entry) = &mut self.entry {
                 wallet.journal.save_transaction(entry, &transaction).await?;
             }
             before_sending(&transaction)?;
-            let transactions = std::slice::from_ref(&*self.transaction.insert(transaction));
-            let mut statuses = if self.awaits_outcome {
-                wallet.settle_with_gap_filling(transactions, get_options(), &mut report_progress).await?
-            } else {
-                wallet.client.submit_transactions(transactions, get_options().timeout).await?
-            };
-            let status = statuses.remove(0);
-            if self.cursor.is_none() || status.reason != Some(Reason::Conflict) {
-                return Ok(status);
+            let mut attempt_options = get_options();
+            // The predecessor of a link can be lost, and only another reading of the lane shows that gap.
+            let needs_recheck = matches!(get_link(&transaction), Link::After(_))
+                && attempt_options.timeout > wallet.client.failover_timeout;
+            if needs_recheck {
+                attempt_options.timeout = wallet.client.failover_timeout;
             }
-            conflict = Some(status);
+            let (node_index, transactions) =
+                (wallet.client.get_current_index(), std::slice::from_ref(&*self.transaction.insert(transaction)));
+            let result = if self.awaits_outcome {
+                wallet.settle_with_gap_filling(transactions, attempt_options, &mut report_progress).await
+            } else {
+                wallet.client.submit_transactions(transactions, attempt_options.timeout).await
+            };
+            let status = match result {
+                Err(error) if needs_recheck && matches!(error.cause, SettlementFailure::Timeout { .. }) => {
+                    wallet.client.switch_node(node_index);
+                    continue;
+                }
+                result => result?.remove(0),
+            };
+            self.cursor = self.cursor.take().or_else(|| LaneCursor::from_rejected(&transactions[0]));
+            match (&mut self.cursor, status.position) {
+                (Some(cursor), Some(position)) if may_continue(&transactions[0], &status) => {
+                    cursor.min_height = cursor.min_height.max(position.height);
+                }
+                _ => return Ok(status),
+            }
         }
     }
 }

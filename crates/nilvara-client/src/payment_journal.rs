@@ -34,10 +34,10 @@ impl TransactionFile {
     }
 }
 
-/// Returns the transfer of a transaction that has no other operation.
+/// Returns the transfer of a transaction that has no other operation than a guard.
 pub fn get_sole_transfer(transaction: &Transaction) -> Option<&Transfer> {
     match transaction.body().operations.as_slice() {
-        [Operation::Transfer(transfer)] => Some(transfer),
+        [Operation::Transfer(transfer)] | [Operation::Transfer(transfer), Operation::Guard(_)] => Some(transfer),
         _ => None,
     }
 }
@@ -63,8 +63,6 @@ pub(crate) struct JournalEntry {
     file: LockedFile,
     /// What an earlier call or this one has saved.
     pub transaction: Option<Transaction>,
-    /// Whether another running call has the same recipient, reference and asset.
-    pub has_concurrent_call: bool,
 }
 
 struct LockedFile(File);
@@ -108,29 +106,26 @@ impl PaymentJournal {
         };
         let prefix = format!("{prefix}-{:.16}-{asset}-", network_id.to_string());
         let claim_entry = || {
-            let (_directory_lock, mut has_concurrent_call) = (self.lock_directory()?, false);
+            let _directory_lock = self.lock_directory()?;
             for path in self.list_paths(&prefix)? {
-                let Some(mut file) = try_lock_file(&path)? else {
-                    has_concurrent_call = true;
-                    continue;
-                };
+                let Some(mut file) = try_lock_file(&path)? else { continue };
                 match read_transaction(&mut file.0)? {
                     // The write did not complete, so nothing was sent.
                     None => fs::remove_file(path)?,
                     Some(saved) if get_sole_transfer(&saved).is_some_and(|other| is_same_payment(other, transfer)) => {
-                        return Ok(JournalEntry { path, file, transaction: Some(saved), has_concurrent_call });
+                        return Ok(JournalEntry { path, file, transaction: Some(saved) });
                     }
                     Some(_) => {}
                 }
             }
             let path = self.directory.join(format!("{prefix}{:016x}.json", rand::random::<u64>()));
             let file = LockedFile(File::create_new(&path)?);
-            file.0.lock().map(|()| JournalEntry { path, file, transaction: None, has_concurrent_call })
+            file.0.lock().map(|()| JournalEntry { path, file, transaction: None })
         };
         claim_entry().map_err(|cause| self.convert_error(cause))
     }
 
-    /// Saves only the first transaction of a payment. Its lane, sequence number and nonce locate any later one.
+    /// Saves only the first transaction of a payment. Its nonce locates any later one.
     pub(crate) async fn save_transaction(
         &self,
         entry: &mut JournalEntry,

@@ -1,10 +1,10 @@
-//! The two identities of a payment, each of which fixes its lane.
+//! The two identities of a payment, which fix its lane and its locks.
 //!
 //! Both are a stored format, which the Python SDK shares: clients that differ in them can make one payment twice.
 
-use std::str::FromStr;
+use std::{collections::BTreeSet, str::FromStr};
 
-use nilvara_types::{Domain, Hash, ParseError, PublicKey, Transfer};
+use nilvara_types::{Domain, Guard, Hash, Lock, ParseError, PublicKey, Transfer};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::{BULK_LANE_COUNT, FIRST_BULK_LANE};
@@ -60,10 +60,23 @@ impl PaymentKey {
         (reference != self.reference).then_some(Self { recipient: self.recipient, reference })
     }
 
-    /// Returns the lane in which a payment with this key and no idempotency key is signed.
+    /// A row of a bulk payment takes the exclusive lock, and any other transfer the shared one.
+    pub fn compute_lock(&self, is_exclusive: bool) -> Lock {
+        Lock::new(self.compute_lane() - FIRST_BULK_LANE, is_exclusive)
+    }
+
+    /// Returns the lane in which a row with this key and no idempotency key is signed.
     pub fn compute_lane(&self) -> u16 {
         select_lane(&Hash::compute(Domain::BulkPaymentLane, self.truncate_digits().as_ref().unwrap_or(self)))
     }
+}
+
+/// Returns the guard that keeps `transfers` and rows with their references from both settling.
+pub(crate) fn create_guard<'a>(transfers: impl IntoIterator<Item = &'a Transfer>, read_height: u64) -> Option<Guard> {
+    let transfers = transfers.into_iter().filter(|transfer| !transfer.reference.is_empty());
+    let locks: BTreeSet<_> =
+        transfers.map(|transfer| PaymentKey::from_transfer(transfer).compute_lock(false)).collect();
+    (!locks.is_empty()).then(|| Guard { read_height, locks: locks.into_iter().collect(), ..Guard::default() })
 }
 
 fn select_lane(hash: &Hash) -> u16 {

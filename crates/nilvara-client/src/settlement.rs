@@ -69,6 +69,11 @@ pub enum SettlementFailure {
     /// No transaction has this id. That says nothing about the intended transaction.
     #[error(transparent)]
     MistypedId(ApiError),
+    #[error(
+        "another transaction has used its sequence number, so it has either lost that conflict or its id is mistyped; \
+         resend the signed transaction to get its outcome"
+    )]
+    UnverifiedId,
     /// Waiting lowers only `vote_risk`, and only to 1e-30.
     #[error("max_risk is {max_risk:e}, expected {smallest_risk:e} to 1")]
     UnreachableRisk { max_risk: f64, smallest_risk: f64 },
@@ -105,7 +110,16 @@ impl Client {
 
     /// Waits for the outcomes of transactions that were submitted elsewhere.
     pub async fn wait_for_outcomes(&self, ids: &[TransactionId], options: WaitOptions) -> Statuses {
-        let entries = ids.iter().map(Entry::from_id);
+        self.wait_for_ids(ids, false, options).await
+    }
+
+    pub(crate) async fn wait_for_ids(
+        &self,
+        ids: &[TransactionId],
+        is_computed: bool,
+        options: WaitOptions,
+    ) -> Statuses {
+        let entries = ids.iter().map(|id| Entry { is_computed, ..Entry::from_id(id) });
         Settlement::new(self, entries, Goal::Outcome(options.max_risk)).run(options.timeout, |_| {}).await
     }
 }
@@ -122,16 +136,18 @@ struct Entry {
     status: TransactionStatus,
     /// Whether a node has accepted the transaction, or a submission got no answer.
     may_be_delivered: bool,
+    /// Whether the id cannot be mistyped.
+    is_computed: bool,
 }
 
 impl Entry {
     fn from_id(&id: &TransactionId) -> Self {
         let status = TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen);
-        Self { transaction: None, status, may_be_delivered: false }
+        Self { transaction: None, status, may_be_delivered: false, is_computed: false }
     }
 
     fn from_transaction(transaction: &Transaction) -> Self {
-        Self { transaction: Some(transaction.clone()), ..Self::from_id(transaction.id()) }
+        Self { transaction: Some(transaction.clone()), is_computed: true, ..Self::from_id(transaction.id()) }
     }
 
     fn has_reached(&self, goal: Goal) -> bool {
@@ -258,7 +274,8 @@ impl<'a> Settlement<'a> {
         for indexes in self.open_indexes.chunks(MAX_BATCH_LENGTH) {
             let ids: Vec<_> = indexes.iter().map(|&index| self.entries[index].status.id).collect();
             let node = self.limit_request(node, ids.len() * STATUS_BYTES);
-            let statuses = node.get_transactions(&ids, WaitQuery { wait: wait.take(), max_risk }).await?;
+            let are_computed = indexes.iter().all(|&index| self.entries[index].is_computed);
+            let statuses = node.look_up_ids(&ids, are_computed, WaitQuery { wait: wait.take(), max_risk }).await?;
             for (&index, status) in indexes.iter().zip(statuses) {
                 self.entries[index].record_status(status);
             }
@@ -339,6 +356,9 @@ impl<'a> Settlement<'a> {
         self.open_indexes.iter().find_map(|&index| match &self.entries[index].status {
             TransactionStatus { error: Some(error), .. } if error.code == ErrorCode::MistypedId => {
                 Some((index, SettlementFailure::MistypedId(error.clone())))
+            }
+            TransactionStatus { status: Status::Unknown, conflicting_id: Some(_), .. } => {
+                Some((index, SettlementFailure::UnverifiedId))
             }
             status => {
                 (is_halted || status.reason == Some(Reason::Halted)).then_some((index, SettlementFailure::Halted))

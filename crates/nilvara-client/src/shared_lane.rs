@@ -1,68 +1,68 @@
 //! Places one payment in a lane that all of the sender's processes share.
 //!
-//! A process signs sequence number `s` only after it has read the earlier ones, and the ledger accepts one transaction
-//! per sequence number. Each transaction is therefore a compare-and-swap on its lane.
+//! A process signs sequence number `s` only after it has read the final ones below it, and links to the pending ones.
+//! The ledger accepts one transaction per sequence number. Each transaction is therefore a compare-and-swap on its lane.
 
-use std::{collections::HashMap, time::Duration};
+use std::time::Duration;
 
-use nilvara_api::{ErrorCode, Event, LaneHead, Status};
-use nilvara_types::{Operation, PublicKey, Transaction, TransactionId, Transfer};
+use nilvara_api::{ErrorCode, Event, LaneHead, MAX_HEAD_LENGTH, Reason, Status};
+use nilvara_types::{Guard, Link, Operation, PublicKey, Transaction, TransactionId, Transfer};
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, Error, IdempotencyKey, PaymentKey, RequestError, Wallet, get_sole_transfer, is_same_payment};
+use crate::{
+    BULK_LANE_COUNT, Client, Error, FIRST_BULK_LANE, IdempotencyKey, PaymentKey, RequestError, Wallet,
+    get_sole_transfer, is_same_payment, lane_index::IndexKey, payment_key::create_guard,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) enum NextStep {
     Send(Transaction),
-    /// An earlier call has signed this transaction.
+    /// This transaction of the payment is pending.
     Resend(Transaction),
     /// This transaction has decided the payment.
     ReportOutcome(TransactionId),
-    /// The sender has replaced the last transaction with one that pays nothing.
+    /// The sender has replaced a transaction of the payment with one that pays nothing.
     ReportCancellation,
-    /// Another pending payment has the same reference, which therefore identifies neither.
-    UseWalletLane,
-}
-
-/// The nonces of one lane's settled transactions below `next_sequence`, with their sequence numbers.
-#[derive(Debug, Default)]
-pub(crate) struct NonceIndex {
-    next_sequence: u64,
-    sequences: HashMap<u64, u64>,
 }
 
 /// How far one payment has read its lane.
 pub(crate) struct LaneCursor {
     lane: u16,
     nonce: u64,
-    pub is_keyed: bool,
+    /// Of the first transaction of a payment without an idempotency key.
+    first_read_height: Option<u64>,
     /// `None` until the payment's first sequence number is known.
     next_sequence: Option<u64>,
+    /// A node below this final height lacks the outcome of the payment's last transaction.
+    pub min_height: u64,
 }
 
 impl LaneCursor {
-    pub fn new(lane: u16, nonce: u64) -> Self {
-        Self { lane, nonce, is_keyed: false, next_sequence: None }
+    pub fn from_key(IdempotencyKey { lane, nonce }: IdempotencyKey) -> Self {
+        Self { lane, nonce, first_read_height: None, next_sequence: None, min_height: 0 }
     }
 
-    pub fn from_key(key: IdempotencyKey) -> Self {
-        Self { is_keyed: true, ..Self::new(key.lane, key.nonce) }
+    /// Continues a payment whose guard has failed. Every process that holds `rejected` derives the same lane.
+    pub fn from_rejected(rejected: &Transaction) -> Option<Self> {
+        let (nonce, guard) = (rejected.body().nonce?, rejected.body().find_guard()?);
+        let lane = FIRST_BULK_LANE + (nonce % u64::from(BULK_LANE_COUNT)) as u16;
+        Some(Self { lane, nonce, first_read_height: Some(guard.read_height), next_sequence: Some(0), min_height: 0 })
     }
 
-    /// Waits while an unrelated transaction is pending, so as not to displace it. `replaced` is the payment's last
-    /// transaction, which has lost its sequence number.
+    /// Waits while a transaction is pending that cannot be linked to, so as not to displace it. `previous` is the
+    /// payment's last transaction.
     pub async fn find_next_step(
         &mut self,
         wallet: &Wallet,
         transfer: &Transfer,
-        replaced: Option<&Transaction>,
+        previous: Option<&Transaction>,
         timeout: Duration,
     ) -> Result<NextStep, Error> {
         let start_time = Instant::now();
         loop {
             let is_stalled = start_time.elapsed() > wallet.client.failover_timeout;
-            let error = match self.inspect_lane(wallet, transfer, replaced, is_stalled).await {
+            let error = match self.inspect_lane(wallet, transfer, previous, is_stalled).await {
                 Ok(Some(step)) => return Ok(step),
                 Ok(None) => Error::LaneTimeout(self.lane),
                 Err(Error::Request(error)) if error.is_retryable() && error.get_code() != Some(ErrorCode::Halted) => {
@@ -81,103 +81,150 @@ impl LaneCursor {
         &mut self,
         wallet: &Wallet,
         transfer: &Transfer,
-        replaced: Option<&Transaction>,
+        previous: Option<&Transaction>,
         is_stalled: bool,
     ) -> Result<Option<NextStep>, Error> {
-        let (client, sender, replaced) = (&wallet.client, wallet.address(), replaced.map(Transaction::body));
-        let head = client.get_lane_head(&sender, self.lane).await?;
-        let first_sequence =
-            *self.next_sequence.get_or_insert(replaced.map_or(head.next_sequence, |body| body.sequence));
-        let sequence = head.next_sequence.max(first_sequence).max(replaced.map_or(0, |body| body.sequence + 1));
-
-        let mut sequences = first_sequence..sequence;
-        if self.is_keyed
-            && let Some(settled_sequence) = wallet.find_nonce(self.lane, self.nonce, sequence).await?
-        {
-            sequences = settled_sequence..settled_sequence + 1;
+        let head = wallet.client.get_lane_head(&wallet.address(), self.lane).await?;
+        if head.final_height < self.min_height {
+            return Ok(None);
         }
-        let mut events = Vec::new();
-        client.scan_lane(&sender, self.lane, sequences, 0, |event| events.push(event)).await?;
-        for event in events.iter().rev() {
-            if self.is_decided_by(client, transfer, event)? {
-                return Ok(Some(NextStep::ReportOutcome(event.id)));
+        self.min_height = head.final_height;
+        if let Some(step) = self.find_decision(wallet, transfer, previous, head.next_sequence).await? {
+            return Ok(Some(step));
+        }
+        let pending: Vec<_> = head.pending_transactions.iter().map(|encoded| &encoded.0).collect();
+        if let Some(&own) = pending.iter().find(|transaction| transaction.body().nonce == Some(self.nonce)) {
+            let is_same = get_sole_transfer(own).is_some_and(|other| is_same_payment(other, transfer));
+            return if is_same { Ok(Some(NextStep::Resend(own.clone()))) } else { Err(Error::KeyReuse(*own.id())) };
+        }
+        let (sequence, link) = match pending.last() {
+            Some(last) if self.first_read_height.is_none() && wallet.can_extend_chain(&pending).await? => {
+                (last.body().sequence + 1, Link::from_predecessor(last.id()))
             }
-            if event.transfers.is_empty() && replaced.is_some_and(|body| body.sequence == event.sequence) {
+            Some(_) if !is_stalled => return Ok(None),
+            _ => (head.next_sequence, Link::First),
+        };
+        let mut read_height = head.final_height;
+        if let Some(first_read_height) = self.first_read_height {
+            if let Some(id) = wallet.find_concurrent_row(transfer, first_read_height, read_height).await? {
+                return Ok(Some(NextStep::ReportOutcome(id)));
+            }
+        } else if !transfer.reference.is_empty() {
+            read_height = wallet.check_rows(transfer).await?;
+        }
+        let expiry_height = match previous {
+            Some(transaction) => transaction.body().expiry_height,
+            None => wallet.get_expiry_height().await?,
+        };
+        let guard = Guard { link, ..create_guard([transfer], read_height).unwrap_or_default() };
+        let operations = vec![Operation::Transfer(transfer.clone()), Operation::Guard(guard)];
+        let transaction = wallet.sign_operations(self.lane, sequence, expiry_height, operations, Some(self.nonce))?;
+        Ok(Some(NextStep::Send(transaction)))
+    }
+
+    /// Reads the lane's final transactions below `end_sequence`.
+    async fn find_decision(
+        &mut self,
+        wallet: &Wallet,
+        transfer: &Transfer,
+        previous: Option<&Transaction>,
+        end_sequence: u64,
+    ) -> Result<Option<NextStep>, Error> {
+        let (client, mut events) = (&wallet.client, Vec::new());
+        let sequences = *self.next_sequence.get_or_insert(end_sequence)..end_sequence;
+        if self.first_read_height.is_none() {
+            events.extend(wallet.find_settled_event(self.lane, IndexKey::Nonce(self.nonce), end_sequence).await?);
+        }
+        if events.is_empty() {
+            let from_height = self.first_read_height.map_or(0, |height| height + 1);
+            client.scan_lane(&wallet.address(), self.lane, sequences, from_height, |event| events.push(event)).await?;
+        }
+        let previous_slot = previous.map(|transaction| (transaction.body().lane, transaction.body().sequence));
+        for event in events.iter().rev() {
+            if event.nonce == Some(self.nonce) && event.reason != Some(Reason::GuardConflict) {
+                if client.list_transfers(event).any(|other| is_same_payment(&other, transfer)) {
+                    return Ok(Some(NextStep::ReportOutcome(event.id)));
+                } else if event.status == Status::Final {
+                    return Err(Error::KeyReuse(event.id));
+                }
+            }
+            // Without a key, an earlier call may have signed any of these slots.
+            let may_be_own_slot =
+                self.first_read_height.is_some() || previous_slot == Some((event.lane, event.sequence));
+            if event.transfers.is_empty() && may_be_own_slot {
                 return Ok(Some(NextStep::ReportCancellation));
             }
         }
-        self.next_sequence = Some(sequence);
-
-        let pending = if head.next_sequence == sequence { head.pending_transactions } else { Vec::new() };
-        for transaction in pending.iter().map(|encoded| &encoded.0) {
-            let (Some(nonce), Some(other)) = (transaction.body().nonce, get_sole_transfer(transaction)) else {
-                continue;
-            };
-            if nonce == self.nonce {
-                let step = is_same_payment(other, transfer).then(|| NextStep::Resend(transaction.clone()));
-                return step.map(Some).ok_or(Error::KeyReuse(*transaction.id()));
-            }
-            let has_same_reference = other.asset == transfer.asset
-                && PaymentKey::from_transfer(other) == PaymentKey::from_transfer(transfer);
-            if has_same_reference && !self.is_keyed && replaced.is_none() {
-                return Ok(Some(NextStep::UseWalletLane));
-            }
-        }
-        if !pending.is_empty() && !is_stalled {
-            return Ok(None);
-        }
-        let expiry_height = match replaced {
-            Some(body) => body.expiry_height,
-            None => wallet.get_expiry_height().await?,
-        };
-        let operations = vec![Operation::Transfer(transfer.clone())];
-        Ok(Some(NextStep::Send(wallet.sign_operations(
-            self.lane,
-            sequence,
-            expiry_height,
-            operations,
-            Some(self.nonce),
-        )?)))
-    }
-
-    /// Returns whether `event` is an attempt of this payment, or a concurrent bulk payment of the same transfer.
-    fn is_decided_by(&self, client: &Client, transfer: &Transfer, event: &Event) -> Result<bool, Error> {
-        let has_transfer = client.list_transfers(event).any(|other| is_same_payment(&other, transfer));
-        match (event.nonce, event.status) {
-            (Some(nonce), Status::Final) if nonce == self.nonce && !has_transfer => Err(Error::KeyReuse(event.id)),
-            (Some(nonce), _) => Ok(nonce == self.nonce && has_transfer),
-            (None, status) => Ok(status == Status::Final && has_transfer && !self.is_keyed),
-        }
+        self.next_sequence = Some(end_sequence);
+        Ok(None)
     }
 }
 
+pub(crate) fn get_link(transaction: &Transaction) -> Link {
+    transaction.body().find_guard().map_or(Link::Unlinked, |guard| guard.link)
+}
+
 impl Wallet {
-    /// Returns the sequence number of the settled transaction with `nonce`, after reading `lane` up to `end_sequence`.
-    async fn find_nonce(&self, lane: u16, nonce: u64, end_sequence: u64) -> Result<Option<u64>, RequestError> {
-        let first_sequence = self.nonce_indexes.lock().entry(lane).or_default().next_sequence;
-        let mut entries = Vec::new();
-        let add_entry = |event: Event| {
-            entries.extend(event.nonce.filter(|_| event.status == Status::Final).map(|nonce| (nonce, event.sequence)));
+    /// Returns whether `pending` is complete, no link in it has failed, and its last transaction can settle only after
+    /// all the others.
+    async fn can_extend_chain(&self, pending: &[&Transaction]) -> Result<bool, RequestError> {
+        let (first, mut expected_link) = (pending[0].body(), Link::First);
+        if let Link::After(_) = get_link(pending[0]) {
+            let read_predecessor = |event: Event| {
+                if event.status == Status::Final {
+                    expected_link = Link::from_predecessor(&event.id);
+                }
+            };
+            let sequences = first.sequence.saturating_sub(1)..first.sequence;
+            self.client.scan_lane(&first.sender, first.lane, sequences, 0, read_predecessor).await?;
+        }
+        Ok(pending.len() < MAX_HEAD_LENGTH
+            && get_link(pending[0]) == expected_link
+            && pending.windows(2).all(|pair| get_link(pair[1]) == Link::from_predecessor(pair[0].id())))
+    }
+
+    /// Returns the transaction of a bulk payment that has paid `transfer` above `read_height`.
+    async fn find_concurrent_row(
+        &self,
+        transfer: &Transfer,
+        read_height: u64,
+        to_height: u64,
+    ) -> Result<Option<TransactionId>, Error> {
+        let (key, mut found_id) = (PaymentKey::from_transfer(transfer), None);
+        let inspect_event = |event: Event| {
+            for row in self.client.list_transfers(&event).filter(|_| event.status == Status::Final) {
+                if is_same_payment(&row, transfer) {
+                    found_id = Some(event.id);
+                } else if row.asset == transfer.asset && PaymentKey::from_transfer(&row) == key {
+                    return Err(Error::ReferenceReuse(event.id));
+                }
+            }
+            Ok(())
         };
-        self.client
-            .scan_lane(&self.address(), lane, first_sequence..end_sequence, self.from_height.unwrap_or(1), add_entry)
-            .await?;
-        let mut indexes = self.nonce_indexes.lock();
-        let index = indexes.entry(lane).or_default();
-        index.sequences.extend(entries);
-        index.next_sequence = index.next_sequence.max(end_sequence);
-        Ok(index.sequences.get(&nonce).copied())
+        let lock = Some(key.compute_lock(true));
+        self.client.scan_filtered_history(&self.address(), read_height + 1, to_height, lock, inspect_event).await?;
+        Ok(found_id)
+    }
+
+    /// Fails if a row without an idempotency key has paid the reference of `transfer`. Returns the height of that check.
+    async fn check_rows(&self, transfer: &Transfer) -> Result<u64, Error> {
+        let lane = PaymentKey::from_transfer(transfer).compute_lane();
+        let head = self.client.get_lane_head(&self.address(), lane).await?;
+        let row = self.find_settled_event(lane, IndexKey::from_row(transfer), head.next_sequence).await?;
+        row.map_or(Ok(head.final_height), |event| Err(Error::ReferenceReuse(event.id)))
     }
 }
 
 impl Client {
     /// Merges the answers of the nodes that have the highest `next_sequence`.
-    async fn get_lane_head(&self, address: &PublicKey, lane: u16) -> Result<LaneHead, RequestError> {
+    pub(crate) async fn get_lane_head(&self, address: &PublicKey, lane: u16) -> Result<LaneHead, RequestError> {
         let mut heads = self.call_all_nodes(|node| async move { node.get_lane_head(address, lane).await }).await?;
         heads.sort_by_key(|head| (head.next_sequence, head.final_height));
         let mut merged = heads.pop().expect("at least one node has answered");
         heads.retain(|head| head.next_sequence == merged.next_sequence);
         merged.pending_transactions.extend(heads.into_iter().flat_map(|head| head.pending_transactions));
+        merged.pending_transactions.sort_by_key(|encoded| *encoded.0.id());
+        merged.pending_transactions.dedup_by_key(|encoded| *encoded.0.id());
         Ok(merged)
     }
 }

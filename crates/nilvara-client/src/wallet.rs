@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use nilvara_api::{MAX_BATCH_LENGTH, Reason, TransactionStatus};
+use nilvara_api::{MAX_BATCH_LENGTH, TransactionStatus};
 use nilvara_types::{
     LaneKey, MAX_OPERATIONS, Operation, PublicKey, SecretKey, Transaction, TransactionBody, TransactionFormatError,
     Transfer,
@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Client, Error, FIRST_EXCHANGE_LANE, PaymentJournal, RequestError, SettlementError, SettlementProgress, WaitOptions,
-    shared_lane::NonceIndex,
+    lane_index::LaneIndex, payment::may_continue, payment_key::create_guard,
 };
 
 pub const BULK_LANE_COUNT: u16 = 1_024;
@@ -37,7 +37,7 @@ pub struct Wallet {
     pub(crate) client: Client,
     pub(crate) journal: PaymentJournal,
     pub(crate) from_height: Option<u64>,
-    pub(crate) nonce_indexes: Mutex<HashMap<u16, NonceIndex>>,
+    pub(crate) lane_indexes: Mutex<HashMap<u16, LaneIndex>>,
     pub(crate) key: SecretKey,
     lane: u16,
     validity: Duration,
@@ -64,7 +64,7 @@ impl Wallet {
             client,
             journal: PaymentJournal::default(),
             from_height: None,
-            nonce_indexes: Mutex::default(),
+            lane_indexes: Mutex::default(),
             key,
             lane,
             validity: DEFAULT_VALIDITY,
@@ -88,7 +88,7 @@ impl Wallet {
     /// Ignores the history below `from_height`, as a pruned node requires, and that of any replaced network. An
     /// idempotency key from there pays again.
     pub fn with_from_height(self, from_height: u64) -> Self {
-        Self { from_height: Some(from_height), nonce_indexes: Mutex::default(), ..self }
+        Self { from_height: Some(from_height), lane_indexes: Mutex::default(), ..self }
     }
 
     pub fn address(&self) -> PublicKey {
@@ -97,6 +97,9 @@ impl Wallet {
 
     /// Signs `transfers` in order, 1 to 256 per transaction, and sends nothing. The transfers of one transaction settle
     /// together or not at all. After an error, no sequence number is used.
+    ///
+    /// A transaction with references is rejected with `guard_conflict` if a bulk payment that may contain one of them
+    /// settles first.
     pub async fn sign_transfers(
         &self,
         transfers: &[Transfer],
@@ -108,9 +111,13 @@ impl Wallet {
         let recipients: HashSet<_> = transfers.iter().map(|transfer| transfer.recipient).collect();
         recipients.iter().try_for_each(PublicKey::check_validity)?;
         let expiry_height = self.get_expiry_height().await?;
+        let has_reference = transfers.iter().any(|transfer| !transfer.reference.is_empty());
+        let read_height =
+            if has_reference { self.client.get_lane_head(&self.address(), self.lane).await?.final_height } else { 0 };
         let mut next_sequence = self.next_sequence.lock();
         let sign_batch = |(sequence, batch): (u64, &[Transfer])| {
-            let operations = batch.iter().cloned().map(Operation::Transfer).collect();
+            let guard = create_guard(batch, read_height).map(Operation::Guard);
+            let operations = batch.iter().cloned().map(Operation::Transfer).chain(guard).collect();
             self.sign_operations(self.lane, sequence, expiry_height, operations, Some(rand::random()))
         };
         let batches = (*next_sequence..).zip(transfers.chunks(transfers_per_transaction));
@@ -130,10 +137,8 @@ impl Wallet {
         let statuses = self.settle_with_gap_filling(transactions, options, report_progress).await?;
         let is_resolved = |saved: &Transaction| {
             transactions.iter().zip(&statuses).any(|(transaction, status)| {
-                // After a conflict in a shared lane, the payment may have continued with another transaction.
-                let may_continue = saved.body().lane >= FIRST_BULK_LANE && status.reason == Some(Reason::Conflict);
-                (status.id.lane_key, transaction.body().nonce) == (saved.id().lane_key, saved.body().nonce)
-                    && !may_continue
+                let (body, saved) = (transaction.body(), saved.body());
+                (body.sender, body.nonce) == (saved.sender, saved.nonce) && !may_continue(transaction, status)
             })
         };
         // A journal that cannot be read has no entry that a later payment could resume.
@@ -216,8 +221,9 @@ impl Wallet {
         operations: Vec<Operation>,
         nonce: Option<u64>,
     ) -> Result<Transaction, TransactionFormatError> {
-        let fee = self.client.genesis().operation_fee.saturating_mul(operations.len() as u64);
-        let body = TransactionBody { sender: self.address(), lane, sequence, expiry_height, fee, operations, nonce };
+        let mut body =
+            TransactionBody { sender: self.address(), lane, sequence, expiry_height, fee: 0, operations, nonce };
+        body.fee = self.client.genesis().operation_fee.saturating_mul(body.count_fee_units(1));
         body.sign(self.client.network_id(), &self.key)
     }
 }

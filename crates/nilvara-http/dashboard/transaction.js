@@ -118,6 +118,9 @@ export async function describeTransaction(genesis, id) {
   return [
     createSummary(SEVERITIES[status], status, describeState(reason, content)),
     createFields([["Transaction", createCode(answer.id)], ...(advice ? [["What to do", advice]] : [])]),
+    ...(answer.conflicting_id && !position
+      ? [createFields([["Unless mistyped, lost to", createQueryLink(answer.conflicting_id)]])]
+      : []),
     ...transfers.slice(0, MAX_TRANSFER_COUNT).map((transfer) => createTransferFields(genesis, transfer)),
     ...listOmissionNotes(transfers.length - MAX_TRANSFER_COUNT, "Further transfers"),
     ...(content ? [createFields(listContentFields(genesis, content))] : []),

@@ -13,18 +13,30 @@ use crate::{
 /// A node that is further behind its network than this many heights withholds finality.
 const MAX_UNNOTICED_LAG: u64 = 64;
 
-/// Checks a client's `cursor`, and returns it with this network's tag and a height of at least 1.
-pub async fn validate_cursor(context: &Arc<Context>, cursor: Cursor) -> Result<Cursor> {
+/// Checks a client's `cursor`, and returns it with this network's tag and a height of at least 1. The default follows
+/// the final block.
+pub async fn validate_cursor(context: &Arc<Context>, cursor: Option<Cursor>) -> Result<Cursor> {
+    let cursor =
+        cursor.unwrap_or(Cursor::from_height(context.get_final_height() + 1).with_network(&context.network_id));
     let Cursor { height, index, network_tag } = cursor;
     let create_error = |code, cause: String| Err(HttpError::new(code, format!("cursor {cursor} {cause}")));
     if network_tag.is_some() && cursor != cursor.with_network(&context.network_id) {
         let cause = format!("is from another network; this node serves network {}", context.network_id);
         return create_error(ErrorCode::InvalidCursor, cause);
     }
+    // Nothing precedes the start of the history, so only that cursor is right on every network.
+    if network_tag.is_none() && cursor > Cursor::from_height(1) {
+        let cause = format!(
+            "names no network, so it could skip payments; if it is a position of network {}, use {}",
+            context.network_id,
+            cursor.with_network(&context.network_id)
+        );
+        return create_error(ErrorCode::InvalidCursor, cause);
+    }
     let final_height = context.get_final_height();
     // Another node may already have finalized this node's tentative blocks.
     let tip_height = context.backend.get_consensus_status().tip_height.max(final_height);
-    if height > tip_height + 1 + network_tag.map_or(0, |_| MAX_UNNOTICED_LAG) {
+    if height > tip_height + 1 + MAX_UNNOTICED_LAG {
         context.check_not_withdrawn(height)?;
         let cause = format!("is beyond this node's final height {final_height}; it may be from another network");
         return match context.get_withheld_reason() {

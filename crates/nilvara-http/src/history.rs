@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use nilvara_api::{
     Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Risk, Status, TransferView, list_legs,
 };
-use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey, RejectionReason, Transaction, TransactionBody};
+use nilvara_types::{BlockRisk, ExecutedBlock, Lock, PublicKey, RejectionReason, Transaction, TransactionBody};
 
 use crate::{
     context::{Context, Pool},
@@ -23,15 +23,23 @@ const MAX_PROBES_PER_PAGE: u64 = 1 << 16;
 
 /// Selects the transactions that involve any of some accounts. An empty filter selects all.
 #[derive(Clone, Default)]
-pub struct AccountFilter(Arc<HashSet<PublicKey>>);
+pub struct AccountFilter {
+    accounts: Arc<HashSet<PublicKey>>,
+    lock: Option<Lock>,
+}
 
 impl AccountFilter {
     pub fn new(accounts: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self(Arc::new(accounts.into_iter().collect()))
+        Self { accounts: Arc::new(accounts.into_iter().collect()), lock: None }
+    }
+
+    /// With `lock`, selects only the accounts' own transactions whose guard has it.
+    pub fn with_lock(self, lock: Option<Lock>) -> Self {
+        Self { lock, ..self }
     }
 
     fn includes_account(&self, account: &PublicKey) -> bool {
-        self.0.is_empty() || self.0.contains(account)
+        self.accounts.is_empty() || self.accounts.contains(account)
     }
 
     fn includes_leg(&self, leg: &Leg) -> bool {
@@ -56,6 +64,10 @@ impl AccountFilter {
         risk: &Risk,
     ) -> Option<Event> {
         let body = transaction.body();
+        let has_lock = |lock| body.find_guard().is_some_and(|guard| guard.locks.contains(&lock));
+        if self.lock.is_some_and(|lock| !(has_lock(lock) && self.includes_account(&body.sender))) {
+            return None;
+        }
         let transfers = self.list_transfers(context, body);
         (!transfers.is_empty() || self.includes_account(&body.sender)).then(|| Event {
             cursor: Cursor::new(position.height, position.index + 1).with_network(&context.network_id),
@@ -117,13 +129,13 @@ fn find_heights(
     last_height: u64,
 ) -> Result<(Vec<u64>, u64)> {
     let store = context.backend.store();
-    let last_height = last_height.min(first_height + MAX_PROBES_PER_PAGE / filter.0.len().max(1) as u64);
+    let last_height = last_height.min(first_height + MAX_PROBES_PER_PAGE / filter.accounts.len().max(1) as u64);
     let mut heights = Vec::new();
-    if filter.0.is_empty() {
+    if filter.accounts.is_empty() {
         heights.extend((first_height..=last_height).take(MAX_BLOCKS_PER_PAGE));
     }
     context.check_history(first_height)?;
-    for account in filter.0.iter() {
+    for account in filter.accounts.iter() {
         heights.extend(store.find_account_heights(account, first_height..=last_height, MAX_BLOCKS_PER_PAGE)?);
     }
     // Checked before and after the index reads, because the history can grow downward or be pruned meanwhile.

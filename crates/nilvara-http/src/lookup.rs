@@ -13,7 +13,7 @@ use crate::{
     FinalityState,
     context::{Context, Pool},
     error::{HttpError, Result},
-    mistyped_id::{create_mistyped_error, find_similar_id},
+    mistyped_id::{SLOT_BUDGET, SearchResult, create_mistyped_error, find_similar_id},
 };
 
 /// A larger request is searched for mistyped ids only among its conflicts. Its other mistyped ids are `not_seen`.
@@ -23,8 +23,17 @@ const MAX_SEARCHED_UNKNOWN_COUNT: usize = 16;
 #[derive(Clone, Copy)]
 pub enum Record {
     Unknown(Reason),
-    Mistyped { similar_id: TransactionId },
-    Pending { reason: Reason, witness_hash: Hash },
+    Mistyped {
+        similar_id: TransactionId,
+    },
+    /// Another transaction has consumed the slot, but the id may be mistyped.
+    Unverified {
+        conflicting_id: TransactionId,
+    },
+    Pending {
+        reason: Reason,
+        witness_hash: Hash,
+    },
     Outcome(Outcome),
 }
 
@@ -44,6 +53,10 @@ impl Record {
             Self::Unknown(reason) => TransactionStatus::without_outcome(id, Status::Unknown, reason),
             Self::Mistyped { similar_id } => TransactionStatus {
                 error: Some(create_mistyped_error(&id, &similar_id)),
+                ..TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen)
+            },
+            Self::Unverified { conflicting_id } => TransactionStatus {
+                conflicting_id: Some(conflicting_id),
                 ..TransactionStatus::without_outcome(id, Status::Unknown, Reason::NotSeen)
             },
             Self::Pending { reason, .. } => TransactionStatus::without_outcome(id, Status::Pending, reason),
@@ -96,7 +109,13 @@ impl Record {
 
     /// Returns whether a later final block can change this record.
     fn is_open(&self) -> bool {
-        !matches!(self, Self::Outcome(_) | Self::Mistyped { .. } | Self::Unknown(Reason::HistoryUnavailable))
+        !matches!(
+            self,
+            Self::Outcome(_)
+                | Self::Mistyped { .. }
+                | Self::Unverified { .. }
+                | Self::Unknown(Reason::HistoryUnavailable)
+        )
     }
 
     /// Returns whether further votes can bring the risk down to `max_risk`. They never lower `signer_risk`.
@@ -147,22 +166,35 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
 /// Like [`find_records`], for ids that a client has sent as text, and so may have mistyped.
 pub async fn find_typed_records(context: &Arc<Context>, ids: &[TransactionId]) -> Result<Vec<Record>> {
     let mut records = find_records(context, ids).await?;
+    verify_ids(context, ids, &mut records, ids.len() <= MAX_SEARCHED_UNKNOWN_COUNT).await?;
+    Ok(records)
+}
+
+/// Keeps a conflict only if a search shows that its id is not a mistyped copy of another.
+async fn verify_ids(
+    context: &Arc<Context>,
+    ids: &[TransactionId],
+    records: &mut [Record],
+    includes_unknown: bool,
+) -> Result<()> {
+    let mut slot_budget = SLOT_BUDGET;
     for (record, &id) in records.iter_mut().zip(ids) {
-        let may_be_mistyped = match record {
-            Record::Outcome(outcome) => outcome.conflicting_id.is_some(),
-            Record::Unknown(Reason::NotSeen) => ids.len() <= MAX_SEARCHED_UNKNOWN_COUNT,
-            _ => false,
+        let conflicting_id = match record {
+            Record::Outcome(Outcome { conflicting_id: Some(conflicting_id), .. }) => Some(*conflicting_id),
+            Record::Unknown(Reason::NotSeen) if includes_unknown => None,
+            _ => continue,
         };
-        // The search finds `id` itself if that transaction has just arrived.
-        if may_be_mistyped
-            && let Some(similar_id) =
-                context.run_blocking(Pool::PointReads, move |context| find_similar_id(context, &id)).await?
-            && similar_id != id
-        {
-            *record = Record::Mistyped { similar_id };
+        let search_id = move |context: &Context| Ok((find_similar_id(context, &id, &mut slot_budget)?, slot_budget));
+        let result;
+        (result, slot_budget) = context.run_blocking(Pool::Scans, search_id).await?;
+        match (result, conflicting_id) {
+            // The search finds `id` itself if that transaction has just arrived.
+            (SearchResult::Found(similar_id), _) if similar_id != id => *record = Record::Mistyped { similar_id },
+            (SearchResult::Inconclusive, Some(conflicting_id)) => *record = Record::Unverified { conflicting_id },
+            _ => {}
         }
     }
-    Ok(records)
+    Ok(())
 }
 
 fn read_outcome(context: &Context, id: &TransactionId) -> Result<Record> {
@@ -207,6 +239,7 @@ fn compute_pending_reason(consensus: &ConsensusStatus, pending: &PendingTransact
 pub async fn wait_for_statuses(
     context: &Arc<Context>,
     ids: &[TransactionId],
+    are_computed: bool,
     query: WaitQuery,
 ) -> Result<Vec<TransactionStatus>> {
     let (wait, max_risk) = (query.wait.unwrap_or_default(), query.max_risk.unwrap_or(1.0));
@@ -218,7 +251,8 @@ pub async fn wait_for_statuses(
     }
     let (deadline, mut finality) = (Instant::now() + wait, context.finality.clone());
     let mut read_height = context.get_final_height();
-    let mut records = find_typed_records(context, ids).await?;
+    let mut records =
+        if are_computed { find_records(context, ids).await? } else { find_typed_records(context, ids).await? };
     let (mut is_expired, mut permit) = (wait.is_zero(), None);
     while !is_expired {
         let open_indexes: Vec<_> = (0..ids.len()).filter(|&index| records[index].is_open()).collect();
@@ -238,7 +272,11 @@ pub async fn wait_for_statuses(
         };
         read_height = context.get_final_height();
         let open_ids: Vec<_> = open_indexes.iter().map(|&index| ids[index]).collect();
-        for (index, record) in open_indexes.into_iter().zip(find_typed_records(context, &open_ids).await?) {
+        let mut open_records = find_records(context, &open_ids).await?;
+        if !are_computed {
+            verify_ids(context, &open_ids, &mut open_records, false).await?;
+        }
+        for (index, record) in open_indexes.into_iter().zip(open_records) {
             records[index] = record;
         }
     }

@@ -3,6 +3,7 @@
 //! An id ends in a hash of the whole body, so the digests of two real transactions are never similar. See
 //! `journal/transaction-ids.md`.
 
+use foldhash::HashSet;
 use nilvara_api::{ApiError, ErrorCode};
 use nilvara_types::TransactionId;
 
@@ -10,25 +11,65 @@ use crate::{context::Context, error::Result};
 
 /// In insertions, deletions and substitutions over 64 digits. The digests of two transactions are about 56 apart.
 const MAX_DIGEST_DISTANCE: usize = 16;
+/// A longer lane is searched only near the id's sequence number.
+const MAX_SEARCHED_LANE_LENGTH: u64 = 4_096;
+/// Two of this many low digits of a sequence number are varied, which gives 3,465 others.
+const VARIED_DIGIT_COUNT: u32 = 6;
+/// The number of slots that the searches of one request may read.
+pub const SLOT_BUDGET: usize = 1 << 14;
 
-/// Returns the id of a pending or stored transaction that `id` is a copy of, mistyped or not.
-pub fn find_similar_id(context: &Context, id: &TransactionId) -> Result<Option<TransactionId>> {
-    let (ledger, store) = (context.backend.ledger(), context.backend.store());
-    for candidate in std::iter::once(*id).chain(list_variants(id)) {
-        if ledger.find_pending(&candidate).is_some() {
-            return Ok(Some(candidate));
+pub enum SearchResult {
+    /// The id is a copy of this one, mistyped or not.
+    Found(TransactionId),
+    /// No final or pending transaction of the lane has a similar digest.
+    Absent,
+    /// The lane is too long, or the node lacks a part of it.
+    Inconclusive,
+}
+
+/// Searches the pending and stored transactions for the original of `id`, and deducts the reads from `slot_budget`.
+pub fn find_similar_id(context: &Context, id: &TransactionId, slot_budget: &mut usize) -> Result<SearchResult> {
+    let (ledger, store, digest) = (context.backend.ledger(), context.backend.store(), id.digest.to_string());
+    let next_sequence = ledger.get_next_sequence(&id.lane_key);
+    // The mempool is read first, so a transaction that turns final between the two reads is in both.
+    let is_used = |&sequence: &u64| {
+        !ledger.list_slot_candidates(id.lane_key, sequence).is_empty()
+            || sequence < ledger.get_next_sequence(&id.lane_key)
+    };
+    let lane_length = (next_sequence..=MAX_SEARCHED_LANE_LENGTH).find(|sequence| !is_used(sequence));
+    let sequences = list_sequence_variants(id.sequence).chain(0..lane_length.unwrap_or(0));
+    let variants = std::iter::once(*id).chain(list_variants(id)).map(|variant| (variant.lane_key, variant.sequence));
+    let (mut visited_slots, mut is_complete) = (HashSet::default(), lane_length.is_some());
+    for (lane_key, sequence) in variants.chain(sequences.map(|sequence| (id.lane_key, sequence))) {
+        if !visited_slots.insert((lane_key, sequence)) {
+            continue;
         }
-        let is_new_slot = candidate == *id || (candidate.lane_key, candidate.sequence) != (id.lane_key, id.sequence);
-        if is_new_slot
-            && candidate.sequence < ledger.get_next_sequence(&candidate.lane_key)
-            && let Some(found) = store.find_transaction(&candidate.lane_key, candidate.sequence)?
-            && let found_id = *found.transaction.id()
-            && strsim::levenshtein(&found_id.digest.to_string(), &id.digest.to_string()) <= MAX_DIGEST_DISTANCE
+        let mut transactions = ledger.list_slot_candidates(lane_key, sequence);
+        let is_final = sequence < ledger.get_next_sequence(&lane_key);
+        if is_final || !transactions.is_empty() {
+            let Some(remainder) = slot_budget.checked_sub(1) else { return Ok(SearchResult::Inconclusive) };
+            *slot_budget = remainder;
+        }
+        if is_final {
+            let found = store.find_transaction(&lane_key, sequence)?;
+            is_complete &= found.is_some();
+            transactions.extend(found.map(|found| found.transaction));
+        }
+        let mut ids = transactions.iter().map(|transaction| *transaction.id());
+        if let Some(similar_id) =
+            ids.find(|other| strsim::levenshtein(&other.digest.to_string(), &digest) <= MAX_DIGEST_DISTANCE)
         {
-            return Ok(Some(found_id));
+            return Ok(SearchResult::Found(similar_id));
         }
     }
-    Ok(None)
+    Ok(if is_complete { SearchResult::Absent } else { SearchResult::Inconclusive })
+}
+
+/// Yields the numbers that differ from `sequence` in at most two of its low hexadecimal digits.
+fn list_sequence_variants(sequence: u64) -> impl Iterator<Item = u64> {
+    let digit_pairs = (0..VARIED_DIGIT_COUNT).flat_map(|high| (0..high).map(move |low| (4 * high, 4 * low)));
+    digit_pairs
+        .flat_map(move |(high, low)| (0..256).map(move |mask| sequence ^ (mask / 16) << high ^ (mask % 16) << low))
 }
 
 /// Returns the ids that differ from `id` in one digit, or by a swap of two adjacent digits.

@@ -23,7 +23,7 @@ pub async fn read_recent_page(
     query: RecentEventsQuery,
 ) -> Result<EventPage> {
     let final_height = context.get_final_height();
-    let cursor = validate_cursor(context, query.before.unwrap_or(Cursor::from_height(final_height + 1))).await?;
+    let cursor = validate_cursor(context, query.before).await?;
     let newest_height = get_last_height(cursor);
     context.check_final(newest_height)?;
     let mut page = PageBuilder::new(AccountFilter::new([account]), cursor, query.limit)?;

@@ -39,7 +39,7 @@ use std::{io, process::ExitCode};
 
 use clap::{Parser, Subcommand};
 
-use crate::outcome::UnresolvedOutcome;
+use crate::outcome::{AmbiguousPayment, UnresolvedOutcome};
 
 /// Transactions are allocated and freed on different threads. See `journal/node-cpu.md`.
 #[global_allocator]
@@ -168,7 +168,13 @@ fn main() -> ExitCode {
         }
         Err(error) => {
             eprintln!("error: {error:#}");
-            if error.is::<UnresolvedOutcome>() { UnresolvedOutcome::EXIT_CODE.into() } else { ExitCode::FAILURE }
+            if error.is::<UnresolvedOutcome>() {
+                UnresolvedOutcome::EXIT_CODE.into()
+            } else if error.is::<AmbiguousPayment>() {
+                AmbiguousPayment::EXIT_CODE.into()
+            } else {
+                ExitCode::FAILURE
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Reports the end of a wait for one transaction, and keeps "not settled" apart from "not known yet".
 
 use anyhow::{Result, bail};
-use nilvara_api::{Status, TransactionStatus};
+use nilvara_api::{Reason, Status, TransactionStatus};
 use nilvara_client::{SettlementError, SettlementFailure};
 
 use crate::output::{Output, format_fields, list_status_fields};
@@ -15,13 +15,28 @@ impl UnresolvedOutcome {
     pub const EXIT_CODE: u8 = 3;
 }
 
+/// The command has paid nothing, because it can be either a retry or a further payment.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0}\nRepeat the command with --retry to acknowledge that payment. After that, the command makes a new payment."
+)]
+pub struct AmbiguousPayment(pub String);
+
+impl AmbiguousPayment {
+    pub const EXIT_CODE: u8 = 4;
+}
+
 #[derive(Debug, thiserror::Error)]
 #[error("the transaction is {0}, {1}")]
 pub struct Rejection(String, &'static str);
 
 /// Converts the failure of a command whose transaction an earlier run may have delivered.
 pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
-    if error.is::<Rejection>() || error.is::<UnresolvedOutcome>() { error } else { UnresolvedOutcome(error).into() }
+    if error.is::<Rejection>() || error.is::<AmbiguousPayment>() || error.is::<UnresolvedOutcome>() {
+        error
+    } else {
+        UnresolvedOutcome(error).into()
+    }
 }
 
 /// Prints the last known status. Fails if the transaction was rejected or refused, or if the wait failed.
@@ -33,9 +48,11 @@ pub fn report_outcome(output: Output, result: Result<Vec<TransactionStatus>, Set
     // The exit code must reflect the payment even if standard output is closed.
     let _ = output.print_result(&status, &format_fields(&list_status_fields(&status)));
     if status.status == Status::Rejected {
-        let consequence = match status.conflicting_id {
-            Some(_) => "so it moved no funds; `nilvara find` shows whether another one made the same payment",
-            None => "so the payment was not made",
+        let consequence = match status.reason {
+            Some(Reason::Conflict | Reason::GuardConflict) => {
+                "so it moved no funds; `nilvara find` shows whether another one made the same payment"
+            }
+            _ => "so the payment was not made",
         };
         bail!(Rejection(status.describe_state(), consequence));
     }

@@ -10,7 +10,7 @@ client = Client(urls.split(","))
 wallet = Wallet(client, SecretKey.from_file(key_file))
 
 # Prints each pending reason, then the outcome with its risk. Raises an exception unless the transfer is final.
-# After an interruption, running the script again resumes the payment.
+# After an interruption, running the script again resumes the payment, or raises AlreadyPaidError if it is final.
 outcome = wallet.send_transfer(Transfer(recipient, "USD", amount, reference), max_risk=1e-9, on_status=print)
 
 receipt = client.get_receipt(outcome.id)

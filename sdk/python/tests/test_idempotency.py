@@ -1,5 +1,6 @@
 """Repeated payments, across processes, nodes and clients."""
 
+import itertools
 import json
 import os
 import signal
@@ -9,13 +10,23 @@ from pathlib import Path
 import pytest
 
 from devnet import VECTORS_FILE, Devnet, create_address, run_command, wait_until
-from nilvara import Client, InvalidInputError, RequestError, TransactionStatus, Transfer, UnresolvedError, Wallet
+from nilvara import (
+    AlreadyPaidError,
+    Client,
+    InvalidInputError,
+    RequestError,
+    Transaction,
+    TransactionStatus,
+    Transfer,
+    Wallet,
+    _shared_lane,
+)
 from nilvara._address import format_address
 from nilvara._payment_key import compute_reference_lane, hash_idempotency_key, normalize_reference
 
 
-def interrupt_call(_: TransactionStatus) -> None:
-    raise KeyboardInterrupt
+def interrupt_call(status: TransactionStatus) -> None:
+    raise KeyboardInterrupt(status.id)
 
 
 def run_transfer(devnet: Devnet, transfer: Transfer, *options: str, expected_exit_code: int = 0) -> str:
@@ -35,22 +46,27 @@ def test_identities_match_the_vectors_of_both_sdks() -> None:
 
 
 @pytest.mark.parametrize("reference", ["", "rent"])
-def test_interrupted_payment_is_resumed_once(devnet: Devnet, reference: str) -> None:
+def test_abandoned_final_payment_is_reported_only_to_a_retry(devnet: Devnet, reference: str) -> None:
     client, transfer = devnet.client, Transfer(create_address(), "USD", 1, reference)
     with pytest.raises(KeyboardInterrupt):
         Wallet(client, devnet.keys[1]).send_transfer(transfer, on_status=interrupt_call)
-    wait_until(lambda: client.get_balances(transfer.recipient)["USD"])
-    for expected in (1, 2):
-        Wallet(client, devnet.keys[1]).send_transfer(transfer)
+    wait_until(lambda: all(Client(url).get_balances(transfer.recipient)["USD"] for url in devnet.urls))
+    for _ in range(2):
+        with pytest.raises(AlreadyPaidError, match="no new payment"):
+            Wallet(client, devnet.keys[1]).send_transfer(transfer)
+    for is_retry, expected in [(True, 1), (False, 2)]:
+        Wallet(client, devnet.keys[1]).send_transfer(transfer, is_retry=is_retry)
         assert client.get_balances(transfer.recipient)["USD"] == expected
 
 
 def test_journal_is_shared_with_the_command_line(devnet: Devnet, tmp_path: Path) -> None:
     wallet, transfer = Wallet(devnet.client, devnet.keys[1]), Transfer(create_address(), "USD", 1, "Gebühr")
-    transaction_id = run_transfer(devnet, transfer, "--timeout", "0s", expected_exit_code=3)
-    with pytest.raises(UnresolvedError) as failure:
-        wallet.send_transfer(transfer, timeout=0)
-    assert [outcome.id for outcome in wallet.settle_transactions(failure.value.transactions)] == [transaction_id]
+    transaction_id = run_transfer(devnet, transfer, "--lane", "9", "--timeout", "0s", expected_exit_code=3)
+    with pytest.raises(KeyboardInterrupt, match=transaction_id):
+        wallet.send_transfer(transfer, on_status=interrupt_call)
+    [entry_file] = tmp_path.glob("payments-v1/*.json")
+    saved = Transaction.from_hex(json.loads(entry_file.read_text())["transaction"], devnet.client.genesis)
+    assert [outcome.id for outcome in wallet.settle_transactions([saved])] == [transaction_id]
     assert not list(tmp_path.glob("payments-v1/*.json"))
     matches = devnet.client.find_transfers(transfer.recipient, "GEBU\u0308HR")
     assert [event.outcome.id for event in matches.events] == [transaction_id]
@@ -73,6 +89,49 @@ def test_keys_of_one_lane_pay_once_each_through_all_nodes(devnet: Devnet) -> Non
     assert devnet.client.get_balances(transfer.recipient)["USD"] == 2
     with pytest.raises(InvalidInputError, match="different payment"):
         wallets[0].send_transfer(transfer._replace(amount=2), idempotency_key=keys[0])
+
+
+def test_key_follows_a_pending_payment_of_its_lane(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
+    transfer, lane = Transfer(create_address(), "USD", 1), hash_idempotency_key("link")[0]
+    keys = [key for key in map(str, range(9999)) if hash_idempotency_key(key)[0] == lane][:3]
+    wallet, transactions = Wallet(devnet.client, devnet.keys[1]), []
+    head = _shared_lane.fetch_lane_head(devnet.client.pool, wallet.address, lane)
+    # This view keeps the earlier payments pending, whenever they settle.
+    monkeypatch.setattr(_shared_lane, "fetch_lane_head", lambda *_: head)
+    for key in keys:
+        cursor = _shared_lane.LaneCursor(wallet._lane_index, transfer, *hash_idempotency_key(key))
+        transactions.append(wallet._prepare_attempt(cursor, None, deadline=0))
+        head.pending_encodings.add(transactions[-1].to_hex())
+    assert [_shared_lane.read_link(signed, devnet.client.genesis)[0] for signed in transactions] == [1, 2, 2]
+    assert all(outcome.is_final for outcome in wallet.settle_transactions(transactions))
+
+
+def test_rows_and_transfers_that_no_node_held_pay_once(
+    devnet: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, recipient = Client(devnet.urls[0]), create_address()
+    wallet, lane = Wallet(client, devnet.keys[1], 8), compute_reference_lane(recipient, "row")
+    unrelated = next(text for text in map(str, itertools.count(1)) if compute_reference_lane(recipient, text) == lane)
+    transfers, unsent = [Transfer(recipient, "USD", 1, reference) for reference in ("row", unrelated)], []
+
+    def hold_transactions(transactions: list[Transaction], *_: object) -> None:
+        unsent.extend(transactions)
+        raise KeyboardInterrupt
+
+    with monkeypatch.context() as patch:
+        patch.setattr(wallet, "_settle_with_gap_filling", hold_transactions)
+        for transfer in transfers:
+            with pytest.raises(KeyboardInterrupt):
+                wallet.send_transfer(transfer)
+    unsent += wallet.sign_transfers([transfers[0]] * 256, 256)
+    (tmp_path / "rows.csv").write_text(f"recipient,asset,amount,reference\n{recipient},USD,1,ROW\n")
+    run_command("pay", tmp_path / "rows.csv", "--key", devnet.key_files[1], "--node", devnet.urls[0])
+    assert [outcome.reason for outcome in wallet.settle_transactions(unsent)] == ["guard_conflict"] * 3
+    for transfer, expected in zip(transfers, (1, 2), strict=True):
+        wallet.send_transfer(transfer, is_retry=True)
+        assert client.get_balances(recipient)["USD"] == expected
+    with pytest.raises(InvalidInputError, match="a row of"):
+        wallet.send_transfer(transfers[0], idempotency_key=recipient)
 
 
 def test_sender_and_follower_leave_a_node_that_pauses(devnet: Devnet) -> None:
@@ -101,7 +160,7 @@ def test_mistyped_id_and_foreign_cursor_are_errors(devnet: Devnet) -> None:
     with pytest.raises(InvalidInputError):
         client.wait_for_outcomes([mistyped_id])
     position, tag = client.get_latest_cursor().rsplit("-", 1)
-    for cursor in ("500000-0", f"{position}-{int(tag, 16) ^ 1:08x}"):
+    for cursor in ("500000-0", position, f"{position}-{int(tag, 16) ^ 1:08x}"):
         with pytest.raises(RequestError, match="cursor"):
             client.follow_payments(transfer.recipient, cursor).receive_event(timeout=180)
 

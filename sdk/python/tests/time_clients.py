@@ -1,4 +1,4 @@
-"""Times the CLI and both SDKs on a new devnet. Arguments: any of cli, python and rust."""
+"""Times the CLI and both SDKs on a new devnet. Arguments: any of cli, python, rust and latency."""
 
 import json
 import os
@@ -8,6 +8,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import chdir, contextmanager
 from pathlib import Path
 
@@ -88,9 +89,32 @@ def time_rust(devnet: Devnet, recipients: list[str]) -> None:
             run_command("pay", "payments.csv", *options.split(), "--key", devnet.key_files[2], "--node", devnet.urls[0])
 
 
+def time_latency(devnet: Devnet, recipients: list[str]) -> None:
+    """Calls `send_transfer` open-loop. 13 per second is an average broker's share of 4,000."""
+    wallet = Wallet(Client(devnet.urls[:2]), devnet.keys[1], state_directory=".")
+
+    def time_payment(kind: str, name: str, scheduled_time: float) -> float:
+        transfer = Transfer(recipients[0], "USD", 1, name if "reference" in kind else "")
+        wallet.send_transfer(transfer, idempotency_key=name if "key" in kind else None)
+        return time.monotonic() - scheduled_time
+
+    for rate, count in [(13, 390), (50, 750)]:
+        for kind in ["plain", "reference", "key and reference"]:
+            start_time, futures = time.monotonic(), []
+            with ThreadPoolExecutor(count) as executor:
+                for index in range(count):
+                    time.sleep(max(0.0, start_time + index / rate - time.monotonic()))
+                    arguments = (kind, f"{kind} {rate} {index}", start_time + index / rate)
+                    futures.append(executor.submit(time_payment, *arguments))
+            latencies = sorted(future.result() for future in futures)
+            p50, p99, slowest = (latencies[index] for index in (count // 2, count * 99 // 100, -1))
+            print(f"latency {kind}, {rate}/s: p50 {p50:.2f} s, p99 {p99:.2f} s, slowest {slowest:.2f} s", flush=True)
+
+
 if __name__ == "__main__":
     with tempfile.TemporaryDirectory() as directory, run_devnet(Path(directory)) as running_devnet, chdir(directory):
         addresses = [create_address() for _ in range(LARGE_COUNT)]
         wait_until(lambda: running_devnet.client.get_latest_cursor() != "1-0")
+        timers = {"cli": time_cli, "python": time_python, "rust": time_rust, "latency": time_latency}
         for argument in sys.argv[1:]:
-            {"cli": time_cli, "python": time_python, "rust": time_rust}[argument](running_devnet, addresses)
+            timers[argument](running_devnet, addresses)

@@ -7,7 +7,7 @@ use nilvara_api::{
     Account, AccountQuery, Balances, BalancesQuery, Cursor, ErrorResponse, EventPage, HistoryQuery, Lane,
     RecentEventsQuery, SequenceRange,
 };
-use nilvara_types::{PublicKey, SigningPolicy};
+use nilvara_types::{Lock, PublicKey, SigningPolicy};
 
 use super::SharedContext;
 use crate::{
@@ -91,8 +91,9 @@ pub async fn get_history(
     if to_height > context.get_final_height() {
         context.check_current()?;
     }
-    let cursor = validate_cursor(&context, cursor).await?;
-    Ok(Json(read_page(&context, &AccountFilter::new([address]), cursor, to_height, query.limit).await?))
+    let cursor = validate_cursor(&context, Some(cursor)).await?;
+    let filter = AccountFilter::new([address]).with_lock(query.lock.map(Lock));
+    Ok(Json(read_page(&context, &filter, cursor, to_height, query.limit).await?))
 }
 
 /// One page of the account's final and rejected transactions, newest first, or of those with one payment reference.

@@ -1,7 +1,7 @@
 //! What a client reads before it signs: the head of a lane, and the rate of heights.
 
 use axum::{Json, extract::State};
-use nilvara_api::{Encoded, ErrorResponse, HeightRate, LaneHead};
+use nilvara_api::{Encoded, ErrorResponse, HeightRate, LaneHead, MAX_HEAD_LENGTH};
 use nilvara_ledger::AccountState;
 use nilvara_types::{LaneKey, PublicKey};
 
@@ -13,13 +13,12 @@ use crate::{
     extract::Path,
 };
 
-const MAX_CANDIDATE_COUNT: usize = 8;
 const SPAN_COUNT: u64 = 9;
 const MAX_SPAN_LENGTH: u64 = 64;
 /// A height takes several message delays beyond its votes, so `block_interval_ms` alone can be far too short.
 const MIN_UNMEASURED_INTERVAL_MS: u64 = 1_000;
 
-/// The next sequence number of a lane, and the pending transactions that compete for it.
+/// The next sequence number of a lane, and the pending transactions from there on.
 #[utoipa::path(
     get,
     path = "/v1/accounts/{address}/lanes/{lane}/head",
@@ -35,7 +34,8 @@ pub async fn get_lane_head(
     let (ledger, lane_key) = (context.backend.ledger(), LaneKey::new(&address, lane));
     let AccountState { final_height, next_sequences, .. } = read_reported_state(&context, &address).await?;
     let next_sequence = next_sequences.iter().find(|entry| entry.0 == lane).map_or(0, |entry| entry.1);
-    let candidates = ledger.list_slot_candidates(lane_key, next_sequence).into_iter().take(MAX_CANDIDATE_COUNT);
+    let slots = (next_sequence..).map(|sequence| ledger.list_slot_candidates(lane_key, sequence));
+    let candidates = slots.take_while(|candidates| !candidates.is_empty()).flatten().take(MAX_HEAD_LENGTH);
     Ok(Json(LaneHead { final_height, next_sequence, pending_transactions: candidates.map(Encoded).collect() }))
 }
 

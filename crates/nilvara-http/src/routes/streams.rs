@@ -77,8 +77,7 @@ enum Source {
 }
 
 async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Cursor>) -> Result<Response> {
-    let cursor =
-        validate_cursor(&context, cursor.unwrap_or(Cursor::from_height(context.get_final_height() + 1))).await?;
+    let cursor = validate_cursor(&context, cursor).await?;
     context.check_not_withdrawn(cursor.height)?;
     context.check_history(cursor.height)?;
     let permit = context.streams.acquire_permit(1)?;

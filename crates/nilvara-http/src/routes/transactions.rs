@@ -112,7 +112,7 @@ pub async fn get_transaction(
     Path(id): Path<TransactionId>,
     Query(query): Query<WaitQuery>,
 ) -> Result<Json<TransactionStatus>> {
-    let status = wait_for_statuses(&context, &[id], query).await?.remove(0);
+    let status = wait_for_statuses(&context, &[id], false, query).await?.remove(0);
     match status.error {
         Some(error) => Err(HttpError(error)),
         None => Ok(Json(status)),
@@ -161,12 +161,12 @@ pub async fn get_transactions(
     Query(query): Query<WaitQuery>,
     body: RequestBody,
 ) -> Result<Json<StatusList>> {
-    let LookupRequest { ids } = body.parse_json()?;
+    let LookupRequest { ids, are_computed } = body.parse_json()?;
     check_batch_length(ids.len(), "ids")?;
     // A long wait must not hold the body budget that submissions need.
     let _permit = context.lookup_ids.acquire_permit(ids.len())?;
     drop(body);
-    Ok(Json(StatusList { results: wait_for_statuses(&context, &ids, query).await?, error: None }))
+    Ok(Json(StatusList { results: wait_for_statuses(&context, &ids, are_computed, query).await?, error: None }))
 }
 
 fn decode_json(body: &RequestBody) -> Result<Vec<Transaction>> {

@@ -31,10 +31,35 @@ async fn a_wrong_digit_anywhere_in_a_final_or_pending_id_is_an_error() {
         assert_error(get_json(&node, &format!("/v1/transactions/{mistyped_id}?wait=60s")).await, 400, &id.to_string());
     }
     assert_error(get_json(&node, &format!("/v1/transactions/{}/proof", mistyped_ids[0].1)).await, 400, "mistyped");
-    let results = client.get_transactions(&[final_id, mistyped_ids[0].1], WaitQuery::default()).await.unwrap();
+    let results = client.look_up_ids(&[final_id, mistyped_ids[0].1], false, WaitQuery::default()).await.unwrap();
     let results: Vec<_> =
         results.into_iter().map(|result| (result.status, result.error.map(|error| error.code))).collect();
     assert_eq!(results, [(Status::Final, None), (Status::Unknown, Some(ErrorCode::MistypedId))]);
+}
+
+#[tokio::test]
+async fn no_wrong_sequence_number_reads_as_a_conflict() {
+    let (node, client) = start_node();
+    let transactions = create_unsigned_transfers(5_000);
+    let look_up = async |id: TransactionId, are_computed| {
+        let status = client.look_up_ids(&[id], are_computed, WaitQuery::default()).await.unwrap().remove(0);
+        (status.status, status.conflicting_id, status.error.map(|error| error.code))
+    };
+    let mistyped = (Status::Unknown, None, Some(ErrorCode::MistypedId));
+    node.finalize_transactions(&transactions[..0x400]);
+    let pending_id =
+        client.submit_transactions(&[node.sign_transfer(0, 0x400, create_transfer(2, 5))]).await.unwrap()[0].id;
+    let final_id = edit_id(transactions[0x123].id(), |digits| digits[100..].fill(b'0'));
+    for (id, sequence) in [(final_id, 0x145), (final_id, 0x3ff), (final_id, u64::MAX), (pending_id, 0x123)] {
+        assert_eq!(look_up(TransactionId { sequence, ..id }, false).await, mistyped);
+    }
+
+    // The lane is now too long for a complete search.
+    node.finalize_transactions(&transactions[0x400..]);
+    assert_eq!(look_up(TransactionId { sequence: 0x1124, ..final_id }, false).await, mistyped);
+    let winner = Some(*transactions[0x400].id());
+    assert_eq!(look_up(TransactionId { sequence: 0x400, ..final_id }, false).await, (Status::Unknown, winner, None));
+    assert_eq!(look_up(pending_id, true).await, (Status::Rejected, winner, None));
 }
 
 #[tokio::test]
@@ -43,7 +68,7 @@ async fn a_real_conflict_names_the_transaction_that_won() {
     let transactions: Vec<_> = (1..100).map(|amount| node.sign_transfer(0, 0, create_transfer(1, amount))).collect();
     node.finalize_transactions(&transactions[..1]);
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
-    let statuses = client.get_transactions(&ids, WaitQuery::default()).await.unwrap();
+    let statuses = client.look_up_ids(&ids, false, WaitQuery::default()).await.unwrap();
     assert_eq!((statuses[0].reason, statuses[0].conflicting_id), (None, None));
     for status in &statuses[1..] {
         assert_eq!((status.reason, status.conflicting_id), (Some(Reason::Conflict), Some(ids[0])));
@@ -59,15 +84,20 @@ async fn a_cursor_from_another_network_is_refused() {
     for route in ["events?cursor".into(), format!("{account}/history?cursor"), format!("{account}/recent?before")] {
         for (cursor, expected) in [
             (&*foreign_cursor, "is from another network"),
-            ("500000-0", "beyond this node's final height 1"),
-            ("3-0", "beyond this node's final height 1"),
+            ("500000-0", "names no network"),
+            ("2-0", "names no network"),
+            ("1-2", "names no network"),
             (&node.create_cursor(500_000, 0).to_string(), "beyond this node's final height 1"),
-            ("1-4", "beyond the 3 transactions"),
+            (&node.create_cursor(1, 4).to_string(), "beyond the 3 transactions"),
         ] {
             assert_error(get_json(&node, &format!("/v1/{route}={cursor}")).await, 400, expected);
         }
     }
     assert_error(get_json(&node, "/v1/final-blocks?from_height=500000").await, 400, "beyond");
     node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
-    assert_error(get_json(&node, "/v1/events?cursor=500000-0").await, 503, "or the node is behind");
+    assert_error(
+        get_json(&node, &format!("/v1/events?cursor={}", node.create_cursor(500_000, 0))).await,
+        503,
+        "or the node is behind",
+    );
 }

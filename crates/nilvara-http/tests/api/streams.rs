@@ -41,7 +41,8 @@ async fn disconnection_before_the_first_event_skips_nothing_on_another_node() {
 async fn last_event_id_overrides_the_cursor_in_the_url() {
     let (node, _) = start_node();
     node.finalize_transactions(&create_unsigned_transfers(4));
-    let request = build_request(&node, Method::GET, "/v1/events?cursor=1-0").header("last-event-id", "1-2");
+    let request = build_request(&node, Method::GET, "/v1/events?cursor=1-0")
+        .header("last-event-id", node.create_cursor(1, 2).to_string());
     let (mut response, mut text) = (request.send().await.unwrap(), String::new());
     while !text.contains("id: 2-0") {
         text += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();

@@ -216,7 +216,7 @@ async fn node_without_the_history_says_so() {
         "blocks/1",
         "blocks/4/raw",
         "blocks/4/transactions",
-        "events?cursor=4-0",
+        &format!("events?cursor={}", node.create_cursor(4, 0)),
         &format!("accounts/{}/history", derive_address(0)),
         &format!("transactions/{}/proof", result.id),
     ] {

@@ -46,7 +46,7 @@ async fn check_routes(node: &TestNode, transactions: &[Transaction], expected_co
         let mut paths = vec![
             format!("{account}/balances?height={height}"),
             format!("{account}/history?to_height={height}"),
-            format!("{account}/recent?before={height}-1"),
+            format!("{account}/recent?before={}", node.create_cursor(height as u64, 1)),
             format!("{account}/lanes/0?before_sequence={height}"),
             format!("blocks/{height}/transactions"),
             format!("transactions/{id}/proof"),

@@ -1,12 +1,16 @@
 //! `nilvara pay`.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use nilvara_backoffice::{
-    ChecksummedFile, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PendingTransferError, PredecessorHistory,
-    Predecessors,
+    ChecksummedFile, ContradictionError, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PendingTransferError,
+    PredecessorHistory, Predecessors,
 };
 use nilvara_config::{TextEncoding, read_key_file};
 use nilvara_types::Genesis;
@@ -23,7 +27,7 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "A recipient, an asset and a reference identify a payment. Repeating the command pays \
     only the rows that the ledger lacks.\n\
-    Exit codes: 0 all rows are paid, 1 invalid input or rejected rows, 3 outcome unknown.")]
+    Exit codes: 0 all rows are paid, 1 invalid input, or rejected or cancelled rows, 3 outcome unknown.")]
 pub struct Arguments {
     /// A CSV file with the columns recipient, asset, amount (in major units), reference and (optional) idempotency_key.
     #[arg(value_name = "FILE")]
@@ -43,9 +47,9 @@ pub struct Arguments {
     /// Ignores the history below this height, as a pruned node requires. A row that was paid below it is paid again.
     #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
     from_height: u64,
-    /// Neither reads lanes 0 to 31743 nor waits for pending transfers, which saves up to a block interval and the delay
-    /// bound (2 s), and more on a busy account. Off because a row that `transfer` or an SDK paid can then be paid
-    /// again. Use it if they never pay these rows. See journal/bulk-payments.md.
+    /// Neither reads, awaits nor excludes the sender's other transfers, which saves 2 s, more on a busy account, and
+    /// rejects none of them. Off because `transfer` or an SDK can then pay a row too. Use it if they never pay these
+    /// rows. See journal/bulk-payments.md.
     #[arg(long)]
     ignore_other_transfers: bool,
     /// On a successor network: the sender's file from `successor history`, once for each replaced network.
@@ -119,11 +123,25 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     // The exit code must reflect the payments even if standard output is closed.
     let _ = print_summary(&arguments, file, genesis);
     if let Err(error) = settlement.and(write_result) {
+        if error.is::<ContradictionError>() {
+            return Err(error.context("the run has stopped"));
+        }
         eprintln!("To resume, repeat this command. It pays no row twice.");
         return Err(UnresolvedOutcome(error).into());
     }
     let rejected_count = file.count_payments(PaymentStatus::Rejected);
-    ensure!(rejected_count == 0, "{rejected_count} rows were rejected; fund the account and repeat this command");
+    let cancelled_count = file.count_payments(PaymentStatus::Cancelled);
+    ensure!(
+        cancelled_count == 0,
+        "{cancelled_count} rows were cancelled; remove those that must stay unpaid, because the next run pays them"
+    );
+    let reasons: BTreeSet<_> =
+        file.payments().iter().filter_map(|payment| payment.result.reason).map(|reason| reason.to_string()).collect();
+    ensure!(
+        rejected_count == 0,
+        "{rejected_count} rows were rejected ({}); remove the cause and repeat this command",
+        Vec::from_iter(reasons).join(", ")
+    );
     Ok(())
 }
 
@@ -137,6 +155,7 @@ fn print_summary(arguments: &Arguments, file: &PaymentFile, genesis: &Genesis) -
         (PaymentStatus::PaidOnPredecessor, "paid_on_predecessor", "Paid on predecessor"),
         (PaymentStatus::Pending, "pending", "Pending"),
         (PaymentStatus::Rejected, "rejected", "Rejected"),
+        (PaymentStatus::Cancelled, "cancelled", "Cancelled"),
         (PaymentStatus::Unpaid, "unpaid", if arguments.dry_run { "Would pay" } else { "Unpaid" }),
     ] {
         let (count, totals) = (file.count_payments(status), file.sum_amounts(status));

@@ -17,14 +17,15 @@ use nilvara_types::{PublicKey, Transaction, Transfer, verify_transactions};
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
     files::{create_versioned_file, lock_key_file, read_versioned_file},
-    outcome::{UnresolvedOutcome, mark_unresolved, report_outcome},
+    outcome::{AmbiguousPayment, UnresolvedOutcome, mark_unresolved, report_outcome},
     output::Output,
     shutdown::listen_for_shutdown,
 };
 
 #[derive(clap::Args)]
-#[command(after_help = "Exit codes: 0 final, 1 not paid, 3 outcome unknown. After exit code 3 or a crash, repeat \
-    the command on this machine to resume the payment. Only --idempotency-key also holds across machines.")]
+#[command(after_help = "Exit codes: 0 final, 1 not paid, 3 outcome unknown, 4 an identical unresolved run has paid \
+    and this one has not. After exit code 3 or a crash, repeat the command with --retry on this machine. Only \
+    --idempotency-key also holds across machines.")]
 pub struct Arguments {
     /// The sender's key file.
     #[arg(long = "key", value_name = "FILE")]
@@ -52,10 +53,12 @@ pub struct Arguments {
     /// repeating the command never pays twice.
     #[arg(long, value_name = "FILE")]
     transaction_file: Option<PathBuf>,
-    /// Signs in this lane, from 0 to 31743, to settle transfers in order. Default: the lane in which `pay` signs this
-    /// recipient and reference, so that both cannot pay at once; lane 0 without a reference.
+    /// States that this run repeats one that ended without an outcome, and reports that payment even if it is final.
     #[arg(long)]
-    lane: Option<u16>,
+    retry: bool,
+    /// From 0 to 31743. Machines that send with one key at the same time need distinct lanes, or idempotency keys.
+    #[arg(long, default_value_t = 0)]
+    lane: u16,
     /// How long the transaction can settle. After that a block can only reject it.
     #[arg(long, value_parser = parse_validity, default_value = "1h")]
     expires_in: Duration,
@@ -77,7 +80,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let is_first_attempt = is_first_attempt.unwrap_or_else(|| !may_have_earlier_attempt(&arguments, &error));
         let error = if is_first_attempt { error } else { mark_unresolved(error) };
         if error.is::<UnresolvedOutcome>() {
-            eprintln!("To resume, repeat this command.");
+            eprintln!("To resume, repeat this command with --retry.");
         }
         error
     })
@@ -102,7 +105,7 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     let client = arguments.nodes.connect_client().await?;
     // Concurrent commands with one key would otherwise sign the same sequence number.
     let mut key_lock = Some(lock_key_file(&arguments.key_file)?);
-    let wallet = Wallet::open(client.clone(), key, arguments.lane.unwrap_or_default()).await?;
+    let wallet = Wallet::open(client.clone(), key, arguments.lane).await?;
     let mut wallet = wallet.with_validity(arguments.expires_in);
     if let Some(from_height) = arguments.from_height {
         wallet = wallet.with_from_height(from_height);
@@ -112,12 +115,10 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     let deduplication = match (arguments.idempotency_key, &arguments.transaction_file) {
         (Some(key), _) => Deduplication::Key(key),
         (_, Some(path)) => Deduplication::Stored(read_transaction(path, &client, wallet.address(), &transfer)?),
+        (None, None) if arguments.retry => Deduplication::Retry,
         (None, None) => Deduplication::Journal,
     };
     let mut payment = wallet.begin_payment(transfer, deduplication)?;
-    if arguments.lane.is_some() {
-        payment.use_wallet_lane();
-    }
     if arguments.no_wait {
         payment.skip_outcome();
     }
@@ -136,6 +137,15 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
         result = payment.settle(arguments.wait.to_options(), announce_transaction, |_| drop(key_lock.take())) => Some(result),
         () = shutdown => None,
     };
+    if let Some(Err(error @ Error::AlreadyPaid(status))) = &result {
+        report_outcome(arguments.output, Ok(vec![*status.clone()]))?;
+        return Err(AmbiguousPayment(error.to_string()).into());
+    }
+    if let Some(Err(error @ Error::ReferenceReuse(_))) = result {
+        // No earlier transaction of this payment can settle after that row.
+        *is_first_attempt = Some(true);
+        return Err(error.into());
+    }
     if payment.is_resumed() {
         *is_first_attempt = Some(false);
         eprintln!("An earlier run has signed this payment. This run resumed it, and made no new payment.");

@@ -127,7 +127,8 @@ async fn interrupted_transfer_resumes_and_its_receipt_can_be_fetched_twice() {
     let id = read_last_word().await;
     kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
     assert_eq!(child.wait().await.unwrap().code(), Some(3));
-    assert_eq!(run_with_blocks(&directory, &node, &arguments).await.parse_json(0)["id"], id);
+    assert_eq!(run_on_node(&directory, &node, &format!("{arguments} --no-wait")).await.parse_json(0)["id"], id);
+    node.finalize_mempool();
     for _ in 0..2 {
         run_on_node(&directory, &node, &format!("receipt get {id} --output receipt.json")).await.parse_json(0);
     }
@@ -141,17 +142,21 @@ async fn get_recipient_balance(directory: &TempDir, node: &TestNode) -> serde_js
 }
 
 #[tokio::test]
-async fn killed_transfer_stays_unresolved_until_a_repeat_reports_it() {
+async fn killed_transfer_stays_unresolved_until_a_retry_reports_it() {
     let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
     let mut command = build_command(directory.path(), &format!("{arguments} --node {}", node.url()));
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
     let line = BufReader::new(child.stderr.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    while NodeClient::new(&node.url()).unwrap().get_account(&derive_address(0)).await.unwrap().lanes.is_empty() {}
     child.kill().await.unwrap();
     node.finalize_mempool();
     node.stop_server();
     assert_eq!(run_on_node(&directory, &node, &arguments).await.exit_code, 3);
     node.start_server();
-    assert!(line.ends_with(run_with_blocks(&directory, &node, &arguments).await.parse_json(0)["id"].as_str().unwrap()));
+    for (option, exit_code) in [("", 4), ("", 4), (" --retry", 0)] {
+        let status = run_on_node(&directory, &node, &format!("{arguments}{option}")).await.parse_json(exit_code);
+        assert!(line.ends_with(status["id"].as_str().unwrap()));
+    }
     assert_eq!(get_recipient_balance(&directory, &node).await, "100");
     run_with_blocks(&directory, &node, &arguments).await.parse_json(0);
     assert_eq!(get_recipient_balance(&directory, &node).await, "200");
@@ -175,7 +180,13 @@ async fn idempotency_key_resumes_a_transfer_of_another_machine() {
 
 #[tokio::test]
 async fn pay_and_a_transfer_on_a_partitioned_node_settle_once() {
-    for (option, key) in [("--transaction-file 1.json", ""), ("--idempotency-key order-7", "order-7")] {
+    for (option, key, exit_code) in [
+        ("--transaction-file 1.json", "", 0),
+        ("--transaction-file 1.json --lane 7", "", 0),
+        ("--transaction-file 1.json", "order-7", 0),
+        ("--idempotency-key order-7", "order-7", 0),
+        ("--idempotency-key order-7", "", 1),
+    ] {
         let (directory, node, partitioned_node) = (create_key_directory(), TestNode::start(), TestNode::start());
         let content =
             format!("recipient,asset,amount,reference,idempotency_key\n{},USD,1,inv-1,{key}\n", derive_address(10));
@@ -188,8 +199,14 @@ async fn pay_and_a_transfer_on_a_partitioned_node_settle_once() {
         for height in 1..=source.get_status().await.unwrap().final_height {
             partitioned_node.finalize_block(&source.get_executed_block(height).await.unwrap());
         }
-        assert_eq!(partitioned_node.finalize_mempool().payload.len(), 0);
-        assert_eq!(run_with_blocks(&directory, &partitioned_node, &arguments).await.parse_json(0)["status"], "final");
+        let block = partitioned_node.finalize_mempool();
+        assert_eq!(block.payload.len(), block.rejections.0.len());
+        let output = run_with_blocks(&directory, &partitioned_node, &arguments).await;
+        if exit_code == 0 {
+            assert_eq!(output.parse_json(0)["status"], "final");
+        } else {
+            output.assert_failure("a row of `nilvara pay` has paid");
+        }
         assert_eq!(get_recipient_balance(&directory, &partitioned_node).await, "100");
     }
 }

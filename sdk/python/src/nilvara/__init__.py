@@ -5,6 +5,7 @@ from .client import Client
 from .currency import Supply, SupplyAudit
 from .draft import Draft
 from .errors import (
+    AlreadyPaidError,
     InvalidInputError,
     NilvaraError,
     RejectedError,
@@ -25,6 +26,7 @@ from .wallet import Wallet
 
 __all__ = [
     "Account",
+    "AlreadyPaidError",
     "Amount",
     "Balances",
     "Cancellation",

@@ -5,13 +5,20 @@ from collections.abc import Iterator
 from ._encoding import Json
 from ._nodes import NodePool
 from .errors import RequestError
+from .genesis import Genesis
 
 
-def scan_history(pool: NodePool, address: str, from_height: int, to_height: int) -> Iterator[Json]:
-    """Yields every event of these heights, oldest first."""
-    cursor = f"{max(from_height, 1)}-0"
+def format_cursor(genesis: Genesis, height: int) -> str:
+    return f"{height}-0-{genesis.network_id[:4].hex()}"
+
+
+def scan_history(
+    pool: NodePool, address: str, from_height: int, to_height: int, lock: int | None = None
+) -> Iterator[Json]:
+    """Yields the events of these heights, oldest first. `lock` selects own transactions whose guard has it."""
+    cursor = format_cursor(pool.genesis, max(from_height, 1))
     while _parse_position(cursor)[0] <= to_height:
-        query = {"cursor": cursor, "to_height": to_height}
+        query = {"cursor": cursor, "to_height": to_height} | ({} if lock is None else {"lock": lock})
         page = pool.fetch_from_any(f"accounts/{address}/history", query, min_height=to_height)
         if _parse_position(page["next_cursor"]) <= _parse_position(cursor):
             raise RequestError(f"the history ends at cursor {cursor}, expected height {to_height}")

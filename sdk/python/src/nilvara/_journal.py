@@ -66,8 +66,6 @@ class JournalEntry:
     lock: ExitStack
     # What an earlier call or this one has saved.
     transaction: Transaction | None
-    # Whether another running call has the same recipient, reference and asset.
-    has_concurrent_call: bool
 
 
 class PaymentJournal:
@@ -100,7 +98,7 @@ class PaymentJournal:
                         self.remove_entry(entry)
 
     def save_transaction(self, entry: JournalEntry, transaction: Transaction) -> None:
-        """Saves only the first transaction of a payment. Its lane, sequence number and nonce locate any later one."""
+        """Saves only the first transaction of a payment. Its nonce locates any later one."""
         if entry.transaction:
             return
         with self._convert_errors():
@@ -133,17 +131,13 @@ class PaymentJournal:
                     path.unlink()
 
     def _select_entry(self, prefix: str, terms: PaymentTerms, lock: ExitStack) -> JournalEntry:
-        selected_path, transaction, has_concurrent_call = (
-            self._directory / f"{prefix}{secrets.token_hex(8)}.json",
-            None,
-            False,
-        )
+        selected_path, transaction = self._directory / f"{prefix}{secrets.token_hex(8)}.json", None
         for path in [self._directory / name for name in os.listdir(self._directory) if name.startswith(prefix)]:
             with _lock_file(path, is_blocking=False) as file:
                 attempt = self._read_attempt(file) if file else None
             if not file:
-                has_concurrent_call = True
-            elif not attempt:
+                continue
+            if not attempt:
                 # The write did not complete, so nothing was sent.
                 path.unlink()
             elif attempt[1] == [terms]:
@@ -151,7 +145,7 @@ class PaymentJournal:
                 break
         file = lock.enter_context(_lock_file(selected_path, is_blocking=True))
         assert file
-        return JournalEntry(selected_path, file, lock, transaction, has_concurrent_call)
+        return JournalEntry(selected_path, file, lock, transaction)
 
     def _read_attempt(self, file: BinaryIO) -> tuple[Transaction, list[PaymentTerms]] | None:
         content = file.read()

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from ._address import format_address, parse_recipient
 from ._encoding import Domain, Json, Reader, compute_hash, encode_string
+from ._guard import GUARD_TAG, Guard
 from .errors import InvalidInputError, verify_condition
 from .genesis import ISSUED_ASSET_TAG, Amount, Genesis
 from .policy import SIGNATURE_LENGTH, Approvals, SigningPolicy, verify_approvals
@@ -50,6 +51,7 @@ class Operation(NamedTuple):
     exchange: Exchange | None = None
     withdrawn_legs: tuple[Json, ...] = ()
     new_policy: SigningPolicy | None = None
+    guard: Guard | None = None
 
 
 def encode_funds(genesis: Genesis, address: str, asset: str, amount: Amount) -> bytes:
@@ -70,7 +72,7 @@ def requires_approvals(operation: bytes) -> bool:
     """Returns whether only a version 3 transaction can contain `operation`."""
     return (
         operation.startswith((WITHDRAW_OFFER_TAG, SET_POLICY_TAG))
-        or operation.startswith(ISSUED_ASSET_TAG, FIRST_ASSET_OFFSET)
+        or (operation.startswith(ISSUED_ASSET_TAG, FIRST_ASSET_OFFSET) and not operation.startswith(GUARD_TAG))
         or (operation.startswith(EXCHANGE_TAG) and operation.startswith(ISSUED_ASSET_TAG, SECOND_ASSET_OFFSET))
     )
 
@@ -98,5 +100,7 @@ def read_operation(reader: Reader, genesis: Genesis, sender: bytes, index: int) 
         return Operation(legs, Exchange(terms, reader.read_bytes(SIGNATURE_LENGTH)))
     if tag == SET_POLICY_TAG:
         return Operation(new_policy=SigningPolicy.from_reader(reader))
-    verify_condition(tag == NOOP_TAG, f"operation tag is {tag[0]}, expected 0 to 4")
+    if tag == GUARD_TAG:
+        return Operation(guard=Guard.from_reader(reader))
+    verify_condition(tag == NOOP_TAG, f"operation tag is {tag[0]}, expected 0 to 5")
     return Operation()

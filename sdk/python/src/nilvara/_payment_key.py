@@ -1,14 +1,17 @@
-"""The two identities of a payment, each of which fixes its lane.
+"""The two identities of a payment, which fix its lane and its locks.
 
 Both are a stored format, which the Rust SDK shares: clients that differ in them can make one payment twice.
 """
 
 import re
+from collections.abc import Iterable
 from unicodedata import normalize
 
 from ._address import parse_address
 from ._encoding import Domain, compute_hash, encode_string
+from ._guard import Guard
 from .errors import InvalidInputError
+from .transaction import Transfer
 
 SHARED_LANES = range(31_744, 32_768)
 # A spreadsheet replaces the later digits of a number with zeros.
@@ -43,6 +46,21 @@ def compute_reference_lane(recipient: str, reference: str) -> int:
     if _is_number(text):
         text = text[:SPREADSHEET_DIGIT_COUNT].ljust(len(text), "0")
     return _select_lane(compute_hash(Domain.BULK_PAYMENT_LANE, parse_address(recipient) + encode_string(text)))
+
+
+def compute_lock(transfer: Transfer, is_exclusive: bool = False) -> int:
+    """A row of `nilvara pay` takes the exclusive lock, and any other transfer the shared one."""
+    return 2 * (compute_reference_lane(transfer.recipient, transfer.reference) - SHARED_LANES.start) + is_exclusive
+
+
+def list_locks(transfers: Iterable[Transfer]) -> list[int]:
+    return sorted({compute_lock(transfer) for transfer in transfers if transfer.reference})
+
+
+def list_guard_operations(transfers: Iterable[Transfer], read_height: int) -> list[bytes]:
+    """Returns the guard that keeps `transfers` and rows with their references from both settling, if they need one."""
+    locks = list_locks(transfers)
+    return [Guard(read_height, locks).to_operation()] if locks else []
 
 
 def hash_idempotency_key(key: str) -> tuple[int, int]:

@@ -51,11 +51,14 @@ class Settlement:
         timeout: float,
         max_risk: float,
         on_status: StatusCallback | None,
+        are_computed: bool = False,
     ) -> None:
+        """`are_computed` states that no id is mistyped, which `transactions` implies."""
         check_max_risk(max_risk)
         self._pool, self._ids, self._max_risk, self._on_status = pool, ids, max_risk, on_status
         self._deadline = time.monotonic() + timeout
         self._transactions = {transaction.id: transaction for transaction in transactions}
+        self._are_computed = are_computed or bool(transactions)
         self._statuses = {id: TransactionStatus(id, "unknown", "not_seen") for id in ids}
         self._open_ids = list(self._statuses)
         # The transactions that a node has accepted, or whose submission got no answer.
@@ -140,9 +143,12 @@ class Settlement:
         for start in range(0, len(self._open_ids), MAX_BATCH_LENGTH):
             ids = self._open_ids[start : start + MAX_BATCH_LENGTH]
             query = {"wait": f"{0 if start else wait * 1000:.0f}ms", "max_risk": self._max_risk}
-            for view in self._update_statuses(node, ids, "transactions/lookup", query, {"ids": ids}, wait):
+            body = {"ids": ids, "are_computed": self._are_computed}
+            for view in self._update_statuses(node, ids, "transactions/lookup", query, body, wait):
                 if view.get("error", {}).get("code") == "mistyped_id":
                     raise InvalidInputError(view["error"]["message"])
+                if view["status"] == "unknown" and "conflicting_id" in view:
+                    raise self._create_error(view["id"], "only the signed transaction can show its outcome")
                 if view["meets_max_risk"]:
                     self._complete_ids.add(view["id"])
 

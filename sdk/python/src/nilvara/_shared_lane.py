@@ -1,77 +1,94 @@
 """Settles one payment in a lane that all of the sender's processes share. See journal/idempotency-keys.md.
 
-A process signs sequence number `s` only after it has read the earlier ones, and the ledger accepts one transaction per
-sequence number. Each transaction is therefore a compare-and-swap on its lane.
+A process signs sequence number `s` only after it has read the final ones below it, and links to the pending ones. The
+ledger accepts one transaction per sequence number. Each transaction is therefore a compare-and-swap on its lane.
 """
 
 import time
-from collections.abc import Callable
 from dataclasses import dataclass
-from enum import Enum, auto
+from typing import NamedTuple
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
-from ._encoding import Json
-from ._history import scan_lane
+from ._guard import FIRST_LINK, LINK_AFTER_TAG, NO_LINK, Guard, encode_link
+from ._history import scan_history, scan_lane
+from ._lane_index import LaneIndex, hash_row
 from ._nodes import NodePool
+from ._payment_key import compute_lock, compute_reference_lane, list_locks
 from .errors import InvalidInputError, RequestError
-from .transaction import Transaction
+from .genesis import Genesis
+from .transaction import Transaction, Transfer
 
 POLL_INTERVAL = 0.2
+MAX_HEAD_LENGTH = 16
 
 
-class Action(Enum):
-    # The sender has replaced the last transaction with one that pays nothing.
-    REPORT_CANCELLATION = auto()
-    # Another pending payment has the same reference, which therefore identifies neither.
-    USE_WALLET_LANE = auto()
+class ReferenceReuseError(InvalidInputError):
+    """No transaction of the payment can settle after the row."""
+
+    def __init__(self, transaction_id: str) -> None:
+        super().__init__(
+            f"a row of `nilvara pay` has paid this recipient, asset and reference in transaction {transaction_id}; "
+            "use a new reference for an additional payment"
+        )
 
 
-# A transaction to send, or the id of the transaction that has decided the payment.
-NextStep = Transaction | str | Action
+class LaneHead(NamedTuple):
+    final_height: int
+    next_sequence: int
+    pending_encodings: set[str]
 
 
-class NonceIndex:
-    """The nonces of one sender's settled transactions. Threads may share it, since entries are only added."""
+class NewAttempt(NamedTuple):
+    lane: int
+    sequence: int
+    nonce: int
+    guard: Guard
 
-    def __init__(self, pool: NodePool, address: str, from_height: int) -> None:
-        self._pool, self._address, self._from_height = pool, address, from_height
-        self._next_sequences: dict[int, int] = {}
-        self._sequences: dict[tuple[int, int], int] = {}
 
-    def find_nonce(self, lane: int, nonce: int, end_sequence: int) -> int | None:
-        """Returns the sequence number of the settled transaction with `nonce`, after reading up to `end_sequence`."""
-        sequences = range(self._next_sequences.get(lane, 0), end_sequence)
-        for event in scan_lane(self._pool, self._address, lane, sequences, self._from_height):
-            if event["nonce"] is not None and event["status"] == "final":
-                self._sequences[lane, int(event["nonce"])] = event["sequence"]
-        self._next_sequences[lane] = max(sequences.start, end_sequence)
-        return self._sequences.get((lane, nonce))
+# A transaction to sign, one to resend, or the id of the one that has decided the payment.
+NextStep = NewAttempt | Transaction | str
+
+
+def fetch_lane_head(pool: NodePool, address: str, lane: int) -> LaneHead:
+    """Merges the answers of the nodes that have the highest `next_sequence`."""
+    heads = pool.fetch_from_all(f"accounts/{address}/lanes/{lane}/head")
+    sequence, final_height = max((head["next_sequence"], head["final_height"]) for head in heads)
+    pending = {text for head in heads if head["next_sequence"] == sequence for text in head["pending_transactions"]}
+    return LaneHead(final_height, sequence, pending)
+
+
+def read_link(transaction: Transaction, genesis: Genesis) -> bytes:
+    guard = transaction.read_guard(genesis)
+    return guard.link if guard else NO_LINK
 
 
 @dataclass
 class LaneCursor:
     """How far one payment has read its lane."""
 
-    pool: NodePool
-    address: str
-    terms: PaymentTerms
+    lane_index: LaneIndex
+    transfer: Transfer
     lane: int
     nonce: int
-    # Set only for a payment with an idempotency key.
-    nonce_index: NonceIndex | None = None
+    # Of the first transaction of a payment without an idempotency key.
+    first_read_height: int | None = None
     next_sequence: int | None = None
+    # A node below this final height lacks the outcome of the payment's last transaction.
+    min_height: int = 0
 
-    def find_next_step(
-        self, replaced: Transaction | None, sign_sequence: Callable[[int], Transaction], deadline: float
-    ) -> NextStep:
-        """Waits while an unrelated transaction is pending, so as not to displace it.
+    def __post_init__(self) -> None:
+        self._pool, self._address = self.lane_index.pool, self.lane_index.address
+        self._terms = PaymentTerms.from_transfer(self.transfer, self._pool.genesis)
 
-        `replaced` is the payment's last transaction, which has lost its sequence number.
+    def find_next_step(self, previous: Transaction | None, deadline: float) -> NextStep:
+        """Waits while a transaction is pending that cannot be linked to, so as not to displace it.
+
+        `previous` is the payment's last transaction.
         """
-        stall_time = time.monotonic() + self.pool.failover_timeout
+        stall_time = time.monotonic() + self._pool.failover_timeout
         while True:
             try:
-                if step := self._inspect_lane(replaced, sign_sequence, time.monotonic() > stall_time):
+                if step := self._inspect_lane(previous, time.monotonic() > stall_time):
                     return step
                 raise RequestError(f"the timeout has passed while another transaction was pending in lane {self.lane}")
             except RequestError as error:
@@ -79,44 +96,83 @@ class LaneCursor:
                     raise
             time.sleep(POLL_INTERVAL)
 
-    def _inspect_lane(
-        self, replaced: Transaction | None, sign_sequence: Callable[[int], Transaction], is_stalled: bool
-    ) -> NextStep | None:
-        heads = self.pool.fetch_from_all(f"accounts/{self.address}/lanes/{self.lane}/head")
-        sequence: int = max(head["next_sequence"] for head in heads)
-        if self.next_sequence is None:
-            self.next_sequence = replaced.sequence if replaced else sequence
-        sequence = max(sequence, self.next_sequence, replaced.sequence + 1 if replaced else 0)
-
-        sequences = range(self.next_sequence, sequence)
-        if self.nonce_index and (settled := self.nonce_index.find_nonce(self.lane, self.nonce, sequence)) is not None:
-            sequences = range(settled, settled + 1)
-        for event in reversed(list(scan_lane(self.pool, self.address, self.lane, sequences, 0))):
-            if self._is_decided_by(event):
-                return str(event["id"])
-            if not event["transfers"] and replaced and replaced.sequence == event["sequence"]:
-                return Action.REPORT_CANCELLATION
-        self.next_sequence = sequence
-
-        pending = {text for head in heads if head["next_sequence"] == sequence for text in head["pending_transactions"]}
-        for transaction, terms in (decode_attempt(text, self.pool.genesis) for text in pending):
+    def _inspect_lane(self, previous: Transaction | None, is_stalled: bool) -> NextStep | None:
+        head = fetch_lane_head(self._pool, self._address, self.lane)
+        if head.final_height < self.min_height:
+            return None
+        self.min_height = read_height = head.final_height
+        if transaction_id := self._find_decision(previous, head.next_sequence):
+            return transaction_id
+        pending = []
+        for transaction, terms in (decode_attempt(text, self._pool.genesis) for text in head.pending_encodings):
             if transaction.nonce == self.nonce:
                 self._check_terms(terms, transaction.id)
                 return transaction
-            has_same_reference = [(other.key, other.asset) for other in terms] == [(self.terms.key, self.terms.asset)]
-            if has_same_reference and transaction.nonce is not None and not (self.nonce_index or replaced):
-                return Action.USE_WALLET_LANE
-        return sign_sequence(sequence) if is_stalled or not pending else None
+            pending.append(transaction)
+        pending.sort(key=lambda transaction: transaction.sequence)
+        sequence, link = head.next_sequence, FIRST_LINK
+        if pending and self.first_read_height is None and self._can_extend_chain(pending):
+            sequence, link = pending[-1].sequence + 1, encode_link(pending[-1].id)
+        elif pending and not is_stalled:
+            return None
+        if self.first_read_height is not None:
+            if transaction_id := self._find_concurrent_row(self.first_read_height, read_height):
+                return transaction_id
+        elif self.transfer.reference:
+            read_height = self._check_rows()
+        return NewAttempt(self.lane, sequence, self.nonce, Guard(read_height, list_locks([self.transfer]), link))
 
-    def _is_decided_by(self, event: Json) -> bool:
-        """Returns whether `event` is an attempt of this payment, or a concurrent bulk payment of the same transfer."""
-        terms, is_final = list_terms(event["transfers"]), event["status"] == "final"
-        if event["nonce"] is None:
-            return is_final and self.terms in terms and not self.nonce_index
-        if int(event["nonce"]) == self.nonce and is_final:
-            self._check_terms(terms, event["id"])
-        return int(event["nonce"]) == self.nonce and self.terms in terms
+    def _find_decision(self, previous: Transaction | None, end_sequence: int) -> str | None:
+        """Reads the lane's final transactions below `end_sequence`."""
+        is_keyed = self.first_read_height is None
+        sequences = range(end_sequence if self.next_sequence is None else self.next_sequence, end_sequence)
+        if is_keyed and (settled := self.lane_index.find_settled_event(self.lane, self.nonce, end_sequence)):
+            events = [settled]
+        else:
+            events = list(scan_lane(self._pool, self._address, self.lane, sequences, (self.first_read_height or 0) + 1))
+        for event in reversed(events):
+            if event["nonce"] is not None and int(event["nonce"]) == self.nonce and event["reason"] != "guard_conflict":
+                terms = list_terms(event["transfers"])
+                if event["status"] == "final":
+                    self._check_terms(terms, event["id"])
+                if self._terms in terms:
+                    return str(event["id"])
+            # A cancellation ends the payment. Without a key, an earlier call may have signed any of these slots.
+            slot = (self.lane, event["sequence"])
+            if previous and not event["transfers"] and (not is_keyed or (previous.lane, previous.sequence) == slot):
+                return previous.id
+        self.next_sequence = end_sequence
+        return None
+
+    def _can_extend_chain(self, pending: list[Transaction]) -> bool:
+        """Returns whether `pending` is complete, no link in it has failed, and each depends on all earlier ones."""
+        links = [read_link(transaction, self._pool.genesis) for transaction in pending]
+        expected_links = [FIRST_LINK, *(encode_link(transaction.id) for transaction in pending[:-1])]
+        if links[0].startswith(LINK_AFTER_TAG):
+            for event in scan_lane(self._pool, self._address, self.lane, range(pending[0].sequence)[-1:], 0):
+                if event["status"] == "final":
+                    expected_links[0] = encode_link(event["id"])
+        return links == expected_links and len(pending) < MAX_HEAD_LENGTH
+
+    def _find_concurrent_row(self, read_height: int, to_height: int) -> str | None:
+        """Returns the transaction of a bulk payment that has paid the transfer above `read_height`."""
+        lock = compute_lock(self.transfer, is_exclusive=True)
+        for event in scan_history(self._pool, self._address, read_height + 1, to_height, lock):
+            for row in list_terms(event["transfers"]) if event["status"] == "final" else []:
+                if row == self._terms:
+                    return str(event["id"])
+                if (row.key, row.asset) == (self._terms.key, self._terms.asset):
+                    raise ReferenceReuseError(event["id"])
+        return None
+
+    def _check_rows(self) -> int:
+        """Fails if a row without an idempotency key has paid the reference. Returns the height of that check."""
+        lane = compute_reference_lane(self.transfer.recipient, self.transfer.reference)
+        head = fetch_lane_head(self._pool, self._address, lane)
+        if event := self.lane_index.find_settled_event(lane, hash_row(self._terms), head.next_sequence):
+            raise ReferenceReuseError(event["id"])
+        return head.final_height
 
     def _check_terms(self, terms: list[PaymentTerms], transaction_id: str) -> None:
-        if self.terms not in terms:
+        if self._terms not in terms:
             raise InvalidInputError(f"the idempotency key belongs to a different payment, transaction {transaction_id}")

@@ -10,7 +10,7 @@ from ._address import parse_address
 from ._encoding import MAX_U64, Reader
 from ._lanes import compute_expiry_height, create_unsigned_offer, fetch_account, get_lane_state, select_draft_lane
 from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
-from ._payment_key import SHARED_LANES
+from ._payment_key import SHARED_LANES, list_guard_operations
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
 from .client import Client
 from .draft import Draft, DraftKind
@@ -53,7 +53,10 @@ class Account:
 
     def prepare_transfers(self, transfers: Iterable[Transfer], *, validity: float = DEFAULT_VALIDITY) -> Draft:
         """The 1 to 256 `transfers` settle together or not at all."""
-        return self._prepare_operations([transfer.to_operation(self._genesis) for transfer in transfers], validity)
+        transfers = list(transfers)
+        operations = [transfer.to_operation(self._genesis) for transfer in transfers]
+        operations += list_guard_operations(transfers, fetch_account(self._pool, self.address)["height"])
+        return self._prepare_operations(operations, validity)
 
     def prepare_policy(self, policy: SigningPolicy, *, validity: float = DEFAULT_VALIDITY) -> Draft:
         """Prepares the replacement of the keys that control the account."""
@@ -116,11 +119,12 @@ class Account:
             raise InvalidInputError(f"over {MAX_BATCH_LENGTH} earlier sequence numbers are missing; check the id")
         key = key.with_address(self.address)
         fillers = [sign_transaction(self._genesis, key, lane, sequence, MAX_U64, [NOOP_TAG]) for sequence in sequences]
-        self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)
-        [outcome] = self._client.wait_for_outcomes([transaction_id], timeout=timeout)
-        if lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id):
+        has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
+        outcome = self._wait_for_outcome(transaction_id.lower(), timeout, is_computed=has_won)
+        has_lost_shared_slot = lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id)
+        if has_lost_shared_slot or outcome.reason == "guard_conflict":
             message = (
-                f"transaction {outcome.id} lost its slot to another payment, so its sender may have signed the same "
+                f"transaction {outcome.id} lost to another payment, so its sender may have signed the same "
                 "payment again; cancel the payment's latest transaction id"
             )
             raise UnresolvedError(message, [outcome], [])
@@ -135,8 +139,11 @@ class Account:
             except RejectedError as error:
                 if error.status.reason != "offer_consumed":
                     raise
-        [outcome] = self._client.wait_for_outcomes([acceptance_id], timeout=timeout)
+        outcome = self._wait_for_outcome(acceptance_id, timeout, is_computed=True)
         return Cancellation(not outcome.is_final, outcome)
+
+    def _wait_for_outcome(self, transaction_id: str, timeout: float, is_computed: bool) -> TransactionStatus:
+        return Settlement(self._pool, [transaction_id], [], timeout, 1.0, None, is_computed).wait_for_outcomes()[0]
 
     def _settle_transactions(
         self, transactions: list[Transaction], timeout: float, max_risk: float

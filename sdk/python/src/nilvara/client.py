@@ -4,7 +4,7 @@ import re
 from collections.abc import Sequence
 
 from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
-from ._history import scan_history
+from ._history import format_cursor, scan_history
 from ._lanes import fetch_account
 from ._nodes import NodePool
 from ._payment_key import normalize_reference
@@ -65,7 +65,13 @@ class Client:
             raise
         statuses = map(TransactionStatus.from_json, views)
         return max(
-            statuses, key=lambda status: (status.reason == "halted", status.is_outcome, status.status != "unknown")
+            statuses,
+            key=lambda status: (
+                status.reason == "halted",
+                status.is_outcome,
+                status.status != "unknown",
+                bool(status.conflicting_id),
+            ),
         )
 
     def find_transfers(self, address: str, reference: str, *, from_height: int = 1) -> ReferenceMatches:
@@ -91,7 +97,7 @@ class Client:
     def get_latest_cursor(self) -> str:
         """Returns the cursor after the current final block. The cursor of the whole history is `"1-0"`."""
         final_height = max(status["final_height"] for status in self.pool.fetch_from_all("status"))
-        return f"{final_height + 1}-0-{self.genesis.network_id[:4].hex()}"
+        return format_cursor(self.genesis, final_height + 1)
 
     def follow_payments(self, addresses: str | Sequence[str], cursor: str) -> EventFollower:
         """Follows the settled transactions that pay any of up to 512 addresses, with only those transfers."""

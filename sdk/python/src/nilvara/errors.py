@@ -31,10 +31,21 @@ class RequestError(NilvaraError):
 
 
 class RejectedError(NilvaraError):
-    """The transaction will never move funds, so a new payment is safe."""
+    """The transaction will never move funds. A new payment is safe, unless the reason is `guard_conflict`."""
 
     def __init__(self, status: TransactionStatus) -> None:
         super().__init__(f"transaction {status.id} is {status}")
+        self.status = status
+
+
+class AlreadyPaidError(NilvaraError):
+    """The call can be a retry or a further payment, and has paid nothing. `status` is the earlier payment's outcome."""
+
+    def __init__(self, status: TransactionStatus) -> None:
+        super().__init__(
+            "no new payment was made: an identical one, whose call ended without an outcome, is final as transaction "
+            f"{status.id}. Repeat the call with is_retry=True to acknowledge it. Later calls make new payments"
+        )
         self.status = status
 
 

@@ -26,7 +26,7 @@ class EventFollower:
         if not addresses:
             raise InvalidInputError("addresses is empty, expected at least one address")
         if not isinstance(cursor, str):
-            raise TypeError(f"cursor is {cursor!r}, expected a str such as '120-0'")
+            raise TypeError(f"cursor is {cursor!r}, expected a str such as '1-0'")
         addresses = [addresses] if isinstance(addresses, str) else addresses
         self.cursor = cursor
         self._addresses = {format_address(parse_address(address)) for address in addresses}

@@ -55,7 +55,7 @@ class TransactionStatus(NamedTuple):
     reason: str | None
     position: Position | None = None
     risk: Risk | None = None
-    # For a conflict, the transaction that consumed the sequence number.
+    # The other transaction that consumed the sequence number. With `unknown`, `id` has either lost or is mistyped.
     conflicting_id: str | None = None
 
     @classmethod
@@ -77,6 +77,7 @@ class TransactionStatus(NamedTuple):
         state = f"{self.status} ({self.reason})" if self.reason else self.status
         if self.conflicting_id:
             state += f", replaced by transaction {self.conflicting_id}"
+            state += "" if self.is_outcome else " unless its own id is mistyped"
         return f"{state} at height {self.position.height}, {self.risk}" if self.position else state
 
 

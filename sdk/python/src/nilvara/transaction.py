@@ -7,6 +7,7 @@ from decimal import Decimal
 from typing import Literal, NamedTuple, Self
 
 from ._encoding import Domain, Json, Reader, compute_hash, convert_errors, decode_hex, encode_list
+from ._guard import GUARD_TAG, Guard
 from ._operations import (
     TRANSFER_TAG,
     Exchange,
@@ -90,6 +91,9 @@ class Transaction:
     def get_body(self) -> bytes:
         return self.encoding[: self.signatures_offset].removeprefix(VERSION_3_PREFIX)
 
+    def read_guard(self, genesis: Genesis) -> Guard | None:
+        return Body.from_reader(Reader(self.get_body()), genesis).operations[-1].guard
+
     def to_hex(self) -> str:
         return self.encoding.hex()
 
@@ -118,8 +122,9 @@ class Body(NamedTuple):
             f"transaction version is {version}, expected 1 or 2, optionally after 3",
         )
         operation_count = reader.read_integer(4)
-        check_operation_count("operation_count", operation_count)
-        operations = [read_operation(reader, genesis, sender, index) for index in range(operation_count)]
+        indexes = range(min(operation_count, MAX_OPERATIONS + 1))
+        operations = [read_operation(reader, genesis, sender, index) for index in indexes]
+        check_operation_count("operation_count", operation_count - bool(operations and operations[-1].guard))
         if version == VERSION_WITH_NONCE:
             reader.read_bytes(NONCE_LENGTH)
         return cls(reader.get_bytes_since(start_offset), sender, lane, sequence, expiry_height, fee, operations)
@@ -143,7 +148,8 @@ def encode_body(
     signature_count: int = 1,
 ) -> bytes:
     """Returns the signed part of a transaction with the minimum fee."""
-    fee = genesis.operation_fee * (len(operations) + signature_count - 1)
+    guard_count = bool(operations and operations[-1].startswith(GUARD_TAG))
+    fee = genesis.operation_fee * (len(operations) - guard_count + signature_count - 1)
     version = VERSION_WITHOUT_NONCE if nonce is None else VERSION_WITH_NONCE
     body = HEADER_LAYOUT.pack(version, sender, lane, sequence, expiry_height, fee) + encode_list(operations)
     return body if nonce is None else body + nonce.to_bytes(NONCE_LENGTH, "little")

@@ -6,23 +6,25 @@ import re
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from itertools import chain, islice, takewhile
 
 from ._attempt import PaymentTerms
 from ._encoding import MAX_U64
+from ._guard import LINK_AFTER_TAG
 from ._journal import PaymentJournal
+from ._lane_index import LaneIndex
 from ._lanes import compute_expiry_height, get_lane_state, merge_lane_views
 from ._operations import NOOP_TAG
-from ._payment_key import SHARED_LANES, compute_reference_lane, hash_idempotency_key
+from ._payment_key import SHARED_LANES, hash_idempotency_key, list_guard_operations
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement, StatusCallback, check_max_risk
-from ._shared_lane import Action, LaneCursor, NextStep, NonceIndex
+from ._shared_lane import LaneCursor, NewAttempt, ReferenceReuseError, fetch_lane_head, read_link
 from .account import Account
 from .client import Client
-from .errors import InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
+from .errors import AlreadyPaidError, InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
 from .exchange import Offer
 from .genesis import Amount
 from .keys import SecretKey
@@ -68,7 +70,7 @@ class Wallet:
         self._active_sequences: dict[Settlement, list[int]] = {}
         self._expiry_height, self._expiry_time, self._gap_check_time = 0, -math.inf, -math.inf
         self._journal = PaymentJournal(state_directory, self._genesis)
-        self._nonce_index = NonceIndex(self._pool, self.address, from_height or 1)
+        self._lane_index = LaneIndex(self._pool, self.address, from_height or 1)
         self._needs_predecessor = from_height is None and re.search(r" after [0-9a-f]{64}\Z", self._genesis.name)
 
     def send_transfer(
@@ -76,6 +78,7 @@ class Wallet:
         transfer: Transfer,
         *,
         idempotency_key: str | None = None,
+        is_retry: bool = False,
         timeout: float = DEFAULT_TIMEOUT,
         max_risk: float = 1.0,
         on_status: StatusCallback | None = None,
@@ -84,7 +87,8 @@ class Wallet:
 
         Calls with one `idempotency_key` pay at most once in total, in any processes and through any nodes. Without a
         key, the call resumes an identical payment of this machine that ended without an outcome, by an exception or a
-        crash.
+        crash. If that one is final already, the call can also be a further payment, so without `is_retry` it raises
+        `AlreadyPaidError`.
         """
         check_max_risk(max_risk)
         transfer.to_operation(self._genesis)
@@ -96,20 +100,22 @@ class Wallet:
                 "this network has replaced another, on which the payment may have been made; check that, and set "
                 "from_height to 1 to ignore the replaced network"
             )
-        create_cursor = partial(LaneCursor, self._pool, self.address, terms)
         settle_payment = partial(self._settle_payment, transfer, deadline, max_risk, on_status)
         if idempotency_key is not None:
-            outcome = settle_payment(create_cursor(*hash_idempotency_key(idempotency_key), self._nonce_index))
+            outcome = settle_payment(LaneCursor(self._lane_index, transfer, *hash_idempotency_key(idempotency_key)))
         else:
             with self._journal.claim_entry(self._key.account_key, terms) as entry:
-                saved, cursor = entry.transaction, None
-                if saved and saved.lane in SHARED_LANES and saved.nonce is not None:
-                    cursor = create_cursor(saved.lane, saved.nonce)
-                elif transfer.reference and not (saved or entry.has_concurrent_call):
-                    cursor = create_cursor(
-                        compute_reference_lane(transfer.recipient, transfer.reference), secrets.randbits(64)
-                    )
-                outcome = settle_payment(cursor, saved, partial(self._journal.save_transaction, entry))
+                start_height = 0
+                if entry.transaction and not is_retry:
+                    with _mark_unresolved(entry.transaction):
+                        start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
+                try:
+                    outcome = settle_payment(None, entry.transaction, partial(self._journal.save_transaction, entry))
+                except ReferenceReuseError:
+                    self._journal.remove_entry(entry)
+                    raise
+                if outcome.is_final and outcome.position and outcome.position.height <= start_height:
+                    raise AlreadyPaidError(outcome)
                 self._journal.remove_entry(entry)
         if not outcome.is_final:
             raise RejectedError(outcome)
@@ -118,23 +124,28 @@ class Wallet:
     def sign_transfers(self, transfers: Iterable[Transfer], transfers_per_transaction: int = 1) -> list[Transaction]:
         """Signs `transfers` in order, and sends nothing. After an exception, no sequence number is used.
 
-        The 1 to 256 transfers of one transaction settle together or not at all.
+        The 1 to 256 transfers of one transaction settle together or not at all. One with references is rejected with
+        `guard_conflict` if a bulk payment that may contain one of them settles first.
         """
         check_operation_count("transfers_per_transaction", transfers_per_transaction)
+        transfers = list(transfers)
         operations: list[bytes] = []
         for transfer in transfers:
             try:
                 operations.append(transfer.to_operation(self._genesis))
             except (InvalidInputError, TypeError) as error:
                 raise type(error)(f"transfers[{len(operations)}]: {error}") from None
-        starts = range(0, len(operations), transfers_per_transaction)
+        has_reference = any(transfer.reference for transfer in transfers)
+        read_height = fetch_lane_head(self._pool, self.address, self.lane).final_height if has_reference else 0
+        batches = []
+        for start in range(0, len(operations), transfers_per_transaction):
+            indexes = slice(start, start + transfers_per_transaction)
+            batches.append(operations[indexes] + list_guard_operations(transfers[indexes], read_height))
         expiry_height = self._get_expiry_height()
         with self._lock:
             transactions = [
-                self._sign_operations(
-                    sequence, expiry_height, operations[start : start + transfers_per_transaction], secrets.randbits(64)
-                )
-                for sequence, start in enumerate(starts, self._next_sequence)
+                self._sign_operations(sequence, expiry_height, batch, secrets.randbits(64))
+                for sequence, batch in enumerate(batches, self._next_sequence)
             ]
             self._next_sequence += len(transactions)
         return transactions
@@ -157,15 +168,14 @@ class Wallet:
         """
         transactions = list(transactions)
         outcomes = self._settle_with_gap_filling(transactions, timeout, max_risk, on_status)
-        # After a conflict in a shared lane, the payment may have continued with another transaction.
         resolved = {
-            (signed.sender_key, signed.lane, signed.nonce)
+            (signed.sender_key, signed.nonce)
             for signed, outcome in zip(transactions, outcomes, strict=True)
-            if signed.lane not in SHARED_LANES or outcome.reason != "conflict"
+            if not _may_continue(signed, outcome)
         }
         # A journal that cannot be read has no entry that a later payment could resume.
         with suppress(OSError):
-            self._journal.remove_resolved_entries(lambda saved: (saved.sender_key, saved.lane, saved.nonce) in resolved)
+            self._journal.remove_resolved_entries(lambda saved: (saved.sender_key, saved.nonce) in resolved)
         return outcomes
 
     def _settle_with_gap_filling(
@@ -259,45 +269,52 @@ class Wallet:
         transaction: Transaction | None = None,
         save_transaction: Callable[[Transaction], None] | None = None,
     ) -> TransactionStatus:
-        """Signs again only in a shared lane, after an unrelated payment has taken the sequence number."""
-
-        def sign_sequence(sequence: int) -> Transaction:
-            assert cursor
-            expiry_height = transaction.expiry_height if transaction else self._get_expiry_height()
-            operations = [transfer.to_operation(self._genesis)]
-            return self._sign_operations(sequence, expiry_height, operations, cursor.nonce, cursor.lane)
+        """Signs again only in a shared lane, after the previous transaction has lost to an unrelated payment."""
 
         def report_status(status: TransactionStatus) -> None:
-            if on_status and not (cursor and status.reason == "conflict"):
+            if on_status and not (transaction and _may_continue(transaction, status)):
                 on_status(status)
 
-        conflict: TransactionStatus | None = None
         while True:
-            step: NextStep = transaction or Action.USE_WALLET_LANE
-            if cursor and (conflict or not transaction):
-                try:
-                    step = cursor.find_next_step(transaction, sign_sequence, deadline)
-                except RequestError as error:
-                    if transaction or cursor.nonce_index:
-                        message = f"the outcome of the payment is unknown: {error}. Repeat the call"
-                        signed = [transaction] if transaction else []
-                        statuses = [TransactionStatus(attempt.id, "unknown", "not_seen") for attempt in signed]
-                        raise UnresolvedError(message, statuses, signed) from error
-                    raise
+            if cursor:
+                with _mark_unresolved(transaction):
+                    step = self._prepare_attempt(cursor, transaction, deadline)
+            else:
+                step = transaction or self.sign_transfers([transfer])[0]
             timeout = deadline - time.monotonic()
             if isinstance(step, str):
-                return Settlement(self._pool, [step], [], timeout, max_risk, on_status).wait_for_outcomes()[0]
-            if conflict and step is Action.REPORT_CANCELLATION:
-                return conflict
-            if isinstance(step, Action):
-                cursor, step = None, self.sign_transfers([transfer])[0]
-            transaction = renew_signature(self._genesis, self._key, step)
+                settlement = Settlement(self._pool, [step], [], timeout, max_risk, on_status, are_computed=True)
+                return settlement.wait_for_outcomes()[0]
+            transaction, node = renew_signature(self._genesis, self._key, step), self._pool.current_node
             if save_transaction:
                 save_transaction(transaction)
-            [outcome] = self._settle_with_gap_filling([transaction], timeout, max_risk, report_status)
-            if not cursor or outcome.reason != "conflict":
+            # The predecessor of a link can be lost, and only another reading of the lane shows that gap.
+            if read_link(transaction, self._genesis).startswith(LINK_AFTER_TAG):
+                timeout = min(timeout, self._pool.failover_timeout)
+            attempt_deadline = time.monotonic() + timeout
+            try:
+                [outcome] = self._settle_with_gap_filling([transaction], timeout, max_risk, report_status)
+            except UnresolvedError:
+                if not attempt_deadline <= time.monotonic() < deadline:
+                    raise
+                self._pool.switch_node(node)
+                continue
+            guard, nonce = transaction.read_guard(self._genesis), transaction.nonce
+            if not (guard and nonce is not None and outcome.position and _may_continue(transaction, outcome)):
                 return outcome
-            conflict = outcome
+            # Every process that holds the rejected transaction derives the same lane.
+            lane = SHARED_LANES[nonce % len(SHARED_LANES)]
+            cursor = cursor or LaneCursor(self._lane_index, transfer, lane, nonce, guard.read_height, next_sequence=0)
+            cursor.min_height = max(cursor.min_height, outcome.position.height)
+
+    def _prepare_attempt(self, cursor: LaneCursor, previous: Transaction | None, deadline: float) -> Transaction | str:
+        """Returns the transaction to send, or the id of the one that has decided the payment."""
+        step = cursor.find_next_step(previous, deadline)
+        if not isinstance(step, NewAttempt):
+            return step
+        expiry_height = previous.expiry_height if previous else self._get_expiry_height()
+        operations = [cursor.transfer.to_operation(self._genesis), step.guard.to_operation()]
+        return self._sign_operations(step.sequence, expiry_height, operations, step.nonce, step.lane)
 
     def _fill_gaps(self) -> None:
         with self._lock:
@@ -334,3 +351,20 @@ class Wallet:
     ) -> Transaction:
         lane = self.lane if lane is None else lane
         return sign_transaction(self._genesis, self._key, lane, sequence, expiry_height, operations, nonce)
+
+
+def _may_continue(transaction: Transaction, status: TransactionStatus) -> bool:
+    """Returns whether the payment of `transaction` continues with another transaction after `status`."""
+    return status.reason == "guard_conflict" or (status.reason == "conflict" and transaction.lane in SHARED_LANES)
+
+
+@contextmanager
+def _mark_unresolved(transaction: Transaction | None) -> Iterator[None]:
+    """Converts a failed request of a payment that an earlier transaction may have made."""
+    try:
+        yield
+    except RequestError as error:
+        signed = [transaction] if transaction else []
+        statuses = [TransactionStatus(attempt.id, "unknown", "not_seen") for attempt in signed]
+        message = f"the outcome of the payment is unknown: {error}. Repeat the call"
+        raise UnresolvedError(message, statuses, signed) from error

@@ -1,5 +1,7 @@
 //! Bulk payments and statements, against servers whose blocks each test controls.
 
+mod concurrency;
+
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;

@@ -1,0 +1,34 @@
+"""What a wallet remembers of the shared lanes that it has read."""
+
+from ._attempt import PaymentTerms, list_terms
+from ._encoding import Json
+from ._history import scan_lane
+from ._nodes import NodePool
+
+
+def hash_row(terms: PaymentTerms) -> int:
+    """Returns the index key of a row without an idempotency key. It is negative, unlike a nonce."""
+    return ~abs(hash((terms.key, terms.asset)))
+
+
+class LaneIndex:
+    """The nonces and rows of one sender's settled transactions. Threads may share it, since entries are only added."""
+
+    def __init__(self, pool: NodePool, address: str, from_height: int) -> None:
+        self.pool, self.address, self._from_height = pool, address, from_height
+        self._next_sequences: dict[int, int] = {}
+        self._sequences: dict[int, dict[int, int]] = {}
+
+    def find_settled_event(self, lane: int, key: int, end_sequence: int) -> Json | None:
+        """Returns the settled transaction with the nonce or row `key`, after reading `lane` up to `end_sequence`."""
+        unread, sequences = range(self._next_sequences.get(lane, 0), end_sequence), self._sequences.setdefault(lane, {})
+        for event in scan_lane(self.pool, self.address, lane, unread, self._from_height):
+            if event["status"] == "final":
+                keys = (
+                    map(hash_row, list_terms(event["transfers"])) if event["nonce"] is None else [int(event["nonce"])]
+                )
+                sequences.update(dict.fromkeys(keys, int(event["sequence"])))
+        self._next_sequences[lane] = max(unread.start, end_sequence)
+        if (sequence := sequences.get(key)) is None:
+            return None
+        return next(scan_lane(self.pool, self.address, lane, range(sequence, sequence + 1), 0))
