@@ -141,6 +141,23 @@ fn miners_that_stop_at_the_vote_limit_do_not_lower_the_work() {
 }
 
 #[test]
+fn late_votes_that_are_older_than_the_samples_raise_the_work() {
+    let parameters = Profile::Fast.to_parameters();
+    let mut retarget = Retarget::new(parameters.initial_vote_work);
+    for height in 30..55 {
+        // The quorum alone has the target rate.
+        let vote = Vote::new(Hash::ZERO, create_key(0), height * parameters.block_interval_ms, 0);
+        let groups = [height, height - 30].map(|height| VoteGroup {
+            height,
+            vote_work: parameters.initial_vote_work,
+            votes: vec![&vote; parameters.votes_per_block as usize],
+        });
+        retarget.add_votes(&parameters, height, &groups);
+    }
+    assert!(retarget.vote_work > parameters.initial_vote_work * 3 / 2, "{}", retarget.vote_work);
+}
+
+#[test]
 fn false_timestamps_have_a_bounded_effect() {
     let clocks: [(&str, FalseClock); 7] = [
         ("zero", |_, _| 0.0),
