@@ -72,3 +72,20 @@ liveness proof needs only an honest rank 0. `simulate --nodes 17 --duration 30m 
 
 No spacing bounds the longest wait. With every delay at `Δ` a height takes over 6 s, one that the attacker leads about twice that, and
 it leads four in a row at one height in 256.
+
+## Spreading before the due time
+
+`withhold` still had a p99 of 67 s. Where it leads, the honest leader waited `2.5Δ`, and its block then took another `Δ`. But the proof only needs that no
+signer *prepares* it sooner. So it is now proposed and relayed `Δ` before it is due. The ranks after it are also closer, at `log3(2 + i)`. Closer still,
+all 800 signers would propose during one slow payload.
+
+Simulated p99 in seconds, for the three seeds of the campaign's `chosen` scenario:
+
+| Rule | `withhold` |
+|---|---|
+| Neither | 67.2 in the worst of three; 60.1 and 59.6 in a later build |
+| Closer ranks | 62.5, 60.1, 53.0 |
+| Early spreading | 58.7, 50.3, 52.8 |
+| **Both** | 54.6, 49.9, 48.0 |
+
+The cost shows only far beyond the delay bound. With payload checks of 2 to 4 s, p99 stays at 24 s. With 4 to 8 s it rises from 27 to 41 s.

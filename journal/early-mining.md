@@ -31,7 +31,7 @@ It was left off for three reasons:
 ## Only at slow heights
 
 With chosen delays, p99 reached 67 s against a limit of 60 s. A slow height has CPU time and bandwidth to spare, and
-[vote expiry](vote-expiry.md) keeps a partition's votes from retargeting. So miners now move to their candidate once the tip has a certain age.
+[vote expiry](vote-expiry.md) keeps a partition's votes from retargeting. So the next attempt let miners move to their candidate once the tip has a certain age.
 
 Simulated p99 in seconds. The first two rows are seeds 0 and 1 of the campaign's `chosen` scenario. The others have ordinary delays, 17 nodes
 with 783 relays, bursts, and 25 minutes:
@@ -44,8 +44,13 @@ with 783 relays, bursts, and 25 minutes:
 | `withhold` | 11.2 | | 11.9 | 10.2 |
 | `combined` | 12.2 | | 11.0 | 10.7 |
 
-An age beats backoff because it also helps with ordinary delays. The rule uses `T + Δ/2` = 1.25 s, just over a healthy height of
-800 nodes, so that such a network signs no more often. The variant keeps the age of zero.
+An age beats backoff because it also helps with ordinary delays. The rule used `T + Δ/2` = 1.25 s, just over a healthy height of
+800 nodes, so that such a network signed no more often.
+
+**An independent check broke it within minutes, and it was removed.** At that age the attacker sends each peer its own block. Each mines on it until a
+second one arrives. A node keeps two blocks per leader, so all others drop those votes. With 64 honest nodes and chosen delays the attacker had
+29.5% of the weight, and more with more nodes. Waiting for prepares on the candidate would prevent that, but they take the delay that was to be saved.
+[A shorter backoff](backoff.md#spreading-before-the-due-time) reached the limit instead.
 
 Two other ways to shorten the attacker's heights were rejected on paper. Skipping keys that were late once only makes it split into
 2,500 keys. No order of leaders bounds its runs, because any `n` small keys are all its own with probability 4⁻ⁿ.

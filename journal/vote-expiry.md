@@ -24,6 +24,8 @@ disagree at the threshold would then never prepare the same block, so the block 
 
 Leaders apply the rule `2Δ` sooner and to one more height than signers, because the sides of a partition can stall one height apart.
 A node that was cut off alone must not apply it as a signer: the attacker could feed old votes to the other leaders, and delay 32 heights.
+The first form noticed that only from a much higher certificate. An independent check let just a minority's votes expire, which gave a recovery of 74 s.
+So prepares from over a third of the weight now also end the delays. That concedes nothing, since those signers could outwait the delay anyway.
 
 ## Result
 
@@ -39,8 +41,12 @@ Simulated with `scripts/attack_campaign.py run --attacks withhold --scenarios pa
 Per stall, computed:
 
 - The attacker can include the votes that it published in the first 24 s, and `C/4` more, if it leads one of the next two heights: at most about 7,000.
-- A delayed block still wins if no honest block is prepared within `6Δ`. That needs about four leading keys, or a ninth of the honest weight that
+- A delayed block still wins if no honest block is prepared within `6Δ`. That needs about seven leading keys, or a ninth of the honest weight that
   missed the stall while the attacker withholds its prepares. Each such block has up to `C` votes, so the worst case is that of the fifth option.
+- While 9 to 33% of the honest weight is down or cut off, the quorum needs the attacker, who then sets the pace. With heights of 22 s, leaders omit the honest
+  votes and no signer delays the attacker's. The independent check measured 39.8% of the work in 20 minutes with such a partition of ten. That is up to 0.7 points
+  of the table per hour. Expiring votes by their arrival would close that gap, but the attacker would then mine on the next two heights instead, for nearly the same
+  gain. By only mining as usual it has up to 37% of such a period, or 0.5 points per hour.
 
 The signer bound allows for 1% of lacking votes, which equals about 5,000 extra votes of the attacker in every epoch.
 

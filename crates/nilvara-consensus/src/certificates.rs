@@ -179,6 +179,12 @@ impl CertificatePool {
         is_complete.then(|| Certificate { statement, signatures: Arc::new(Vec::from_iter(tally.signatures.clone())) })
     }
 
+    /// Returns whether over a third of the weight has signed `statement`.
+    pub(crate) fn has_honest_signer(&self, statement: &Statement) -> bool {
+        self.certificates.contains_key(statement)
+            || self.tallies.get(statement).is_some_and(|tally| 3 * tally.weight > self.total_weight)
+    }
+
     /// Returns the signatures over `statement` that arrived one by one.
     pub fn list_attestations(&self, statement: Statement) -> impl Iterator<Item = Attestation> {
         let signatures = self.tallies.get(&statement).into_iter().flat_map(|tally| &tally.signatures);

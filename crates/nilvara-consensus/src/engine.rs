@@ -117,8 +117,8 @@ pub struct EngineOptions {
 pub enum Variant {
     /// Outside backoff, recent votes are tickets that rank their miners. See `journal/leader-tickets.md`.
     TicketRanks,
-    /// Miners vote on their candidate at fast heights too. That gains 0.3 s, but costs a third more heights and
-    /// signatures. See `journal/early-mining.md`.
+    /// Miners vote on their candidate before it is prepared. That gains 0.3 s, but an equivocating leader can void those
+    /// votes, and so gain weight. See `journal/early-mining.md`.
     EarlyMining,
     /// A commit leaves with the signer's next prepare. See `journal/deferred-commit.md`.
     DeferredCommit,

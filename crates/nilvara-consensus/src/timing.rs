@@ -18,8 +18,6 @@ pub(crate) struct Timing {
     pub slow_height_duration: Duration,
     /// How long a block whose payload is being fetched delays worse ranks.
     pub payload_timeout: Duration,
-    /// The age of the tip from which miners vote on their candidate (rule C2).
-    pub early_mining_timeout: Duration,
     /// After a height this long, a leader omits the late votes around it (rule C7).
     pub vote_omission_timeout: Duration,
     /// After a height this long, a signer delays the blocks that include them.
@@ -56,7 +54,6 @@ impl Timing {
             backoff_timeout,
             slow_height_duration: 2 * (delay_bound + block_interval),
             payload_timeout: delay_bound.max(block_interval) / 4,
-            early_mining_timeout: block_interval + delay_bound / 2,
             vote_omission_timeout: backoff_timeout,
             vote_expiry_timeout: backoff_timeout + 2 * delay_bound,
             expired_block_delay: 6 * delay_bound,

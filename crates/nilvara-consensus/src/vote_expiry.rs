@@ -60,7 +60,7 @@ impl VoteExpiry {
         }
         // Only this node has stalled, so the other leaders still include those votes.
         if (previous_height + EXPIRED_HEIGHT_COUNT..certified_height).contains(&self.first_valid_height) {
-            self.first_valid_height = 0;
+            self.cancel_expiry();
         }
     }
 
@@ -76,6 +76,16 @@ impl VoteExpiry {
         if has_expired {
             self.first_valid_height = tip_height + EXPIRED_HEIGHT_COUNT;
         }
+    }
+
+    /// Accepts all votes and blocks again. This node's own blocks still omit the votes.
+    pub fn cancel_expiry(&mut self) {
+        self.first_valid_height = 0;
+    }
+
+    /// Returns when `block` arrived, if it is delayed.
+    pub fn find_delay_start(&self, block: &TreeBlock) -> Option<Duration> {
+        block.expired_time.filter(|_| self.first_valid_height > 0)
     }
 
     /// Returns whether further votes on `block` are useless: they have expired, and it has those that a child needs.

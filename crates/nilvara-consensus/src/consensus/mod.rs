@@ -284,9 +284,7 @@ impl Consensus {
 
     /// Rules C2, C4 and C7.
     fn update_mining_job(&mut self) {
-        let tip_time = self.tree.tip().get_prepare_time().expect("the tip is prepared");
-        let is_slow = self.poll_timer(tip_time + self.timing.early_mining_timeout);
-        let early_parent = self.candidate.filter(|_| is_slow || self.options.variant == Some(Variant::EarlyMining));
+        let early_parent = self.candidate.filter(|_| self.options.variant == Some(Variant::EarlyMining));
         let parent = early_parent.and_then(|hash| self.tree.find_block(&hash)).unwrap_or(self.tree.tip());
         let is_mining = parent.votes().len() < self.parameters().get_vote_limit()
             && !self.vote_expiry.is_closed(self.parameters(), parent)

@@ -27,10 +27,12 @@ impl Consensus {
         self.candidate = None;
         self.update_round();
         let Some(round) = self.round.take() else { return };
+        self.check_expiry_support();
         let (mut is_payload_pending, mut disqualified_count) = (false, 0);
         for (index, &(leader, frozen_rank)) in round.leaders().iter().enumerate() {
             let rank = frozen_rank - disqualified_count;
-            if !self.poll_timer(round.get_due_time(rank, is_payload_pending)) {
+            let due_time = round.get_due_time(rank, is_payload_pending);
+            if !self.poll_timer(round.get_spread_time(due_time)) {
                 break;
             }
             if leader == self.key && self.is_active() {
@@ -42,7 +44,7 @@ impl Consensus {
                 continue;
             };
             if block.is_validated() {
-                self.candidate = Some(block.hash());
+                self.candidate = Some(block.hash()).filter(|_| self.poll_timer(due_time));
                 break;
             }
             is_payload_pending |= block.stage != Stage::Invalid;
@@ -50,6 +52,18 @@ impl Consensus {
         // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
         self.proposal.take_if(|proposal| proposal.commitment.is_some());
         self.round = Some(round);
+    }
+
+    /// Ends the delays of rule C7 once an honest signer has prepared a delayed block. The quorum may need that signer.
+    fn check_expiry_support(&mut self) {
+        let is_supported = |block: &TreeBlock| {
+            let statement = self.pool.build_statement(block.epoch, block.height(), block.hash(), Phase::Prepare);
+            self.pool.has_honest_signer(&statement)
+        };
+        let mut blocks = self.tree.list_blocks(self.tree.tip().height()..);
+        if blocks.any(|block| self.vote_expiry.find_delay_start(block).is_some() && is_supported(block)) {
+            self.vote_expiry.cancel_expiry();
+        }
     }
 
     /// Returns the tip if it has `k` votes.
@@ -118,10 +132,14 @@ impl Consensus {
     fn relay_blocks(&mut self, round: &Round, leader: &PublicKey) -> Option<&TreeBlock> {
         // The delay of rule C7 runs only while another block can be prepared.
         let start_time = round.start_time.max(self.finality.hold_end_time);
-        let is_delayed = |time: Duration| self.now.monotonic < time.max(start_time) + self.timing.expired_block_delay;
+        let is_delayed = |block: &TreeBlock| {
+            let get_end_time = |time: Duration| time.max(start_time) + self.timing.expired_block_delay;
+            !block.is_relayed
+                && self.vote_expiry.find_delay_start(block).is_some_and(|time| self.now.monotonic < get_end_time(time))
+        };
         let is_eligible = |block: &&TreeBlock| {
             self.tree.is_descendant(block.hash(), self.tree.committed())
-                && (block.is_relayed || !block.expired_time.is_some_and(is_delayed))
+                && !is_delayed(block)
                 && !(block.has_transactions() && self.count_uncommitted_heights() > 2 * MAX_UNCOMMITTED_HEIGHTS)
         };
         let hashes: Vec<Hash> = self.list_round_blocks(leader).filter(is_eligible).map(TreeBlock::hash).collect();

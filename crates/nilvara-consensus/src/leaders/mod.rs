@@ -62,11 +62,12 @@ impl Round {
         &self.leaders
     }
 
-    /// Returns the time from which a block of `rank` is proposed, relayed and prepared (rules L2, L3 and L5).
+    /// Returns the time from which a block of `rank` is prepared (rules L2, L3 and L5).
     /// `is_payload_pending` tells whether the payload of a better block is being fetched.
     pub fn get_due_time(&self, rank: usize, is_payload_pending: bool) -> Duration {
         if self.is_in_backoff {
-            return self.start_time + self.timing.backoff_step.mul_f64((1.0 + rank as f64).log2());
+            let step_count = if rank == 0 { 0.0 } else { (2.0 + rank as f64).log(3.0) };
+            return self.start_time + self.timing.backoff_step.mul_f64(step_count);
         }
         let wait = match rank {
             0 => Duration::ZERO,
@@ -74,5 +75,10 @@ impl Round {
             _ => self.timing.delay_bound,
         };
         self.start_time + self.timing.rank_step.mul_f64((1.0 + rank as f64).log2()) + wait
+    }
+
+    /// Returns the time from which a block with `due_time` is proposed, relayed and fetched (rule L5).
+    pub(crate) fn get_spread_time(&self, due_time: Duration) -> Duration {
+        self.start_time.max(due_time.saturating_sub(self.timing.delay_bound * u32::from(self.is_in_backoff)))
     }
 }

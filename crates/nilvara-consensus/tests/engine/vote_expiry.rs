@@ -73,18 +73,21 @@ fn only_a_block_with_many_unknown_votes_from_a_long_stall_is_delayed() {
 }
 
 #[test]
-fn nodes_that_disagree_on_the_expiry_prepare_the_block_in_the_end() {
-    let (mut cluster, index) = stall_cluster(15.0);
-    let block = inject_block(&mut cluster, index, VoteParent::Tip, 3_000);
-    let leader_index = find_leader_index(&cluster, index);
-    cluster.nodes[leader_index].is_paused = true;
-    cluster.run_seconds(15.0);
-    // The quorum needs node `index`, which prepares no block that is worse than `block`.
-    cluster.nodes.iter_mut().for_each(|node| node.side = 0);
-    cluster.run_seconds(12.0);
-    assert_eq!(cluster.get_status(index).tip_height, block.height() - 1);
-    cluster.run_seconds(20.0);
-    assert!(cluster.nodes[index].disk.stored_blocks.iter().any(|(stored, _)| *stored == block));
+fn a_delayed_block_is_prepared_after_its_delay_or_once_a_third_has_prepared_it() {
+    for (signer_count, is_delayed) in [(1, true), (2, false)] {
+        let (mut cluster, index) = stall_cluster(15.0);
+        let block = inject_block(&mut cluster, index, VoteParent::Tip, 3_000);
+        cluster.inject_message((index + signer_count - 1) % 4, ConsensusMessage::Block(block.clone()));
+        let leader_index = find_leader_index(&cluster, index);
+        cluster.nodes[leader_index].is_paused = true;
+        cluster.run_seconds(15.0);
+        // The quorum needs node `index`, which prepares no block that is worse than `block`.
+        cluster.nodes.iter_mut().for_each(|node| node.side = 0);
+        cluster.run_seconds(12.0);
+        assert_eq!(cluster.get_status(index).tip_height < block.height(), is_delayed, "{signer_count} signers");
+        cluster.run_seconds(20.0);
+        assert!(cluster.nodes[index].disk.stored_blocks.iter().any(|(stored, _)| *stored == block));
+    }
 }
 
 #[test]
