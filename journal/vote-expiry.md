@@ -27,6 +27,9 @@ A node that was cut off alone must not apply it as a signer: the attacker could 
 The first form noticed that only from a much higher certificate. An independent check let just a minority's votes expire, which gave a recovery of 74 s.
 So prepares from over a third of the weight now also end the delays. That concedes nothing, since those signers could outwait the delay anyway.
 
+A restarted node has not seen the stall, so it reads the chain's age from timestamps. It first required all of them to be old, and the same check
+defeated that with one timestamp in the future, for 43.5% of the work. It now takes the median of nine.
+
 ## Result
 
 Simulated with `scripts/attack_campaign.py run --attacks withhold --scenarios partition hour --seeds 2`. The attacker's share of the included work:
@@ -44,9 +47,11 @@ Per stall, computed:
 - A delayed block still wins if no honest block is prepared within `6Δ`. That needs about seven leading keys, or a ninth of the honest weight that
   missed the stall while the attacker withholds its prepares. Each such block has up to `C` votes, so the worst case is that of the fifth option.
 - While 9 to 33% of the honest weight is down or cut off, the quorum needs the attacker, who then sets the pace. With heights of 22 s, leaders omit the honest
-  votes and no signer delays the attacker's. The independent check measured 39.8% of the work in 20 minutes with such a partition of ten. That is up to 0.7 points
+  votes and no signer delays the attacker's. The independent check measured 39.8% of the work in 20 minutes with such a partition of ten,
+  where that strategy gets 27.4% without the rule. That is up to 0.7 points
   of the table per hour. Expiring votes by their arrival would close that gap, but the attacker would then mine on the next two heights instead, for nearly the same
   gain. By only mining as usual it has up to 37% of such a period, or 0.5 points per hour.
+- A partition of 20 to 24 s voids only honest votes. One every two minutes gave the attacker 28.0%, against 24.9% without the rule.
 
 The signer bound allows for 1% of lacking votes, which equals about 5,000 extra votes of the attacker in every epoch.
 

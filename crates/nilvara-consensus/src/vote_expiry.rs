@@ -8,13 +8,16 @@ use std::time::Duration;
 use foldhash::HashSet;
 use nilvara_types::{Block, BlockHeader, Hash, Parameters};
 
-use crate::{BlockTree, TreeBlock, signing::Position, timing::Timing};
+use crate::{BlockTree, TreeBlock, chain::compute_median, signing::Position, timing::Timing};
 
 /// The tip of a stall and the candidates above it.
 const EXPIRED_HEIGHT_COUNT: u64 = 2;
 
 /// A block that may predate the stall can have this fraction of the vote limit from the other side of a partition.
 const UNKNOWN_VOTE_DIVISOR: usize = 4;
+
+/// The age of the chain is the median over this many blocks, because a leader can forge the timestamp of its own.
+const TIMESTAMP_COUNT: usize = 9;
 
 pub(crate) struct VoteExpiry {
     timing: Timing,
@@ -66,9 +69,9 @@ impl VoteExpiry {
 
     /// Records that signing resumes. The node has not seen its downtime, so it compares the chain's timestamps with `wall_ms`.
     pub fn record_resumption(&mut self, wall_ms: u64, tree: &BlockTree) {
-        let timeout_ms = self.timing.vote_expiry_timeout.as_millis() as u64;
-        let is_old = |block: &TreeBlock| block.block.header().timestamp_ms.abs_diff(wall_ms) > timeout_ms;
-        self.record_stall(tree.tip().height(), tree.list_ancestors(tree.tip().hash()).all(is_old));
+        let blocks = tree.list_ancestors(tree.tip().hash()).take(TIMESTAMP_COUNT);
+        let age_ms = compute_median(blocks.map(|block| block.block.header().timestamp_ms.abs_diff(wall_ms)));
+        self.record_stall(tree.tip().height(), Duration::from_millis(age_ms) > self.timing.vote_expiry_timeout);
     }
 
     fn record_stall(&mut self, tip_height: u64, has_expired: bool) {

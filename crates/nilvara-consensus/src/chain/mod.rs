@@ -19,7 +19,7 @@ pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};
 
 /// Returns the upper median of `values`, which must not be empty.
-fn compute_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {
+pub(crate) fn compute_median<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> T {
     let mut values = Vec::from_iter(values);
     let index = values.len() / 2;
     *values.select_nth_unstable(index).1
