@@ -51,6 +51,9 @@ fn engines_restart_from_blocks_with_pruned_signatures() {
         assert!(blocks.last().unwrap().0.has_pruned_signatures());
         cluster.restart_node(index, None);
     }
+    cluster.run_seconds(0.5);
+    let certificates = cluster.nodes[0].engine.pool().list_certificates(0, 0..=u64::MAX);
+    assert!(certificates.map(|certificate| certificate.signatures.len()).min() >= Some(3));
     cluster.run_seconds(12.0);
     cluster.assert_progress();
     assert_eq!(cluster.penalty_count, 0);
