@@ -33,7 +33,7 @@ pub enum PaymentStatus {
     /// Settled on a replaced network, to which the height and the transaction id refer.
     PaidOnPredecessor,
     Rejected,
-    /// The sender has cancelled the transaction of this run that contained it.
+    /// The sender has cancelled a transaction of its lane during this run.
     Cancelled,
 }
 

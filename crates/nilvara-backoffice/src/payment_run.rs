@@ -12,9 +12,7 @@ use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
-use nilvara_types::{
-    Asset, Guard, Link, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody, TransactionId,
-};
+use nilvara_types::{Asset, Guard, Link, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody};
 use tokio::time::Instant;
 
 use crate::{
@@ -98,7 +96,7 @@ impl PaymentRun {
                 poller.wait_for_propagation().await?;
             }
             account = poller.wait_for_pending_transfers().await?;
-            run.read_history(&account, RowErrors::new()).await?;
+            run.read_new_history(&account).await?;
         }
         run.check_balances(&account)?;
         Ok(run)
@@ -131,31 +129,23 @@ impl PaymentRun {
             for (indexes, status) in batches.iter().zip(result.as_ref().unwrap_or_else(|error| &error.statuses)) {
                 indexes.iter().for_each(|&index| self.file.payments[index].result = convert_status(status));
             }
-            let statuses = result?;
-            let is_conflict =
-                |status: &TransactionStatus| matches!(status.reason, Some(Reason::Conflict | Reason::GuardConflict));
-            let conflicts: Vec<_> = batches.iter().zip(&statuses).filter(|(_, status)| is_conflict(status)).collect();
-            let heights = conflicts.iter().filter_map(|(_, status)| status.position).map(|position| position.height);
-            if conflicts.is_empty() && self.file.count_payments(PaymentStatus::Unpaid) == 0 {
-                break;
-            }
-            let min_height = heights.fold(self.read_height, u64::max);
-            let account =
-                AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout()).get_account().await?;
-            let cancellation_ids = self.read_history(&account, RowErrors::new()).await?;
-            for (indexes, status) in conflicts {
-                let is_cancelled = status.conflicting_id.is_some_and(|id| cancellation_ids.contains(&id));
-                for &index in indexes {
-                    let result = &mut self.file.payments[index].result;
-                    guard_conflict_counts[index] += u8::from(status.reason == Some(Reason::GuardConflict));
-                    if result.status.is_settled() {
-                        continue;
-                    } else if is_cancelled {
-                        result.status = PaymentStatus::Cancelled;
-                    } else if guard_conflict_counts[index] < MAX_GUARD_CONFLICT_COUNT {
-                        *result = PaymentResult::UNPAID;
+            let mut min_height = self.read_height;
+            for (indexes, status) in batches.iter().zip(result?) {
+                if let (Some(Reason::Conflict | Reason::GuardConflict), Some(position)) =
+                    (status.reason, status.position)
+                {
+                    min_height = min_height.max(position.height);
+                    for &index in indexes {
+                        guard_conflict_counts[index] += u8::from(status.reason == Some(Reason::GuardConflict));
+                        if guard_conflict_counts[index] < MAX_GUARD_CONFLICT_COUNT {
+                            self.file.payments[index].result = PaymentResult::UNPAID;
+                        }
                     }
                 }
+            }
+            if self.file.count_payments(PaymentStatus::Unpaid) > 0 {
+                let poller = AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout());
+                self.read_new_history(&poller.get_account().await?).await?;
             }
         }
         if options.max_risk.is_some() {
@@ -192,15 +182,27 @@ impl PaymentRun {
         Ok((transactions, batches.into_values().collect()))
     }
 
-    /// Reads the unread transactions of each lane in scope, and returns the ids of those that pay nothing. Fails if any
+    /// Reads what has become final during the run. A cancellation does not name its rows, and its target may be from an
+    /// earlier run, so it applies to every unpaid row of its lane.
+    async fn read_new_history(&mut self, account: &Account) -> Result<()> {
+        let cancelled_lanes = self.read_history(account, RowErrors::new()).await?;
+        for Payment { lane, result, .. } in &mut self.file.payments {
+            if result.status == PaymentStatus::Unpaid && cancelled_lanes.contains(lane) {
+                result.status = PaymentStatus::Cancelled;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the unread transactions of each lane in scope, and returns the lanes of the cancellations. Fails if any
     /// of `errors` remains.
     ///
     /// Every bulk lane is in scope: a damaged reference selects another lane, and so did a reference with invisible
     /// characters or in a decomposed form before those were normalized.
-    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<HashSet<TransactionId>> {
+    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<HashSet<u16>> {
         let (client, scope, mut ranges) = (self.client.clone(), self.scope, Vec::new());
         let lanes = if scope.includes_other_lanes { 0..=u16::MAX } else { FIRST_BULK_LANE..=FIRST_EXCHANGE_LANE - 1 };
-        let mut cancellation_ids = HashSet::default();
+        let mut cancelled_lanes = HashSet::default();
         for view in account.lanes.iter().filter(|view| lanes.contains(&view.lane)) {
             let first_sequence = self.next_sequences.get(&view.lane).copied().unwrap_or_default();
             ranges.push((view.lane, first_sequence..view.next_sequence.max(first_sequence)));
@@ -212,7 +214,7 @@ impl PaymentRun {
             scope.from_height,
             |transaction, event| {
                 self.file.record_transaction(&transaction, Some(event), &mut errors);
-                cancellation_ids.extend(event.transfers.is_empty().then_some(event.id));
+                cancelled_lanes.extend(event.transfers.is_empty().then_some(event.lane));
                 if let Some(nonce) = event.nonce {
                     self.file.check_key(IdempotencyKey { lane: event.lane, nonce }, &transaction, &mut errors);
                 }
@@ -224,7 +226,7 @@ impl PaymentRun {
         let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
         let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
         ensure!(errors.is_empty(), ContradictionError { row_count: errors.len(), lines });
-        Ok(cancellation_ids)
+        Ok(cancelled_lanes)
     }
 
     fn check_balances(&self, account: &Account) -> Result<()> {

@@ -227,3 +227,23 @@ async fn pay_refuses_a_row_that_shares_only_its_key_or_only_its_reference() {
     run_pay("INV-2,a").await.assert_failure("different payment");
     run_pay("INV-1,b").await.assert_failure("without this key");
 }
+
+#[tokio::test]
+async fn running_pay_reports_a_cancelled_row_and_leaves_it_unpaid() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    write_payment_file(&directory);
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    // The node loses the row's first transaction, and would accept a second.
+    node.set_submit_hook(move |transaction| {
+        let is_lost = transaction.body().sequence == 0 && !transaction.body().is_cancellation();
+        (is_lost && sender.send(*transaction.id()).is_ok()).then_some(Ok(()))
+    });
+    let cancel_row = async {
+        run_on_node(&directory, &node, &format!("cancel {} --key 0.key", receiver.recv().await.unwrap())).await
+    };
+    let commands = async { tokio::join!(run_on_node(&directory, &node, "pay rows.csv --key 0.key"), cancel_row) };
+    let (payment, cancellation) = node.finalize_until(commands).await;
+    assert_eq!(cancellation.parse_json(0)["is_cancelled"], true);
+    assert_eq!(payment.parse_json(1)["cancelled_count"], 1);
+    assert_eq!(get_recipient_balance(&directory, &node).await, "0");
+}
