@@ -95,7 +95,8 @@ def test_two_of_three_keys_sign_drafts_together_with_the_cli(devnet: Devnet, tmp
     transfer = Transfer(taker.address, "USD", 7)
     with pytest.raises(UnresolvedError, match="signing policy"):
         Wallet(client, old_key).send_transfer(transfer)
-    draft = account.prepare_transfers([transfer])
+    draft = account.prepare_transfers([transfer._replace(reference="INV-1")])
+    assert str(draft.fee) == "0.000020" and draft.body.operations[-1].guard
     with pytest.raises(InvalidInputError, match="not in the signing policy"):
         draft.add_signature(old_key)
     with pytest.raises(InvalidInputError, match="needs 2 signatures"):

@@ -1,6 +1,7 @@
 """Amounts, key files and node URLs."""
 
 import json
+import random
 from decimal import Decimal, localcontext
 from pathlib import Path
 from typing import Any
@@ -9,7 +10,9 @@ import pytest
 
 from devnet import LARGE_AMOUNT
 from nilvara import Client, Currency, InvalidInputError, SecretKey
+from nilvara._address import SMALL_ORDER_POINTS, format_address, parse_recipient
 from nilvara._nodes import split_credentials
+from nilvara._signatures import PRIME, decode_point, multiply_point
 
 USD = Currency(1, "USD", 2)
 
@@ -57,3 +60,21 @@ def test_malformed_urls_are_refused_without_their_password(url: str) -> None:
     with pytest.raises(InvalidInputError, match="invalid node URL") as error:
         Client([url])
     assert "secret" not in str(error.value)
+
+
+def test_recipient_check_agrees_with_the_curve_arithmetic() -> None:
+    generator, small_order_count = random.Random(1), 0
+    coordinates = {*range(40), *range(PRIME - 20, 1 << 255), *(generator.getrandbits(255) for _ in range(200))}
+    coordinates |= {int.from_bytes(point, "little") % (1 << 255) for point in SMALL_ORDER_POINTS}
+    for y, sign in ((y, sign) for y in coordinates for sign in (0, 1 << 255)):
+        key = (y + sign).to_bytes(32, "little")
+        point = decode_point(key)
+        is_small_order = point is not None and multiply_point(point, 8)[0] == 0
+        small_order_count += is_small_order
+        if point and not is_small_order and y < PRIME:
+            assert parse_recipient(format_address(key)) == key
+            continue
+        expected_cause = "small order" if is_small_order else "canonical" if point else "not a point"
+        with pytest.raises(InvalidInputError, match=expected_cause):
+            parse_recipient(format_address(key))
+    assert small_order_count == 14

@@ -2,11 +2,12 @@
 
 import re
 from functools import lru_cache, reduce
+from itertools import accumulate
 from operator import xor
 
-from nacl.bindings import crypto_core_ed25519_is_valid_point
+from nacl.bindings import crypto_core_ed25519_add
+from nacl.exceptions import CryptoError
 
-from ._signatures import PRIME, add_points, decode_point
 from .errors import InvalidInputError
 
 ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
@@ -18,6 +19,9 @@ EXPANDED_PREFIX = bytes([3, 3, 0, 14, 22])
 BECH32M_CONSTANT = 0x2BC830A3
 GENERATORS = (0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3)
 REMAINDERS = [reduce(xor, (GENERATORS[bit] for bit in range(5) if value >> bit & 1), 0) for value in range(32)]
+IDENTITY_POINT = (1).to_bytes(32, "little")
+ORDER_8_POINT = bytes.fromhex("26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05")
+SMALL_ORDER_POINTS = frozenset(accumulate([ORDER_8_POINT] * 8, crypto_core_ed25519_add))
 
 
 def _compute_checksum(values: bytes) -> int:
@@ -52,15 +56,13 @@ def parse_address(address: str) -> bytes:
 def parse_recipient(address: str) -> bytes:
     """Like `parse_address`, and refuses an address from which nobody or everybody can spend."""
     public_key = parse_address(address)
-    # Libsodium accepts a strict subset of the valid keys, so only its refusals need the slower check.
-    if crypto_core_ed25519_is_valid_point(public_key):
-        return public_key
-    if not (point := decode_point(public_key)):
-        raise InvalidInputError(f"address {address} is not a point on the Ed25519 curve, so no key can spend from it")
-    for _ in range(3):
-        point = add_points(point, point)
-    if point[0] == 0:
+    try:
+        canonical_key = crypto_core_ed25519_add(public_key, IDENTITY_POINT)
+    except CryptoError:
+        message = f"address {address} is not a point on the Ed25519 curve, so no key can spend from it"
+        raise InvalidInputError(message) from None
+    if canonical_key in SMALL_ORDER_POINTS:
         raise InvalidInputError(f"address {address} is a point of small order, so anyone can spend from it")
-    if int.from_bytes(public_key, "little") % (1 << 255) >= PRIME:
+    if canonical_key != public_key:
         raise InvalidInputError(f"address {address} is not the canonical encoding of a point")
     return public_key

@@ -1,6 +1,7 @@
 """Transactions and offers that collect their signatures on other machines, which need no network."""
 
 from dataclasses import dataclass, field
+from decimal import Decimal
 from typing import Literal, Self
 
 from ._address import format_address
@@ -58,9 +59,9 @@ class Draft:
         return self.transfers[0].sender if self.kind == "offer" else format_address(self.body.sender)
 
     @property
-    def fee(self) -> int:
-        """In minor units of the native currency."""
-        return self.body.fee
+    def fee(self) -> Decimal:
+        """In the native currency."""
+        return self.genesis.currencies[0].to_major_units(self.body.fee)
 
     @property
     def transfers(self) -> list[Leg]:
