@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use jiff::{civil::Date, tz::TimeZone};
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 use nilvara_api::HeightView;
 use nilvara_backoffice::Statement;
 use nilvara_client::Client;
@@ -54,12 +54,22 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.nodes.connect_client().await?;
     let (mut from_height, mut to_height) = (arguments.from_height, arguments.to_height.unwrap_or(u64::MAX));
     let mut is_period_over = true;
+    let genesis_time = Timestamp::from_millisecond(client.genesis().timestamp_ms.try_into()?)?;
     if let Some(date) = arguments.from_date {
         ensure!(arguments.to_date.is_none_or(|to_date| date <= to_date), "--from-date is after --to-date");
-        from_height = find_height_before(&client, date, &arguments.time_zone).await?.height + 1;
+        let start_time = date.to_zoned(arguments.time_zone.clone())?.timestamp();
+        ensure!(start_time <= Timestamp::now(), "--from-date {date} is in the future");
+        ensure!(
+            start_time >= genesis_time || client.genesis().find_predecessor_hash().is_none(),
+            "--from-date {date} is before {genesis_time}, when this network replaced another; omit it, and take the \
+             earlier rows from a node of the replaced network"
+        );
+        from_height = find_height_before(&client, start_time).await?.height + 1;
     }
     if let Some(date) = arguments.to_date {
-        let view = find_height_before(&client, date.tomorrow()?, &arguments.time_zone).await?;
+        let end_time = date.tomorrow()?.to_zoned(arguments.time_zone.clone())?.timestamp();
+        ensure!(end_time > genesis_time, "--to-date {date} is before this network's start at {genesis_time}");
+        let view = find_height_before(&client, end_time).await?;
         to_height = view.height;
         is_period_over = view.is_closed;
     }
@@ -69,8 +79,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         statement.reconcile_with_genesis(&read_opening_balances(path, client.genesis())?)?;
     }
     let state = if statement.is_closed { "closed" } else { "open: later blocks can add rows" };
-    let mut fields =
-        vec![("Heights", format!("{} to {} ({state})", statement.heights().start(), statement.heights().end()))];
+    let heights = statement.heights();
+    let range = if heights.is_empty() { "none".into() } else { format!("{} to {}", heights.start(), heights.end()) };
+    let mut fields = vec![("Heights", format!("{range} ({state})"))];
     fields.extend(list_freshness_fields(&statement.freshness));
     eprintln!("{}", format_fields(&fields));
     let format = arguments.references.to_format();
@@ -90,8 +101,6 @@ fn parse_date(text: &str) -> Result<Date> {
     text.parse().ok().filter(|date: &Date| date.to_string() == text).context("expected a date such as 2027-01-31")
 }
 
-/// Returns the last final height before the start of `date`.
-async fn find_height_before(client: &Client, date: Date, time_zone: &TimeZone) -> Result<HeightView> {
-    let timestamp_ms = date.to_zoned(time_zone.clone())?.timestamp().as_millisecond().try_into().unwrap_or_default();
-    Ok(client.find_height(timestamp_ms).await?)
+async fn find_height_before(client: &Client, time: Timestamp) -> Result<HeightView> {
+    Ok(client.find_height(time.as_millisecond().try_into().unwrap_or_default()).await?)
 }

@@ -104,7 +104,6 @@ async fn transfers_are_selected_by_date_and_by_reference() {
     for (options, expected_count) in [
         ("--from-date 1970-01-01 --to-date 1970-01-01", 2),
         ("--from-date 1970-01-02", 0),
-        ("--to-date 1969-12-31", 0),
         ("--to-date 1969-12-31 --time-zone America/New_York", 2),
     ] {
         let output = run(&format!("statement {options}")).await;
@@ -115,6 +114,12 @@ async fn transfers_are_selected_by_date_and_by_reference() {
             output.stderr
         );
     }
+    run("statement --to-date 1969-12-31").await.assert_failure("before this network's start");
+    run("statement --from-date 9000-01-01").await.assert_failure("in the future");
+    let successor =
+        TestNode::start_with(&node.genesis().format_successor_name(&Default::default()), Default::default());
+    let command = format!("statement --from-date 1969-12-31 --key 1.key --node {}", successor.url());
+    run_command(directory.path(), &command).await.assert_failure("replaced another");
     run("statement --from-date 01/02/1970").await.assert_failure("expected a date");
     let events = &run("find --json --reference GEBU\u{308}HR").await.parse_json(0)["events"];
     assert_eq!((events.as_array().unwrap().len(), &events[0]["transfers"][0]["reference"]), (1, &json!("Gebühr")));
