@@ -24,11 +24,29 @@ async fn start_used_devnet(directory: &Path) -> Devnet {
     let report =
         run_load(&LoadOptions::new(directory, 100.0, Duration::from_secs(20)), std::future::pending()).await.unwrap();
     assert_eq!(report.final_count, 2_000);
+    wait_for_common_height(&[0, 1, 2, 3].map(|index| devnet.create_client(index).unwrap()), 0).await;
     devnet
 }
 
+/// Waits until every node has finalized `min_height` and all that any of them has now. Returns that height.
+async fn wait_for_common_height(clients: &[NodeClient], min_height: u64) -> u64 {
+    let mut height = min_height;
+    for client in clients {
+        height = height.max(client.get_status().await.unwrap().final_height);
+    }
+    for client in clients {
+        let is_final = async || client.get_status().await.unwrap().final_height >= height;
+        wait_until("the height is final", TIMEOUT, is_final).await;
+    }
+    height
+}
+
 async fn read_blocks(client: &NodeClient, final_height: u64) -> Vec<Vec<u8>> {
-    futures::future::try_join_all((1..=final_height).map(|height| client.get_block_bytes(height))).await.unwrap()
+    let mut blocks = Vec::new();
+    for height in 1..=final_height {
+        blocks.push(client.get_block_bytes(height).await.unwrap());
+    }
+    blocks
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -108,7 +126,9 @@ async fn a_new_key_joins_from_a_snapshot_and_signs_after_an_epoch_change() {
         status.first_stored_height == 1 && status.withheld_reason.is_none()
     })
     .await;
-    assert!(read_blocks(&client, 40).await == read_blocks(&founder, 40).await);
+    // This includes the block of the installed snapshot, whose transactions arrive only with the older blocks.
+    let height = wait_for_common_height(&[client.clone(), founder.clone()], 40).await;
+    assert!(read_blocks(&client, height).await == read_blocks(&founder, height).await);
     assert!(client.get_consensus().await.unwrap().peers.len() > 1);
     let export_statement = async |url: String| {
         let arguments = format!("statement --key account-keys/0.key --to-height 40 --node {url}");
