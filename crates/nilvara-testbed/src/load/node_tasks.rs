@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::join_all};
 use nilvara_api::{ErrorCode, NodeStatus, Reason, Status};
 use nilvara_client::RequestError;
 use nilvara_types::Transaction;
@@ -24,6 +24,8 @@ const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 pub(super) const STATUS_TIMEOUT: Duration = Duration::from_millis(1_500);
 const RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
 const SUBMIT_BACKOFF: Duration = Duration::from_millis(100);
+/// One full request per round trip would limit the rate of a busy node. See `journal/throughput.md`.
+const MAX_CONCURRENT_REQUESTS: usize = 4;
 
 /// Serves the node for the whole run. `reported_height` is the highest height that it has reported final.
 pub(super) async fn run_node_client(run: Arc<Run>, node_index: usize, reported_height: u64) {
@@ -34,23 +36,34 @@ pub(super) async fn run_node_client(run: Arc<Run>, node_index: usize, reported_h
     );
 }
 
-/// Keeps one request in flight, so that each lane arrives in order. The batches grow while the node is slow.
+/// Keeps one request in flight, so that each lane arrives in order. The batches grow while the node is slow. Only a
+/// backlog that exceeds one request is sent in several at a time, and only while the node accepts every transaction.
 async fn submit_transactions(run: &Run, node_index: usize, outage_signal: &Notify) {
     let queue_signal = run.tracker.lock().get_queue_signal(node_index);
+    let mut max_request_count = 1;
     loop {
-        let (serial_numbers, transactions) = run.tracker.lock().take_batch(node_index);
-        if transactions.is_empty() {
+        let batches: Vec<_> = {
+            let mut tracker = run.tracker.lock();
+            (0..max_request_count)
+                .map(|_| tracker.take_batch(node_index))
+                .take_while(|batch| !batch.0.is_empty())
+                .collect()
+        };
+        if batches.is_empty() {
             queue_signal.notified().await;
             continue;
         }
-        let results = submit_batch(run, node_index, &transactions, outage_signal).await;
-        {
+        let requests = batches.into_iter().map(|(serial_numbers, transactions)| async move {
+            let results = submit_batch(run, node_index, &transactions, outage_signal).await;
             let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
             for ((serial_number, transaction), result) in serial_numbers.into_iter().zip(&transactions).zip(&results) {
                 tracker.handle_submit_result(serial_number, transaction.id(), *result, now);
             }
-        }
-        if !results.iter().all(|result| matches!(result, SubmitResult::Accepted)) {
+            results.iter().all(|result| matches!(result, SubmitResult::Accepted))
+        });
+        max_request_count = MAX_CONCURRENT_REQUESTS;
+        if join_all(requests).await.contains(&false) {
+            max_request_count = 1;
             sleep(SUBMIT_BACKOFF).await;
         }
     }
