@@ -9,7 +9,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use crate::{
     address_scope::AddressScope,
     context::{Action, Context, Link, Receipt, Slot, SlotSet},
-    gossip::Gossip,
+    gossip::{Gossip, item_cache::PREFETCH_COUNT},
     interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, RequestId, Statistics},
     peers::peer_manager::PeerManager,
     relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
@@ -142,8 +142,9 @@ impl Protocol {
                 self.payloads.publish_payload(context.now, &mut self.transactions, &block, payload);
             }
             Command::PublishTransactions { transactions, source } => {
-                for transaction in &transactions {
-                    self.transactions.publish_item(context, transaction, source.is_none());
+                for chunk in transactions.chunks(PREFETCH_COUNT) {
+                    self.transactions.cache.prefetch_entries(chunk.iter().map(Item::compute_item_id));
+                    chunk.iter().for_each(|item| self.transactions.publish_item(context, item, source.is_none()));
                 }
             }
             Command::ReleaseTransactions(payload) => self.transactions.cache.mark_final(&payload),
@@ -243,8 +244,6 @@ impl Protocol {
                 if let Some(mark) = batch.mark {
                     context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark);
                 }
-                let item_ids = batch.items.iter().map(|(_, item)| item.compute_item_id());
-                self.transactions.cache.prefetch_entries(item_ids.chain(batch.announcements.iter().map(|&(_, id)| id)));
                 self.transactions.handle_batch(context, slot, batch);
             }
             Frame::Sync(frame) => self.requests.handle_frame(context, slot, frame),
