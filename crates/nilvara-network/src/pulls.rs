@@ -4,8 +4,7 @@
 //! and timeouts halve, so requests go to the peers that have capacity, and a peer that withholds soon gets almost none.
 
 use std::{
-    cmp::Reverse,
-    collections::{BinaryHeap, VecDeque},
+    collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
@@ -73,7 +72,8 @@ impl Provider {
 pub struct Pulls {
     pulls: HashMap<ItemId, Pull>,
     providers: Vec<Provider>,
-    timers: BinaryHeap<Reverse<(Duration, ItemId)>>,
+    /// By due time, which all pulls of one batch share.
+    timers: BTreeMap<Duration, Vec<ItemId>>,
     /// Added to the round trip and the queueing delays to give the timeout of a request.
     timeout_margin: Duration,
     expiry_time: Duration,
@@ -116,7 +116,7 @@ impl Pulls {
         } else {
             return;
         }
-        self.timers.push(Reverse((now + deferral, id)));
+        self.timers.entry(now + deferral).or_default().push(id);
     }
 
     /// Ends and returns the pull of an item that `sender` has sent.
@@ -163,11 +163,10 @@ impl Pulls {
         is_missing: impl Fn(ItemId) -> bool,
     ) -> Vec<(Slot, ItemId)> {
         let now = context.now;
-        while let Some(&Reverse((due_time, id))) = self.timers.peek()
-            && due_time <= now
-        {
-            self.timers.pop();
-            self.handle_timer(context, id, due_time);
+        while let Some(timer) = self.timers.first_entry().filter(|timer| *timer.key() <= now) {
+            let (due_time, mut ids) = timer.remove_entry();
+            ids.sort_unstable();
+            ids.into_iter().for_each(|id| self.handle_timer(context, id, due_time));
         }
         if now >= self.expiry_time {
             self.expiry_time = now + MAX_WAIT_TIME / 4;
@@ -199,7 +198,7 @@ impl Pulls {
                     pull.requested_slots.insert(slot);
                     pull.first_request_time.get_or_insert(now);
                     (pull.state, pull.due_time) = (State::Requested { slot, request_time: now }, due_time);
-                    self.timers.push(Reverse((due_time, id)));
+                    self.timers.entry(due_time).or_default().push(id);
                     self.providers[slot].request_count += 1;
                     requests.push((slot, id));
                 }
@@ -217,7 +216,7 @@ impl Pulls {
                 let timeout = context.compute_timeout(slot, self.timeout_margin);
                 pull.due_time = provider.response_time.clamp(request_time, request_time + timeout) + timeout;
                 if pull.due_time > context.now {
-                    return self.timers.push(Reverse((pull.due_time, id)));
+                    return self.timers.entry(pull.due_time).or_default().push(id);
                 }
                 provider.request_limit = provider.request_limit.div_ceil(2);
             }
