@@ -33,6 +33,8 @@ const AVAILABILITY_INTERVAL: Duration = Duration::from_millis(10);
 const KEY_PUSH_HOP_COUNT: u8 = 2;
 /// The keys of a payload with at most this many transactions are pushed over every hop.
 const MAX_FLOODED_KEYS: u32 = 512;
+/// The retained final payloads take at most this multiple of `max_payload_bytes`. A peer that lags further uses sync.
+const RETAINED_PAYLOAD_FACTOR: u64 = 4;
 
 /// A `Manifest`, `Keys` or `Availability` frame for a block that the node is probably still validating.
 struct Offer {
@@ -62,6 +64,8 @@ struct PayloadState {
     height: u64,
     commitment: PayloadCommitment,
     content: Content,
+    /// The encoded length of a complete payload.
+    byte_count: u64,
     manifest: Option<Arc<Manifest>>,
     segments: Vec<Segment>,
     /// The peers that get the manifest and each change of the availability.
@@ -126,6 +130,7 @@ impl PayloadRelay {
                 gossip.cache.prefetch_entries(chunk.iter().map(|item| item.compute_item_id()));
                 for transaction in chunk {
                     gossip.cache.insert_included(now, transaction);
+                    state.byte_count += transaction.encoded_length() as u64;
                 }
             }
             if state.manifest.is_none() {
@@ -165,8 +170,18 @@ impl PayloadRelay {
         self.states.remove(hash);
     }
 
-    /// Ends the fetches up to `final_height`, and evicts the payloads below `retained_height`.
-    pub fn prune(&mut self, final_height: u64, retained_height: u64) {
+    /// Ends the fetches up to `final_height`, and evicts the payloads below `retained_height` or beyond
+    /// [`RETAINED_PAYLOAD_FACTOR`].
+    pub fn prune(&mut self, final_height: u64, mut retained_height: u64) {
+        let mut final_states = Vec::from_iter(self.states.values().filter(|state| state.height <= final_height));
+        final_states.sort_unstable_by_key(|state| state.height);
+        let mut byte_count = 0;
+        for state in final_states.into_iter().rev() {
+            byte_count += state.byte_count;
+            if byte_count > self.max_payload_bytes.saturating_mul(RETAINED_PAYLOAD_FACTOR) {
+                retained_height = retained_height.max(state.height + 1);
+            }
+        }
         self.states.retain(|_, state| match state.content {
             Content::Complete(_) => state.height >= retained_height,
             _ => state.height > final_height,
@@ -267,6 +282,7 @@ impl PayloadRelay {
                     return false;
                 }
                 if let Some(payload) = assembly.take_payload() {
+                    state.byte_count = assembly.verified_bytes;
                     fetch.log_completion(context.now);
                     context.deliver_event(Event::PayloadComplete { block, payload: payload.clone() });
                     (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
