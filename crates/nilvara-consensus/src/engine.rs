@@ -240,6 +240,12 @@ pub enum Effect {
         hash: Hash,
         peer: Option<PeerId>,
     },
+    /// A hint that [`Effect::BuildPayload`] will probably follow with these values, once `parent` has its votes.
+    ExpectProposal {
+        parent: Hash,
+        height: u64,
+        content: PayloadContent,
+    },
     /// Selects and executes transactions on a parent whose payload is valid.
     BuildPayload(PayloadRequest),
     /// Binds the payload of `request_id` to the signed block. Precedes any effect that names the block.

@@ -1,5 +1,7 @@
 //! The writer's interface: admission, and the life cycle of a block's payload.
 
+mod rewards;
+
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use nilvara_types::{

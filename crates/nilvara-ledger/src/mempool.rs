@@ -231,6 +231,10 @@ impl Mempool {
         }
     }
 
+    pub fn get_executable_payload_bytes(&self) -> u64 {
+        self.indexes.executable_payload_bytes as u64
+    }
+
     pub fn is_congested(&self, max_payload_bytes: u64) -> bool {
         self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
             || self.indexes.executable_payload_bytes as u64 > max_payload_bytes.saturating_mul(CONGESTION_BLOCK_COUNT)

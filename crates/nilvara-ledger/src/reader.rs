@@ -227,6 +227,11 @@ impl LedgerReader {
         self.mempool.read().is_congested(self.genesis.parameters.max_payload_bytes)
     }
 
+    /// Returns the encoded length of the executable transactions that no validated block contains.
+    pub fn get_executable_payload_bytes(&self) -> u64 {
+        self.mempool.read().get_executable_payload_bytes()
+    }
+
     pub fn get_mempool_usage(&self) -> MempoolUsage {
         self.mempool.read().get_usage()
     }

@@ -97,6 +97,28 @@ impl State {
         }
     }
 
+    /// Adds one `reward` per miner to the tip and to its `delta`. Returns `false`, and changes nothing, unless the parent's
+    /// state has each miner's native balance, and a supply to which all rewards can be added.
+    pub fn append_rewards(&mut self, delta: &mut Delta, miners: &[PublicKey], reward: Amount) -> bool {
+        let tables = self.tables.read();
+        let create_difference = |miner| {
+            let cell = tables
+                .find_cell(CellKey { account: tables.find_account(miner)?, field: Field::Balance(NATIVE_ASSET) })?;
+            ((cell as usize) < delta.parent_counts.cells).then_some((cell, reward))
+        };
+        let Some(differences) = miners.iter().map(create_difference).collect::<Option<Vec<_>>>() else { return false };
+        let free_supply = Amount::MAX - self.native_supply.wrapping_sub(delta.supply_difference);
+        let Some(total) = reward.checked_mul(miners.len() as u64).filter(|&total| total <= free_supply) else {
+            return false;
+        };
+        self.tip.add_differences(&tables.cells, &differences, 1);
+        self.native_supply += total;
+        delta.supply_difference = delta.supply_difference.wrapping_add(total);
+        delta.differences.reserve_exact(differences.len());
+        delta.differences.extend(differences);
+        true
+    }
+
     /// Moves the tip to the child that `delta` belongs to.
     pub fn apply_delta(&mut self, delta: &Delta) {
         for batch in delta.new_accounts.chunks(LOCK_BATCH_SIZE) {

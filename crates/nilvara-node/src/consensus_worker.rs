@@ -175,6 +175,9 @@ impl ConsensusWorker {
         let (context, setup) = (&self.context, &mut self.launcher.setup);
         match effect {
             Effect::Mine(job) => self.miner.job = job,
+            Effect::ExpectProposal { parent, height, content } => {
+                context.send_to_ledger(LedgerTask::BuildEarlyPayload { parent, height, content })
+            }
             Effect::BuildPayload(request) => context.send_to_ledger(LedgerTask::BuildPayload(request)),
             Effect::BlockProposed { request_id, block } => {
                 let built = self

@@ -12,7 +12,7 @@ use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
 use nilvara_http::SubmitError;
 use nilvara_ledger::{Admission, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection};
 use nilvara_network::Network;
-use nilvara_types::{Block, CommittedBatch, Hash, Payload, Transaction};
+use nilvara_types::{Block, CommittedBatch, Hash, Payload, PublicKey, Transaction};
 
 use crate::{
     consensus_worker::ConsensusTask,
@@ -27,9 +27,19 @@ use crate::{
 
 const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
 const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
+/// A leader builds during the wait for votes if the mempool fills this fraction of a payload. A smaller payload is built
+/// quickly, and the transactions that arrive during that wait would lose a height. See `journal/throughput.md`.
+const EARLY_PAYLOAD_DIVISOR: u64 = 2;
+/// An older early payload lacks so many transactions that it is built again.
+const MAX_EARLY_PAYLOAD_AGE: Duration = Duration::from_secs(1);
 
 #[derive(strum::IntoStaticStr)]
 pub enum LedgerTask {
+    BuildEarlyPayload {
+        parent: Hash,
+        height: u64,
+        content: PayloadContent,
+    },
     BuildPayload(PayloadRequest),
     BindPayload {
         built: Box<BuiltPayload>,
@@ -57,11 +67,20 @@ struct UncheckedBlock {
     payload: Option<Payload>,
 }
 
+/// A payload without rewards, built before its request.
+struct EarlyPayload {
+    parent: Hash,
+    content: PayloadContent,
+    built: BuiltPayload,
+    expiry_time: Duration,
+}
+
 pub struct LedgerWorker {
     context: Arc<Context>,
     network: Network,
     ledger: Ledger,
     snapshots: SnapshotAssembler,
+    early_payload: Option<EarlyPayload>,
     unchecked_blocks: HashMap<Hash, UncheckedBlock>,
     regossip_policy: RegossipPolicy,
 }
@@ -73,6 +92,7 @@ impl LedgerWorker {
             network,
             ledger,
             snapshots,
+            early_payload: None,
             unchecked_blocks: HashMap::default(),
             regossip_policy: RegossipPolicy::default(),
         }
@@ -109,7 +129,10 @@ impl LedgerWorker {
 
     fn handle_task(&mut self, task: LedgerTask) -> anyhow::Result<()> {
         match task {
-            LedgerTask::BuildPayload(request) => self.build_payload(&request),
+            LedgerTask::BuildEarlyPayload { parent, height, content } => {
+                self.build_early_payload(parent, height, content)
+            }
+            LedgerTask::BuildPayload(request) => self.answer_payload_request(request),
             LedgerTask::BindPayload { built, block } => {
                 if let Err(error) = self.ledger.bind_payload(*built, &block, self.get_time()) {
                     tracing::debug!(%error, "sync has overtaken a proposed block");
@@ -141,8 +164,36 @@ impl LedgerWorker {
         Ok(())
     }
 
-    fn build_payload(&mut self, request: &PayloadRequest) {
-        let selection = match &request.content {
+    fn build_early_payload(&mut self, parent: Hash, height: u64, content: PayloadContent) {
+        let min_bytes = self.context.genesis.parameters.max_payload_bytes / EARLY_PAYLOAD_DIVISOR;
+        if self.context.ledger.get_executable_payload_bytes() >= min_bytes
+            && let Some(built) = self.build_payload(parent, height, &[], &content)
+        {
+            let expiry_time = self.get_time() + MAX_EARLY_PAYLOAD_AGE;
+            self.early_payload = Some(EarlyPayload { parent, content, built, expiry_time });
+        }
+    }
+
+    fn answer_payload_request(&mut self, request: PayloadRequest) {
+        let PayloadRequest { request_id, parent, height, rewarded_miners, content } = request;
+        let built = (self.early_payload.take())
+            .filter(|early| early.parent == parent && early.content == content && self.get_time() < early.expiry_time)
+            .and_then(|early| self.ledger.add_rewards(early.built, &rewarded_miners))
+            .inspect(|_| tracing::debug!(height, "completed early payload"))
+            .or_else(|| self.build_payload(parent, height, &rewarded_miners, &content));
+        if let Some(built) = built {
+            self.context.send_to_consensus(ConsensusTask::PayloadBuilt { request_id, built: built.into() });
+        }
+    }
+
+    fn build_payload(
+        &mut self,
+        parent: Hash,
+        height: u64,
+        rewarded_miners: &[PublicKey],
+        content: &PayloadContent,
+    ) -> Option<BuiltPayload> {
+        let selection = match content {
             PayloadContent::Given(transactions) => Selection::Given(transactions),
             &PayloadContent::Mempool { max_bytes, extra_age } => Selection::Mempool {
                 arrived_by: self.get_time().saturating_sub(self.context.config.ledger.min_transaction_age + extra_age),
@@ -152,17 +203,15 @@ impl LedgerWorker {
         let backlog = self.network.get_backlog();
         self.ledger.exclude_unsent((!backlog.is_zero()).then(|| self.get_time().saturating_sub(backlog)));
         let start_time = Instant::now();
-        match self.ledger.build_payload(request.parent, request.height, &request.rewarded_miners, selection) {
+        let result = self.ledger.build_payload(parent, height, rewarded_miners, selection);
+        match &result {
             Ok(built) => {
                 let transaction_count = built.transactions().len();
-                tracing::debug!(height = request.height, transaction_count, duration = ?start_time.elapsed(), "built payload");
-                self.context.send_to_consensus(ConsensusTask::PayloadBuilt {
-                    request_id: request.request_id,
-                    built: built.into(),
-                });
+                tracing::debug!(height, transaction_count, duration = ?start_time.elapsed(), "built payload");
             }
             Err(error) => tracing::debug!(%error, "sync has overtaken a payload request"),
         }
+        result.ok()
     }
 
     fn start_check(&mut self, block: Arc<Block>) {

@@ -80,6 +80,8 @@ pub struct Consensus {
     /// The best validated block of the round that is due.
     candidate: Option<Hash>,
     proposal: Option<Proposal>,
+    /// The last tip for which the node has decided on [`Effect::ExpectProposal`].
+    predicted_parent: Hash,
     backoff: Backoff,
     payload_limit: PayloadLimit,
 
@@ -154,6 +156,7 @@ impl Consensus {
             round: None,
             candidate: None,
             proposal: None,
+            predicted_parent: Hash::ZERO,
             backoff: Backoff::default(),
             payload_limit: PayloadLimit::default(),
             signing,

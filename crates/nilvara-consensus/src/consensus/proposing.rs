@@ -26,7 +26,7 @@ impl Consensus {
     pub(super) fn run_round(&mut self) {
         self.candidate = None;
         self.update_round();
-        let Some(round) = self.round.take() else { return };
+        let Some(round) = self.round.take() else { return self.predict_proposal() };
         self.check_expiry_support();
         let (mut is_payload_pending, mut disqualified_count) = (false, 0);
         for (index, &(leader, frozen_rank)) in round.leaders().iter().enumerate() {
@@ -63,6 +63,28 @@ impl Consensus {
         let mut blocks = self.tree.list_blocks(self.tree.tip().height()..);
         if blocks.any(|block| self.vote_expiry.find_delay_start(block).is_some() && is_supported(block)) {
             self.vote_expiry.cancel_expiry();
+        }
+    }
+
+    /// While the tip lacks votes, tells the driver once if this node is the best leader that signs.
+    fn predict_proposal(&mut self) {
+        let (parent, height) = (self.tree.tip().hash(), self.tree.tip().height() + 1);
+        if std::mem::replace(&mut self.predicted_parent, parent) != parent
+            && self.is_active()
+            && self.leader_draw.list_leaders(height).iter().find(|key| self.is_signing(key)) == Some(&self.key)
+        {
+            self.effects.push(Effect::ExpectProposal { parent, height, content: self.select_content(0) });
+        }
+    }
+
+    /// Rules L3 and C5.
+    fn select_content(&self, rank: usize) -> PayloadContent {
+        let has_payload = rank <= MAX_PAYLOAD_RANK
+            && self.tree.tip().height() < self.pool.checkpoint().get_end_height()
+            && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
+        match has_payload {
+            true => self.payload_limit.get_content(&self.timing, self.parameters()),
+            false => PayloadContent::Given(Arc::default()),
         }
     }
 
@@ -203,19 +225,13 @@ impl Consensus {
         }
         let Some(draft) = self.find_parent().and_then(|parent| self.assemble_draft(parent)) else { return };
         let height = self.tree.tip().height() + 1;
-        let has_payload = rank <= MAX_PAYLOAD_RANK
-            && height <= self.pool.checkpoint().get_end_height()
-            && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
         let request_id = self.draw_entropy().get_prefix();
         self.effects.push(Effect::BuildPayload(PayloadRequest {
             request_id,
             parent: self.tree.tip().hash(),
             height,
             rewarded_miners: draft.body().list_rewarded_miners(),
-            content: match has_payload {
-                true => self.payload_limit.get_content(&self.timing, self.parameters()),
-                false => PayloadContent::Given(Arc::default()),
-            },
+            content: self.select_content(rank),
         }));
         self.proposal = Some(Proposal { request_id, draft, commitment: None });
     }

@@ -7,7 +7,7 @@ use nilvara_consensus::{
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, Genesis, Hash, Parameters, PayloadCommitment, PeerId, Phase,
-    Profile, SecretKey, Signer, Vote,
+    Profile, PublicKey, SecretKey, Signer, Vote,
 };
 
 const STEP: Duration = Duration::from_millis(125);
@@ -37,6 +37,8 @@ pub struct Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub penalty_count: usize,
+    /// The parent, the height and the node's key of each [`Effect::ExpectProposal`].
+    pub expected_proposals: Vec<(Hash, u64, PublicKey)>,
     genesis: Arc<Genesis>,
     time: Duration,
     nonce: u64,
@@ -52,7 +54,14 @@ impl Cluster {
         let founders = keys.iter().map(|key| Signer { key: key.public_key(), weight: 1 }).collect();
         let parameters = Parameters { initial_vote_work: 1, epoch_length, ..Profile::Fast.to_parameters() };
         let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], founders, &[]));
-        let mut cluster = Self { nodes: Vec::new(), penalty_count: 0, genesis, time: Duration::ZERO, nonce: 0 };
+        let mut cluster = Self {
+            nodes: Vec::new(),
+            penalty_count: 0,
+            expected_proposals: Vec::new(),
+            genesis,
+            time: Duration::ZERO,
+            nonce: 0,
+        };
         cluster.nodes = keys.into_iter().map(|key| cluster.create_node(key, Disk::default(), true)).collect();
         cluster.connect_nodes();
         cluster
@@ -204,6 +213,9 @@ impl Cluster {
                 }
                 node.disk.stored_blocks.extend(finalization.blocks);
                 node.disk.certificate = Some(finalization.proof.certificate);
+            }
+            Effect::ExpectProposal { parent, height, .. } => {
+                self.expected_proposals.push((parent, height, node.key.public_key()))
             }
             Effect::Penalize { .. } => self.penalty_count += 1,
             _ => {}

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod finality;
+mod proposals;
 mod repair;
 mod restarts;
 mod vote_expiry;

@@ -13,5 +13,6 @@ mod model;
 mod old_blocks;
 mod policies;
 mod reserves;
+mod rewards;
 mod selection;
 mod snapshots;

@@ -164,6 +164,7 @@ impl AttackEngine {
                 Effect::Broadcast { .. }
                 | Effect::Send { .. }
                 | Effect::Mine(_)
+                | Effect::ExpectProposal { .. }
                 | Effect::BuildPayload(_)
                 | Effect::Penalize { .. }
                 | Effect::Halt(_) => continue,

@@ -1,0 +1,41 @@
+//! Adds the vote rewards to a payload that was built before its votes were known. See `journal/throughput.md`.
+//!
+//! A block pays its rewards first. Paying them last gives the same state if they create no row and change no result. A
+//! higher balance never changes the effect of a transaction that settles, so only a rejection can depend on a reward.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use nilvara_types::PublicKey;
+
+use super::{BuiltPayload, Ledger};
+use crate::{ExecutedPayload, SnapshotManifest};
+
+impl Ledger {
+    /// Returns `built`, which has no rewards, with those of `rewarded_miners`. Returns `None` if the payload must be built
+    /// again: the tip has changed, or the order of the rewards and the transactions may matter.
+    pub fn add_rewards(&mut self, mut built: BuiltPayload, rewarded_miners: &[PublicKey]) -> Option<BuiltPayload> {
+        if !built.rewarded_miners.is_empty() || has_rejected_payer(built.payload(), rewarded_miners) {
+            return None;
+        }
+        self.tree.unbound_delta.take_if(|delta| Arc::ptr_eq(delta, &built.block.delta))?;
+        let delta = Arc::get_mut(&mut built.block.delta).expect("only the tree shares the delta of a built payload");
+        let is_rewarded = self.state.append_rewards(delta, rewarded_miners, self.genesis.vote_reward);
+        self.tree.unbound_delta = Some(built.block.delta.clone());
+        if !is_rewarded {
+            return None;
+        }
+        built.block.manifest = self.build_manifest_if_due(built.block.height);
+        built.commitment.state_root = built.block.manifest.as_ref().map(SnapshotManifest::compute_root);
+        Some(BuiltPayload { rewarded_miners: rewarded_miners.to_vec(), ..built })
+    }
+}
+
+/// Returns whether one of `accounts` is the sender or the maker of a rejected transaction.
+fn has_rejected_payer(payload: &ExecutedPayload, accounts: &[PublicKey]) -> bool {
+    let accounts = HashSet::from_iter(accounts);
+    payload.rejections.0.iter().map(|&(index, _)| payload.transactions[index as usize].body()).any(|body| {
+        accounts.contains(&body.sender)
+            || body.find_exchange().is_some_and(|exchange| accounts.contains(&exchange.terms.maker))
+    })
+}
