@@ -138,9 +138,7 @@ impl Protocol {
                 self.transfer_end_time = context.now + TRANSFER_TIME;
                 self.payloads.fetch_payload(context, &block, source);
             }
-            Command::PublishPayload { block, payload } => {
-                self.payloads.publish_payload(context.now, &mut self.transactions, &block, payload);
-            }
+            Command::PublishPayload { block, payload } => self.payloads.publish_payload(&block, payload),
             Command::PublishTransactions { transactions, source } => {
                 for chunk in transactions.chunks(PREFETCH_COUNT) {
                     self.transactions.cache.prefetch_entries(chunk.iter().map(Item::compute_item_id));

@@ -33,6 +33,8 @@ const AVAILABILITY_INTERVAL: Duration = Duration::from_millis(10);
 const KEY_PUSH_HOP_COUNT: u8 = 2;
 /// The keys of a payload with at most this many transactions are pushed over every hop.
 const MAX_FLOODED_KEYS: u32 = 512;
+/// One poll adds this many transactions of a published payload to the cache, so that its block does not wait for all.
+const MAX_CACHED_PER_POLL: usize = 4096;
 /// The retained final payloads take at most this multiple of `max_payload_bytes`. A peer that lags further uses sync.
 const RETAINED_PAYLOAD_FACTOR: u64 = 4;
 
@@ -66,6 +68,8 @@ struct PayloadState {
     content: Content,
     /// The encoded length of a complete payload.
     byte_count: u64,
+    /// How many transactions at the end of a published payload the cache does not yet hold as included.
+    uncached_count: usize,
     manifest: Option<Arc<Manifest>>,
     segments: Vec<Segment>,
     /// The peers that get the manifest and each change of the availability.
@@ -116,23 +120,12 @@ impl PayloadRelay {
         }
     }
 
-    pub fn publish_payload(
-        &mut self,
-        now: Duration,
-        gossip: &mut Gossip<Transaction>,
-        block: &Block,
-        payload: Payload,
-    ) {
+    pub fn publish_payload(&mut self, block: &Block, payload: Payload) {
         if let Some(state) = self.activate_block(block)
             && !matches!(state.content, Content::Complete(_))
         {
-            for chunk in payload.chunks(PREFETCH_COUNT) {
-                gossip.cache.prefetch_entries(chunk.iter().map(|item| item.compute_item_id()));
-                for transaction in chunk {
-                    gossip.cache.insert_included(now, transaction);
-                    state.byte_count += transaction.encoded_length() as u64;
-                }
-            }
+            state.byte_count = payload.iter().map(|transaction| transaction.encoded_length() as u64).sum();
+            state.uncached_count = payload.len();
             if state.manifest.is_none() {
                 state.push_hop_count = get_push_hop_count(&state.commitment);
             }
@@ -288,6 +281,7 @@ impl PayloadRelay {
                     (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
                 }
             }
+            state.cache_transactions(context.now, gossip);
             state.serve_requests(context, block);
             if let Content::Fetching(fetch) = &mut state.content {
                 fetch.poll(context, &mut request_counts);
@@ -296,6 +290,7 @@ impl PayloadRelay {
             state.send_keys(context, block)
                 || matches!(state.content, Content::Fetching(_))
                 || !state.requests.is_empty()
+                || state.uncached_count > 0
         });
         has_pending_work
     }
@@ -310,6 +305,18 @@ impl PayloadState {
         match &self.content {
             Content::Fetching(fetch) => fetch.assembly.as_ref(),
             _ => None,
+        }
+    }
+
+    fn cache_transactions(&mut self, now: Duration, gossip: &mut Gossip<Transaction>) {
+        let Content::Complete(payload) = &self.content else { return };
+        let chunks = payload[payload.len() - self.uncached_count..].chunks(PREFETCH_COUNT);
+        for chunk in chunks.take(MAX_CACHED_PER_POLL / PREFETCH_COUNT) {
+            gossip.cache.prefetch_entries(chunk.iter().map(|item| item.compute_item_id()));
+            for transaction in chunk {
+                gossip.cache.insert_included(now, transaction);
+            }
+            self.uncached_count -= chunk.len();
         }
     }
 
