@@ -14,6 +14,7 @@ mod point;
 #[macro_use]
 mod tests;
 mod avx2_field;
+mod challenge;
 mod ifma_field;
 mod root_cache;
 mod wide_sum;
@@ -24,6 +25,7 @@ use rand::RngExt;
 use sha2::{Digest, Sha512};
 
 use crate::{
+    challenge::ChallengeInput,
     multiscalar::{WindowWidths, select_window_widths},
     wide_sum::WideSum,
 };
@@ -44,7 +46,7 @@ type LaneMask = u8;
 type Term = (Scalar, [u8; 32]);
 
 /// A public key, a signature and a message.
-pub type Claim<'a> = (&'a [u8; 32], &'a [u8; 64], &'a [u8]);
+pub type Claim<'a> = (&'a [u8; 32], &'a [u8; 64], &'a [u8; 32]);
 
 /// Compiles the curve arithmetic on one field module. A macro, because `target_feature` cannot be generic.
 macro_rules! define_backend {
@@ -94,22 +96,37 @@ impl VectorVerifier {
         let mut terms: Vec<Term> = Vec::with_capacity(2 * claims.len() + 1);
         let mut key_coefficients: HashMap<&[u8; 32], WideSum> = HashMap::with_capacity(claims.len());
         let (mut response_sum, max_response, mut rng) = (WideSum::default(), (-Scalar::ONE).to_bytes(), rand::rng());
-        for (key, signature, message) in claims {
-            let [nonce_point, response] = [0, 1].map(|index| signature.as_chunks().0[index]);
-            if response.iter().rev().gt(max_response.iter().rev()) {
-                return false;
+        for group in Vec::from_iter(claims).chunks(LANE_COUNT) {
+            let mut inputs = [ChallengeInput::default(); LANE_COUNT];
+            for (input, &(key, signature, message)) in inputs.iter_mut().zip(group) {
+                *input = [signature.as_chunks().0[0], *key, *message];
             }
-            let challenge = Sha512::new_with_prefix(nonce_point).chain_update(key).chain_update(message).finalize();
-            let weight = rng.random::<u128>() >> (u128::BITS - WEIGHT_BITS);
-            response_sum.add_product(weight, &response);
-            key_coefficients.entry(key).or_default().add_product::<64>(weight, &challenge.into());
-            terms.push((weight.into(), nonce_point));
+            for (&(key, signature, _), challenge) in group.iter().zip(&self.compute_challenges(&inputs)) {
+                let [nonce_point, response] = [0, 1].map(|index| signature.as_chunks().0[index]);
+                if response.iter().rev().gt(max_response.iter().rev()) {
+                    return false;
+                }
+                let weight = rng.random::<u128>() >> (u128::BITS - WEIGHT_BITS);
+                response_sum.add_product(weight, &response);
+                key_coefficients.entry(key).or_default().add_product(weight, challenge);
+                terms.push((weight.into(), nonce_point));
+            }
         }
         terms.extend(key_coefficients.iter().map(|(key, coefficient)| (coefficient.to_scalar(), **key)));
         terms.push((-response_sum.to_scalar(), ED25519_BASEPOINT_COMPRESSED.0));
         terms.reverse();
         let widths = select_window_widths(terms.len());
         self.has_small_order_sum(&mut terms, key_coefficients.len() + 1, widths)
+    }
+
+    #[allow(unsafe_code)]
+    fn compute_challenges(self, inputs: &[ChallengeInput; LANE_COUNT]) -> [[u8; 64]; LANE_COUNT] {
+        match self.0 {
+            // SAFETY: `self` proves that the processor has the function's target features.
+            Backend::Ifma => unsafe { challenge::compute_challenges(inputs) },
+            // AVX2 has no rotation, and the library is faster there. See `journal/throughput.md`.
+            Backend::Avx2 => inputs.each_ref().map(|input| Sha512::digest(input.as_flattened()).into()),
+        }
     }
 
     #[allow(unsafe_code)]

@@ -183,6 +183,18 @@ fn roots_are_cached_and_a_wrong_one_refuses_the_sum() {
     });
 }
 
+#[test]
+fn challenges_match_the_library_in_every_lane() {
+    run_on_backends(|verifier, rng| {
+        for _ in 0..1_000 {
+            let inputs = [(); LANE_COUNT]
+                .map(|()| [(); 3].map(|()| [[0; 32], [0xff; 32], rng.random()][rng.random_range(0..3)]));
+            let expected = inputs.map(|input| <[u8; 64]>::from(Sha512::digest(input.as_flattened())));
+            assert_eq!(verifier.compute_challenges(&inputs), expected);
+        }
+    });
+}
+
 /// Returns a signature whose equation has the residual `error`, under a key with a torsion component.
 fn sign_with_error(rng: &mut ChaCha8Rng, message: &[u8], error: EdwardsPoint) -> ([u8; 32], [u8; 64]) {
     // Few keys, so that most batches merge the coefficients of equal ones.
@@ -196,16 +208,16 @@ fn sign_with_error(rng: &mut ChaCha8Rng, message: &[u8], error: EdwardsPoint) ->
 #[test]
 fn a_residual_in_any_lane_of_any_batch_length_gets_the_verdict_of_ed25519_zebra() {
     run_on_backends(|verifier, rng| {
-        let mut claims: Vec<([u8; 32], [u8; 64], Vec<u8>)> = Vec::new();
+        let mut claims: Vec<([u8; 32], [u8; 64], [u8; 32])> = Vec::new();
         for length in 0..5 * LANE_COUNT {
             for (index, multiple) in (0..=length).flat_map(|index| [1_u8, 8, 0].map(|multiple| (index, multiple))) {
-                let message: Vec<u8> = (0..rng.random_range(0..200)).map(|_| rng.random()).collect();
+                let message: [u8; 32] = rng.random();
                 let error = EdwardsPoint::mul_base(&multiple.into()) + EIGHT_TORSION.choose(rng).unwrap();
                 let (key, signature) = sign_with_error(rng, &message, error);
                 let reference = ed25519_zebra::VerificationKey::try_from(key).unwrap();
                 assert_eq!(reference.verify(&signature.into(), &message).is_ok(), multiple == 0);
                 claims.insert(index, (key, signature, message));
-                let is_valid = verifier.verify_claims(claims.iter().map(|claim| (&claim.0, &claim.1, &claim.2[..])));
+                let is_valid = verifier.verify_claims(claims.iter().map(|claim| (&claim.0, &claim.1, &claim.2)));
                 assert_eq!(is_valid, multiple == 0, "index {index} of {}", claims.len());
                 if (index, multiple) != (length, 0) {
                     claims.remove(index);

@@ -120,7 +120,7 @@ pub fn verify_batch(claims: &[SignatureClaim]) -> bool {
     #[cfg(target_arch = "x86_64")]
     if let Some(verifier) = nilvara_batch_verify::VectorVerifier::list_supported().next()
         && claims.len() >= verifier.get_min_batch_size()
-        && verifier.verify_claims(claims.iter().map(|claim| (&claim.key.0, &claim.signature.0, &claim.message.0[..])))
+        && verifier.verify_claims(claims.iter().map(|claim| (&claim.key.0, &claim.signature.0, &claim.message.0)))
     {
         return true;
     }

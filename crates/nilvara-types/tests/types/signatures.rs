@@ -23,7 +23,7 @@ fn assert_batch_verdict(claims: &[SignatureClaim], expected: bool) {
     assert_eq!([verify_batch(claims), verify_batch_portably(claims)], [expected; 2], "{claims:?}");
     #[cfg(target_arch = "x86_64")]
     for verifier in nilvara_batch_verify::VectorVerifier::list_supported() {
-        let parts = claims.iter().map(|claim| (&claim.key.0, &claim.signature.0, &claim.message.0[..]));
+        let parts = claims.iter().map(|claim| (&claim.key.0, &claim.signature.0, &claim.message.0));
         assert_eq!(verifier.verify_claims(parts), expected, "{claims:?}");
     }
 }
