@@ -80,6 +80,13 @@ impl io::Write for HashWriter {
         Ok(bytes.len())
     }
 
+    /// Once this is inlined, a field of a fixed length is copied without a call.
+    #[inline]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.update(bytes);
+        Ok(())
+    }
+
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
     }
