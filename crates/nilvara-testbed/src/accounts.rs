@@ -1,6 +1,6 @@
 //! The funded accounts of a devnet. Anyone who knows the seed can derive their keys.
 
-use std::{collections::BTreeMap, fs, path::Path};
+use std::{collections::BTreeMap, fs, path::Path, sync::LazyLock};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +13,17 @@ use rayon::prelude::*;
 use sha2::{Digest, Sha512};
 
 use crate::{manifest::ACCOUNTS_FILE, system::write_atomically};
+
+/// Row `i` holds the base point times `j · 256^i` for each byte `j`.
+static BASE_MULTIPLES: LazyLock<[Vec<EdwardsPoint>; 32]> = LazyLock::new(|| {
+    let mut step = EdwardsPoint::mul_base(&Scalar::ONE);
+    std::array::from_fn(|_| {
+        let row =
+            Vec::from_iter(std::iter::successors(Some(EdwardsPoint::default()), |sum| Some(sum + step)).take(256));
+        step += row[255];
+        row
+    })
+});
 
 const ACCOUNTS_VERSION: u8 = 1;
 const MAX_ACCOUNT_COUNT: usize = 4_000_000;
@@ -112,12 +123,14 @@ impl AccountSet {
         SecretKey::derive_insecure(&self.key_label, account_index)
     }
 
-    /// Equals `derive_key(account.index).sign(message)` in half the time, because it does not recompute the address.
+    /// Equals `derive_key(account.index).sign(message)` in a fraction of the time, because it does not recompute the address,
+    /// and does not run in constant time. These keys are no secret.
     pub(crate) fn sign_message(&self, account: &DevnetAccount, message: &Hash) -> Signature {
         let expanded_key = Sha512::digest(SecretKey::derive_insecure_seed(&self.key_label, account.index));
         let [scalar_bytes, nonce_key] = [0, 1].map(|index| expanded_key.as_chunks().0[index]);
         let nonce = Scalar::from_hash(Sha512::new_with_prefix(nonce_key).chain_update(message.0));
-        let nonce_point = EdwardsPoint::mul_base(&nonce).compress().0;
+        let terms = BASE_MULTIPLES.iter().zip(nonce.to_bytes()).map(|(row, byte)| &row[usize::from(byte)]);
+        let nonce_point = terms.sum::<EdwardsPoint>().compress().0;
         let challenge = Sha512::new_with_prefix(nonce_point).chain_update(account.address.0).chain_update(message.0);
         let response = nonce + Scalar::from_hash(challenge) * Scalar::from_bytes_mod_order(clamp_integer(scalar_bytes));
         Signature([nonce_point, response.to_bytes()].as_flattened().try_into().expect("two halves have 64 bytes"))

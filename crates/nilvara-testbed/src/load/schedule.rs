@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::{Result, bail};
 use nilvara_types::Transaction;
+use rayon::prelude::*;
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -21,6 +22,8 @@ use super::{
 const BATCH_DURATION: Duration = Duration::from_millis(10);
 /// How many batches are signed ahead of time, each by one thread.
 const SIGNED_BATCH_COUNT: usize = 50;
+/// One thread could not encode the history's records at a high rate.
+const MIN_RECORDS_PER_THREAD: usize = 8;
 
 pub(super) enum Workload {
     Generated(Box<GeneratedWorkload>),
@@ -71,8 +74,10 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
     {
         let batch = signing_job.await.expect("a signing job sends its batch");
         tokio::time::sleep_until((run.get_start_time() + batch.send_time).into()).await;
-        for (transaction, delivery) in batch.transactions.iter().filter(|entry| entry.1.kind != Kind::RetrySame) {
-            run.history.record_transaction(transaction, delivery.kind);
+        if run.history.is_enabled() {
+            let entries = batch.transactions.par_iter().with_min_len(MIN_RECORDS_PER_THREAD);
+            let new_entries = entries.filter(|entry| entry.1.kind != Kind::RetrySame);
+            new_entries.for_each(|(transaction, delivery)| run.history.record_transaction(transaction, delivery.kind));
         }
         let (now, mut tracker) = (run.get_elapsed_time(), run.tracker.lock());
         tracker.statistics.record_release(batch.send_time, now, batch.skipped_transfer_count);
