@@ -241,3 +241,62 @@ async fn unfunded_gossip_exhausts_the_budget_of_its_peer_and_duplicates_do_not()
         assert_eq!(node.context.verifier.push_submission(create_gossip(1)), expected);
     }
 }
+
+#[tokio::test]
+async fn an_early_payload_is_built_only_from_a_large_mempool_and_answers_only_an_equal_request() {
+    let node = Node::start();
+    let (key, network_id) = (create_key(), node.context.network_id);
+    let max_bytes = node.context.genesis.parameters.max_payload_bytes;
+    let transfer =
+        Transfer { recipient: key.public_key(), asset: Asset::NATIVE, amount: 1, reference: "r".repeat(140) };
+    let operations = vec![Operation::Transfer(transfer); MAX_OPERATIONS];
+    let fee = node.context.genesis.operation_fee * MAX_OPERATIONS as u64;
+    let body = TransactionBody { operations, fee, ..node.history.blocks[&1].payload[0].body().clone() };
+    let sign_body = |sequence| TransactionBody { sequence, ..body.clone() }.sign(&network_id, &key).unwrap();
+    let transaction_count = max_bytes / 2 / sign_body(0).encoded_length() as u64 + 1;
+    let submit_transactions = async |sequences: std::ops::Range<u64>| {
+        let (transactions, (reply, results)) =
+            (Vec::from_iter(sequences.map(sign_body)), tokio::sync::oneshot::channel());
+        assert!(verify_transactions(&network_id, &transactions));
+        node.submissions.send(vec![Submission { transactions, submitter: Submitter::Client(reply) }]).unwrap();
+        assert!(results.await.unwrap().iter().all(Result::is_ok));
+    };
+    let (parent, height) = (node.history.blocks[&1].block.parent(), 1);
+    let content = PayloadContent::Mempool { max_bytes, extra_age: Duration::ZERO };
+    let assert_built_count = |content: &PayloadContent, expected: u64| {
+        let request = PayloadRequest {
+            request_id: 0,
+            parent,
+            height,
+            rewarded_miners: vec![key.public_key()],
+            content: content.clone(),
+        };
+        node.context.send_to_ledger(LedgerTask::BuildPayload(request));
+        node.wait_for_input(|input| {
+            let Input::PayloadBuilt { commitment, .. } = input else { return false };
+            assert_eq!(u64::from(commitment.transaction_count), expected);
+            true
+        });
+    };
+    // The ledger answers the second task after it has completed the first.
+    let build_early_payload = || {
+        node.context.send_to_ledger(LedgerTask::BuildEarlyPayload { parent, height, content: content.clone() });
+        node.context.send_to_ledger(LedgerTask::PayloadVerified {
+            block: Hash::ZERO,
+            payload: Payload::default(),
+            is_valid: false,
+        });
+        node.wait_for_input(|input| matches!(input, Input::PayloadChecked { .. }));
+    };
+
+    submit_transactions(0..transaction_count - 1).await;
+    build_early_payload();
+    submit_transactions(transaction_count - 1..transaction_count).await;
+    assert_built_count(&content, transaction_count);
+    for (requested_content, expected) in
+        [(&PayloadContent::Given(Payload::default()), 0), (&content, transaction_count)]
+    {
+        build_early_payload();
+        assert_built_count(requested_content, expected);
+    }
+}

@@ -179,6 +179,25 @@ fn a_stored_block_is_found_at_any_peer_until_it_is_pruned() {
 }
 
 #[test]
+fn final_payloads_are_retained_up_to_four_times_the_payload_limit() {
+    let payload = Arc::new(create_transactions(0..10));
+    let max_payload_bytes = payload.iter().map(|transaction| transaction.encoded_length() as u64).sum();
+    let mut protocol = nilvara_network::Protocol::new(&NetworkConfig::default(), max_payload_bytes, [0; 32], 0);
+    let blocks = Vec::from_iter((1..=8).map(|height| create_block(height, BlockBody::default(), &payload)));
+    for block in blocks.clone() {
+        protocol.handle_command(Command::PublishPayload { block, payload: payload.clone() });
+    }
+    protocol.handle_command(Command::Prune { final_height: 6 });
+    for block in blocks {
+        let expected_count = usize::from(block.height() >= 3);
+        protocol.handle_command(Command::FetchPayload { block, source: None });
+        let is_delivery =
+            |action: &_| matches!(action, nilvara_network::Action::Deliver(Event::PayloadComplete { .. }, _));
+        assert_eq!(protocol.take_actions().into_iter().filter(is_delivery).count(), expected_count);
+    }
+}
+
+#[test]
 fn mutated_frames_cause_no_panic_and_no_wrong_payload() {
     let transactions = create_transactions(0..6);
     let attestation = create_attestation(1, 3);
