@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs one load against a temporary devnet whose nodes have two cores each, and prints its cost as one JSON line.
+"""Runs one load against a temporary devnet whose nodes have their own cores, and prints its cost as one JSON line.
 
 CPU time is per node and final transfer, from /proc, until the last outcome. The rate of outcomes leaves out the first
 10 s. The load generator gets the remaining cores.
@@ -15,7 +15,6 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
-CORES_PER_NODE = 2
 WARMUP_SECONDS = 10
 
 
@@ -39,8 +38,8 @@ def measure_load(options: argparse.Namespace, load_options: list[str], directory
     cores = sorted(os.sched_getaffinity(0))
     for index, pid in enumerate(pids):
         for thread_id in os.listdir(f"/proc/{pid}/task"):
-            os.sched_setaffinity(int(thread_id), cores[CORES_PER_NODE * index :][:CORES_PER_NODE])
-    os.sched_setaffinity(0, cores[CORES_PER_NODE * len(pids) :])
+            os.sched_setaffinity(int(thread_id), cores[options.cores * index :][: options.cores])
+    os.sched_setaffinity(0, cores[options.cores * len(pids) :])
 
     command = [options.program, "load", "--devnet", directory, "--wait-for-finality", "--json", "--report-interval=1s"]
     command += [f"--rate={options.rate}", f"--duration={options.seconds}s", *load_options]
@@ -64,17 +63,20 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `nilvara load`.")
     parser.add_argument("--program", type=Path, default=Path(__file__).parents[1] / "target/release/nilvara")
     parser.add_argument("--nodes", type=int, default=8)
+    parser.add_argument("--cores", type=int, default=2, help="per node")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of every node")
     parser.add_argument("--rate", type=int, required=True)
     parser.add_argument("--seconds", type=int, default=30)
     options, load_options = parser.parse_known_args()
-    if len(os.sched_getaffinity(0)) <= CORES_PER_NODE * options.nodes:
-        parser.error(f"{options.nodes} nodes need more than {CORES_PER_NODE * options.nodes} cores")
+    if len(os.sched_getaffinity(0)) <= options.cores * options.nodes:
+        parser.error(f"{options.nodes} nodes need more than {options.cores * options.nodes} cores")
     if options.seconds <= WARMUP_SECONDS:
         parser.error(f"--seconds is {options.seconds}, expected more than {WARMUP_SECONDS}")
 
     with tempfile.TemporaryDirectory() as directory:
         command = [options.program, "devnet", "--data-directory", directory, f"--nodes={options.nodes}", "--no-proxy"]
-        command += ["--account-count=1000000", f"--set=ledger.verifier_thread_count={CORES_PER_NODE}"]
+        command += ["--account-count=1000000", f"--set=ledger.verifier_thread_count={options.cores}"]
+        command += [f"--set={setting}" for setting in options.set]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as devnet:
             try:
                 while not Path(directory, "devnet.json").exists():
