@@ -12,13 +12,15 @@ import shlex
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from attack_campaign import ATTACKS
 
 UNSAFE_COUNTS = ["conflict_count", "reverted_confirmation_count", "halt_count", "honest_penalty_count"]
+NETWORK_FAULTS = {"messages": ["drop-commits", "drop-attestations"], "links": ["loss 20% {}", "bandwidth 1Mbit {}"]}
 
 
-def draw_options(seed: int) -> list[str]:
+def draw_options(seed: int, network: str) -> list[str]:
     generator = random.Random(seed)
     honest_count = generator.choice([4, 6, 7, 12])
     attack = generator.choice(ATTACKS.split()) if generator.random() < 0.5 else None
@@ -33,7 +35,7 @@ def draw_options(seed: int) -> list[str]:
     for _ in range(generator.randint(2, 14)):
         time_ms += int(generator.expovariate(1 / generator.choice([1_000, 15_000])))
         templates = ["partition {}", "crash {}", "restart {}", "restart {}", "backup {}", "heal", "heal"]
-        templates += ["delay 1s", "delay 5s", "drop-commits", "drop-attestations"]
+        templates += ["delay 1s", "delay 5s", "clock {} 40s", *NETWORK_FAULTS[network]]
         template = generator.choice(templates + ["restart {} old", "restart {} empty"] * bool(lost_disk_nodes))
         nodes = draw_nodes(lost_disk_nodes if template.endswith(("old", "empty")) else list(range(honest_count)))
         if template.startswith("crash"):
@@ -45,14 +47,14 @@ def draw_options(seed: int) -> list[str]:
     faults += [f"{time_ms}ms heal", *(f"{time_ms}ms restart {node}" for node in sorted(crashed_nodes))]
 
     options = f"--seed {seed} --nodes {honest_count + bool(attack)} --delays ordinary --rate 100 --json"
-    options += f" --duration {time_ms + 70_000}ms --stall-timeout {60 if attack else 20}s"
+    options += f" --network {network} --duration {time_ms + 70_000}ms --stall-timeout {60 if attack else 15}s"
     options += f" --parameter epoch_length={generator.choice([8, 30, 3600])} --parameter snapshot_interval=16"
     options += f" --attacker-share 0.25 --attack {attack} --attacker-keys 3" if attack else ""
     return options.split() + [word for fault in faults for word in ("--fault", fault)]
 
 
-def find_failure(binary: str, seed: int) -> str | None:
-    command = [binary, "simulate", *draw_options(seed)]
+def find_failure(binary: str, network: str, seed: int) -> str | None:
+    command = [binary, "simulate", *draw_options(seed, network)]
     result = subprocess.run(command, capture_output=True, text=True, check=False)
     if result.returncode != 0:
         return f"{result.stderr.strip()}: {shlex.join(command)}"
@@ -64,13 +66,14 @@ def find_failure(binary: str, seed: int) -> str | None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", default="target/release/nilvara")
+    parser.add_argument("--network", choices=NETWORK_FAULTS, default="messages")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
     seeds, failure_count = range(arguments.first_seed, arguments.first_seed + arguments.seeds), 0
     with ThreadPoolExecutor(arguments.jobs) as executor:
-        for failure in filter(None, executor.map(lambda seed: find_failure(arguments.binary, seed), seeds)):
+        for failure in filter(None, executor.map(partial(find_failure, arguments.binary, arguments.network), seeds)):
             print(failure, flush=True)
             failure_count += 1
     print(f"{failure_count} of {len(seeds)} runs failed.")

@@ -3,13 +3,24 @@
 use std::time::Duration;
 
 use clap::Parser;
-use nilvara_sim::{DelayMode, ScheduledFault, SimulationOptions, attack::liveness::LivenessAttack, run_seeds};
+use nilvara_sim::{
+    DelayMode, NetworkModel, ScheduledFault, SimulationOptions, Variant, attack::liveness::LivenessAttack,
+    parse_variant, run_seeds,
+};
 use nilvara_types::Profile;
 
 /// The options mean what they do in `nilvara simulate`.
 #[derive(Parser)]
 struct Arguments {
     attack: LivenessAttack,
+    #[arg(long, default_value = "fast")]
+    profile: Profile,
+    #[arg(long, default_value = "messages")]
+    network: NetworkModel,
+    #[arg(long, value_parser = parse_variant)]
+    variant: Option<Variant>,
+    #[arg(long, default_value_t = 4_000)]
+    rate: u32,
     #[arg(long, default_value_t = 13)]
     nodes: usize,
     #[arg(long, default_value_t = 0)]
@@ -26,10 +37,14 @@ struct Arguments {
     tick: Duration,
     #[arg(long)]
     fault: Vec<ScheduledFault>,
+    #[arg(long, value_parser = humantime::parse_duration)]
+    fault_period: Option<Duration>,
     #[arg(long, default_value_t = 3_600)]
     epoch_length: u64,
     #[arg(long, default_value_t = 1)]
     vote_work: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
     #[arg(long, default_value_t = 1)]
     seeds: u64,
 }
@@ -44,7 +59,11 @@ fn main() -> anyhow::Result<()> {
         max_duration: arguments.duration,
         tick: arguments.tick,
         faults: arguments.fault,
-        ..SimulationOptions::new(Profile::Fast, arguments.nodes, u64::MAX, 1)
+        fault_period: arguments.fault_period,
+        variant: arguments.variant,
+        network: arguments.network,
+        transfer_rate: arguments.rate,
+        ..SimulationOptions::new(arguments.profile, arguments.nodes, u64::MAX, arguments.seed)
     };
     options.parameters.epoch_length = arguments.epoch_length;
     options.parameters.initial_vote_work = arguments.vote_work;

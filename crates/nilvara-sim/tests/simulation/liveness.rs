@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_sim::{DelayMode, Report, SimulationOptions, attack::liveness::LivenessAttack, run_simulation};
+use nilvara_sim::{DelayMode, Report, SimulationOptions, Variant, attack::liveness::LivenessAttack, run_simulation};
 use nilvara_types::Profile;
 
 fn create_options(attack: LivenessAttack, key_count: usize, seconds: u64, faults: &[&str]) -> SimulationOptions {
@@ -64,4 +64,30 @@ fn a_tenfold_miner_that_leaves_during_retargeting_stalls_for_under_20_seconds() 
     options.parameters.initial_vote_work = 8;
     let report = run_within_limits(&options);
     assert!(report.longest_stall_seconds < 20.0, "{report:?}");
+}
+
+#[test]
+fn a_different_block_for_each_peer_gains_weight_only_with_early_mining() {
+    let options = SimulationOptions { node_count: 33, ..create_options(LivenessAttack::VoteSplitting, 16, 40, &[]) };
+    for variant in [None, Some(Variant::EarlyMining)] {
+        let report = run_within_limits(&SimulationOptions { variant, ..options.clone() });
+        assert_eq!(report.attacker_weight_share.to_ratio() > 0.27, variant.is_some(), "{report:?}");
+    }
+}
+
+#[test]
+fn votes_that_expire_on_a_minority_delay_no_honest_block() {
+    let options = create_options(LivenessAttack::PartialExpiry, 16, 100, &["29s clock 0-1 2m", "30s restart 0-1"]);
+    let report = run_within_limits(&SimulationOptions { delay_mode: DelayMode::Ordinary, ..options });
+    assert!(
+        report.attacker_counters["old_votes"] > 32 && report.latencies.compute_quantile(0.99) <= 15.0,
+        "{report:?}"
+    );
+}
+
+#[test]
+fn future_timestamps_do_not_hide_an_outage() {
+    let options = create_options(LivenessAttack::FutureTimestamps, 16, 170, &["40s crash 0-5", "130s restart 0-5"]);
+    let report = run_within_limits(&SimulationOptions { delay_mode: DelayMode::Ordinary, ..options });
+    assert!(report.attacker_block_share.part > 0 && report.attacker_weight_share.to_ratio() < 0.27, "{report:?}");
 }

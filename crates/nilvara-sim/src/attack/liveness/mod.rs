@@ -1,10 +1,14 @@
 //! Strategies that each aim at one liveness rule, for the simulator only. See `journal/liveness-check.md`.
 
+mod block_flood;
 mod blocks;
 mod key_placement;
+mod leader_suppression;
 mod ranks;
 mod reports;
 mod seed_grinding;
+mod vote_expiry;
+mod vote_splitting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -15,7 +19,7 @@ use super::{AttackEngine, ChunkDelays, engine::Strategy};
 use crate::{Attacker, AttackerFactory, AttackerOptions, Conditions, Delivery};
 
 /// Returns whether a message takes `Δ` instead of no time. `None` leaves it to the strategy's policy.
-type DelayRule = fn(&Delivery) -> Option<bool>;
+type DelayRule = Box<dyn Fn(&Delivery) -> Option<bool> + Send>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum LivenessAttack {
@@ -27,11 +31,24 @@ pub enum LivenessAttack {
     SeedGrinding,
     PayloadShrinking,
     ForcedBackoff,
+    VoteSplitting,
+    VoteStarvation,
+    PartialExpiry,
+    VoteOmission,
+    FutureTimestamps,
+    ExpiryCancellation,
+    BlockFlood,
+    LeaderSuppression,
 }
 
 impl LivenessAttack {
-    fn create_strategy(self) -> Box<dyn Strategy> {
-        match self {
+    fn create_strategy(self) -> (Box<dyn Strategy>, DelayRule) {
+        let mut delay_rule: DelayRule = match self {
+            Self::ReportReordering => Box::new(reports::delay_reports),
+            Self::RequestFlood | Self::NonceCopy | Self::RequestReplay => Box::new(reports::delay_requests),
+            _ => Box::new(|_| None),
+        };
+        let strategy: Box<dyn Strategy> = match self {
             Self::KeyPlacement => Box::<key_placement::KeyPlacement>::default(),
             Self::ReportReordering => Box::<reports::ReportReordering>::default(),
             Self::RequestFlood => Box::<reports::RequestFlood>::default(),
@@ -40,17 +57,25 @@ impl LivenessAttack {
             Self::RequestReplay => Box::<reports::RequestReplay>::default(),
             Self::SeedGrinding => Box::new(seed_grinding::SeedGrinding),
             Self::ForcedBackoff => Box::new(ranks::ForcedBackoff),
-        }
+            Self::VoteSplitting | Self::VoteStarvation => {
+                let strategy = vote_splitting::VoteSplitting::new(self == Self::VoteSplitting);
+                delay_rule = strategy.create_delay_rule();
+                Box::new(strategy)
+            }
+            Self::PartialExpiry => Box::<vote_expiry::PartialExpiry>::default(),
+            Self::FutureTimestamps => Box::<vote_expiry::FutureTimestamps>::default(),
+            Self::LeaderSuppression => Box::<leader_suppression::LeaderSuppression>::default(),
+            Self::BlockFlood => Box::<block_flood::BlockFlood>::default(),
+            Self::ExpiryCancellation => Box::<vote_expiry::ExpiryCancellation>::default(),
+            Self::VoteOmission => Box::<vote_expiry::VoteOmission>::default(),
+        };
+        (strategy, delay_rule)
     }
 
     pub fn to_options(self, share: f64) -> AttackerOptions {
-        let delay_rule: DelayRule = match self {
-            Self::ReportReordering => reports::delay_reports,
-            Self::RequestFlood | Self::NonceCopy | Self::RequestReplay => reports::delay_requests,
-            _ => |_| None,
-        };
         let factory: AttackerFactory = Arc::new(move |setup, now, _| {
-            let engine = AttackEngine::from_strategy(setup, now, self.create_strategy(), ChunkDelays::default());
+            let (strategy, delay_rule) = self.create_strategy();
+            let engine = AttackEngine::from_strategy(setup, now, strategy, ChunkDelays::default());
             Box::new(DelayOverride { engine: engine.expect("the genesis and the disk are valid"), delay_rule })
         });
         AttackerOptions { share, factory }
