@@ -89,3 +89,12 @@ Simulated p99 in seconds, for the three seeds of the campaign's `chosen` scenari
 | **Both** | 54.6, 49.9, 48.0 |
 
 The cost shows only far beyond the delay bound. With payload checks of 2 to 4 s, p99 stays at 24 s. With 4 to 8 s it rises from 27 to 41 s.
+
+## Fallback blocks
+
+An independent check then reached a p99 of 60 to 64 s (`leader-suppression` in [liveness-check.md](liveness-check.md)). The attacker sent its block just
+before the honest leader would propose, which silenced that leader, and disqualified itself as late as possible. It repeated that with each leading key.
+
+One build let the next two leaders spread empty blocks anyway. That lowered the p99 to 55.2, 56.0 and 60.3 s, with a longest stall of 64 s. But with payload
+checks of 4 to 8 s, signers prepared those blocks too and could not commit: p99 rose from 41 to 69 s, and the longest stall from 25 to 55 s. A node cannot tell the two
+cases apart, and overload is the likelier one, so the change was dropped.

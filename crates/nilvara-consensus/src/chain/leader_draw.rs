@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{Domain, Hash, PublicKey, SignerTable, VACANT_KEY};
 
 /// With two thirds of the weight honest, all draws miss it with a probability under 1e-15.
-const DRAW_COUNT: u64 = 32;
+pub(crate) const DRAW_COUNT: u64 = 32;
 
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct LeaderDraw {

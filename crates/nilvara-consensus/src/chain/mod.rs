@@ -14,6 +14,7 @@ mod weights;
 
 pub use assembly::{BlockDraft, VoteSource};
 pub use error::BlockError;
+pub(crate) use leader_draw::DRAW_COUNT;
 pub use leader_draw::LeaderDraw;
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};

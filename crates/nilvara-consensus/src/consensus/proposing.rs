@@ -8,7 +8,7 @@ use nilvara_types::{ConsensusMessage, Hash, PayloadCommitment, PendingReason, Ph
 use super::Consensus;
 use crate::{
     Effect, LOCAL_PEER, MAX_PAYLOAD_RANK, PayloadContent, PayloadRequest, Round, Stage, TreeBlock, Variant,
-    chain::{BlockDraft, VoteSource},
+    chain::{BlockDraft, DRAW_COUNT, VoteSource},
     leaders::{append_undrawn_signers, list_ticket_order},
 };
 
@@ -29,7 +29,9 @@ impl Consensus {
         let Some(round) = self.round.take() else { return self.predict_proposal() };
         self.check_expiry_support();
         let (mut is_payload_pending, mut disqualified_count) = (false, 0);
-        for (index, &(leader, frozen_rank)) in round.leaders().iter().enumerate() {
+        // Without a quorum no block ends the round, so every key of an attacker could add two.
+        let leader_count = if self.is_cut_off() { DRAW_COUNT as usize } else { usize::MAX };
+        for (index, &(leader, frozen_rank)) in round.leaders().iter().take(leader_count).enumerate() {
             let rank = frozen_rank - disqualified_count;
             let due_time = round.get_due_time(rank, is_payload_pending);
             if !self.poll_timer(round.get_spread_time(due_time)) {
