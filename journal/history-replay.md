@@ -14,3 +14,6 @@ A worker skips nodes that have not finalized its previous step. Such a node refu
 
 The replay shares no code with the ledger, but one model wrote both the replay and the ledger's capacity rules, and had read the rest of the
 ledger. It can therefore miss a mistake that is in the rules themselves.
+
+On real processes, the replay agreed with the nodes in one run each of `account-operations` on four nodes, a ledger whose account price doubled
+eight times, one with `state_full` rejections, and one upgraded from `9b2e6f3`. No recorded history has reached the fallback lock.

@@ -67,6 +67,11 @@ raises it to one and a half times the size, in a cell. A successor starts with s
 Installing a snapshot built the new tables beside the old ones, which would have doubled the bound. An earlier state's rows are a
 prefix of a later one's, so the node now appends the rest in place.
 
+Real nodes [survived a full state](../docs/ledger.md#memory); the accounts locked 8.1 million NIL. A documented size of 1 GiB was the first goal, but
+the mempool and the gossip cache may take half of that, and a million accounts with their lanes most of the rest. A full state together with a full
+mempool and full blocks was not measured. A real `9b2e6f3` node with 1.6 million accounts upgraded to a capacity of 2.4 million at the base prices,
+and its old `transfer` paid with a reference of 140 bytes.
+
 ## Bytes
 
 | Option | Consequence |
@@ -95,3 +100,6 @@ The sum is 1 to 3% higher, which misses the goal of no cost. The first version w
 in the check. An inlined test for "no policy", counting prepaid cells in the account's own cache line and a flat iterator over
 credits left 11% and 5%. Looking up the sender and the slot once per admission, instead of three times, gave most of the rest.
 The changes within each of these two steps were not measured separately.
+
+The capacity and the price of bytes added no measurable cost. In five simultaneous pairs of `ledger_benchmark --blocks 40` on an overloaded machine, admitting,
+checking and finalizing took 4.51, 4.50, 3.89, 4.84 and 5.93 µs before, and 4.55, 4.44, 3.76, 4.86 and 5.68 µs after.
