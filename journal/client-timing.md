@@ -66,3 +66,22 @@ transfers.
 2. A client saw a node stay silent in a request to all nodes, and still sent it the submission, which cost the 15 s
    request timeout. It showed as a Python test that took 29 s. Both SDKs now leave such a node at once. The remaining
    4 s are two requests to all nodes, of 2 s each.
+
+## With block version 3
+
+One run at a load average of 200 to 450. Finality takes 2.3 s. The back-office files and 167 generated variants of three of them were
+read correctly or refused with their cause.
+
+| Step | Time |
+|---|---|
+| `pay`, 100,000 rows to existing accounts; to new ones | 7.4 and 7.7 s; 45 s, at the ledger's limit of 1,024 accounts per block |
+| `pay`, one row after 300,000 rows; its dry run after 200,000 transfers of an SDK | 5.6 s; 3.7 to 4.3 s |
+| `statement`, 100,000 to 300,000 transfers | 1.1 to 3.1 s |
+| Settle 100,000 transfers at 256 per signature, Rust / Python | 3.3 / 2.9 s |
+| Sign them | 0.1 / **12.3 s** |
+
+The last was the worst gap. Python checked each new recipient with libsodium's subgroup test, a full scalar multiplication. Adding the identity
+point shows as much as the ledger requires. Parsing and checking an address fell from 70, 73 and 66 µs to 31, 34 and 35 µs, in alternating runs.
+`pay` still reads the sender's whole history unless `--from-height` bounds it.
+
+A statement for a month before the genesis was "closed" and empty, which is wrong on a successor network. It is now refused.

@@ -50,3 +50,17 @@ A link to the predecessor's nonce was wrong: a rival with that nonce can itself 
 leaves a gap, so a linked payment reads its lane again after the failover timeout.
 The first version also linked behind a chain that had already failed. Two payments could then follow each other's doomed
 attempts until their timeout, so a signer checks that the chain's own predecessor has settled.
+
+## Figures
+
+The previous SDK ran alternately with [the new one](../docs/repeating-payments.md#latency), against one node build, at a load average of 80 to 330.
+Each run had 390 payments at 13 per second, or 750 at 50.
+
+| p99 before | 13 per second | 50 per second | What removes the gap |
+|---|---|---|---|
+| Without a reference | 2.5, 2.5, 2.9 s | 2.5, 2.5, 2.5 s | |
+| With a reference | 3.8, 4.2, 4.5 s | 4.5, 4.4, 4.4 s | The shared lock, in the wallet's lane |
+| With a reference and a key | 4.2, 3.9, 3.8 s | 4.6, 4.6, 4.6 s | The link |
+
+The slowest keyed payment fell from 6.6 to 5.0 s. Not measured: several regions, and the guard's cost in a saturated node, since the
+load generator attaches none.
