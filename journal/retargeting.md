@@ -61,3 +61,10 @@ votes controls the times, and can raise the work by a quarter per height for as 
 
 With the engine (`nilvara simulate --nodes 8 --duration 5m --rate 50 --fault '30s miner 0 10x' --fault '210s miner 0 0x'`, one seed), the work
 was back within 50 s, the longest gap between final blocks was 5.3 s, and p99 was 7.0 s. With a 73-fold miner these were 135 s, 10.6 s and 19 s.
+
+## A miner that leaves while the work rises
+
+The estimate lags by four settling heights and its 16 intervals. A tenfold miner that stayed for only seconds therefore left the work rising for another 20 s,
+from 48 to 81 where 8 was right. A rise is now skipped while the newest height is slow. An attacker can forge that, but only postpones the rise by a height.
+Simulated beside a quarter that signs nothing, the longest stall of three seeds fell from 37.3 to 14.9 s for a stay of 6 s, and from 28.2 to 12.5 s for 10 s.
+Stays of 15 and 20 s kept 16.2 and 12.1 s.

@@ -82,12 +82,17 @@ impl Retarget {
         for (duration_ms, start, end) in intervals.into_iter().filter(|interval| plausible_ms.contains(&interval.0)) {
             elapsed_ms += duration_ms.unsigned_abs();
             work += (start.work + end.work) * WORK_SCALE / 2;
+            // Miners stop at the vote limit, so a height near it only gives a lower bound on their rate.
             is_saturated |= start.vote_count as usize >= parameters.get_vote_limit() * 3 / 4;
         }
         let ideal = work * u128::from(parameters.block_interval_ms)
             / (elapsed_ms.max(1) * u128::from(parameters.votes_per_block));
-        // Miners stop at the vote limit, so a height near it only gives a lower bound on their rate.
-        let is_inconclusive = work == 0 || (is_saturated && ideal < u128::from(self.vote_work) * WORK_SCALE);
+        let is_lower = ideal < u128::from(self.vote_work) * WORK_SCALE;
+        // A slow newest height may mean that a large miner has left, which the settled heights do not show yet.
+        let [newest_ms, previous_ms] =
+            [1, 2].map(|age| compute_median(self.samples[self.samples.len() - age].timestamps_ms.iter().copied()));
+        let has_slowed = i128::from(newest_ms) - i128::from(previous_ms) > *plausible_ms.end();
+        let is_inconclusive = work == 0 || if is_lower { is_saturated } else { has_slowed };
         (!is_inconclusive).then_some(ideal)
     }
 }

@@ -124,7 +124,9 @@ impl Consensus {
                 round.set_order(&list_order());
             }
         } else if self.find_parent().is_some() {
-            let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS;
+            // After a restart, the first commit leaves two heights above the limit of rule R2.
+            let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS
+                && position.1 > self.signing.state().commit_limit + 2;
             let start_time = now + 2 * self.timing.delay_bound * u32::from(is_stalled);
             // While signers resume, their heartbeats lag, and each would find itself the only leader.
             let weights = self.monitor.weights();

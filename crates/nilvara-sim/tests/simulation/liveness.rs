@@ -91,3 +91,12 @@ fn future_timestamps_do_not_hide_an_outage() {
     let report = run_within_limits(&SimulationOptions { delay_mode: DelayMode::Ordinary, ..options });
     assert!(report.attacker_block_share.part > 0 && report.attacker_weight_share.to_ratio() < 0.27, "{report:?}");
 }
+
+#[test]
+fn the_work_stops_rising_once_a_tenfold_miner_has_left() {
+    let faults = ["30s miner 0-4 2x", "36s miner 0-4 0x"];
+    let mut options = create_options(LivenessAttack::ReportReordering, 100, 90, &faults);
+    (options.node_count, options.delay_mode, options.parameters.initial_vote_work) = (13, DelayMode::Ordinary, 8);
+    let report = run_within_limits(&options);
+    assert!(report.longest_stall_seconds < 20.0, "{report:?}");
+}
