@@ -50,7 +50,7 @@ blocks become final on a timer, and the test hid it by pausing both survivors at
 |---|---|
 | Let the node catch up by sync | Works without a quorum: three nodes went from height 13 to 100. But only `tip_height` shows it, and every recovery would need another restart |
 | Each report carries a snapshot | Covers any lag, but also needs every epoch proof, and has the size of the ledger. Not built |
-| Each report carries its last 128 stored blocks | Built. That is about 37 MB at 4,000 transfers/s (computed). Sync remains for a larger lag |
+| Each report carries its last 128 stored blocks | Built. That is about 37 MB at 4,000 transfers/s (computed). Sync remains for a larger lag: a retired node that was 225 heights behind was refused, caught up, and derived the same network id |
 
 Rewriting the selection showed three more faults, each with a unit test now:
 
@@ -58,6 +58,9 @@ Rewriting the selection showed three more faults, each with a unit test now:
   and was ignored, which **lost final blocks**. The reporter now recomputes the signer table, and a report spans epochs.
 - Two prepared blocks of one height were ordered by the order of the report files.
 - `outcomes.csv` omitted blocks that were stored but not yet reported final. A broker would have paid those transfers again.
+
+The rewrite itself first ranked a report by its last range, even an unverified one, so a faulty reporter could select a shorter chain. Fuzzing
+had not found that; rereading did.
 
 ## Bulk payments
 

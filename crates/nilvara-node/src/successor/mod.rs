@@ -19,6 +19,7 @@ use nilvara_types::{
     BlockHeader, Checkpoint, ExecutedBlock, Genesis, OpeningBalance, SecretKey, Signer, SignerTable, Work,
     compute_opening_balances_hash,
 };
+use report::Rank;
 pub use report::{CertifiedRange, RetirementReport};
 
 use crate::{recovery::recover_state, stored_history::read_stored_checkpoint, upgrade::open_store};
@@ -37,6 +38,13 @@ pub struct Successor {
     pub weight_share: f64,
     /// The part of `weight_share` whose reports come from trusted disks.
     pub trusted_weight_share: f64,
+}
+
+/// The verified blocks of a report that extend this node's stored block.
+#[derive(Default)]
+struct Branch<'a> {
+    rank: Option<Rank>,
+    blocks: Vec<&'a ExecutedBlock>,
 }
 
 /// The files of a node that is not running. Holds the lock of its data directory.
@@ -83,8 +91,7 @@ impl StoppedNode {
         Ok(blocks)
     }
 
-    /// Returns the verified blocks of `report` that extend the `stored` block.
-    fn verify_report<'a>(&self, report: &'a RetirementReport, stored: &BlockHeader) -> Result<Vec<&'a ExecutedBlock>> {
+    fn verify_report<'a>(&self, report: &'a RetirementReport, stored: &BlockHeader) -> Result<Branch<'a>> {
         ensure!(report.network_id == self.genesis.compute_network_id(), "it is of network {}", report.network_id);
         let height = report.final_height;
         let is_same_block = self.read_header(height)?.is_none_or(|header| header.compute_hash() == report.final_hash);
@@ -94,7 +101,7 @@ impl StoppedNode {
             executed.block.height() > stored.height && executed.block.header().version >= stored.version
         };
         let mut checkpoint = self.read_checkpoint(stored.height / self.genesis.parameters.epoch_length)?;
-        let (mut blocks, mut parent) = (Vec::new(), stored.compute_hash());
+        let (mut rank, mut blocks, mut parent) = (None, Vec::new(), stored.compute_hash());
         for range in &report.ranges {
             let Some(first) = range.blocks.iter().find(is_new).map(|executed| &executed.block) else { continue };
             let (height, own_height) = (first.height() - 1, stored.height);
@@ -107,27 +114,27 @@ impl StoppedNode {
             ensure!(first.parent() == parent, "its block at height {height} conflicts with this node's");
             checkpoint = range.verify_blocks(checkpoint)?;
             blocks.extend(range.blocks.iter().filter(is_new).inspect(|executed| parent = executed.block.hash()));
+            rank = range.find_rank();
         }
-        Ok(blocks)
+        Ok(Branch { rank, blocks })
     }
 
     /// Returns the blocks from the child of `stored` to the highest certified block of `reports`.
     fn select_branch(&self, reports: &[RetirementReport], stored: &BlockHeader) -> Result<Vec<ExecutedBlock>> {
-        let mut highest = (None, Vec::new());
+        let mut highest = Branch::default();
         for report in reports {
-            let blocks =
+            let branch =
                 self.verify_report(report, stored).with_context(|| format!("the report of {}", report.signer))?;
-            if !blocks.is_empty() && report.find_rank() > highest.0 {
-                highest = (report.find_rank(), blocks);
-            }
+            highest = std::cmp::max_by_key(branch, highest, |branch| branch.rank);
         }
         for RetirementReport { signer, final_height, final_hash, .. } in reports {
             ensure!(
-                *final_height <= stored.height || highest.1.iter().any(|executed| executed.block.hash() == *final_hash),
+                *final_height <= stored.height
+                    || highest.blocks.iter().any(|executed| executed.block.hash() == *final_hash),
                 "the report of {signer} has a final block at height {final_height} that the highest certified chain lacks"
             );
         }
-        Ok(highest.1.into_iter().cloned().collect())
+        Ok(highest.blocks.into_iter().cloned().collect())
     }
 
     /// Returns the same successor on every node, for the same `reports` in any order.
@@ -139,6 +146,10 @@ impl StoppedNode {
         let (min_height, max_height) = (final_heights.clone().min().unwrap_or(0), final_heights.max().unwrap_or(0));
         let listed_height = min_height.max(max_height.saturating_sub(RECENT_HEIGHT_COUNT));
         let mut adopted_blocks = self.read_blocks_above(listed_height)?;
+        ensure!(
+            last_header.height - adopted_blocks.len() as u64 <= max_height,
+            "this node lacks blocks above the highest final height {max_height}; start it until it has fetched them"
+        );
         let mut ledger =
             recover_state(&self.config, &self.genesis, &self.store.create_reader(), &self.recovered)?.ledger;
         for ExecutedBlock { block, payload, .. } in branch {
@@ -150,7 +161,7 @@ impl StoppedNode {
         }
         let balances = ledger.reader().list_balances();
         let boundaries = self.list_window_boundaries(last_header.height, &adopted_blocks)?;
-        let old_table = self.find_newest_table(&boundaries, reports)?;
+        let old_table = self.find_newest_table(last_header.height, &boundaries, reports)?;
 
         let select_founders = |requires_trust: bool| {
             let reports = reports.iter().filter(|report| report.is_disk_trusted || !requires_trust);
@@ -186,9 +197,15 @@ impl StoppedNode {
     }
 
     /// Returns the table of the last of `boundaries`, or the previous table if no reporter has committed that boundary.
-    fn find_newest_table(&self, boundaries: &[BlockHeader], reports: &[RetirementReport]) -> Result<SignerTable> {
+    fn find_newest_table(
+        &self,
+        last_height: u64,
+        boundaries: &[BlockHeader],
+        reports: &[RetirementReport],
+    ) -> Result<SignerTable> {
         let tables = reports.iter().flat_map(|report| &report.ranges).flat_map(|range| &range.next_table);
-        let stored_height = self.recovered.stored_height;
+        // Only the reports decide on a boundary at `last_height`, because this node may have stored it since.
+        let stored_height = self.recovered.stored_height.min(last_height.saturating_sub(1));
         let reported = (boundaries.iter().take_while(|header| header.height > stored_height))
             .find_map(|header| tables.clone().find(|table| header.next_table_hash == Some(table.compute_hash())));
         match reported {

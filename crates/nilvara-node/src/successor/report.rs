@@ -53,19 +53,22 @@ impl RetirementReport {
     }
 
     pub fn get_certified_height(&self) -> u64 {
-        self.find_rank().map_or(self.final_height, |(_, height, ..)| height)
-    }
-
-    /// Orders the reports' chains. An upgrade abandons the blocks of the earlier version above its base. Of two prepared
-    /// blocks of one height, only one can have a committed descendant, which then has the higher certificate.
-    pub(super) fn find_rank(&self) -> Option<(u8, u64, u64, Hash)> {
-        let range = self.ranges.last()?;
-        let block = &range.blocks.last()?.block;
-        Some((block.header().version, block.height(), range.certificate.statement.height, block.hash()))
+        let last = self.ranges.last().and_then(|range| range.blocks.last());
+        last.map_or(self.final_height, |executed| executed.block.height())
     }
 }
 
+/// The version and height of a range's last block, the height of its certificate, and that block's hash.
+pub(super) type Rank = (u8, u64, u64, Hash);
+
 impl CertifiedRange {
+    /// Orders verified ranges. An upgrade abandons the blocks of the earlier version above its base. Of two prepared blocks
+    /// of one height, only one can have a committed descendant, which then has the higher certificate.
+    pub(super) fn find_rank(&self) -> Option<Rank> {
+        let block = &self.blocks.last()?.block;
+        Some((block.header().version, block.height(), self.certificate.statement.height, block.hash()))
+    }
+
     /// Verifies that the blocks are certified in the epoch of `checkpoint`. Returns the checkpoint of the next range.
     pub(super) fn verify_blocks(&self, checkpoint: Checkpoint) -> Result<Checkpoint> {
         let (statement, epoch) = (self.certificate.statement, checkpoint.epoch);

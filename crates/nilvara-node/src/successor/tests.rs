@@ -82,6 +82,17 @@ fn the_highest_certificate_applies_up_to_the_end_of_its_epoch() {
 }
 
 #[test]
+fn an_unverified_range_does_not_raise_the_rank_of_a_shorter_chain() {
+    let fixture = create_fixture();
+    let (node, _directory) = open_node(&fixture, 0);
+    let mut report = create_report(&fixture, 1..=1);
+    let mut range = report.ranges[0].clone();
+    range.blocks[0].block = Block::from_header(BlockHeader { version: u8::MAX, ..BlockHeader::default() }).into();
+    report.ranges.push(range);
+    assert_eq!(node.derive_successor(&[report, create_report(&fixture, 2..=2)]).unwrap().last_header.height, 2);
+}
+
+#[test]
 fn rivals_of_one_height_are_ordered_by_their_certificates_and_not_by_the_reports() {
     let fixtures = [create_fixture(), TestHistory::new(3, 4, 1).with_blocks(4, Some(3))];
     let (node, _directory) = open_node(&fixtures[0], 0);
