@@ -73,18 +73,15 @@ fn replay_blocks(
 
 #[cfg(test)]
 mod tests {
-    use std::process::Command;
-
     use nilvara_config::read_genesis;
     use nilvara_storage::{Store, StoreOptions};
 
     use super::*;
+    use crate::upgrade::tests::extract_archive;
 
     #[test]
     fn every_signer_table_that_release_9b2e6f3_stored_is_recomputed() {
-        let directory = tempfile::tempdir().unwrap();
-        let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/../nilvara/tests/releases/9b2e6f3-weights.tar.xz");
-        assert!(Command::new("tar").args(["-xJf", archive]).current_dir(&directory).status().unwrap().success());
+        let directory = extract_archive("9b2e6f3-weights");
         let devnet_directory = directory.path().join("devnet");
         let genesis = read_genesis(&devnet_directory.join("genesis.json")).unwrap();
         let (data_directory, key) = (devnet_directory.join("nodes/0/data"), genesis.founders[0].key);

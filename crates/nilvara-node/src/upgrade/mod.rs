@@ -8,7 +8,7 @@ mod legacy;
 mod legacy_disk;
 mod legacy_weights;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, process::Command};
 
 use nilvara_consensus::{InsecureKeyring, Keyring};
 use nilvara_fuzz::{Format, fuzz_decoder};
@@ -12,6 +12,14 @@ use super::{
 
 const ATTACKER: u16 = 3;
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Extracts files that a released build has written.
+pub fn extract_archive(name: &str) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    let archive = format!("{}/../nilvara/tests/releases/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    assert!(Command::new("tar").args(["-xJf", &archive]).current_dir(&directory).status().unwrap().success());
+    directory
+}
 
 fn create_checkpoint() -> Checkpoint {
     let founders = (0..4).map(|index| Signer { key: InsecureKeyring::from_index(index).0, weight: 1 }).collect();
