@@ -11,7 +11,7 @@ mod message_queue;
 mod options;
 mod report;
 mod topology;
-mod transport;
+pub mod transport;
 mod workload;
 
 pub use ak::AkBalancing;

@@ -4,10 +4,12 @@
 //! sent again, and no loss lowers the rate.
 
 use std::{
+    borrow::Borrow,
     collections::{BTreeMap, VecDeque},
     time::Duration,
 };
 
+use borsh::BorshSerialize;
 use nilvara_network::{Frame, HANDSHAKE_TIMEOUT, IDLE_TIMEOUT, Link, NodeKey, Protocol};
 use nilvara_types::PeerId;
 use rand::{Rng, RngExt};
@@ -27,7 +29,7 @@ pub(crate) fn get_node_index(peer: PeerId) -> usize {
     peer.0 as u32 as usize
 }
 
-pub(crate) fn format_address(index: usize) -> String {
+pub fn format_address(index: usize) -> String {
     format!("simulated.invalid:{}", index + 1)
 }
 
@@ -36,15 +38,14 @@ fn parse_address(address: &str) -> usize {
     port.expect("every address comes from format_address") - 1
 }
 
-enum TransportEvent {
+enum TransportEvent<M> {
     Connected(Link),
     DialFailed(String),
-    Frame(PeerId, Frame),
+    Frame(PeerId, M),
     Disconnected(PeerId),
 }
 
-#[derive(Default)]
-pub(crate) struct Host {
+pub struct Host<M = Frame> {
     /// Each way, in Mbit/s.
     pub bandwidth: u32,
     /// The probability that a packet from or to this host is lost.
@@ -53,11 +54,16 @@ pub(crate) struct Host {
     key: Option<NodeKey>,
     uplink_idle_at: Duration,
     downlink_idle_at: Duration,
-    events: BTreeMap<Duration, Vec<TransportEvent>>,
+    events: BTreeMap<Duration, Vec<TransportEvent<M>>>,
 }
 
-impl Host {
-    fn schedule_event(&mut self, time: Duration, event: TransportEvent) {
+impl<M> Host<M> {
+    fn new(bandwidth: u32) -> Self {
+        let (loss, key, uplink_idle_at, downlink_idle_at, events) = Default::default();
+        Self { bandwidth, loss, key, uplink_idle_at, downlink_idle_at, events }
+    }
+
+    fn schedule_event(&mut self, time: Duration, event: TransportEvent<M>) {
         self.events.entry(time).or_default().push(event);
     }
 
@@ -66,52 +72,52 @@ impl Host {
     }
 }
 
-struct QueuedFrame {
-    frame: Frame,
+struct QueuedFrame<M> {
+    frame: M,
     unsent_bytes: usize,
     /// Of the packets sent so far.
     arrives_at: Duration,
 }
 
-#[derive(Default)]
-struct StreamQueue {
-    frames: VecDeque<QueuedFrame>,
+struct StreamQueue<M> {
+    frames: VecDeque<QueuedFrame<M>>,
     unsent_bytes: usize,
 }
 
 /// One node's end of a connection.
-struct Endpoint {
+struct Endpoint<M> {
     index: usize,
     key: NodeKey,
     /// How this node names the other end.
     peer: PeerId,
     /// By stream index, which is the priority.
-    queues: BTreeMap<usize, StreamQueue>,
+    queues: BTreeMap<usize, StreamQueue<M>>,
     /// By stream index. The first two streams share one order.
     last_ordered_arrivals: [Duration; 5],
 }
 
-struct Connection {
-    endpoints: [Endpoint; 2],
+struct Connection<M> {
+    endpoints: [Endpoint<M>; 2],
     unreachable_since: Option<Duration>,
 }
 
-pub(crate) struct Transport {
-    pub hosts: Vec<Host>,
+/// `M` is a frame, to which a benchmark may attach further bytes.
+pub struct Transport<M = Frame> {
+    pub hosts: Vec<Host<M>>,
     /// Added to the one-way delay of every packet.
     pub extra_delay: Duration,
     /// Including packet headers and retransmissions.
     pub sent_bytes: u64,
     /// By the upper half of a peer id.
-    connections: BTreeMap<u64, Connection>,
+    connections: BTreeMap<u64, Connection<M>>,
     connection_count: u64,
     /// The node and peer of each endpoint with queued frames, in round-robin order.
     senders: VecDeque<(usize, PeerId)>,
 }
 
-impl Transport {
+impl<M: Borrow<Frame> + BorshSerialize> Transport<M> {
     pub fn new(node_count: usize, bandwidth: u32) -> Self {
-        let hosts = (0..node_count).map(|_| Host { bandwidth, ..Host::default() }).collect();
+        let hosts = (0..node_count).map(|_| Host::new(bandwidth)).collect();
         Self {
             hosts,
             extra_delay: Duration::ZERO,
@@ -161,17 +167,18 @@ impl Transport {
             return host.schedule_event(time + IDLE_TIMEOUT, TransportEvent::Disconnected(remote.peer));
         }
         let time = local.last_ordered_arrivals[1].max(now + get_one_way_delay(index, remote.index));
-        for queued in local.queues.remove(&0).unwrap_or_default().frames {
+        for queued in local.queues.remove(&0).into_iter().flat_map(|queue| queue.frames) {
             host.schedule_event(time, TransportEvent::Frame(remote.peer, queued.frame));
         }
         host.schedule_event(time, TransportEvent::Disconnected(remote.peer));
     }
 
     /// Drops the frame if it is too large or its queue is full, as the real transport does.
-    pub fn queue_frame(&mut self, index: usize, peer: PeerId, frame: Frame) {
+    pub fn queue_frame(&mut self, index: usize, peer: PeerId, frame: M) {
         let Some(connection) = self.connections.get_mut(&(peer.0 >> 32)) else { return };
         let endpoint = &mut connection.endpoints[usize::from(connection.endpoints[1].index == index)];
-        let (stream, unsent_bytes) = (frame.get_stream(), 4 + borsh::object_length(&frame).expect("a frame encodes"));
+        let (stream, unsent_bytes) =
+            (frame.borrow().get_stream(), 4 + borsh::object_length(&frame).expect("a frame encodes"));
         let is_full =
             endpoint.queues.get(&stream.index).is_some_and(|queue| queue.unsent_bytes >= stream.max_queue_bytes);
         if is_full || unsent_bytes > stream.max_frame_bytes {
@@ -180,9 +187,17 @@ impl Transport {
         if endpoint.queues.is_empty() {
             self.senders.push_back((index, peer));
         }
-        let queue = endpoint.queues.entry(stream.index).or_default();
+        let queue =
+            endpoint.queues.entry(stream.index).or_insert(StreamQueue { frames: VecDeque::new(), unsent_bytes: 0 });
         queue.unsent_bytes += unsent_bytes;
         queue.frames.push_back(QueuedFrame { frame, unsent_bytes, arrives_at: Duration::ZERO });
+    }
+
+    /// Returns the bytes for `peer` that have not entered the access link of node `index`.
+    pub fn count_queued_bytes(&self, index: usize, peer: PeerId) -> usize {
+        let endpoints = self.connections.get(&(peer.0 >> 32)).into_iter().flat_map(|connection| &connection.endpoints);
+        let queues = endpoints.filter(|endpoint| endpoint.index == index).flat_map(|endpoint| endpoint.queues.values());
+        queues.map(|queue| queue.unsent_bytes).sum()
     }
 
     /// Suspends the connections that a partition or a crash has cut, and ends them after the idle timeout.
@@ -239,13 +254,24 @@ impl Transport {
         self.senders = blocked_senders;
     }
 
-    pub fn deliver_events(&mut self, now: Duration, index: usize, protocol: &mut Protocol) {
+    /// `protocol` gets no frame for which `decode_frame` returns `None`.
+    pub fn deliver_events(
+        &mut self,
+        now: Duration,
+        index: usize,
+        protocol: &mut Protocol,
+        mut decode_frame: impl FnMut(PeerId, M) -> Option<Frame>,
+    ) {
         while let Some(entry) = self.hosts[index].events.first_entry().filter(|entry| *entry.key() <= now) {
             for event in entry.remove() {
                 match event {
                     TransportEvent::Connected(link) => protocol.handle_link(link),
                     TransportEvent::DialFailed(address) => protocol.handle_dial_failure(&address),
-                    TransportEvent::Frame(peer, frame) => protocol.handle_frame(peer, frame),
+                    TransportEvent::Frame(peer, frame) => {
+                        if let Some(frame) = decode_frame(peer, frame) {
+                            protocol.handle_frame(peer, frame);
+                        }
+                    }
                     TransportEvent::Disconnected(peer) => protocol.handle_disconnect(peer),
                 }
             }
@@ -253,14 +279,9 @@ impl Transport {
     }
 }
 
-impl Endpoint {
+impl<M: Borrow<Frame>> Endpoint<M> {
     /// Takes `byte_count` bytes from the queues, and passes each completed frame with its arrival time to `deliver_frame`.
-    fn send_packet(
-        &mut self,
-        mut byte_count: usize,
-        arrives_at: Duration,
-        mut deliver_frame: impl FnMut(Duration, Frame),
-    ) {
+    fn send_packet(&mut self, mut byte_count: usize, arrives_at: Duration, mut deliver_frame: impl FnMut(Duration, M)) {
         while let Some(mut entry) = self.queues.first_entry().filter(|_| byte_count > 0) {
             let queue = entry.get_mut();
             let queued = queue.frames.front_mut().expect("an empty queue is removed");
@@ -271,8 +292,8 @@ impl Endpoint {
             if let Some(QueuedFrame { frame, mut arrives_at, .. }) =
                 queue.frames.pop_front_if(|queued| queued.unsent_bytes == 0)
             {
-                if frame.is_ordered() {
-                    let last_arrival = &mut self.last_ordered_arrivals[frame.get_stream().index.max(1)];
+                if frame.borrow().is_ordered() {
+                    let last_arrival = &mut self.last_ordered_arrivals[frame.borrow().get_stream().index.max(1)];
                     arrives_at = arrives_at.max(*last_arrival);
                     *last_arrival = arrives_at;
                 }

@@ -60,7 +60,7 @@ impl Cluster {
         let time = self.now - stack.started_at;
         stack.protocol.set_time(time);
         while stack.protocol.get_poll_time() <= time {
-            transport.deliver_events(self.now, index, &mut stack.protocol);
+            transport.deliver_events(self.now, index, &mut stack.protocol, |_, frame| Some(frame));
             stack.protocol.poll();
         }
         let actions = stack.protocol.take_actions();
