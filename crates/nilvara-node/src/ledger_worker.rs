@@ -32,6 +32,9 @@ const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
 const EARLY_PAYLOAD_DIVISOR: u64 = 2;
 /// An older early payload lacks so many transactions that it is built again.
 const MAX_EARLY_PAYLOAD_AGE: Duration = Duration::from_secs(1);
+/// The network queues a request after the mempool has admitted it. Without this margin, the unsent rest of a partly sent
+/// request would be older than the backlog, and be proposed before any peer has it.
+const BACKLOG_MARGIN: Duration = Duration::from_millis(250);
 
 #[derive(strum::IntoStaticStr)]
 pub enum LedgerTask {
@@ -201,7 +204,8 @@ impl LedgerWorker {
             },
         };
         let backlog = self.network.get_backlog();
-        self.ledger.exclude_unsent((!backlog.is_zero()).then(|| self.get_time().saturating_sub(backlog)));
+        self.ledger
+            .exclude_unsent((!backlog.is_zero()).then(|| self.get_time().saturating_sub(backlog + BACKLOG_MARGIN)));
         let start_time = Instant::now();
         let result = self.ledger.build_payload(parent, height, rewarded_miners, selection);
         match &result {
