@@ -38,6 +38,9 @@ pub trait Backend: Send + Sync + 'static {
     /// Returns whether [`Self::submit_transactions`] would refuse a busy sender.
     fn is_congested(&self) -> bool;
 
+    /// Returns whether the node is congested because its link cannot carry its clients' transactions.
+    fn is_backlog_full(&self) -> bool;
+
     fn list_peers(&self) -> Vec<PeerView>;
 
     /// Returns the metrics in the OpenMetrics text format.

@@ -386,6 +386,10 @@ impl Backend for TestBackend {
         Box::pin(async move { transactions.iter().map(|transaction| self.admit_transaction(transaction)).collect() })
     }
 
+    fn is_backlog_full(&self) -> bool {
+        self.is_congested()
+    }
+
     fn is_congested(&self) -> bool {
         *self.is_congested.lock()
     }

@@ -90,6 +90,10 @@ impl Backend for NodeBackend {
         self.ledger().is_congested() || self.context.verifier.refuses_clients() || self.network.is_backlog_full()
     }
 
+    fn is_backlog_full(&self) -> bool {
+        self.network.is_backlog_full()
+    }
+
     fn list_peers(&self) -> Vec<PeerView> {
         let peers = self.network.list_peers().into_iter();
         peers

@@ -1,6 +1,6 @@
 //! Submission and status.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json,
@@ -31,6 +31,10 @@ const MAX_STATUS_BYTES: usize = 1_024;
 
 /// A larger submission is refused without being decoded while the node is congested. See `journal/overload.md`.
 const MAX_CONGESTED_BODY_BYTES: usize = 64 << 10;
+/// On a full link that refusal is delayed, so that a client that resends at once takes under 3 Mbit/s. The SDKs' timeouts
+/// allow 4 µs per byte.
+const REFUSAL_DELAY_PER_BYTE: Duration = Duration::from_micros(3);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_secs(3);
 
 /// One submitted transaction, the backend's answer, and what the node knew about its id afterwards.
 struct Submission {
@@ -55,6 +59,11 @@ struct Submission {
 )]
 pub async fn submit_transactions(State(context): SharedContext, body: RequestBody) -> Result<Response> {
     if body.bytes.len() > MAX_CONGESTED_BODY_BYTES && context.backend.is_congested() {
+        if context.backend.is_backlog_full() {
+            let delay = (REFUSAL_DELAY_PER_BYTE * body.bytes.len() as u32).min(MAX_REFUSAL_DELAY);
+            drop(body);
+            tokio::time::sleep(delay).await;
+        }
         return Err(HttpError(convert_error(&context, &SubmitError::Overloaded)));
     }
     let transactions = if body.is_binary { decode_binary(&body.bytes) } else { decode_json(&body) }?;

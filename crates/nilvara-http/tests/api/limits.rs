@@ -139,7 +139,9 @@ async fn a_congested_node_refuses_large_submissions_before_decoding_them() {
     let (node, client) = start_node();
     node.set_congested();
     let request = build_request(&node, Method::POST, "/v1/transactions").json(&" ".repeat(64 << 10));
+    let start_time = tokio::time::Instant::now();
     assert_error(send_request(request).await, 429, "overloaded");
+    assert!(start_time.elapsed().as_micros() >= 3 * (64 << 10), "the refusal was not delayed by 3 µs per byte");
     let statuses = client.submit_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 1))]).await.unwrap();
     assert_eq!(statuses[0].error, None);
 }
