@@ -33,6 +33,7 @@ struct Sample {
     late_count: u8,
     is_trusted: bool,
     is_signing: bool,
+    is_lagging: bool,
 }
 
 /// Sums of signer weight, this node's included.
@@ -45,6 +46,8 @@ pub(crate) struct Weights {
     pub timely: u128,
     /// Is timely, and says that it signs.
     pub signing: u128,
+    /// Is timely, and says that it signs and lags.
+    pub lagging: u128,
 }
 
 pub(crate) struct DelayMonitor {
@@ -52,11 +55,17 @@ pub(crate) struct DelayMonitor {
     pub key: PublicKey,
     samples: HashMap<PublicKey, Sample>,
     weights: Weights,
+    /// This node counts as lagging until then.
+    lag_end_time: Duration,
 }
 
 impl DelayMonitor {
     pub fn new(timing: Timing, key: PublicKey) -> Self {
-        Self { timing, key, samples: HashMap::default(), weights: Weights::default() }
+        Self { timing, key, samples: HashMap::default(), weights: Weights::default(), lag_end_time: Duration::ZERO }
+    }
+
+    pub fn record_own_lag(&mut self, now: Duration) {
+        self.lag_end_time = now + self.timing.heartbeat_interval;
     }
 
     /// Returns whether `heartbeat` replaces its signer's sample, in which case it is verified and relayed.
@@ -78,7 +87,7 @@ impl DelayMonitor {
     }
 
     fn create_sample(&self, now: Now, heartbeat: &Heartbeat, round_trip: Option<Duration>) -> Sample {
-        let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, .. } = *heartbeat;
+        let Heartbeat { instance, sequence, timestamp_ms, is_trusted, is_signing, is_lagging, .. } = *heartbeat;
         let previous = self.samples.get(&heartbeat.key).filter(|sample| sample.instance == instance);
         let difference_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
@@ -106,6 +115,7 @@ impl DelayMonitor {
             late_count: (late_count + 1) * u8::from(is_sole_cause && delay > self.timing.delay_bound),
             is_trusted,
             is_signing,
+            is_lagging,
         }
     }
 
@@ -132,7 +142,7 @@ impl DelayMonitor {
     /// Returns the sample of `key` unless it is overdue. One lost heartbeat is tolerated.
     fn find_present_sample(&self, now: Duration, key: &PublicKey) -> Option<Sample> {
         if *key == self.key {
-            return Some(Sample { is_signing: true, ..Sample::default() });
+            return Some(Sample { is_signing: true, is_lagging: now < self.lag_end_time, ..Sample::default() });
         }
         let timeout = 2 * self.timing.heartbeat_interval + self.timing.delay_bound;
         self.samples.get(key).copied().filter(|sample| now <= sample.arrival_time + timeout)
@@ -148,6 +158,15 @@ impl DelayMonitor {
         self.find_present_sample(now, key).is_some_and(|sample| sample.is_signing && self.is_timely(&sample))
     }
 
+    pub fn is_lagging(&self, now: Duration, key: &PublicKey) -> bool {
+        self.find_present_sample(now, key).is_some_and(|sample| sample.is_lagging)
+    }
+
+    /// Returns whether the node with `key` lags while a quorum does not (rule L2). See `journal/lagging-leaders.md`.
+    pub fn is_abstaining(&self, now: Duration, key: &PublicKey) -> bool {
+        self.is_lagging(now, key) && is_quorum(self.weights.signing - self.weights.lagging, self.weights.total)
+    }
+
     /// Returns whether another node with `key` is present and says that its disk is trusted.
     pub fn is_trusted(&self, now: Duration, key: &PublicKey) -> bool {
         self.find_present_sample(now, key).is_some_and(|sample| sample.is_trusted)
@@ -158,7 +177,9 @@ impl DelayMonitor {
         for (sample, weight) in self.list_present_samples(now, table) {
             weights.present += weight;
             weights.timely += weight * u128::from(self.is_timely(&sample));
-            weights.signing += weight * u128::from(self.is_timely(&sample) && sample.is_signing);
+            let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);
+            weights.signing += signing_weight;
+            weights.lagging += signing_weight * u128::from(sample.is_lagging);
         }
         self.weights = weights;
     }

@@ -178,6 +178,8 @@ pub enum Input {
     PeerDisconnected(PeerId),
     /// Whether the driver has proof that it is behind, or lacks its configured checkpoint. An engine starts with `false`.
     Syncing(bool),
+    /// Transactions reach this node late, because its link is full. Repeated while that holds.
+    Lagging,
     /// A verified conflict from the disk, from sync or from [`Effect::CheckOldCertificate`]. Causes [`Effect::Halt`].
     Conflict(Conflict),
 }

@@ -48,7 +48,8 @@ pub(crate) struct Reporter {
     open_requests: BTreeMap<PublicKey, OpenRequest>,
     sequence: u32,
     last_time: Option<Duration>,
-    was_signing: bool,
+    /// `is_signing` and `is_lagging` of the last heartbeat.
+    last_flags: [bool; 2],
     /// Whether a request or a peer is new since the last heartbeat.
     has_news: bool,
 }
@@ -62,7 +63,7 @@ impl Reporter {
             open_requests: BTreeMap::new(),
             sequence: 0,
             last_time: None,
-            was_signing: false,
+            last_flags: [false; 2],
             has_news: false,
         }
     }
@@ -126,13 +127,13 @@ impl Reporter {
     }
 
     /// Returns the sequence number and the nonces of a heartbeat, if one is due. The largest signers' nonces come first.
-    pub fn poll_heartbeat(&mut self, now: Duration, is_signing: bool) -> Option<(u32, Vec<u64>)> {
-        let has_news = self.has_news || is_signing != self.was_signing;
+    pub fn poll_heartbeat(&mut self, now: Duration, flags: [bool; 2]) -> Option<(u32, Vec<u64>)> {
+        let has_news = self.has_news || flags != self.last_flags;
         let interval = if has_news { self.timing.min_heartbeat_interval } else { self.timing.heartbeat_interval };
         if self.last_time.is_some_and(|time| now < time + interval) {
             return None;
         }
-        (self.last_time, self.was_signing, self.has_news) = (Some(now), is_signing, false);
+        (self.last_time, self.last_flags, self.has_news) = (Some(now), flags, false);
         self.sequence += 1;
         self.open_requests
             .retain(|_, request| now <= *request.answer_time.get_or_insert(now) + self.timing.delay_bound);

@@ -70,6 +70,10 @@ impl<E: Engine + ?Sized> Core<E> {
             }
             Event::PeerConnected(peer) => self.handle_input(now, Input::PeerConnected(peer)),
             Event::PeerDisconnected(peer) => self.handle_input(now, Input::PeerDisconnected(peer)),
+            Event::Lagging => {
+                self.handle_input(now, Input::Lagging);
+                return None;
+            }
             _ => {}
         }
         Some(event)

@@ -109,6 +109,7 @@ fn main() {
                 height,
                 is_trusted,
                 is_signing,
+                is_lagging: false,
                 nonces,
                 signature,
             };

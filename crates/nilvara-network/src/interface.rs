@@ -40,6 +40,8 @@ pub enum Event {
         block: Hash,
         payload: Payload,
     },
+    /// Transactions arrive late while most links have a queue. Repeated while that holds.
+    Lagging,
     /// A request to answer with `send_response`.
     Request {
         peer: PeerId,

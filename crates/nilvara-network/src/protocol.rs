@@ -32,6 +32,7 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
 const RETAINED_FINAL_HEIGHTS: u64 = 32;
 /// This many new transactions go to the node without waiting for the timer.
 const FULL_DELIVERY_COUNT: usize = 1024;
+const LAG_EVENT_INTERVAL: Duration = Duration::from_millis(250);
 const MESSAGE_CACHE_BYTES: usize = 32 << 20;
 
 /// The driver sets the time, passes the inputs, calls [`Protocol::poll`], and executes [`Protocol::take_actions`].
@@ -54,6 +55,7 @@ pub struct Protocol {
     vote_flush_time: Duration,
     transaction_delivery_time: Duration,
     transaction_flush_time: Duration,
+    lag_event_time: Duration,
 }
 
 impl Protocol {
@@ -83,6 +85,7 @@ impl Protocol {
             vote_flush_time: Duration::ZERO,
             transaction_delivery_time: Duration::ZERO,
             transaction_flush_time: Duration::ZERO,
+            lag_event_time: Duration::ZERO,
             context,
         }
     }
@@ -138,7 +141,7 @@ impl Protocol {
                 self.transfer_end_time = context.now + TRANSFER_TIME;
                 self.payloads.fetch_payload(context, &block, source);
             }
-            Command::PublishPayload { block, payload } => self.payloads.publish_payload(&block, payload),
+            Command::PublishPayload { block, payload } => self.payloads.publish_payload(context, &block, payload),
             Command::PublishTransactions { transactions, source } => {
                 for chunk in transactions.chunks(PREFETCH_COUNT) {
                     self.transactions.cache.prefetch_entries(chunk.iter().map(Item::compute_item_id));
@@ -322,7 +325,15 @@ impl Protocol {
         }
         self.transactions.yields_to_payload = self.payloads.is_downloading();
         self.transactions.poll(context, flushes_transactions, is_writing);
-        context.poll_windows(flushes_votes, self.transactions.is_lagging(context));
+        if self.transactions.is_congested(context) {
+            context.record_congestion();
+        }
+        let is_lagging = self.transactions.is_lagging(context);
+        if is_lagging && now >= self.lag_event_time && context.has_queued_links() {
+            self.lag_event_time = now + LAG_EVENT_INTERVAL;
+            context.deliver_event(Event::Lagging);
+        }
+        context.poll_windows(flushes_votes, is_lagging);
         self.requests.poll(context);
 
         let has_urgent_message = self

@@ -59,7 +59,7 @@ fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event
             context.send_to_sync(SyncInput::PeerDisconnected(peer));
         }
         Event::Messages(_) if context.consensus_tasks.len() >= MAX_CONSENSUS_TASKS => return false,
-        Event::Messages(_) => context.send_to_consensus(ConsensusTask::Event(event)),
+        Event::Messages(_) | Event::Lagging => context.send_to_consensus(ConsensusTask::Event(event)),
         Event::Transactions { source, transactions } => {
             return context.verifier.push_submission(Submission { transactions, submitter: Submitter::Peer(source) });
         }

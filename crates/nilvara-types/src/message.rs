@@ -42,6 +42,8 @@ pub struct Heartbeat {
     pub is_trusted: bool,
     /// Whether the signer would prepare a valid block now, given enough other signers.
     pub is_signing: bool,
+    /// Whether the signer's link is too slow for the current load, so that it would propose late or incomplete blocks.
+    pub is_lagging: bool,
     /// Of the [`ReportRequest`]s since the previous heartbeat. Usually empty.
     pub nonces: Vec<u64>,
     pub signature: Signature,
@@ -49,8 +51,11 @@ pub struct Heartbeat {
 
 impl Heartbeat {
     pub fn compute_signing_hash(&self, network_id: &NetworkId) -> Hash {
-        let Self { instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, nonces, .. } = self;
-        let fields = (network_id, instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, nonces);
+        let Self {
+            instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, is_lagging, nonces, ..
+        } = self;
+        let fields =
+            (network_id, instance, sequence, timestamp_ms, epoch, height, is_trusted, is_signing, is_lagging, nonces);
         Hash::compute(Domain::Heartbeat, &fields)
     }
 }

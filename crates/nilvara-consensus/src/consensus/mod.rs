@@ -321,6 +321,7 @@ impl Engine for Consensus {
                 self.reporter.retain_budgets(|requester| *requester != Requester::Peer(peer));
             }
             Input::Syncing(is_syncing) => self.is_syncing = is_syncing,
+            Input::Lagging => self.monitor.record_own_lag(self.now.monotonic),
             Input::Conflict(conflict) => self.halt_finality(conflict),
         }
     }

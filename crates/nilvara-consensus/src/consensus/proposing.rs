@@ -37,7 +37,7 @@ impl Consensus {
             if !self.poll_timer(round.get_spread_time(due_time)) {
                 break;
             }
-            if leader == self.key && self.is_active() {
+            if leader == self.key && self.is_active() && !self.is_abstaining(&leader, round.is_in_backoff) {
                 self.propose_block(rank);
             }
             let Some(block) = self.relay_blocks(&round, &leader) else {
@@ -131,9 +131,14 @@ impl Consensus {
             // While signers resume, their heartbeats lag, and each would find itself the only leader.
             let weights = self.monitor.weights();
             let expects_all = uses_tickets || !is_quorum(weights.signing, weights.total);
-            let is_expected = |key: &PublicKey| expects_all || self.is_signing(key);
+            let is_expected =
+                |key: &PublicKey| expects_all || self.is_signing(key) && !self.is_abstaining(key, is_in_backoff);
             self.round = Some(Round::new(self.timing, position, start_time, is_in_backoff, &list_order(), is_expected));
         }
+    }
+
+    fn is_abstaining(&self, key: &PublicKey, is_in_backoff: bool) -> bool {
+        !is_in_backoff && self.monitor.is_abstaining(self.now.monotonic, key)
     }
 
     /// Returns whether the node with `key` signs or only lacks other signers, as far as this node can tell.

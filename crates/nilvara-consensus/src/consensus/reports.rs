@@ -20,7 +20,11 @@ impl Consensus {
 
     pub(super) fn send_heartbeat(&mut self) {
         let is_signing = self.is_signing(&self.key) && self.find_signer_index().is_some();
-        let Some((sequence, nonces)) = self.reporter.poll_heartbeat(self.now.monotonic, is_signing) else { return };
+        let is_lagging = self.monitor.is_lagging(self.now.monotonic, &self.key);
+        let Some((sequence, nonces)) = self.reporter.poll_heartbeat(self.now.monotonic, [is_signing, is_lagging])
+        else {
+            return;
+        };
         if self.find_signer_index().is_none() {
             return;
         }
@@ -34,6 +38,7 @@ impl Consensus {
             height,
             is_trusted: self.signing.state().is_trusted,
             is_signing,
+            is_lagging,
             nonces,
             signature: Signature([0; 64]),
         };

@@ -28,6 +28,7 @@ pub struct Node {
     /// Nodes exchange messages only within a side.
     pub side: usize,
     pub is_paused: bool,
+    pub is_lagging: bool,
     pub clock_offset_ms: i64,
     pub votes_per_step: usize,
     job: Option<MiningJob>,
@@ -84,7 +85,18 @@ impl Cluster {
         inputs.extend(disk.tentative_blocks.iter().cloned().map(Input::StoredBlock));
         let engine = Consensus::new(setup, self.read_clocks(0)).unwrap();
         let votes_per_step = 64 / self.genesis.founders.len();
-        Node { engine, disk, key, side: 0, is_paused: false, clock_offset_ms: 0, votes_per_step, job: None, inputs }
+        Node {
+            engine,
+            disk,
+            key,
+            side: 0,
+            is_paused: false,
+            is_lagging: false,
+            clock_offset_ms: 0,
+            votes_per_step,
+            job: None,
+            inputs,
+        }
     }
 
     /// Restarts a node from its own disk, or from the untrusted `copy`.
@@ -148,6 +160,7 @@ impl Cluster {
         if node.is_paused {
             return;
         }
+        inputs.extend(node.is_lagging.then_some(Input::Lagging));
         if let Some(job) = node.job {
             let attempts = (0..node.votes_per_step).map(|_| {
                 self.nonce += 1;

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod finality;
+mod lagging;
 mod proposals;
 mod repair;
 mod restarts;

@@ -136,6 +136,7 @@ impl Workload {
             height,
             is_trusted,
             is_signing,
+            is_lagging: false,
             nonces,
             signature,
         };

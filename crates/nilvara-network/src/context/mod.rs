@@ -35,6 +35,8 @@ const MAX_ASSUMED_QUEUEING_DELAY: Duration = Duration::from_millis(200);
 const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
 /// The limit on the time that a full downlink adds to a timeout.
 const MAX_DOWNLINK_ALLOWANCE: Duration = Duration::from_secs(3);
+/// How long a node counts as limited by bandwidth after congestion. It outlasts the gaps between the episodes of an overload.
+const BANDWIDTH_LIMIT_TIME: Duration = Duration::from_secs(10);
 
 /// Work for the driver of a [`Protocol`](crate::Protocol).
 #[derive(Debug)]
@@ -82,6 +84,7 @@ pub struct Peer {
 pub struct Context {
     pub now: Duration,
     pub is_overloaded: bool,
+    bandwidth_limit_end_time: Duration,
     pub rng: StdRng,
     pub actions: Vec<Action>,
     pub statistics: Statistics,
@@ -97,6 +100,7 @@ impl Context {
         Self {
             now: Duration::ZERO,
             is_overloaded: false,
+            bandwidth_limit_end_time: Duration::ZERO,
             rng,
             actions: Vec::new(),
             statistics: Statistics::default(),
@@ -191,6 +195,15 @@ impl Context {
             delays.iter().any(|delay| delay.get_queueing_delay(self.now) > TOLERATED_DELAY)
         };
         2 * self.get_slots().iter().filter(has_queue).count() >= self.get_slots().len()
+    }
+
+    pub fn record_congestion(&mut self) {
+        self.bandwidth_limit_end_time = self.now + BANDWIDTH_LIMIT_TIME;
+    }
+
+    /// Returns whether redundant pushes and requests would now cost more time than they save. See `journal/overload.md`.
+    pub fn is_bandwidth_limited(&self) -> bool {
+        self.now < self.bandwidth_limit_end_time
     }
 
     pub fn has_open_window(&self, slot: Slot) -> bool {

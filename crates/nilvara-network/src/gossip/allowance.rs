@@ -10,7 +10,7 @@ const MIN_BYTES: f64 = 16.0;
 const MAX_BYTES: f64 = 64e6;
 /// The share of the limit that is released during congestion.
 const CONGESTED_SHARE: f64 = 0.05;
-const DECAY_PER_SECOND: f64 = 0.05;
+const DECAY_PER_SECOND: f64 = 0.12;
 const GROWTH_PER_SECOND: f64 = 0.03;
 /// The growth has doubled after this time without congestion, and rises with its fourth power.
 const ACCELERATION_TIME: Duration = Duration::from_secs(7);
@@ -72,8 +72,8 @@ mod tests {
             })
         };
         assert_eq!(run_flushes(10, false), MAX_BYTES as usize);
-        assert!((400..500).contains(&run_flushes(2, true)));
-        assert!((9_000..10_000).contains(&run_flushes(2, false)));
+        assert!((350..450).contains(&run_flushes(2, true)));
+        assert!((8_000..9_000).contains(&run_flushes(2, false)));
         assert!(run_flushes(23, false) > 1_000_000);
     }
 }

@@ -57,15 +57,23 @@ impl LocalQueue {
 
     /// Returns the items of one flush. If most windows have space for all of them, they go down this node's tree.
     /// Otherwise each comes with the one peer to which it is delegated, which divides this node's upload by its peer count.
-    pub fn release_items(&mut self, context: &Context, is_lagging: bool) -> Vec<(ItemId, Option<Slot>)> {
+    /// An item for which `is_unsent` is false has spread from elsewhere, and is dropped.
+    pub fn release_items(
+        &mut self,
+        context: &Context,
+        is_lagging: bool,
+        is_unsent: impl Fn(ItemId) -> bool,
+    ) -> Vec<(ItemId, Option<Slot>)> {
+        self.drop_spread_items(&is_unsent);
         if self.items.is_empty() {
+            self.is_blocked = false;
             return Vec::new();
         }
         let windows = context.get_slots().iter().map(|slot| (slot, &context.get_peer(slot).send_window));
         let granted_bytes = self.allowance.grant_bytes(context.now, is_network_congested(context, is_lagging));
         let allowance_bytes = granted_bytes.saturating_sub(self.excess_bytes);
         let mut remaining_bytes = self.queued_bytes.min(allowance_bytes);
-        let initial_bytes = self.queued_bytes;
+        let mut released_bytes = 0;
 
         let mut budgets: Vec<_> = windows.map(|(slot, window)| (window.get_free_bytes(), Some(slot))).collect();
         budgets.sort_by_key(|&(free_bytes, _)| Reverse(free_bytes));
@@ -75,20 +83,28 @@ impl LocalQueue {
         let mut released = Vec::new();
         for (mut free_bytes, delegate) in budgets {
             while let Some(item) = self.items.pop_front_if(|_| free_bytes.min(remaining_bytes) > 0) {
+                self.queued_bytes -= item.byte_count;
+                self.drop_spread_items(&is_unsent);
                 free_bytes = free_bytes.saturating_sub(item.byte_count);
                 remaining_bytes = remaining_bytes.saturating_sub(item.byte_count);
-                self.queued_bytes -= item.byte_count;
+                released_bytes += item.byte_count;
                 self.delegated_items.extend(delegate.map(|_| (context.now, item.id)));
                 released.push((item.id, delegate));
             }
         }
-        self.excess_bytes = (self.excess_bytes + initial_bytes - self.queued_bytes).saturating_sub(granted_bytes);
-        self.allowance.record_release(initial_bytes - self.queued_bytes);
+        self.excess_bytes = (self.excess_bytes + released_bytes).saturating_sub(granted_bytes);
+        self.allowance.record_release(released_bytes);
         let elapsed = context.now - std::mem::replace(&mut self.release_time, context.now);
         self.recent_bytes *= (-elapsed.div_duration_f64(CAPACITY_DURATION)).exp();
-        self.recent_bytes += (initial_bytes - self.queued_bytes) as f64;
+        self.recent_bytes += released_bytes as f64;
         self.is_blocked = !self.items.is_empty();
         released
+    }
+
+    fn drop_spread_items(&mut self, is_unsent: impl Fn(ItemId) -> bool) {
+        while let Some(item) = self.items.pop_front_if(|item| !is_unsent(item.id)) {
+            self.queued_bytes -= item.byte_count;
+        }
     }
 
     pub fn pop_delegated_item(&mut self, now: Duration) -> Option<ItemId> {

@@ -33,6 +33,8 @@ use crate::{
 };
 
 const REPAIR_DELAY: Duration = Duration::from_millis(150);
+/// The same while bandwidth is limited, when a missing push is usually in a queue.
+const LIMITED_REPAIR_DELAY: Duration = Duration::from_millis(450);
 /// How many peers outside the tree get the announcement of a pushed transaction that probes the tree. One peer gets that
 /// of any other pushed transaction.
 const PROBE_FANOUT: usize = 4;
@@ -180,6 +182,14 @@ impl<T: Item> Gossip<T> {
             let path_allowance = context.get_round_trip(slot).saturating_sub(USUAL_ROUND_TRIP_LIMIT) * 3 / 2;
             self.lag.record_arrival(context.now, wait.saturating_sub(path_allowance));
             self.deliveries.push(create_delivery(context, slot, tree, entry));
+        } else if entry.arrival == Arrival::Queued {
+            // The client has also sent it to another node. It leaves the local queue, and continues on that node's tree.
+            entry.arrival = Arrival::Pushed { slot: slot as u8 };
+            if tree != RECEIVER_TREE {
+                entry.tree = tree;
+            }
+            entry.mark_handled(context.now);
+            self.unsent_ids.push(entry.fingerprint as ItemId);
         } else if let Arrival::Pushed { slot: first_slot } = entry.arrival
             && let Some(parent) = self.trees.get_parent(tree)
         {
@@ -197,7 +207,8 @@ impl<T: Item> Gossip<T> {
     fn handle_announcement(&mut self, context: &Context, slot: Slot, tree: TreeId, id: ItemId) {
         let Some(entry) = self.cache.get_mut(id) else {
             let expects_push = self.trees.get_parent(tree).is_some_and(|parent| parent != slot);
-            let deferral = context.compute_deferral(REPAIR_DELAY) * u32::from(expects_push);
+            let repair_delay = if context.is_bandwidth_limited() { LIMITED_REPAIR_DELAY } else { REPAIR_DELAY };
+            let deferral = context.compute_deferral(repair_delay) * u32::from(expects_push);
             return self.pulls.handle_announcement(context.now, slot, id, deferral);
         };
         entry.holders.insert(slot);
@@ -306,7 +317,9 @@ impl<T: Item> Gossip<T> {
     }
 
     fn release_local_items(&mut self, context: &mut Context) {
-        for (id, delegate) in self.local_queue.release_items(context, self.is_lagging(context)) {
+        let is_unsent =
+            |id| self.cache.get(id).is_some_and(|entry| entry.arrival == Arrival::Queued && !entry.is_final);
+        for (id, delegate) in self.local_queue.release_items(context, self.is_lagging(context), is_unsent) {
             let Some(entry) = self.cache.get_mut(id) else { continue };
             entry.arrival = if delegate.is_some() { Arrival::Repeated } else { Arrival::Local };
             entry.mark_handled(context.now);

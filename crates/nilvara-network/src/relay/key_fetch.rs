@@ -8,6 +8,8 @@ use crate::context::{Context, Slot, SlotSet};
 const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
 /// Added to the expected time of the next segment to give the time at which a further peer is asked.
 const OVERDUE_MARGIN: Duration = Duration::from_millis(60);
+/// The same while bandwidth is limited.
+const LIMITED_OVERDUE_MARGIN: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 pub struct KeyFetch {
@@ -48,6 +50,9 @@ impl KeyFetch {
         let (response_time, slot) =
             candidates.map(|slot| (context.now + context.estimate_response_time(slot), slot)).min()?;
         let is_due = self.expected_time.is_none_or(|time| {
+            if context.is_bandwidth_limited() {
+                return context.now >= time + context.compute_deferral(LIMITED_OVERDUE_MARGIN);
+            }
             response_time + MIN_HEDGE_GAIN < time || context.now >= time + context.compute_deferral(OVERDUE_MARGIN)
         });
         is_due.then(|| {

@@ -184,6 +184,10 @@ impl PayloadFetch {
             if let Some((_, times)) = self.chunks.iter_mut().find(|(index, _)| *index == chunk_index) {
                 *times = ChunkTimes::default();
             }
+            // Part of a chunk is as unverified as gossip. Caching it saves its download by gossip and for a rival.
+            for transaction in transactions.iter().filter(|_| !provider.is_faulty) {
+                gossip.distinct_count += u64::from(gossip.cache.get_or_insert(context.now, transaction).1);
+            }
             return;
         }
         transactions.retain(|transaction| gossip.cache.insert_included(context.now, transaction));
@@ -253,7 +257,8 @@ impl PayloadFetch {
             if is_full {
                 break;
             }
-            let is_faster = is_small && now + round_trip + MIN_HEDGE_GAIN < times.expected_time;
+            let is_faster =
+                is_small && !context.is_bandwidth_limited() && now + round_trip + MIN_HEDGE_GAIN < times.expected_time;
             if !(now >= times.overdue_time || is_faster)
                 || !assembly.needs_download(*chunk_index)
                 || provider.requests.contains_key(chunk_index)

@@ -120,14 +120,14 @@ impl PayloadRelay {
         }
     }
 
-    pub fn publish_payload(&mut self, block: &Block, payload: Payload) {
+    pub fn publish_payload(&mut self, context: &Context, block: &Block, payload: Payload) {
         if let Some(state) = self.activate_block(block)
             && !matches!(state.content, Content::Complete(_))
         {
             state.byte_count = payload.iter().map(|transaction| transaction.encoded_length() as u64).sum();
             state.uncached_count = payload.len();
             if state.manifest.is_none() {
-                state.push_hop_count = get_push_hop_count(&state.commitment);
+                state.push_hop_count = get_push_hop_count(context, &state.commitment);
             }
             (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());
         }
@@ -307,8 +307,14 @@ fn drop_content(content: Content) {
     }
 }
 
-fn get_push_hop_count(commitment: &PayloadCommitment) -> u8 {
-    if commitment.transaction_count <= MAX_FLOODED_KEYS { u8::MAX } else { KEY_PUSH_HOP_COUNT }
+fn get_push_hop_count(context: &Context, commitment: &PayloadCommitment) -> u8 {
+    if commitment.transaction_count <= MAX_FLOODED_KEYS {
+        u8::MAX
+    } else if context.is_bandwidth_limited() {
+        1
+    } else {
+        KEY_PUSH_HOP_COUNT
+    }
 }
 
 impl PayloadState {
@@ -354,7 +360,7 @@ impl PayloadState {
             (PayloadFrame::Manifest { manifest, push_hop_count }, None)
                 if manifest.matches_commitment(&self.commitment) =>
             {
-                let max_hop_count = get_push_hop_count(&self.commitment);
+                let max_hop_count = get_push_hop_count(context, &self.commitment);
                 self.push_hop_count = push_hop_count.min(max_hop_count).saturating_sub(1);
                 let assembly = Assembly::new(block, self.commitment.transaction_count as usize, manifest.clone());
                 fetch.set_assembly(context, slot, assembly);

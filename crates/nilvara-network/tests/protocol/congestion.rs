@@ -81,3 +81,50 @@ fn a_longer_path_is_not_taken_for_congestion() {
     assert!(totals[17] >= 2000 * 15, "delivered by second: {totals:?}");
     assert!(simulation.nodes.iter().all(|node| !node.protocol.is_congested()));
 }
+
+#[test]
+fn only_a_node_with_a_full_link_reports_that_it_lags() {
+    let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
+    for _ in 0..3 {
+        run_one_second(&mut simulation, 4, 4000, &mut counts);
+    }
+    for (megabits, expected_indexes) in [(1000.0, &[][..]), (3.0, &[11])] {
+        simulation.nodes[11].megabits = megabits;
+        for _ in 0..4 {
+            run_one_second(&mut simulation, 4, 4000, &mut counts);
+        }
+        let trace = trace_run(&mut simulation, SECOND);
+        let is_lagging = |index: &usize| trace.events[*index].iter().any(|event| matches!(event, Event::Lagging));
+        assert_eq!(Vec::from_iter((0..MESH_SIZE).filter(is_lagging)), expected_indexes);
+    }
+}
+
+#[test]
+fn a_queued_transaction_that_becomes_final_is_not_released() {
+    let (mut simulation, transactions) =
+        (connect_nodes(NetworkConfig::default(), MESH_SIZE), create_transactions(0..30_000));
+    simulation.nodes[0].megabits = 2.0;
+    submit_transactions(&mut simulation, 0, &transactions);
+    trace_run(&mut simulation, SECOND);
+    assert!(!simulation.nodes[0].protocol.get_backlog().is_zero());
+    simulation.nodes[0].protocol.handle_command(Command::ReleaseTransactions(Arc::new(transactions)));
+    trace_run(&mut simulation, SECOND);
+    assert_eq!(simulation.nodes[0].protocol.get_backlog(), Duration::ZERO);
+}
+
+#[test]
+fn keys_arrive_in_one_copy_after_congestion() {
+    let [idle_count, congested_count] = [100, 24_000].map(|burst_count| {
+        let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), NETWORK_SIZE), [0; NETWORK_SIZE]);
+        let transactions = create_transactions(0..1000);
+        submit_transactions(&mut simulation, 0, &transactions);
+        simulation.nodes.iter_mut().for_each(|node| node.megabits = 15.0);
+        for rate in [100, 100, 100, burst_count, 0, 0, 0, 0, 0] {
+            run_one_second(&mut simulation, 4, rate, &mut counts);
+        }
+        let trace = propagate_block(&mut simulation, &transactions, 2 * SECOND);
+        assert!((1..NETWORK_SIZE).all(|index| trace.has_payload(index, &transactions)));
+        trace.frames.iter().filter(|frame| matches!(frame, Frame::Payload(_, PayloadFrame::Keys { .. }))).count()
+    });
+    assert!(congested_count < NETWORK_SIZE && idle_count > NETWORK_SIZE, "{congested_count} and {idle_count} frames");
+}

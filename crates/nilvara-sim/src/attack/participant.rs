@@ -116,7 +116,8 @@ impl Participant {
 
     /// Returns a copy of `heartbeat` in which the key of `keyring` says that it signs.
     pub fn sign_heartbeat(&self, heartbeat: &Heartbeat, keyring: &dyn Keyring) -> ConsensusMessage {
-        let mut heartbeat = Heartbeat { key: keyring.public_key(), is_signing: true, ..heartbeat.clone() };
+        let mut heartbeat =
+            Heartbeat { key: keyring.public_key(), is_signing: true, is_lagging: false, ..heartbeat.clone() };
         heartbeat.signature =
             keyring.sign(&heartbeat.compute_signing_hash(&self.consensus.pool().checkpoint().network_id));
         ConsensusMessage::Heartbeat(Arc::new(heartbeat))
