@@ -56,5 +56,20 @@ Eight nodes per 6-core VM, an MTU of 1,500 and 0.5% loss. One run per cell.
 A height takes 0.8 s, so the floor of the maximum is about 3.6 s: the spreading of a transfer, a wait for the next proposal, the prepare, and `Δ`.
 At 9c5c0ca the network thread took 0.092 of a core, consensus 0.029, the verifier 0.025 and the ledger 0.020.
 
-The second `combined` run missed 15 s through one episode of about 20 s. Its logs were not kept. A run of attacker-led heights that reaches backoff
-would explain it, and 150 s holds too few heights to estimate that tail. The backoff rule also changed between the two commits, so a regression is not excluded.
+### The 16.5 s under `combined`
+
+The second run missed 15 s through one episode of about 20 s, and its logs were not kept. The suspects were backoff, a shrinking payload limit, and
+fetches from the attacker. None appeared in the simulator:
+
+| Simulated, with bursts | p99 | Heights in backoff |
+|---|---|---|
+| 64 nodes on links, 100 s | 9.0 s | 0 |
+| 17 nodes with the delays of 800, 40 seeds of 160 s | 8.8 to 15.3 s, median 11.2 s | 0 |
+
+The longest waits that I traced were consecutive heights with the attacker at rank 0. Each takes 1.8 to 2.2 s, because it releases its last chunk just as
+the block of rank 1 has spread.
+
+The genesis of a devnet with `--hosts` is deterministic, and fixes the first epoch's leaders. Recomputed for that run, it gives the attacker rank 0 at
+the six heights from 62 to 67, which the 50 s run would not have reached. Six times 2.2 s, plus about 5 s for the honest block and the wait after a contested height,
+matches the measured maximum of 18.6 s. A run of 100 heights has six in a row with a probability of 1.8%. In 150 s, 1% of the transfers is under 2 s of load, so
+the p99 of such a run is that of its one worst episode.

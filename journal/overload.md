@@ -150,3 +150,42 @@ worst 10 s then settled 2,300/s, but the gain in the mean is within the spread o
 
 **Wrong guesses, not kept.** Leaders that take only transactions older than 1.5 s during congestion settled 2,510/s against
 2,630. Refusing transactions behind a sequence gap after an overload gave 3,230 and 3,490/s against 3,280.
+
+### Duplicates
+
+The simulator reached a far higher share than real nodes, which received each transaction 1.26 times against its 1.07. A log of each
+node's gossip per second showed why: congestion followed blocks, of which every node lacked thousands of transactions.
+
+A leader leaves out its own transactions that are newer than its oldest unsent one. But the mempool admits a request of up to 4,096 a moment
+*before* the network queues it, so all of a partly sent request counted as sent. It spread as chunks, again for each rival, and again as gossip.
+The simulator submits 20 to 75 at a time, and so hid this. The limit now has a margin of 250 ms.
+
+The eight real nodes above, at load averages of 100 to 650. They now settle all of 5,200/s. One run per row, each including the previous:
+
+| Version | Outcomes per second | Copies |
+|---|---|---|
+| Before | 3,200 | 1.26 |
+| For 10 s after congestion, keys are pushed over one hop and no request is hedged. A queued transaction that arrives by gossip leaves the queue | 3,240 | 1.28 |
+| Parts of chunks enter the cache | 3,260 | 1.21 |
+| The margin | 3,960; 5,100 in the last 30 s | 1.06 |
+
+The second row gains in the simulator, where keys had arrived in six copies. With 24 nodes, 10 Mbit/s carried 3,630/s instead of 3,100/s, and a
+burst's p99 at 25 Mbit/s fell from 6.6 and 7.1 s to 5.5 and 6.0 s.
+
+Then 32 real nodes on 1-core VMs at 25 Mbit/s, whose clients share that link. Outcomes per second after the first 10 s, one run each:
+
+| Version | 9,000 to 11,000/s offered | 26,000 to 30,000/s | Copies under the latter |
+|---|---|---|---|
+| As above | 7,700 | 7,700 | 1.17 |
+| A large request's refusal waits 3 µs per byte | 8,400 | 8,200 | 1.17 |
+| After congestion, a push may be 450 ms late instead of 150 ms | 9,100 | 7,500 | 1.16 |
+| The origin's limit falls by 12% a second instead of 5% | 8,800 | 8,500 | 1.10 |
+
+These differences are near the noise, and on the eight nodes the faster decay gave 3,780/s. The delayed refusal cut the refused transactions from 6.9 to 1.8 million. With the slower decay, the network
+stayed congested for over half of the time, and some origins had a backlog of 79 s; with the faster one, 37 s.
+
+The last interval of three overload runs is left out. The load generator's outcomes fell there, once to zero, while blocks kept their size. It downloads each block
+from one node, over that node's full link. [Performance](../docs/performance.md#links) therefore counts final transfers at a node.
+
+**Not kept**, simulated with 24 nodes against 3,790/s: leaders that take only transactions older than 0.6 s (3,550), a threefold lag threshold (3,360),
+no delegation (3,500), and releasing half during congestion (3,480).
