@@ -11,7 +11,11 @@ Every figure is from the simulator's message model on `fast`, unless it says oth
 
 Its defaults are 12 honest nodes, 100 attacker keys, chosen delays and 10 minutes. A *permanent* stall lasted to the end of its run.
 
-## Found and fixed
+**The last attempt, at 5580e36, still found [cases over the limits](#still-over-the-limits).** No run had a conflict, a panic, a halt or a penalty of an honest node.
+
+## First attempt
+
+### Found and fixed
 
 | Flaw | Arguments | Before | After | Fix |
 |---|---|---|---|---|
@@ -32,7 +36,7 @@ Two more were found and fixed by reading, and never reproduced:
 - A late vote that meets only the ancestor's work was added to an uncle with a higher one. That would penalize honest peers,
   or panic the next leader. It has no regression test.
 
-## Still over the limits
+### Over the limits at its end
 
 Measured at d4955aa, the last two rows at 5b960d0.
 
@@ -43,7 +47,7 @@ Measured at d4955aa, the last two rows at 5b960d0.
 | A tenfold miner that leaves, while a quarter of the weight is silent | Stall up to 26 s |
 | The `withhold` attack through a partition of one hour | Recovery 4.4 s and a later stall of 45 s. The attacker has 43.5% of the work included in that run of 70 minutes, because honest miners stop at the vote limit |
 
-## Tried without a finding
+### Tried without a finding
 
 - `forced-backoff --delays ordinary --relays 787 --duration 20m`: p99 11.8 s. It does not keep the nodes in backoff.
 - The first `payload-shrinking` hid its block from the honest leader, who then never proposed a payload that could lose: p99 24 s.
@@ -54,10 +58,83 @@ Measured at d4955aa, the last two rows at 5b960d0.
   have chosen delays and a crash, and recover in 39 to 69 s. The fifth did not recover within 100 s: a tenfold miner stayed for
   110 s with epochs of 8 heights, which probably moved the reference rate.
 
-## Read but not tried
+### Read but not tried
 
 - The simulated attacker answers no sync request. A peer that first claims a far height and then proves each commit early might
   keep one node syncing.
 - In backoff every signer may lead. While no honest block exists at a stalled height, each attacker key can have two blocks relayed.
 - A signer whose clock is over `5Δ` slow shares its token bucket with replays of its old requests.
 - None of these strategies ran on real processes, on the links model, or on the other profiles.
+
+## Second attempt
+
+Another reviewer started at cbaab48, which added rule C7 and mining on the candidate. `SHORT` stands for `--delays ordinary --rate 100`.
+
+### Fixed in this attempt
+
+| Flaw | Arguments | Before | After | Fix |
+|---|---|---|---|---|
+| A leader sent each peer a different block. Each mined on its own for `Δ`, and dropped the votes on all but two | `vote-splitting --nodes 65 --duration 4m` | 29.5% of the weight, without any fault | 25.0% | Miners vote only on prepared blocks again |
+| Votes expired on the smaller side of a partition only. One old vote per height then made that side delay every honest block for 32 heights | `partial-expiry --seed 2 --delays ordinary --duration 12m --fault '60s partition 0-2' --fault '90s heal'` | Stall 61 s | 10.5 s | Prepares from over a third on a delayed block cancel the expiry |
+| A node with a wrong clock let votes expire at each restart, with the same effect | The same for 8 minutes, with `--fault '59s clock 0-3 -2m' --fault '60s restart 0-3'` instead | Stall 79 s | 6.0 s | The same |
+| One block with a future timestamp hid an outage of all nodes from rule C7 | `future-timestamps SHORT --duration 30m --fault '100s crash 0-11' --fault '280s restart 0-11' --fault-period 5m` | 43.5% | 24.4% | The median of nine timestamps |
+| Suspended nodes relayed and kept two blocks of every attacker key, and each poll took quadratic time | `block-flood --seed 2 --delays ordinary --attacker-keys 1000 --duration 3m --fault '20s partition 0-2' --fault '140s heal'` | 32 s of CPU time | 4 s | While cut off, a node relays only the drawn leaders' blocks |
+| `vote_work` rose for 20 s after a tenfold miner had left, while a quarter was silent | `report-reordering --delays ordinary --vote-work 8 --duration 140s --seeds 20 --fault '30s miner 0-9 1x' --fault '40s miner 0-9 0x'` | Stall 28 s, over 20 s in 5 seeds | 14 s | No rise after a slow height |
+
+The first, third and fourth have a test in `tests/simulation/liveness.rs`. The scenario of each test was over its limit before the fix.
+
+### Still over the limits
+
+| Case | Result | Cause |
+|---|---|---|
+| `leader-suppression --duration 1h`, 12 seeds | p99 58 to 76 s, over 60 s in 10. The longest stall is 92 s, and over 60 s in 6 | A leader that has executed a better block proposes none, and learns of its twin almost `2Δ` late. Each leading key repeats that. [Fallback blocks](backoff.md) were built and dropped |
+| `vote-omission SHORT --duration 20m --fault '60s partition 0-2' --fault '660s heal'` | 39.8% of the run's work, and 27.4% with `--variant no-vote-expiry` | The larger side needs the attacker's prepares, so the attacker ends each height after 22 s. Leaders then omit the honest late votes, and signers still accept the attacker's |
+| The same with a partition of one minute in five, or of 20 s at 50/50 in every two minutes | 27.4 to 30.1%, and 28.0%. Without rule C7, 24.4% and 24.9% | The same |
+| `expiry-cancellation SHORT --duration 1h --fault '100s partition 0-5' --fault '280s heal' --fault-period 5m` | 28.0% at 25005a1, and 25.1% at 07d9b2d with the same rule | One side gets the attacker's hidden votes, so that the other delays its block and then cancels the expiry |
+| `report-reordering --delays ordinary --vote-work 8 --duration 190s --fault '30s miner 0 10x' --fault '90s miner 0 0x'` | Stall 24 s, at the miner's own node. Spread over ten nodes, it stalls them for about 11 s | A node's own votes do not count for its vote bound. This explains the third case of the first attempt |
+| `nilvara simulate --seed 1 --nodes 13 --attacker-share 0.25 --attacker-keys 100 --attack withhold --network links --delays ordinary --rate 1000 --duration 200s --fault '10s bandwidth 4Mbit 0-2'` | Heights of 20 to 60 s until the end, and a stall of 95 s. With `silent`, p99 is 5.9 s | Not traced. The quorum needs the slow nodes. Probably each payload holds the backlog of the last height, and none loses, so leaders never propose less |
+
+`scripts/stall_schedules.py` now also steps clocks, and allows 15 s without an attacker. It reported 0 of 300 schedules at cbaab48, 9 of 500 from seed
+730,000 at 25005a1, and 1 of 150 from 740,000 at 5580e36. None of the ten has an attacker, and all recover within 16 to 34 s. The causes are
+inferred from status logs:
+
+| Seeds | At 07d9b2d or later | Probable cause |
+|---|---|---|
+| 730,025, 730,131, 730,165, 730,493 | 13 to 29 s | After a restart during a delay over `Δ`, the next report request is up to `16Δ` away |
+| 730,037, 730,164, 730,382, 730,423, 740,052 | Two pass, the others take 19 to 24 s | Rule C5 delays each of the four heights that rule R2 needs. Restarted nodes now skip that wait, but the others do not |
+| 730,203 | 15.8 s | Rule C7 delays an honest block |
+
+### The geometric tail
+
+`forced-backoff` uses no flaw, only its share of the leaders. Each run is one simulated hour.
+
+| Delays | Hours | p99 | Hours with a stall or censorship over 60 s | Longest stall |
+|---|---|---|---|---|
+| Chosen, `--tick 100ms` | 12 | 47 to 61 s | 2 | 70 s |
+| Ordinary, `--relays 787` | 4 | 10.5 to 11.2 s | 0 | 16 s |
+
+With chosen delays, a restart of all nodes took 30 to 41 s in 29 of 30 seeds, and 59.6 s in one (25005a1).
+
+### No finding
+
+- The four strategies against rule R1 with the shorter wait of rule R2: recovery within the 15 s of their tests, and 9.1 s with two empty disks of 12.
+- `vote-starvation --nodes 65 --duration 6m` splits votes and hides its own, to starve the vote bound: p99 28 s, even with mining on the candidate.
+- `vote-splitting` with ordinary delays gained nothing: 25.1%.
+- `future-timestamps --delays ordinary --vote-work 8` against retargeting: p99 5.7 s, and a stall of 17 s with a tenfold miner.
+- `forced-backoff --network links --tick 5ms --delays ordinary --rate 500 --duration 3m`: p99 11.2 s.
+- Of 200 schedules on the links model, four took over 15 s. One took 18.6 s before rule R2 changed. Three combine 20% loss with a delay of 5 s. The model
+  fixes a retransmission's time when the packet is first sent, so that fault outlasts its heal.
+- `forced-backoff --epoch-length 240 --tick 100ms --duration 2h --rate 500` at d3a9a45: p99 155 s on `one-block` and 207 s on `k51`, with at most 25.3% of
+  the weight. The time limits do not apply to those profiles.
+
+### Wrong guesses
+
+- The first `vote-splitting` seemed harmless. The simulator never served the payload of a hand-built block whose parent had transactions, so no node
+  executed it. `key-placement` and `seed-grinding` build blocks the same way, and were repeated: stall 5.9 s, censorship 7.6 s.
+- The first `partial-expiry` defeated itself: its first delayed height exceeded 20 s, after which all leaders omitted the old votes.
+
+### Not tried
+
+- No strategy forges `is_lagging`. By reading, at most a third of the weight abstains, so the attacker leads at most 37.5% of the heights outside backoff.
+- Five future timestamps among the last nine blocks would still hide an outage.
+- False answers to sync requests, replays against a signer with a slow clock, votes on forged uncles or across an epoch boundary, and real processes.

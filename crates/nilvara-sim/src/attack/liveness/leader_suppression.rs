@@ -40,7 +40,7 @@ impl Strategy for LeaderSuppression {
                 let Some(block) = sign_block_variant(participant, *key, variant) else { return Vec::new() };
                 let message = release_payload(participant, block);
                 self.schedule.push((send_time, Audience::Except(excluded_keys.clone()), message));
-                send_time += delay_bound * 4 / 5;
+                send_time += delay_bound * 9 / 10;
             }
         }
         Vec::new()
