@@ -49,6 +49,11 @@ no rule can serve both.
 | Refuse every repetition without a flag | The ordinary retry of a stuck payment fails |
 | **Refuse if the payment was final before the call began, until a call says that it is a retry** | Chosen. Only then can a caller know of the first payment's success |
 
+A retry at first skipped a locked entry, like a plain call. A caller whose own timeout had passed during a stall therefore paid twice,
+as the [promise check](promise-check.md) showed on real nodes. Waiting for the lock or refusing would not help, because the first call then
+removes the entry and the next retry pays. So a retry copies the running call's transaction into its own entry. The cost: if
+two identical payments are meant and one crashed before signing, its retry reports the other's id.
+
 ## Sharing the lane with `pay`
 
 A transfer with a reference now signs in that row's lane. Two unrelated payments then sometimes meet in one lane. Moving

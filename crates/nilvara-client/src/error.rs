@@ -56,6 +56,8 @@ pub enum Error {
     ReplacedNetwork,
     #[error("the timeout has passed while another transaction was pending in lane {0}")]
     LaneTimeout(u16),
+    #[error("a running call with this recipient, asset and reference is about to sign; wait for its result")]
+    RunningPayment,
     /// An earlier attempt may have settled, or may still settle. Repeat the call.
     #[error("the outcome of the payment is unknown: {0}")]
     UnresolvedPayment(Box<Error>),

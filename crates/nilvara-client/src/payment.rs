@@ -18,7 +18,7 @@ pub enum Deduplication {
     /// Resumes an identical payment of the wallet's journal whose outcome no caller has received. If that one is final
     /// already, the call can also be a further payment, so it fails with [`Error::AlreadyPaid`].
     Journal,
-    /// Like `Journal`, for a call that is known to be a retry.
+    /// Like `Journal`, for a call that is known to be a retry. Also joins an identical call that still runs.
     Retry,
     /// Finds the key in the ledger, and needs no local state.
     Key(IdempotencyKey),
@@ -77,8 +77,10 @@ impl Wallet {
         }
         let (entry, transaction) = match &deduplication {
             Deduplication::Journal | Deduplication::Retry => {
-                let entry = self.journal.claim_entry(self.client.network_id(), &self.address(), &transfer)?;
-                let transaction = entry.transaction.clone();
+                let is_retry = matches!(deduplication, Deduplication::Retry);
+                let mut entry =
+                    self.journal.claim_entry(self.client.network_id(), &self.address(), &transfer, is_retry)?;
+                let transaction = entry.transaction.clone().or(entry.running_transaction.take());
                 (Some(entry), transaction)
             }
             Deduplication::Key(_) => (None, None),

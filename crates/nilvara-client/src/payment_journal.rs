@@ -63,6 +63,8 @@ pub(crate) struct JournalEntry {
     file: LockedFile,
     /// What an earlier call or this one has saved.
     pub transaction: Option<Transaction>,
+    /// What an identical call that still runs has saved, if this one is its retry.
+    pub running_transaction: Option<Transaction>,
 }
 
 struct LockedFile(File);
@@ -92,12 +94,14 @@ impl PaymentJournal {
             .is_ok_and(|paths| paths.iter().any(|path| !path.to_string_lossy().contains(&own_prefix)))
     }
 
-    /// Locks the entry of an abandoned payment that equals `transfer`, or else a new entry.
+    /// Locks the entry of an abandoned payment that equals `transfer`, or else a new entry. With `is_retry`, fails
+    /// instead if a running call may be about to sign that payment.
     pub(crate) fn claim_entry(
         &self,
         network_id: &NetworkId,
         sender: &PublicKey,
         transfer: &Transfer,
+        is_retry: bool,
     ) -> Result<JournalEntry, Error> {
         let prefix = format_prefix(sender, &PaymentKey::from_transfer(transfer));
         let asset = match &transfer.asset {
@@ -105,24 +109,41 @@ impl PaymentJournal {
             Asset::Issued(currency) => format!("{}_{}", currency.code(), currency.issuer()),
         };
         let prefix = format!("{prefix}-{:.16}-{asset}-", network_id.to_string());
+        let is_identical =
+            |saved: &Transaction| get_sole_transfer(saved).is_some_and(|other| is_same_payment(other, transfer));
         let claim_entry = || {
-            let _directory_lock = self.lock_directory()?;
+            let (_directory_lock, mut running) = (self.lock_directory()?, Vec::new());
             for path in self.list_paths(&prefix)? {
-                let Some(mut file) = try_lock_file(&path)? else { continue };
+                let Some(mut file) = try_lock_file(&path)? else {
+                    if is_retry {
+                        running.push(read_transaction(&mut File::open(path)?)?);
+                    }
+                    continue;
+                };
                 match read_transaction(&mut file.0)? {
                     // The write did not complete, so nothing was sent.
                     None => fs::remove_file(path)?,
-                    Some(saved) if get_sole_transfer(&saved).is_some_and(|other| is_same_payment(other, transfer)) => {
-                        return Ok(JournalEntry { path, file, transaction: Some(saved) });
+                    Some(saved) if is_identical(&saved) => {
+                        return Ok(Some(JournalEntry {
+                            path,
+                            file,
+                            transaction: Some(saved),
+                            running_transaction: None,
+                        }));
                     }
                     Some(_) => {}
                 }
             }
+            let running_transaction = running.iter().flatten().find(|saved| is_identical(saved)).cloned();
+            if running_transaction.is_none() && running.contains(&None) {
+                return Ok(None);
+            }
             let path = self.directory.join(format!("{prefix}{:016x}.json", rand::random::<u64>()));
             let file = LockedFile(File::create_new(&path)?);
-            file.0.lock().map(|()| JournalEntry { path, file, transaction: None })
+            file.0.lock().map(|()| Some(JournalEntry { path, file, transaction: None, running_transaction }))
         };
-        claim_entry().map_err(|cause| self.convert_error(cause))
+        let entry = claim_entry().map_err(|cause| self.convert_error(cause))?;
+        entry.ok_or_else(|| Error::UnresolvedPayment(Error::RunningPayment.into()))
     }
 
     /// Saves only the first transaction of a payment. Its nonce locates any later one.

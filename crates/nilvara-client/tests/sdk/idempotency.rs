@@ -53,6 +53,22 @@ async fn abandoned_final_payment_is_reported_only_to_a_retry() {
 }
 
 #[tokio::test]
+async fn retry_of_a_running_payment_pays_once() {
+    let node = TestNode::start();
+    let (client, transfer) = (create_client(&[&node]), create_transfer(1, 5));
+    let wallet = open_wallet(&client).await;
+    let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+    let result = wallet.retry_transfer(transfer.clone(), NO_WAIT).await;
+    assert!(matches!(result, Err(Error::UnresolvedPayment(_))), "{result:?}");
+
+    let signed = get_unresolved(running.settle(NO_WAIT, |_| Ok(()), |_| {}).await);
+    assert_eq!(get_unresolved(wallet.retry_transfer(transfer.clone(), NO_WAIT).await), signed);
+    node.finalize_until(running.settle(WAIT, |_| Ok(()), |_| {})).await.unwrap();
+    assert_eq!(&wallet.retry_transfer(transfer, WAIT).await.unwrap().id, signed.id());
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
+}
+
+#[tokio::test]
 async fn settling_the_transactions_of_an_error_resolves_the_payment() {
     let node = TestNode::start();
     let client = create_client(&[&node]);

@@ -88,6 +88,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 /// Checked after the failure, because a concurrent run can sign and send the payment at any time.
 fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> bool {
+    if matches!(error.downcast_ref(), Some(Error::UnresolvedPayment(_))) {
+        return true;
+    }
     if let Some(path) = &arguments.transaction_file {
         return path.try_exists().unwrap_or(true);
     }

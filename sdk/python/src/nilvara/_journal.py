@@ -15,7 +15,7 @@ from typing import BinaryIO
 
 from ._attempt import PaymentTerms, decode_attempt
 from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, format_json, parse_versioned_json
-from .errors import InvalidInputError
+from .errors import InvalidInputError, UnresolvedError
 from .genesis import Genesis
 from .transaction import Transaction
 
@@ -66,6 +66,8 @@ class JournalEntry:
     lock: ExitStack
     # What an earlier call or this one has saved.
     transaction: Transaction | None
+    # What an identical call that still runs has saved, if this one is its retry.
+    running_transaction: Transaction | None
 
 
 class PaymentJournal:
@@ -80,15 +82,18 @@ class PaymentJournal:
         return any(path.name.split("-")[1] != self._genesis.network_id[:8].hex() for path in paths)
 
     @contextmanager
-    def claim_entry(self, sender_key: bytes, terms: PaymentTerms) -> Iterator[JournalEntry]:
-        """Locks the entry of an abandoned payment with `terms`, or else a new entry."""
+    def claim_entry(self, sender_key: bytes, terms: PaymentTerms, is_retry: bool) -> Iterator[JournalEntry]:
+        """Locks the entry of an abandoned payment with `terms`, or else a new entry.
+
+        With `is_retry`, raises `UnresolvedError` instead if a running call may be about to sign that payment.
+        """
         asset = (
             terms.asset.replace(":", "_") if ":" in terms.asset else self._genesis.get_currency(terms.asset).asset_id
         )
         with ExitStack() as lock:
             with self._convert_errors(), self._lock_directory():
                 prefix = f"{_format_prefix(sender_key, terms)}-{self._genesis.network_id[:8].hex()}-{asset}-"
-                entry = self._select_entry(prefix, terms, lock)
+                entry = self._select_entry(prefix, terms, is_retry, lock)
             try:
                 yield entry
             finally:
@@ -130,12 +135,16 @@ class PaymentJournal:
                 if attempt and is_resolved(attempt[0]):
                     path.unlink()
 
-    def _select_entry(self, prefix: str, terms: PaymentTerms, lock: ExitStack) -> JournalEntry:
+    def _select_entry(self, prefix: str, terms: PaymentTerms, is_retry: bool, lock: ExitStack) -> JournalEntry:
+        running = []
         selected_path, transaction = self._directory / f"{prefix}{secrets.token_hex(8)}.json", None
         for path in [self._directory / name for name in os.listdir(self._directory) if name.startswith(prefix)]:
             with _lock_file(path, is_blocking=False) as file:
                 attempt = self._read_attempt(file) if file else None
             if not file:
+                if is_retry:
+                    with path.open("rb") as running_file:
+                        running.append(self._read_attempt(running_file))
                 continue
             if not attempt:
                 # The write did not complete, so nothing was sent.
@@ -143,9 +152,13 @@ class PaymentJournal:
             elif attempt[1] == [terms]:
                 selected_path, transaction = path, attempt[0]
                 break
+        running_transaction = next((saved[0] for saved in running if saved and saved[1] == [terms]), None)
+        if not (transaction or running_transaction) and None in running:
+            cause = "a running call with this recipient, asset and reference is about to sign; wait for its result"
+            raise UnresolvedError(f"the outcome of the payment is unknown: {cause}", [], [])
         file = lock.enter_context(_lock_file(selected_path, is_blocking=True))
         assert file
-        return JournalEntry(selected_path, file, lock, transaction)
+        return JournalEntry(selected_path, file, lock, transaction, running_transaction)
 
     def _read_attempt(self, file: BinaryIO) -> tuple[Transaction, list[PaymentTerms]] | None:
         content = file.read()

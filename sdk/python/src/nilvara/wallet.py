@@ -88,7 +88,7 @@ class Wallet:
         Calls with one `idempotency_key` pay at most once in total, in any processes and through any nodes. Without a
         key, the call resumes an identical payment of this machine that ended without an outcome, by an exception or a
         crash. If that one is final already, the call can also be a further payment, so without `is_retry` it raises
-        `AlreadyPaidError`.
+        `AlreadyPaidError`. With `is_retry`, it also joins an identical call that still runs.
         """
         check_max_risk(max_risk)
         transfer.to_operation(self._genesis)
@@ -104,13 +104,13 @@ class Wallet:
         if idempotency_key is not None:
             outcome = settle_payment(LaneCursor(self._lane_index, transfer, *hash_idempotency_key(idempotency_key)))
         else:
-            with self._journal.claim_entry(self._key.account_key, terms) as entry:
-                start_height = 0
+            with self._journal.claim_entry(self._key.account_key, terms, is_retry) as entry:
+                start_height, transaction = 0, entry.transaction or entry.running_transaction
                 if entry.transaction and not is_retry:
                     with _mark_unresolved(entry.transaction):
                         start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
                 try:
-                    outcome = settle_payment(None, entry.transaction, partial(self._journal.save_transaction, entry))
+                    outcome = settle_payment(None, transaction, partial(self._journal.save_transaction, entry))
                 except ReferenceReuseError:
                     self._journal.remove_entry(entry)
                     raise
