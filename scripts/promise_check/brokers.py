@@ -54,7 +54,7 @@ class Brokers:
     """Each operation takes a round `index`, which selects its lane, its references and its three nodes."""
 
     def __init__(self, network: Network, recorder: Recorder, seed: int) -> None:
-        self.network, self.recorder, self._seed = network, recorder, seed
+        self.network, self.recorder, self.seed = network, recorder, seed
         self.transaction_ids: list[str] = []
         self.key_files = {name: network.directory / f"{name}.key" for name in ACCOUNT_NAMES}
         for path in self.key_files.values():
@@ -98,7 +98,7 @@ class Brokers:
         client, wallet = self.create_client(index), self.create_wallet(self.keys["sdk"], index, index)
         anchor = retry_request(client.advance_anchor)
         transfers = [Transfer(self.recipient, "USD", "1.25", f"sdk-{index}-{offset}") for offset in range(3)]
-        transactions = [self._sign_transfer(wallet, transfer, "transfer", transfer.reference) for transfer in transfers]
+        transactions = [self.sign_transfer(wallet, transfer, "transfer", transfer.reference) for transfer in transfers]
         self._submit_transaction(transactions[0], HONEST_NODES)
         max_risk = (1.0, 1e-7, 1e-9)[index % 3]
         for outcome in wallet.settle_transactions(transactions, max_risk=max_risk, on_status=self._record_status):
@@ -115,7 +115,7 @@ class Brokers:
         command += ["--transaction-file", transaction_file]
         start_time = time.monotonic()
         self._run_and_kill(index, command)
-        view = json.loads(self._run_until_success(index + 4, command, transaction_file))
+        view = json.loads(self.run_until_success(index + 4, command, transaction_file))
         legs = [[self.keys["cli"].address, self.recipient, "EUR", "2.50", reference]]
         self._record_signature(view["id"], "transfer", reference, legs, start_time)
         self.record_answer("cli", view)
@@ -125,7 +125,7 @@ class Brokers:
         self._spend_twice(index, "same_slot", self.keys["double_spender"], [index, index])
 
     def spend_balance_twice(self, index: int) -> None:
-        key = SecretKey(random.Random(f"{self._seed} key {index}").randbytes(32))
+        key = SecretKey(random.Random(f"{self.seed} key {index}").randbytes(32))
         self.addresses.append(key.address)
         funder = self.create_wallet(self.keys["double_spender"], index, 10_000 + index)
         transfers = [Transfer(key.address, "NIL", 1), Transfer(key.address, "USD", 10)]
@@ -142,7 +142,7 @@ class Brokers:
         command: list[object] = ["exchange", "offer", "--key", self.key_files["maker"], "--taker", taker.address]
         command += ["--pay", maker_amount, "USD", "--receive", taker_amount, "EUR", "--reference", reference]
         command += ["--expires-in", "15s" if kind == "expired_offer" else "10m", "--output", offer_file]
-        self._run_until_success(index, command)
+        self.run_until_success(index, command)
         offer = Offer.from_json(offer_file.read_text(), self.network.genesis)
         legs = [
             [maker.address, taker.address, "USD", maker_amount, reference],
@@ -159,7 +159,7 @@ class Brokers:
         self._run_and_kill(index, command)
         with suppress(RejectedError):
             retry_request(lambda: wallet.accept_offer(offer, on_status=self._record_status))
-            self._run_until_success(index, command)
+            self.run_until_success(index, command)
             self._fetch_receipts(index, acceptance.id, anchor)
         self._submit_transaction(acceptance, HONEST_NODES)
 
@@ -170,20 +170,24 @@ class Brokers:
     def pay_file(self, index: int) -> None:
         """Pays 300 rows in a random order. The files of the two previous and the two next rounds overlap them."""
         references = [f"INV-{number}" for number in range(100 * index, 100 * index + 300)]
-        random.Random(f"{self._seed} rows {index}").shuffle(references)
-        path = self.network.directory / f"payments-{index}.csv"
+        random.Random(f"{self.seed} rows {index}").shuffle(references)
+        self.pay_rows(index, f"payments-{index}", references)
+
+    def pay_rows(self, index: int, name: str, references: list[str]) -> None:
+        """Kills one run, and repeats it through the nodes of round `index + 4`."""
+        path = self.network.directory / f"{name}.csv"
         rows = [f"{self.recipient},USD,0.75,{reference}\n" for reference in references]
         path.write_text("recipient,asset,amount,reference\n" + "".join(rows))
         command: list[object] = ["pay", path, "--key", self.key_files["pay"], "--raw-references"]
         self._run_and_kill(index, command)
-        self._run_until_success(index + 4, command)
+        self.run_until_success(index + 4, command)
         results = list(csv.DictReader(path.with_suffix(".results.csv").read_text().splitlines()))
         self.recorder.write_entry("pay", references=references, results=results)
 
     def export_statement(self, index: int) -> None:
         address = self.addresses[index % len(ACCOUNT_NAMES)]
         command: list[object] = ["statement", address, "--genesis", self.network.genesis_file, "--raw-references"]
-        rows = list(csv.DictReader(self._run_until_success(index, command).splitlines()))
+        rows = list(csv.DictReader(self.run_until_success(index, command).splitlines()))
         self.recorder.write_entry("statement", address=address, rows=rows)
 
     def issue_currency(self, index: int) -> None:
@@ -194,19 +198,19 @@ class Brokers:
             command: list[object] = ["transfer", "--key", self.key_files[sender], "--to", recipient, "--asset", asset]
             command += ["--amount", amount, "--idempotency-key", f"issue-{index}"]
             self._run_and_kill(index, command)
-            self._run_until_success(index + 4, command)
-        self._run_until_success(index + 4, ["currency", "audit", asset])
+            self.run_until_success(index + 4, command)
+        self.run_until_success(index + 4, ["currency", "audit", asset])
         self.recorder.write_entry("issue", asset=asset, holder=holder, expected_balance="3")
 
     def cancel_payment(self, index: int) -> None:
         """Races a payment against its cancellation at a distant node. Either one can have a lead."""
         wallet, group = self.create_wallet(self.keys["sdk"], index, 20_000 + index), f"cancellation-{index}"
-        transaction = self._sign_transfer(wallet, Transfer(self.recipient, "USD", "1.00", group), "cancellation", group)
+        transaction = self.sign_transfer(wallet, Transfer(self.recipient, "USD", "1.00", group), "cancellation", group)
         node_index = index % HONEST_NODE_COUNT
         timer = threading.Timer(index % 3 / 5, self._submit_transaction, [transaction, [node_index]])
         timer.start()
         command: list[object] = ["cancel", transaction.id, "--key", self.key_files["sdk"], "--json"]
-        output = self._run_until_success(index + 4, command, is_complete=lambda output: "is_cancelled" in output)
+        output = self.run_until_success(index + 4, command, is_complete=lambda output: "is_cancelled" in output)
         timer.join()
         self.recorder.write_entry("cancellation", id=transaction.id, is_cancelled=json.loads(output)["is_cancelled"])
 
@@ -215,7 +219,7 @@ class Brokers:
         group, node_indexes = f"{kind}-{index}", [index % HONEST_NODE_COUNT, (index + 4) % HONEST_NODE_COUNT]
         wallets = [self.create_wallet(key, *pair) for pair in zip(node_indexes, lanes, strict=True)]
         transactions = [
-            self._sign_transfer(wallet, Transfer(self.recipient, "USD", "10.00", f"{group}-{side}"), kind, group)
+            self.sign_transfer(wallet, Transfer(self.recipient, "USD", "10.00", f"{group}-{side}"), kind, group)
             for side, wallet in enumerate(wallets)
         ]
         for node_index, transaction in zip(node_indexes, transactions, strict=True):
@@ -223,7 +227,7 @@ class Brokers:
         for wallet, transaction in zip(wallets, transactions, strict=True):
             wallet.settle_transactions([transaction], on_status=self._record_status)
 
-    def _sign_transfer(self, wallet: Wallet, transfer: Transfer, kind: str, group: str) -> Transaction:
+    def sign_transfer(self, wallet: Wallet, transfer: Transfer, kind: str, group: str) -> Transaction:
         [transaction] = retry_request(lambda: wallet.sign_transfers([transfer]))
         self._record_signature(transaction.id, kind, group, [[wallet.address, *map(str, transfer)]], time.monotonic())
         return transaction
@@ -252,18 +256,18 @@ class Brokers:
             for name in ("checkpoint", "cli-receipt", "sdk-receipt")
         )
         checkpoint_file.write_text(anchor.to_json())
-        self._run_until_success(index, ["receipt", "get", transaction_id, "--output", cli_file])
+        self.run_until_success(index, ["receipt", "get", transaction_id, "--output", cli_file])
         sdk_file.write_text(retry_request(lambda: self.create_client(index).get_receipt(transaction_id, anchor)))
         for file, trusted_file in [(cli_file, None), (cli_file, checkpoint_file), (sdk_file, checkpoint_file)]:
             self.recorder.write_entry("receipt", id=transaction_id, file=file, checkpoint_file=trusted_file)
 
     def _run_and_kill(self, index: int, command: list[object]) -> None:
         """Sends SIGKILL after 10 ms to 10 s, log-uniformly, unless the command has ended."""
-        timeout = 10 ** random.Random(f"{self._seed} {command[0]} {index}").uniform(-2, 1)
+        timeout = 10 ** random.Random(f"{self.seed} {command[0]} {index}").uniform(-2, 1)
         with suppress(subprocess.TimeoutExpired):
             self.network.run_command(*command, "--node", ",".join(self.select_urls(index)), timeout=timeout)
 
-    def _run_until_success(
+    def run_until_success(
         self,
         index: int,
         command: list[object],

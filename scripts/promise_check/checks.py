@@ -100,15 +100,20 @@ def check_altered_receipts(record: Record) -> Cases:
 
 
 def check_pay_once(record: Record) -> Cases:
-    payment_ids = defaultdict(list)
-    for entry in _group_entries(record["ledger"], "status")["final"]:
-        for leg in entry["legs"]:
-            payment_ids[leg[4]].append(entry["id"])
+    payment_ids = _index_payments(record)
     for run in record["pay"]:
         yield [row["reference"] for row in run["results"]] == run["references"], "the results file lacks rows"
         for row in run["results"]:
             ids = payment_ids[row["reference"]]
             yield row["status"] in ("paid", "already_paid") and ids == [row["transaction_id"]], (row, ids)
+
+
+def check_reported_payments(record: Record) -> Cases:
+    """Only the reported transaction has paid each reference, and the run has exercised the guards."""
+    payment_ids = _index_payments(record)
+    yield any(entry["reason"] == "guard_conflict" for entry in record["ledger"]), "no guard has rejected a transaction"
+    for payment in record["reported_payment"]:
+        yield payment_ids[payment["reference"]] == [payment["id"]], (payment, payment_ids[payment["reference"]])
 
 
 def check_statements(record: Record) -> Cases:
@@ -148,13 +153,13 @@ def check_safe_defaults(record: Record) -> Cases:
 
 
 def check_repeated_transfers(record: Record) -> Cases:
-    """Of identical `transfer` commands, as many exit with 0 as payments settle. With one key, all do and one pays."""
+    """Of identical `transfer` commands, as many exit with 0 as payments settle. With a key or `--retry`, all do."""
     final_entries = _group_entries(record["ledger"], "status")["final"]
     counts = Counter(leg[4] for entry in final_entries for leg in entry["legs"])
     for commands in record["transfer_commands"]:
         payment_count = counts[commands["reference"]]
         exit_codes = sorted(commands["exit_codes"])
-        success_count = len(exit_codes) if commands["has_key"] else payment_count
+        success_count = len(exit_codes) if commands["is_one_payment"] else payment_count
         expected_exit_codes = [0] * success_count + [1] * (len(exit_codes) - success_count)
         is_correct = payment_count in commands["payment_counts"] and exit_codes == expected_exit_codes
         yield is_correct, (commands, payment_count)
@@ -170,6 +175,14 @@ def check_restore(record: Record) -> Cases:
 
 def check_missing_history(record: Record) -> Cases:
     yield from _compare_probes(record["missing_history"])
+
+
+def check_old_history(record: Record) -> Cases:
+    yield from _compare_probes(record["old_history"])
+
+
+def check_capacity(record: Record) -> Cases:
+    yield from _compare_probes(record["capacity"])
 
 
 def check_client_limit(record: Record) -> Cases:
@@ -214,6 +227,15 @@ def _check_groups(record: Record, *kinds: str) -> Cases:
 
 def _index_ledger(record: Record) -> dict[str, Json]:
     return {entry["id"]: entry for entry in record["ledger"]}
+
+
+def _index_payments(record: Record) -> dict[str, list[str]]:
+    """Returns the transaction id of each settled transfer, by reference."""
+    payment_ids = defaultdict(list)
+    for entry in _group_entries(record["ledger"], "status")["final"]:
+        for leg in entry["legs"]:
+            payment_ids[leg[4]].append(entry["id"])
+    return payment_ids
 
 
 def _group_entries(entries: list[Json], field: str) -> dict[object, list[Json]]:

@@ -105,6 +105,9 @@ def _pay_during_partition(brokers: Brokers) -> None:
     # Both sides still have the same heights, so only the nonce distinguishes the two transactions.
     identical_transfers = [start_transfer("cli", "identical", index, machine=f"side-{index}") for index in (0, 4)]
     concurrent_transfers = [start_transfer("maker", "concurrent", 3) for _ in range(2)]
+    running_transfer = start_transfer("taker", "overlapping", 2)
+    wait_until(lambda: "Sending" in (network.directory / "overlapping.log").read_text(), OPERATION_TIMEOUT)
+    overlapping_transfers = [running_transfer, start_transfer("taker", "overlapping", 2, "--retry")]
     interrupted_transfer = start_transfer("double_spender", "interrupted", 1)
     start_transfer("pay", "pending", 0, "--no-wait").wait(OPERATION_TIMEOUT)
     waiting_pay = start_pay("pending", 2)
@@ -126,9 +129,11 @@ def _pay_during_partition(brokers: Brokers) -> None:
         ("identical", identical_transfers, [1, 2]),
         ("concurrent", concurrent_transfers, [2]),
         ("keyed", keyed_transfers, [1]),
+        ("overlapping", overlapping_transfers, [1]),
         ("interrupted", [start_transfer("double_spender", "interrupted", 5, "--retry")], [1]),
     ]:
-        fields = {"reference": reference, "payment_counts": payment_counts, "has_key": processes is keyed_transfers}
+        is_one_payment = payment_counts == [1]
+        fields = {"reference": reference, "payment_counts": payment_counts, "is_one_payment": is_one_payment}
         exit_codes = [process.wait(OPERATION_TIMEOUT) for process in processes]
         recorder.write_entry("transfer_commands", exit_codes=exit_codes, **fields)
     waiting_pay.wait(OPERATION_TIMEOUT)

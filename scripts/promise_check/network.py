@@ -37,11 +37,13 @@ def wait_until(condition: Callable[[], object], timeout: float) -> bool:
 class Network:
     """Starts a devnet in `directory`. `exit_stack` ends every process that this object starts."""
 
-    def __init__(self, exit_stack: ExitStack, binary: Path, directory: Path, attack: str | None, seed: int) -> None:
+    def __init__(
+        self, exit_stack: ExitStack, binary: Path, directory: Path, attack: str | None, seed: int, *devnet_options: str
+    ) -> None:
         self._exit_stack, self._binary = exit_stack, binary
         self.directory, self.devnet_directory = directory, directory / "devnet"
         self.genesis_file = self.devnet_directory / "genesis.json"
-        options: list[object] = ["--data-directory", self.devnet_directory, "--seed", seed]
+        options: list[object] = ["--data-directory", self.devnet_directory, "--seed", seed, *devnet_options]
         options += ["--parameter", "epoch_length=20", "--parameter", "snapshot_interval=10"]
         if attack:
             options += ["--attacker-share", 0.25, "--attack", attack]
@@ -117,9 +119,9 @@ class Network:
         for index in node_indexes:
             os.kill(self.nodes[index]["pid"], signal_number)
 
-    def stop_node(self, node_index: int) -> None:
-        """Sends SIGTERM, and waits until the node has released the lock of its data directory."""
-        self.signal_nodes([node_index], signal.SIGTERM)
+    def stop_node(self, node_index: int, signal_number: int = signal.SIGTERM) -> None:
+        """Sends `signal_number`, and waits until the node has released the lock of its data directory."""
+        self.signal_nodes([node_index], signal_number)
         with Path(self.nodes[node_index]["data_directory"], "lock").open() as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
 

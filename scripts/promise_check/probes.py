@@ -50,6 +50,11 @@ def send_bad_input(brokers: Brokers) -> None:
     send_request("wrong media type", 415, "transactions", "{}", **{"Content-Type": "text/plain"})
     send_request("foreign Host header", 403, "status", Host="other.example")
     send_request("wrong method", 405, "status", "{}")
+    final_id, tag = brokers.transaction_ids[0], network.genesis.network_id[:4].hex()
+    for digit_index in (0, 47, 111):
+        digit = f"{int(final_id[digit_index], 16) ^ 1:x}"
+        send_request("mistyped id", 400, f"transactions/{final_id[:digit_index]}{digit}{final_id[digit_index + 1 :]}")
+    invalid_cursors = ["2-0", f"2-0-{int(tag, 16) ^ 1:08x}", f"9999999-0-{tag}"]
     for expected, route in [
         (400, "transactions/00"),
         (400, f"transactions/{valid.id}?wait=soon"),
@@ -58,6 +63,7 @@ def send_bad_input(brokers: Brokers) -> None:
         (400, f"transactions/{valid.id}?unknown=1"),
         (400, f"accounts/{brokers.recipient[:-1]}"),
         (400, "events?cursor=x"),
+        *((400, f"accounts/{brokers.recipient}/history?cursor={cursor}") for cursor in invalid_cursors),
         (400, "blocks/-1"),
         (404, f"blocks/{2**64 - 1}"),
         (404, f"epochs/{2**64 - 1}/proof"),

@@ -7,7 +7,7 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any, TextIO
 
-RECORD_VERSION = 4
+RECORD_VERSION = 5
 
 Json = dict[str, Any]
 # The entries of each type, in time order.

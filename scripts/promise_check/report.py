@@ -34,6 +34,10 @@ def merge_identical_payments(entries: list[Json]) -> list[Json]:
     return [entry for entry in entries if entry not in matches[1:]]
 
 
+def ignore_guards(entries: list[Json]) -> list[Json]:
+    return [entry | {"status": "final"} if entry["reason"] == "guard_conflict" else entry for entry in entries]
+
+
 def drop_second_legs(entries: list[Json]) -> list[Json]:
     return [entry | {"legs": entry["legs"][:1]} for entry in entries]
 
@@ -69,11 +73,19 @@ MAINTENANCE_CHECKS: list[Check] = [
     (checks.check_missing_history, "missing_history", set_fields(actual="a later event")),
     (checks.check_client_limit, "client_limit", set_fields(actual=429)),
 ]
+DEGRADATION_CHECKS: list[Check] = [
+    *FAULT_CHECKS,
+    (checks.check_reported_payments, "ledger", ignore_guards),
+    (checks.check_reported_payments, "reported_payment", set_fields(reference="lost")),
+    (checks.check_old_history, "old_history", set_fields(lambda probe: "statement" in probe["name"], actual="other")),
+    (checks.check_capacity, "capacity", set_fields(lambda probe: probe["name"] == "new accounts", actual=[0, 0])),
+]
+SCHEDULE_CHECKS = {"faults": FAULT_CHECKS, "maintenance": MAINTENANCE_CHECKS, "degradation": DEGRADATION_CHECKS}
 UPGRADE_CHECK: Check = (checks.check_upgrade, "upgrade", set_fields(actual="other"))
 
 
 def select_checks(header: Json) -> list[Check]:
-    selected = (MAINTENANCE_CHECKS if header["schedule"] == "maintenance" else FAULT_CHECKS) + COMMON_CHECKS
+    selected = SCHEDULE_CHECKS[header["schedule"]] + COMMON_CHECKS
     return [UPGRADE_CHECK, *selected] if header["has_upgrade"] else selected
 
 
