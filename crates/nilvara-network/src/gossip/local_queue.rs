@@ -31,6 +31,7 @@ pub struct LocalQueue {
     /// By how much earlier flushes have exceeded their allowance.
     excess_bytes: usize,
     is_blocked: bool,
+    released_count: u64,
     /// The released bytes, decayed over [`CAPACITY_DURATION`] up to `release_time`.
     recent_bytes: f64,
     release_time: Duration,
@@ -62,6 +63,7 @@ impl LocalQueue {
         &mut self,
         context: &Context,
         is_lagging: bool,
+        received_count: u64,
         is_unsent: impl Fn(ItemId) -> bool,
     ) -> Vec<(ItemId, Option<Slot>)> {
         self.drop_spread_items(&is_unsent);
@@ -70,7 +72,12 @@ impl LocalQueue {
             return Vec::new();
         }
         let windows = context.get_slots().iter().map(|slot| (slot, &context.get_peer(slot).send_window));
-        let granted_bytes = self.allowance.grant_bytes(context.now, is_network_congested(context, is_lagging));
+        let granted_bytes = self.allowance.grant_bytes(
+            context.now,
+            is_network_congested(context, is_lagging),
+            received_count + self.released_count,
+            self.queued_bytes,
+        );
         let allowance_bytes = granted_bytes.saturating_sub(self.excess_bytes);
         let mut remaining_bytes = self.queued_bytes.min(allowance_bytes);
         let mut released_bytes = 0;
@@ -93,6 +100,7 @@ impl LocalQueue {
             }
         }
         self.excess_bytes = (self.excess_bytes + released_bytes).saturating_sub(granted_bytes);
+        self.released_count += released.len() as u64;
         self.allowance.record_release(released_bytes);
         let elapsed = context.now - std::mem::replace(&mut self.release_time, context.now);
         self.recent_bytes *= (-elapsed.div_duration_f64(CAPACITY_DURATION)).exp();

@@ -319,7 +319,9 @@ impl<T: Item> Gossip<T> {
     fn release_local_items(&mut self, context: &mut Context) {
         let is_unsent =
             |id| self.cache.get(id).is_some_and(|entry| entry.arrival == Arrival::Queued && !entry.is_final);
-        for (id, delegate) in self.local_queue.release_items(context, self.is_lagging(context), is_unsent) {
+        for (id, delegate) in
+            self.local_queue.release_items(context, self.is_lagging(context), self.distinct_count, is_unsent)
+        {
             let Some(entry) = self.cache.get_mut(id) else { continue };
             entry.arrival = if delegate.is_some() { Arrival::Repeated } else { Arrival::Local };
             entry.mark_handled(context.now);
