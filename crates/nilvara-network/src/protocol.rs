@@ -9,7 +9,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use crate::{
     address_scope::AddressScope,
     context::{Action, Context, Link, Receipt, Slot, SlotSet},
-    gossip::{Gossip, item_cache::PREFETCH_COUNT},
+    gossip::Gossip,
     interface::{Command, Event, MAX_RESPONSE_BYTES, NodeKey, PeerInfo, RequestId, Statistics},
     peers::peer_manager::PeerManager,
     relay::{block_relay::BlockRelay, compression::GossipView, payload_relay::PayloadRelay},
@@ -143,9 +143,8 @@ impl Protocol {
             }
             Command::PublishPayload { block, payload } => self.payloads.publish_payload(context, &block, payload),
             Command::PublishTransactions { transactions, source } => {
-                for chunk in transactions.chunks(PREFETCH_COUNT) {
-                    self.transactions.cache.prefetch_entries(chunk.iter().map(Item::compute_item_id));
-                    chunk.iter().for_each(|item| self.transactions.publish_item(context, item, source.is_none()));
+                for transaction in &transactions {
+                    self.transactions.publish_item(context, transaction, source.is_none());
                 }
             }
             Command::ReleaseTransactions(payload) => self.transactions.cache.mark_final(&payload),
@@ -245,6 +244,8 @@ impl Protocol {
                 if let Some(mark) = batch.mark {
                     context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark);
                 }
+                let item_ids = batch.items.iter().map(|(_, item)| item.compute_item_id());
+                self.transactions.cache.prefetch_entries(item_ids.chain(batch.announcements.iter().map(|&(_, id)| id)));
                 self.transactions.handle_batch(context, slot, batch);
             }
             Frame::Sync(frame) => self.requests.handle_frame(context, slot, frame),

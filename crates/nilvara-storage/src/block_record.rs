@@ -15,9 +15,6 @@ const LAYOUT_BYTES: u64 = 96;
 /// A slot is a transaction's offset and its result: 0 if it settled, else 1 plus the [`RejectionReason`]'s variant.
 const SLOT_BYTES: u64 = 5;
 
-/// How many transactions are loaded into the CPU's cache ahead of their encoding.
-const PREFETCH_COUNT: usize = 64;
-
 /// Slots store 32-bit offsets.
 const MAX_ENCODED_BYTES: usize = u32::MAX as usize;
 
@@ -98,16 +95,7 @@ pub fn encode_record(executed: &ExecutedBlock) -> Result<(BlockLayout, Vec<u8>)>
     if body_offset + compressed_body.len() < content.len() {
         content.splice(body_offset.., compressed_body);
     }
-    content.extend(layout.transaction_count.to_le_bytes());
-    for transaction in executed
-        .payload
-        .chunks(PREFETCH_COUNT)
-        .inspect(|chunk| chunk.iter().for_each(Transaction::prefetch_data))
-        .flatten()
-    {
-        transaction.serialize(&mut content).expect("encoding into memory cannot fail");
-    }
-    content.extend(encode(&executed.rejections));
+    (&executed.payload, &executed.rejections).serialize(&mut content).expect("encoding into memory cannot fail");
     content.extend(slots);
     Ok((layout, content))
 }

@@ -1,7 +1,6 @@
 //! Signed transactions.
 
 use std::{
-    hint::black_box,
     io,
     sync::{Arc, OnceLock},
 };
@@ -218,17 +217,15 @@ fn compute_signing_hash(network_id: &NetworkId, id: &TransactionId) -> Hash {
     Hash::compute(Domain::TransactionSignature, &(network_id, id.digest))
 }
 
-/// The first two fields share the cache line of the reference count, and are all that relaying a payload reads.
 #[derive(Debug)]
-#[repr(C)]
 struct TransactionData {
+    body: TransactionBody,
+    authorization: Authorization,
+    id: TransactionId,
     witness_hash: Hash,
     /// 32 bits keep the allocation at 320 bytes, a size class of the allocator.
     encoded_length: u32,
     verified_network: OnceLock<NetworkId>,
-    id: TransactionId,
-    body: TransactionBody,
-    authorization: Authorization,
 }
 
 /// A well-formed transaction whose signatures may not have been verified yet. Clones share one allocation.
@@ -279,16 +276,6 @@ impl Transaction {
     /// Returns whether [`verify_transactions`] has accepted this value or one of its clones.
     pub fn is_verified(&self, network_id: &NetworkId) -> bool {
         self.0.verified_network.get() == Some(network_id)
-    }
-
-    /// Loads the transaction and its first operation into the CPU's cache. A short loop of these calls overlaps the cache
-    /// misses, which the atomic instruction of each clone or drop would otherwise serialize.
-    #[inline]
-    pub fn prefetch_data(&self) {
-        black_box((self.0.encoded_length, self.0.id.sequence, self.0.body.fee, self.approvals().is_some()));
-        if let Operation::Transfer(transfer) = &self.0.body.operations[0] {
-            black_box(transfer.reference.bytes().next());
-        }
     }
 
     fn collect_claims(&self, network_id: &NetworkId, claims: &mut Vec<SignatureClaim>) {

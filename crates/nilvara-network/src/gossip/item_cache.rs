@@ -191,24 +191,13 @@ impl<T: Item> ItemCache<T> {
         self.entries.range_mut(position.saturating_sub(self.first_position) as usize..).rev()
     }
 
-    /// Loads the next [`PREFETCH_COUNT`] entries that [`Self::evict_entries`] removes, and their items.
-    fn prefetch_evictions(&self, now: Duration) {
-        let mut byte_count = self.byte_count;
-        let is_evicted = move |entry: &&Entry<T>| {
-            let is_full = byte_count > self.max_bytes;
-            byte_count -= entry.byte_count as usize;
-            is_full || entry.get_age(now) > RETENTION
-        };
-        let entries = self.entries.range(..self.entries.iter().take(PREFETCH_COUNT).take_while(is_evicted).count());
-        entries.clone().for_each(|entry| entry.item.prefetch_data());
-        self.prefetch_entries(entries.map(|entry| entry.fingerprint as ItemId));
-    }
-
     pub fn evict_entries(&mut self, now: Duration) {
-        for eviction_count in 0.. {
-            if eviction_count % PREFETCH_COUNT == 0 {
-                self.prefetch_evictions(now);
-            }
+        let expired_entries = self.entries.iter().take_while(|entry| entry.get_age(now) > RETENTION);
+        self.prefetch_entries(expired_entries.map(|entry| {
+            black_box(entry.item.get_probe());
+            entry.fingerprint as ItemId
+        }));
+        loop {
             let is_full = self.byte_count > self.max_bytes;
             let Some(mut entry) = self.entries.pop_front_if(|entry| is_full || entry.get_age(now) > RETENTION) else {
                 return;

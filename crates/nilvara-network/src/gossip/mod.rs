@@ -147,13 +147,11 @@ impl<T: Item> Gossip<T> {
     }
 
     pub fn handle_batch(&mut self, context: &mut Context, slot: Slot, batch: Batch<T>) {
-        for items in batch.items.chunks(PREFETCH_COUNT) {
-            self.cache.prefetch_entries(items.iter().filter(|_| T::IS_BULK).map(|(_, item)| item.compute_item_id()));
-            items.iter().for_each(|(tree, item)| self.handle_item(context, slot, *tree, item));
+        for (tree, item) in &batch.items {
+            self.handle_item(context, slot, *tree, item);
         }
-        for announcements in batch.announcements.chunks(PREFETCH_COUNT) {
-            self.cache.prefetch_entries(announcements.iter().map(|&(_, id)| id));
-            announcements.iter().for_each(|&(tree, id)| self.handle_announcement(context, slot, tree, id));
+        for (tree, id) in batch.announcements {
+            self.handle_announcement(context, slot, tree, id);
         }
         let free_count = MAX_REQUEST_LIMIT - self.requested_ids[slot].len();
         self.requested_ids[slot].extend(batch.requests.into_iter().take(free_count));

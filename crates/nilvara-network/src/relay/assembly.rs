@@ -1,13 +1,13 @@
 //! Rebuilds a payload from cached and downloaded transactions, and verifies it chunk by chunk.
 
-use std::{hint::black_box, ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc};
 
 use foldhash::HashMap;
 use nilvara_config::PayloadEncoding;
 use nilvara_types::{Hash, Payload, Transaction, merkle};
 
 use crate::{
-    gossip::item_cache::{ItemCache, PREFETCH_COUNT},
+    gossip::item_cache::ItemCache,
     wire::{
         bitmap::Bitmap,
         frame::ChunkRequest,
@@ -128,7 +128,6 @@ impl Assembly {
     fn scan_cache(&mut self, cache: &mut ItemCache<Transaction>) {
         let unmatched_count = self.unmatched_keys.len();
         for encoding in self.encodings.clone() {
-            let mut matches = Vec::new();
             for entry in cache.iter_mut_since(self.scanned_position).filter(|entry| !entry.is_final) {
                 if self.unmatched_keys.is_empty() {
                     break;
@@ -137,13 +136,8 @@ impl Assembly {
                     self.unmatched_keys.remove(&self.salt.compute_cached_key(encoding, entry.fingerprint, &entry.item))
                 {
                     entry.mark_included();
-                    matches.push((index as usize, &entry.item));
+                    self.fill_index(index as usize, &entry.item);
                 }
-            }
-            for chunk in matches.chunks(PREFETCH_COUNT) {
-                // Loads the reference counts, so that their cache misses overlap.
-                black_box(chunk.iter().map(|(_, transaction)| transaction.encoded_length()).sum::<usize>());
-                chunk.iter().for_each(|&(index, transaction)| self.fill_index(index, transaction));
             }
         }
         self.missed_key_count += self.new_key_count.saturating_sub(unmatched_count - self.unmatched_keys.len());

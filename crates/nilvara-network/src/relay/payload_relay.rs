@@ -175,11 +175,10 @@ impl PayloadRelay {
                 retained_height = retained_height.max(state.height + 1);
             }
         }
-        let removed_states = self.states.extract_if(|_, state| match state.content {
-            Content::Complete(_) => state.height < retained_height,
-            _ => state.height <= final_height,
+        self.states.retain(|_, state| match state.content {
+            Content::Complete(_) => state.height >= retained_height,
+            _ => state.height > final_height,
         });
-        removed_states.for_each(|(_, state)| drop_content(state.content));
     }
 
     pub fn remove_peer(&mut self, slot: Slot) {
@@ -294,16 +293,6 @@ impl PayloadRelay {
                 || state.uncached_count > 0
         });
         has_pending_work
-    }
-}
-
-/// Drops a payload's transactions in prefetched chunks. They have long left the CPU's cache.
-fn drop_content(content: Content) {
-    let Content::Complete(payload) = content else { return };
-    let mut transactions = Arc::into_inner(payload).unwrap_or_default();
-    for index in (0..transactions.len()).step_by(PREFETCH_COUNT).rev() {
-        transactions[index..].iter().for_each(Transaction::prefetch_data);
-        transactions.truncate(index);
     }
 }
 

@@ -28,10 +28,6 @@ pub trait Item: Clone + PartialEq {
     }
     /// Returns a number that is cheap to get and differs between most items.
     fn get_probe(&self) -> u64;
-    /// Loads the memory that cloning or dropping the item uses into the CPU's cache.
-    fn prefetch_data(&self) {
-        std::hint::black_box(self.get_probe());
-    }
     /// Returns the item's size in memory.
     fn estimate_bytes(&self) -> usize;
     /// Returns an upper bound on the item's size on the wire.
@@ -58,10 +54,6 @@ impl Item for Transaction {
 
     fn get_probe(&self) -> u64 {
         self.compute_fingerprint() as u64
-    }
-
-    fn prefetch_data(&self) {
-        Transaction::prefetch_data(self);
     }
 
     fn estimate_bytes(&self) -> usize {
