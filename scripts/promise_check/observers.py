@@ -1,29 +1,37 @@
 """Read-only clients: payment followers during the run, and the final ledger after it."""
 
 import threading
+import time
 from contextlib import closing, suppress
 from itertools import count
 
 from nilvara import Client, Event
 
 from .brokers import Brokers
-from .network import HONEST_NODES
+from .network import HONEST_NODES, RECOVERY_TIMEOUT
 from .record import Json
 
 
 def follow_payments(brokers: Brokers, events_per_client: int, stop_event: threading.Event) -> None:
-    """Follows the recipient's payments, and resumes from the cursor at other nodes after `events_per_client`."""
-    cursor = "1-0"
+    """Follows the recipient's payments, and resumes from the cursor at other nodes after `events_per_client`.
+
+    After `stop_event`, it continues past the blocks that are final by then, unless it stalls for `RECOVERY_TIMEOUT`.
+    """
+    cursor, end_height, event_time = "1-0", 0, 0.0
     for index in count():
         client: Client = brokers.create_client(index)
         with closing(client.follow_payments(brokers.recipient, cursor)) as follower:
             event_count = 0
             while event_count < events_per_client:
                 if stop_event.is_set():
-                    return
+                    if not end_height:
+                        end_height, event_time = max(1, *brokers.network.get_heights("final_height")), time.monotonic()
+                    has_stalled = time.monotonic() > event_time + RECOVERY_TIMEOUT
+                    if int(follower.cursor.partition("-")[0]) > end_height or has_stalled:
+                        return
                 with suppress(TimeoutError):
                     event = follower.receive_event(1)
-                    cursor, event_count = event.cursor, event_count + 1
+                    cursor, event_count, event_time = event.cursor, event_count + 1, time.monotonic()
                     brokers.recorder.write_entry("payment", follower=events_per_client, **_convert_event(event))
 
 
