@@ -42,3 +42,9 @@ A temporary patch made 10 of 24 simulated honest nodes lag throughout, which is 
 |---|---|---|---|
 | `combined`, ordinary delays | 10.2, 8.7, 10.5 | 10.3, 9.5, 11.6 | At most 25.2% |
 | `censor`, chosen delays | 35.7, 32.1, 30.2 | 39.6, 28.1, 31.7 | At most 25.9% |
+
+## What remains
+
+If the quorum needs the slow nodes, nothing throttles the origins, whose peers are mostly fast. In [one simulated case](liveness-check.md), three of 12 honest
+nodes have 4 Mbit/s and a quarter withholds. The slow nodes lacked up to 35,000 transactions of a block, and took up to 44 s to fetch them. Four seeds stalled for 87 to
+110 s, against 164 to 180 s before these changes. Without load, the longest stall was 12 s. A limit on such payloads is untried.
