@@ -96,5 +96,14 @@ An independent check then reached a p99 of 60 to 64 s (`leader-suppression` in [
 before the honest leader would propose, which silenced that leader, and disqualified itself as late as possible. It repeated that with each leading key.
 
 One build let the next two leaders spread empty blocks anyway. That lowered the p99 to 55.2, 56.0 and 60.3 s, with a longest stall of 64 s. But with payload
-checks of 4 to 8 s, signers prepared those blocks too and could not commit: p99 rose from 41 to 69 s, and the longest stall from 25 to 55 s. A node cannot tell the two
-cases apart, and overload is the likelier one, so the change was dropped.
+checks of 4 to 8 s, signers prepared those blocks too and could not commit: p99 rose from 41 to 69 s, and the longest stall from 25 to 55 s. At one height a node cannot tell
+the two cases apart. But the attack needs an equivocation, and overload causes none. So fallback blocks spread only for 256 heights after one. Seeds 1 to 4 then had
+a p99 of 50.9 to 57.2 s, and longest stalls of 44 to 64 s.
+
+## Shrinking payloads when the quorum is slow
+
+With three of 12 honest nodes at 4 Mbit/s, 1,000 transfers/s and `withhold`, the quorum needs the slow nodes, and finality stalled for about 200 s of a 240 s run. The
+fast nodes execute each payload, so none loses to an empty block, and the limit stays. Two rules were built and dropped:
+
+- Shrink after a height of over 10 s. It hardly helped, and `leader-suppression` used it to censor for up to 375 s.
+- Shrink to 1/64 when the certificate follows the node's own prepare on rank 0 by over `3Δ`. No attacker used that, but the stalls stayed at 105 and 171 s.

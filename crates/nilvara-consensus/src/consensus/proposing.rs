@@ -29,6 +29,7 @@ impl Consensus {
         let Some(round) = self.round.take() else { return self.predict_proposal() };
         self.check_expiry_support();
         let (mut is_payload_pending, mut disqualified_count) = (false, 0);
+        let (mut has_validated_block, mut fallback_count) = (false, self.backoff.count_fallback_blocks());
         // Without a quorum no block ends the round, so every key of an attacker could add two.
         let leader_count = if self.is_cut_off() { DRAW_COUNT as usize } else { usize::MAX };
         for (index, &(leader, frozen_rank)) in round.leaders().iter().take(leader_count).enumerate() {
@@ -42,14 +43,21 @@ impl Consensus {
             }
             let Some(block) = self.relay_blocks(&round, &leader) else {
                 let is_expected = round.leaders().get(index + 1).is_some_and(|next| next.1 > frozen_rank);
-                disqualified_count += usize::from(is_expected && self.list_round_blocks(&leader).count() > 1);
+                if is_expected && self.list_round_blocks(&leader).count() > 1 {
+                    disqualified_count += 1;
+                    self.backoff.record_equivocation();
+                }
                 continue;
             };
-            if block.is_validated() {
-                self.candidate = Some(block.hash()).filter(|_| self.poll_timer(due_time));
-                break;
+            if !block.is_validated() {
+                is_payload_pending |= block.stage != Stage::Invalid;
+                continue;
             }
-            is_payload_pending |= block.stage != Stage::Invalid;
+            if !std::mem::replace(&mut has_validated_block, true) {
+                self.candidate = Some(block.hash()).filter(|_| self.poll_timer(due_time));
+            }
+            let Some(remaining_count) = fallback_count.checked_sub(1) else { break };
+            fallback_count = remaining_count;
         }
         // The driver keeps a built payload for one poll. The node builds another if it becomes due again.
         self.proposal.take_if(|proposal| proposal.commitment.is_some());
