@@ -92,6 +92,8 @@ pub(super) async fn release_workload(run: Arc<Run>, workload: Workload) {
 
 fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<oneshot::Receiver<Batch>>) {
     let network_id = run.environment.genesis.compute_network_id();
+    // In the global pool, a thread that waits for history records would start a signing job, and so delay the release.
+    let signing_pool = rayon::ThreadPoolBuilder::new().build().expect("cannot start the signing threads");
     let mut items = std::iter::from_fn(|| workload.take_next(run.is_backlog_full.load(Ordering::Relaxed))).peekable();
     while let Some(end_time) = items.peek().map(|item| item.0 + BATCH_DURATION) {
         let (mut batch, mut plans) = (Batch::default(), Vec::new());
@@ -107,7 +109,7 @@ fn sign_workload(run: &Run, mut workload: Workload, batches: &mpsc::Sender<onesh
             return;
         }
         let environment = run.environment.clone();
-        rayon::spawn_fifo(move || {
+        signing_pool.spawn_fifo(move || {
             let account_set = &environment.account_set;
             let sign_plan = |Plan { body, sender_offset, delivery }| {
                 let sender = &account_set.accounts[sender_offset];
