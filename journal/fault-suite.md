@@ -186,8 +186,24 @@ The new engine's first run, on 8 nodes at 1,000/s, passed 20 of 21 scenarios.
 
 `pause` on 32 nodes recovered in 11, 24 and 31 s, at load averages of 50, 117 and 187.
 
-**Open: `old-disks-most` on 32 nodes at 4,000/s.** After the generator's fix it failed twice more, with 89,619 and 193,219 transfers pending,
+**`old-disks-most` on 32 nodes at 4,000/s.** After the generator's fix it failed twice more, with 89,619 and 193,219 transfers pending,
 at load averages near 100. It passes on 8 nodes at that rate. In the last run, the nodes accepted 248,000 transfers within 5 s. For the next
 30 s they finalized six blocks with 9,000, and then 193,000 within 10 s. So throughput falls below the normal rate while the backlog spreads.
-The scenario has not run on an idle machine, so it is unknown how much of that is the shortage of cores, and how much is backpressure that
-treats CPU lag as a full link.
+
+There were two causes. The drain costs about 20 µs per transfer and node, or 190 to 220 s of CPU time, within 35 to 40 s. The first guess was that this
+explained everything. But the history showed lanes whose first transfer a node had accepted 40 s earlier, while that node answered 429 and the cores
+were partly idle. The [origin's limit](overload.md) starts at the node's recent rate, which is zero after a start. A node whose first flush met congestion released
+16 bytes per flush, and needed 30 s to recover.
+
+Each row includes the previous one. Cores are what the nodes used during the drain, on a machine at load averages of 117 to 1,065:
+
+| Origin's limit | Runs: pending at the limit (cores) |
+|---|---|
+| Unchanged | 105,200 (5.0), 110,847 (5.4), 89,458 (5.2) |
+| Grows fast while all nodes together send under half of their peak rate | 0 (6.8) |
+| Starts at no less than 1/128 of the queue | 0 (8.9), 54,230 (4.9), 100,170 (5.0) |
+| 1/64, and decays for at most 3 s of unbroken congestion; the build also had unrelated speed-ups | 152,395 (4.9), 0 (6.4), 0 (7.4) |
+
+The cores that were available varied and were not controlled, so these runs do not isolate the gain. The traces do: the slowest origin reached
+10 kB per flush after about 30, 20 and 10 s in one run each of the first three rows. With 24 simulated nodes on limited links (two seeds), a burst's p99 went from 6.4 and 6.1 s
+to 6.4 and 5.9 s, and an overload's final transfers from 137,000 and 119,000 to 139,000 and 120,000. The real `bandwidth` scenario was not compared with and without the change.

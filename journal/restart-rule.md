@@ -53,3 +53,20 @@ finality advances, because the first nodes to resume would otherwise cancel it f
 An old disk resumes in the same situations as before, but peers have 12 s instead of 25 s to return its signatures. They send them on
 connection. A configured `restart_timeout` applies unchanged. Simulated, the longest of ten restarts of 16 nodes fell from 29.5 s to 16.5 s.
 On eight real processes (`kill-all`, three alternating runs each), recovery fell from 29.3 s to 16.2-16.7 s.
+
+## Block version 3: the wait for the reduced quorum
+
+Rule R2 replaced the timeouts above. With a third of the disks empty, the trusted weight is not over two thirds, so every node waited `5Δ` from its start.
+Finality on 32 real nodes then resumed after 15.3 s, against a limit of 15 s. The other 5.3 s are those of any restart of all nodes: the start, four
+heights until the first commit, and that block's age.
+
+The argument of section R uses no time: an attacker that controls delays gets the 60% quorum after any wait. The wait only has to outlast timely
+reports, which take a round trip and one heartbeat spacing. It is now `2.5Δ` from the first request. Counting from the start gave no wait at all to a
+node that found its peers late. No wait would have lowered the margin from a third to 26.6% in every restart.
+
+| `empty-disks-third`, recovery in seconds | Before | After |
+|---|---|---|
+| 32 real nodes at 4,000/s, on a busy machine | 15.3 | 10.3; with later changes to the engine, 11.4 and 9.5 |
+| 8 real nodes, with those changes | 13.5 | 8.3 |
+
+The runs were not alternated.
