@@ -3,7 +3,7 @@
 ## Problem
 
 Eight 2-core nodes should carry 160,000 single transfers/s at 9 µs each, and 600,000 batched. Without AVX-512 IFMA, a transfer should
-cost at most 0.7 of what it did at `9b2e6f3`. Only the last was [reached](../docs/throughput.md).
+cost at most 0.7 of what it did at `9b2e6f3`. The first was [missed](../docs/throughput.md).
 
 All figures are from real processes on two VMs: a quiet Zen 3 without IFMA, and a heavily loaded Emerald Rapids with it ("Intel"), on
 which only ratios count. On Zen 3, signatures took 17 of 25 µs. On Intel, the verifier, the ledger and the network thread took 27 to 28%
@@ -74,8 +74,72 @@ Busy senders were refused once one block was waiting, which includes the block i
 its built payload applied, instead of reverting it and applying it again. At an offered 750,000/s, eight nodes settled 376,000, 453,000 and
 459,000/s before both changes, and 462,000, 462,000 and 472,000/s after. The guess that the limit was the bottleneck was mostly wrong.
 
+## Building during the votes
+
+The guess was that a fast processor would be bound by something other than CPU time. Eight Zen 3 nodes with three cores each stood in
+for IFMA. They saturated with half a core idle: a block holds 135,000 single transfers, and a height took 1.0 s.
+
+| Option | Verdict |
+|---|---|
+| A larger `max_payload_bytes` | Not built. At 4.8 µs in series, 160,000/s needs heights of 1.6 s, and rank 1 then proposes a rival |
+| Select early, and execute once the votes are known | Not built: execution is most of the building |
+| **Build without rewards once the parent is prepared, and add them afterwards** | Chosen |
+
+A block pays its rewards first. Paying them last is equal unless a reward creates a row, a miner is the payer of a rejected transaction, or
+the supply would overflow. The leader then builds again. A seeded test compares results and state roots with a validator's. Transactions
+that arrive during the votes lose a height, so a leader builds early only once half a block is waiting.
+
+Mean ms per height, in the last of three alternating pairs, with a 1 GiB mempool and huge pages:
+
+| Offered | Version | Building | Spreading | Execution | Storing | Votes | Outcomes per second, all three runs |
+|---|---|---|---|---|---|---|---|
+| 160,000 single, 3 cores | Before | 256 | 189 | 135 | 74 | 354 | 119,000, 135,000, 118,000 |
+| | After | 20 | 175 | 133 | 72 | 381 | 125,000, 151,000, 136,000 |
+| 700,000 batched, 2 cores | Before | 133 | 20 | 136 | 54 | 313 | 626,000 in each |
+| | After | 11 | 23 | 116 | 46 | 323 | 692,000, 714,000, 671,000 |
+
+Single transfers then used 2.7 of the 3 cores, and their blocks were no longer full. "After" also marks a leader's transactions in the
+cache after sending the block, which shows no gain in the time of spreading per transaction.
+
+## A second pass over the CPU time
+
+Eight Zen 3 nodes with three cores at 100,000/s, in µs per transfer. Builds alternated within a series.
+
+| Series | Build | Whole node | Network thread | Resident MB |
+|---|---|---|---|---|
+| 1 | Reference; the output of two runs was lost | 18.3 | 3.84 | 795 |
+| | Without the inlined writes in `Hash::compute` | 18.2, 17.6, 17.0 | 3.58, 3.40, 3.36 | 790 |
+| | Retaining 32 final payloads of any size, and marking before sending | 17.5, 18.0, 16.2 | 3.36, 3.43, 3.08 | 1,020 |
+| | Fat LTO and one codegen unit: the `production` profile | 16.6, 16.1, 16.0 | 3.16, 3.02, 3.02 | 790 |
+| | `MIMALLOC_ALLOW_THP=2` | 18.4, 15.5, 16.0 | 3.75, 2.94, 2.98 | 850 |
+| 2 | Reference | 18.0, 18.2 | 3.63, 3.66 | 800 |
+| | Without prefetching a payload that is stored or freed | 17.0, 18.1 | 3.36, 3.62 | 810 |
+| | Without more prefetching in gossip, assembly and eviction | 16.5, 17.4 | 3.22, 3.48 | 800 |
+
+A starved host overloaded a further round of series 2. The Intel profile had shown about 6% in the loops that got the prefetching, so I expected
+that gain. There was none, and both changes were removed. The limit on retained payloads saves only memory: at saturation, 1,060 instead of 1,530 MB.
+
+The heap of pull timers had 1.6% of a congested node's profile, and now holds one timer per batch. That was not timed by itself.
+
+| Verifier on Intel, from `perf` samples of interleaved runs | µs per signature, before | After | Kept |
+|---|---|---|---|
+| SHA-512 on eight lanes, AVX-512 | 0.56 | 0.22 | Yes |
+| The same code on AVX2 | 0.56 | 0.85 | No |
+| The point addition inlined into the bucket loop | 1.56 | 1.51 | No |
+| Four interleaved square roots instead of two | 0.74 | 0.77 | No |
+
+## The load generator
+
+| Limit | Change | Result |
+|---|---|---|
+| Constant-time signing was about three quarters of its profile | A table of multiples of the base point | About 27 instead of 40 µs per transfer in all, in different series |
+| One request of 4,096 per round trip and node | Up to four at a time under a backlog | Not timed by itself |
+| One task encoded every history record | Encoding in parallel, in the signing threads' pool | 61,000/s with idle cores: a thread that waited for records took a whole signing job |
+| | A separate pool for signing | On schedule at 140,000/s |
+
 ## Untried
 
 - Storing a block while it executes, and sending it while it is built: up to a third of a full block's time.
-- SHA-512 on eight lanes (2.4% of the Intel profile), and no LZ4 on idle links (1.6%; batched, 4.7%).
+- No LZ4 on idle links (1.6% of the Intel profile; batched, 4.7%).
+- One Merkle root per payload and node. The network thread and the ledger each compute it.
 - One allocation per transaction instead of three.
