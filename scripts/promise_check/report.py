@@ -34,6 +34,14 @@ def merge_identical_payments(entries: list[Json]) -> list[Json]:
     return [entry for entry in entries if entry not in matches[1:]]
 
 
+def settle_conflicts(entries: list[Json]) -> list[Json]:
+    """Changes every conflict of node 0, because a single one may be a cancelled payment instead of a double spend."""
+    return [
+        entry | {"result": "final"} if (entry["node"], entry["result"]) == (0, "conflict") else entry
+        for entry in entries
+    ]
+
+
 def ignore_guards(entries: list[Json]) -> list[Json]:
     return [entry | {"status": "final"} if entry["reason"] == "guard_conflict" else entry for entry in entries]
 
@@ -50,7 +58,7 @@ COMMON_CHECKS: list[Check] = [
     (checks.check_load_history, "check_history", set_fields(exit_code=1)),
 ]
 FAULT_CHECKS: list[Check] = [
-    (checks.check_rival_payments, "lookup", set_fields(lambda lookup: lookup["result"] == "conflict", result="final")),
+    (checks.check_rival_payments, "lookup", settle_conflicts),
     (checks.check_max_risk, "risk_wait", set_fields(lambda wait: wait["max_risk"] == 1e-9, risk=2e-9)),
     (checks.check_idempotent_resend, "ledger", repeat_payment("cli-")),
     (checks.check_exit_codes, "command", set_fields(lambda command: command["is_signed"], exit_code=1)),
