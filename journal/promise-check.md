@@ -45,7 +45,7 @@ their own schedule, `--schedule maintenance`, so that the first one keeps its wo
 In every run, each check must also detect a violation that is injected into a copy of the record. For all but the four
 that fail on the release, that is the only evidence that they can fail.
 
-Not covered: power loss, successor networks, HTTPS, a wrong `consensus.checkpoint`, the refusal of large submissions under
+Not covered by these two: power loss, successor networks, HTTPS, a wrong `consensus.checkpoint`, the refusal of large submissions under
 congestion, vacant signer weight, the Rust SDK other than through the CLI, and whether a stated risk is true.
 `missing_history` uses a node that has joined from a snapshot; only the fault suite deletes segments. The upgrade happens
 before the first epoch boundary is final. A client that runs every 6 s on eight nodes finds only frequent races.
@@ -218,3 +218,62 @@ things: the reasons `low_hash_rate` and `halted`, of which the new `no_halt` fai
 rejection reasons without a replay, for transactions other than the load's. The script's identical transfers on both sides of a partition
 had been given an idempotency key. The case without one is back, with its original assertion: as many commands exit with 0 as payments settle. The
 others must now exit with 1, and two such commands on one machine must both pay.
+
+## Guards, capacity and compaction
+
+A model that had written none of the code read the changes since 84c1f93 in guards, both clients' payments, look-ups, cursors, pricing,
+compaction and successors. No recorded check had run the clients on slow links, or while disks were replaced. The schedule `degradation` does
+both, with all checks of `faults`, whose workload and timing stay the same.
+
+| Promise | Check | Injected violation | Cases at b7add70 |
+|---|---|---|---|
+| A transfer and its row, linked keys at two nodes, and `--retry` each pay once, and report that transaction | `reported_payments` | Guards are ignored; a payment is lost | 163 |
+| A retry of a running `transfer` pays once | `repeated_transfers` | Failed on the real fault | 1 |
+| Restored, empty and repaired nodes give the statements and receipts of compacted heights | `old_history`, `receipts` | A different statement | 10 |
+| Accounts stop at the capacity, existing ones are still paid, and a snapshot gives the same prices | `capacity` | Wrong counts | 10 |
+| A mistyped id, and an untagged, foreign or future cursor, are errors | `bad_input` | A wrong status | 6 |
+
+In one run, guards rejected 34 transactions of the raced transfers and files, 22 of keyed payments and 7 of unrelated files.
+
+| Finding | Result |
+|---|---|
+| `--retry` while the first command still ran [paid twice](idempotency-keys.md#the-default). Both SDKs had the same logic | Fixed by the reviewer; nobody else has reviewed the fix |
+| The `pay` and `statement` of 9b2e6f3 fail on a new node, although the changelog implied that `pay` works. They send nothing | Documented |
+| `--retry` pays an unresolved `transfer` of 9b2e6f3 again, which had asked for `--transaction-file` | Documented |
+| With 0.2 NIL, `pay` settles 119 of 300 rows and exits with 3, because it does not predict reserves. A funded repeat pays each row once | Documented |
+
+These are all of the reviewer's runs, with release builds at a load average of 200 to 1,000.
+
+| Build | Options | Result |
+|---|---|---|
+| 07d9b2d | `maintenance`, upgrade, `--rate 100` | **`repeated_transfers` failed**: the first finding |
+| 07d9b2d | `degradation`, `--rate 300` | **`capacity` failed** (1) |
+| 1663d42 | `degradation`; `maintenance`, upgrade; `--seed 1` | 22 of 22; 13 of 13 |
+| b7add70 | [All four](../docs/fault-testing.md#check-the-client-features), `--seed 4` | No violation. **One injection was missed** (2) |
+
+1. The probe counted the free accounts while 28 account operations of the stopped load were pending, and got six fewer. Every node had exactly the
+   capacity. It now waits for new final blocks first.
+2. The injection for `rival_payments` changed the last conflict, which in `degradation` was a cancelled payment and so outside that check.
+   It now changes all conflicts of one node. The check is unchanged, and the same four records pass with `--check-only`.
+
+One-off scripts ran once each at 07d9b2d.
+
+| Network | Promises that held |
+|---|---|
+| Four nodes of 9b2e6f3, upgraded and compacted | The old `transfer`, `balance`, receipts, Python wallet and follower work. Survivors 30 heights apart derive one successor, on which `pay` skips all 151 old payments |
+| Eight nodes with 32 KiB segments: 40 kills, 396 compactions | All block hashes agree, and 184 receipts verify |
+
+Not checked by the reviewer: a really full disk, power loss, a node that rebuilds a damaged index run (only the cluster tests assert that), guards in a
+full pool of sender cells, look-ups in lanes of over 4,096 transactions, and the changes to consensus and gossip other than through these runs.
+
+**Changed tests**, from 84c1f93 to b7add70.
+
+| Test | Judgment |
+|---|---|
+| The engine fuzzer | **Weaker**: it dropped mutated blocks of earlier versions that had a certificate. Restored |
+| `cluster/devnet.rs` | It no longer assumes an order between lanes, which nothing promises. It still requires exactly nine transfers, now on every node |
+| `cli/successor.rs` | Stricter: the survivors differ in height. The refusal of a node that is too far behind moved to a unit test, at the exact limit |
+| `cli/releases.rs` | As strict: restored nodes must have no participating weight after 10 s, in two cases instead of one. The test marks its "original" directories itself; `--upgrade-from` uses real ones |
+| The script's followers | They may now catch up after the run, for which no limit is promised. Every event is still required, once and in order |
+| The script's repeated transfers; `stall_schedules.py`; the history checker's foreign rejections | Stricter |
+| Resumed payments, cursors, the wait for reports, upgrade candidates, prices, the gossip allowance | They follow deliberate changes of rules or constants. The assertions on balances are kept |
