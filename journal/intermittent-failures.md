@@ -36,6 +36,12 @@ Comparing the two heights in each request would have reported `syncing` briefly 
 The log holds it without transactions, and hid the complete copy that was fetched later. The test compared heights 1 to 40, and the
 snapshot was among them only on a slow machine. It now compares all heights.
 
+## A halt before its fsync
+
+Once, a node that was killed just after it had answered `halted` restarted without the evidence. Reporting the halt only after the fsync
+would prevent that, but the node would answer `final` for longer, and without limit on a stalled disk. So the order stays, the node
+logs when the evidence is stored, and the test waits for that.
+
 ## Locks and `fork`
 
 A child holds every descriptor of its parent until `exec`, so closing a lock file did not release the lock while another thread

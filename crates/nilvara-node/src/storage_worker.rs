@@ -83,7 +83,11 @@ impl StorageWorker {
                 self.store.write_snapshot(metadata, export.into_chunks())?
             }
             StorageTask::InstallSnapshot(snapshot) => self.install_snapshot(snapshot)?,
-            StorageTask::StoreConflict(conflict) => self.store.append_conflict(&conflict.evidence, conflict.height)?,
+            StorageTask::StoreConflict(conflict) => {
+                self.store.append_conflict(&conflict.evidence, conflict.height)?;
+                self.store.commit()?;
+                tracing::warn!("the halt at height {} is stored, and survives a restart", conflict.height);
+            }
             StorageTask::Stop => self.is_stopping = true,
         }
         Ok(())

@@ -84,6 +84,9 @@ async fn both_sides_of_a_fork_of_several_epochs_halt_permanently() {
         wait_until("the node halts", TIMEOUT, async || client.get_status().await.unwrap().conflict_height == Some(1))
             .await;
     }
+    // A node withdraws its outcomes at once, without waiting for the fsync of the evidence.
+    let read_log = || fs::read_to_string(first_path.join("node.log")).unwrap();
+    wait_until("the halt is stored", TIMEOUT, async || read_log().contains("the halt at height 1 is stored")).await;
     for node in &mut nodes {
         node.process.kill().await.unwrap();
     }
