@@ -87,7 +87,7 @@ The first, third and fourth have a test in `tests/simulation/liveness.rs`. The s
 
 | Case | Result | Cause |
 |---|---|---|
-| `leader-suppression --duration 1h`, 12 seeds | p99 58 to 76 s, over 60 s in 10. The longest stall is 92 s, and over 60 s in 6 | A leader that has executed a better block proposes none, and learns of its twin almost `2Δ` late. Each leading key repeats that. [Fallback blocks](backoff.md) were built and dropped |
+| `leader-suppression --duration 1h`, 12 seeds | p99 58 to 76 s, over 60 s in 10. The longest stall is 92 s, and over 60 s in 6 | A leader that has executed a better block proposes none, and learns of its twin almost `2Δ` late. Each leading key repeats that. With the [fallback blocks](backoff.md#fallback-blocks) of db5410b, the engine's author measured p99 51 to 63 s, over 60 s in one of 12 seeds, and stalls of up to 64 s. No reviewer has attacked them |
 | `vote-omission SHORT --duration 20m --fault '60s partition 0-2' --fault '660s heal'` | 39.8% of the run's work, and 27.4% with `--variant no-vote-expiry` | The larger side needs the attacker's prepares, so the attacker ends each height after 22 s. Leaders then omit the honest late votes, and signers still accept the attacker's |
 | The same with a partition of one minute in five, or of 20 s at 50/50 in every two minutes | 27.4 to 30.1%, and 28.0%. Without rule C7, 24.4% and 24.9% | The same |
 | `expiry-cancellation SHORT --duration 1h --fault '100s partition 0-5' --fault '280s heal' --fault-period 5m` | 28.0% at 25005a1, and 25.1% at 07d9b2d with the same rule | One side gets the attacker's hidden votes, so that the other delays its block and then cancels the expiry |

@@ -189,3 +189,9 @@ from one node, over that node's full link. [Performance](../docs/performance.md#
 
 **Not kept**, simulated with 24 nodes against 3,790/s: leaders that take only transactions older than 0.6 s (3,550), a threefold lag threshold (3,360),
 no delegation (3,500), and releasing half during congestion (3,480).
+
+## Recovery at b7add70
+
+With the faster growth of an underused allowance, one run each on 64 real nodes: recovery from a minute at 5 Mbit/s fell from 40 to 30 s, and recovery from three times the
+capacity rose from 43 to about 55 s. Whether that change caused either is unknown. In the second run, the steady clients settled only about 4,000/s for the first 30 s after
+the overload, and then 7,500/s. Probably the nodes were still releasing what they had accepted from the other generator.

@@ -8,7 +8,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 STYLES = {"real": {"color": "#0072b2", "marker": "o"}, "simulated": {"color": "#e69f00", "marker": "s"}}
-NODE_TICKS = [16, 64, 200, 800, 2000, 5000]
+NODE_TICKS = [16, 64, 200, 800, 2000, 10000]
 
 
 def main() -> None:
