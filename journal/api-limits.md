@@ -29,7 +29,7 @@ One run with real processes on a busy 32-core AMD EPYC VM (load average 64): one
 | 720 event streams, and 20 that are never read | All still open after 12 s |
 
 Without a proxy, one node answered 20,000 status queries/s from one address for 30 s with no failure
-([figures](../docs/performance.md#status-queries)). The limits are per node, and without `--query-rate` the load generator
+(figures in `docs/performance.md` at `9b2e6f3`). The limits are per node, and without `--query-rate` the load generator
 has about ten requests open at each at most, whatever the number of nodes (from its code, not measured).
 
 ## File descriptors

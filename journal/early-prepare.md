@@ -21,7 +21,7 @@ It gains one message delay. The expected loss of liveness did not appear: the lo
 
 ## Decision
 
-Not adopted. The certificate rules stay safe, but the proof of the [vote bound](../docs/protocol.md#failure-bounds) no longer
+Not adopted. The certificate rules stay safe, but the proof of the vote bound of `9b2e6f3` no longer
 gives what it should. A prepare certificate moves the root, and the theorem excludes changes of root. Today the root
 normally moves only to a confirmed block. With early prepares, signatures would select every block, honest votes would
 follow them, and the margin would measure that. A hidden branch with more votes could never replace the block, so it

@@ -95,4 +95,4 @@ The burst still has a p99 of 15.2 s, with few rivals. While a payload is validat
 raise the required margin, so each second of validation costs about 3 s. The remaining lever is validation speed.
 
 Not built: mining on a header before its payload is valid. A withheld payload would then draw honest votes to an invalid
-branch, which the [vote bound](../docs/protocol.md#failure-bounds) does not cover.
+branch, which the vote bound of `9b2e6f3` does not cover.
