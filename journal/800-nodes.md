@@ -73,3 +73,5 @@ The genesis of a devnet with `--hosts` is deterministic, and fixes the first epo
 the six heights from 62 to 67, which the 50 s run would not have reached. Six times 2.2 s, plus about 5 s for the honest block and the wait after a contested height,
 matches the measured maximum of 18.6 s. A run of 100 heights has six in a row with a probability of 1.8%. In 150 s, 1% of the transfers is under 2 s of load, so
 the p99 of such a run is that of its one worst episode.
+
+At b7add70, ten minutes on the same genesis gave a p99 of 11.7 s. The episode recurred, with a maximum of 19.5 s, so the longer run explains the lower figure.
