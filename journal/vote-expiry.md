@@ -59,3 +59,5 @@ The signer bound allows for 1% of lacking votes, which equals about 5,000 extra 
 
 The existing attackers include all their votes, so the rule delayed their blocks after each start, and made them weaker. One test noticed,
 because it asserts that its attacker wins blocks. They now omit what an honest leader omits, except `withhold` after a stall.
+That test's attacker, `payload-shrinking`, then still won only 29% of the blocks where the test requires 30%, so it now also publishes its certificate. The test is
+unchanged, and still fails without the rule that it guards: transfers are then censored for 71 s.
