@@ -137,15 +137,22 @@ impl PaymentRun {
                     min_height = min_height.max(position.height);
                     for &index in indexes {
                         guard_conflict_counts[index] += u8::from(status.reason == Some(Reason::GuardConflict));
-                        if guard_conflict_counts[index] < MAX_GUARD_CONFLICT_COUNT {
-                            self.file.payments[index].result = PaymentResult::UNPAID;
-                        }
                     }
                 }
             }
-            if self.file.count_payments(PaymentStatus::Unpaid) > 0 {
+            // Only the rows of conflicts are still pending. The history shows whether the winner has paid them.
+            if self.file.count_payments(PaymentStatus::Unpaid) + self.file.count_payments(PaymentStatus::Pending) > 0 {
                 let poller = AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout());
                 self.read_new_history(&poller.get_account().await?).await?;
+            }
+            for (index, Payment { result, .. }) in self.file.payments.iter_mut().enumerate() {
+                match result.status {
+                    PaymentStatus::Pending if guard_conflict_counts[index] < MAX_GUARD_CONFLICT_COUNT => {
+                        *result = PaymentResult::UNPAID
+                    }
+                    PaymentStatus::Pending => result.status = PaymentStatus::Rejected,
+                    _ => {}
+                }
             }
         }
         if options.max_risk.is_some() {
@@ -187,7 +194,8 @@ impl PaymentRun {
     async fn read_new_history(&mut self, account: &Account) -> Result<()> {
         let cancelled_lanes = self.read_history(account, RowErrors::new()).await?;
         for Payment { lane, result, .. } in &mut self.file.payments {
-            if result.status == PaymentStatus::Unpaid && cancelled_lanes.contains(lane) {
+            if matches!(result.status, PaymentStatus::Unpaid | PaymentStatus::Pending) && cancelled_lanes.contains(lane)
+            {
                 result.status = PaymentStatus::Cancelled;
             }
         }
@@ -264,6 +272,7 @@ impl PaymentRun {
 
 fn convert_status(transaction: &TransactionStatus) -> PaymentResult {
     let status = match (transaction.status, transaction.reason) {
+        (Status::Rejected, Some(Reason::Conflict | Reason::GuardConflict)) => PaymentStatus::Pending,
         (Status::Rejected, _) => PaymentStatus::Rejected,
         (Status::Final, _) => PaymentStatus::Paid,
         (Status::Pending | Status::Unknown, _) => PaymentStatus::Pending,

@@ -82,10 +82,14 @@ impl Client {
     }
 
     fn from_nodes(nodes: Vec<NodeClient>, current_index: usize, genesis: Genesis) -> Self {
-        let create_state = |node| NodeState { node, is_confirmed: false.into(), timed_out_at: None.into() };
+        let network_id = genesis.compute_network_id();
+        let create_state = |node: NodeClient| NodeState {
+            node: node.with_network_id(network_id),
+            is_confirmed: false.into(),
+            timed_out_at: None.into(),
+        };
         let nodes = nodes.into_iter().map(create_state).collect();
-        let shared =
-            Shared { network_id: genesis.compute_network_id(), genesis, nodes, current_index: current_index.into() };
+        let shared = Shared { network_id, genesis, nodes, current_index: current_index.into() };
         Self { shared: Arc::new(shared), failover_timeout: DEFAULT_FAILOVER_TIMEOUT }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_api::{Encoded, TransactionStatus, list_legs};
+use nilvara_api::{Account, Encoded, TransactionStatus, list_legs};
 use nilvara_types::{
     ApprovalList, Approvals, Genesis, Hash, Operation, PublicKey, SecretKey, SigningPolicy, Transaction,
     TransactionBody,
@@ -14,6 +14,8 @@ use crate::{Client, Error, FIRST_EXCHANGE_LANE, Offer, VersionedFile, WaitOption
 
 /// For a draft that is signed and sent in the call that prepares it.
 pub(crate) const IMMEDIATE_VALIDITY: Duration = Duration::from_secs(3_600);
+
+const POLICY_LANE: u16 = u16::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -168,18 +170,44 @@ fn find_signing_account(kind: DraftKind, body: &TransactionBody) -> PublicKey {
     body.find_exchange().filter(|_| kind == DraftKind::Offer).map_or(body.sender, |exchange| exchange.terms.maker)
 }
 
+/// Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`. In a
+/// full ledger, the account's highest lane replaces `POLICY_LANE`.
+fn select_policy_slot(account: &Account) -> (u16, u64) {
+    let highest = account.lanes.iter().filter(|view| view.next_sequence > 0).max_by_key(|view| view.lane);
+    match highest {
+        Some(view) if view.lane == POLICY_LANE || account.should_reuse_lanes => (view.lane, view.next_sequence),
+        None if account.should_reuse_lanes => (0, 0),
+        _ => (POLICY_LANE, 0),
+    }
+}
+
 impl Client {
     /// Prepares transfers or a [`Operation::SetPolicy`] of `sender`. Sends nothing.
     ///
-    /// Like an offer, a draft takes a random lane that payments never use, so drafts can settle in any order.
+    /// Like an offer, a draft takes a random lane that payments never use, so drafts can settle in any order. Of the
+    /// policy changes that were prepared from one state of the account, at most one settles.
     pub async fn prepare_draft(
         &self,
         sender: PublicKey,
         operations: Vec<Operation>,
         validity: Duration,
     ) -> Result<Draft, Error> {
-        let lane = self.select_draft_lane(&sender).await?.unwrap_or(0);
-        let sequence = self.get_lane_state(&sender, lane).await?.next_free_sequence;
+        let slot = if operations.iter().any(|operation| matches!(operation, Operation::SetPolicy(_))) {
+            select_policy_slot(&self.get_account(&sender).await?)
+        } else {
+            let lane = self.select_draft_lane(&sender).await?.unwrap_or(0);
+            (lane, self.get_lane_state(&sender, lane).await?.next_free_sequence)
+        };
+        self.prepare_in_slot(sender, slot, operations, validity).await
+    }
+
+    async fn prepare_in_slot(
+        &self,
+        sender: PublicKey,
+        (lane, sequence): (u16, u64),
+        operations: Vec<Operation>,
+        validity: Duration,
+    ) -> Result<Draft, Error> {
         let expiry_height = self.compute_expiry_height(validity).await?;
         let body =
             TransactionBody { sender, lane, sequence, expiry_height, fee: 0, operations, nonce: Some(rand::random()) };
@@ -190,7 +218,7 @@ impl Client {
     pub(crate) async fn select_draft_lane(&self, address: &PublicKey) -> Result<Option<u16>, Error> {
         let account = self.get_account(address).await?;
         if !account.should_reuse_lanes {
-            return Ok(Some(rand::random_range(FIRST_EXCHANGE_LANE..=u16::MAX)));
+            return Ok(Some(rand::random_range(FIRST_EXCHANGE_LANE..POLICY_LANE)));
         }
         let lanes = account.lanes.iter().filter(|view| view.lane >= FIRST_EXCHANGE_LANE && view.next_sequence > 0);
         Ok(lanes.choose(&mut rand::rng()).map(|view| view.lane))
@@ -203,7 +231,19 @@ impl Client {
         policy: SigningPolicy,
         options: WaitOptions,
     ) -> Result<TransactionStatus, Error> {
-        let draft = self.prepare_draft(key.address(), vec![Operation::SetPolicy(policy)], IMMEDIATE_VALIDITY).await?;
+        self.replace_policy(key, &self.get_account(&key.address()).await?, policy, options).await
+    }
+
+    /// Like [`Self::set_policy`], but the outcome is `conflict` if the policy has changed since `account` was read.
+    pub async fn replace_policy(
+        &self,
+        key: &SecretKey,
+        account: &Account,
+        policy: SigningPolicy,
+        options: WaitOptions,
+    ) -> Result<TransactionStatus, Error> {
+        let (slot, operations) = (select_policy_slot(account), vec![Operation::SetPolicy(policy)]);
+        let draft = self.prepare_in_slot(key.address(), slot, operations, IMMEDIATE_VALIDITY).await?;
         Ok(self.settle_transactions(&[draft.sign_alone(key)?], options, |_| {}).await?.remove(0))
     }
 

@@ -54,8 +54,17 @@ pub enum Error {
          to 1 to ignore the replaced network"
     )]
     ReplacedNetwork,
-    #[error("the timeout has passed while another transaction was pending in lane {0}")]
+    #[error(
+        "the timeout has passed while another transaction was pending in lane {0}, or no node had its current state"
+    )]
     LaneTimeout(u16),
+    #[error("the timeout has passed while the call waited for a node or for its lane")]
+    PreparationTimeout,
+    #[error(
+        "no new payment was made: this retry repeats either the call that has signed transaction {0}, or an identical \
+         call that crashed before it signed. Retry again for the former, or make a new payment for the latter"
+    )]
+    AmbiguousRetry(TransactionId),
     #[error("a running call with this recipient, asset and reference is about to sign; wait for its result")]
     RunningPayment,
     /// An earlier attempt may have settled, or may still settle. Repeat the call.
@@ -87,6 +96,9 @@ pub enum RequestError {
     /// No complete, well-formed response arrived. The node may have processed the request.
     #[error("no valid response from {url}: {cause}")]
     Transport { url: String, cause: String },
+    /// A proxy has answered with a status of 400 to 499 that a repetition does not change.
+    #[error("{url} returned HTTP status {status}; check the URL's user and password, and the proxy's configuration")]
+    HttpStatus { url: String, status: reqwest::StatusCode },
     #[error("{url} refused the request: {error}")]
     Refused { url: String, error: ApiError },
 }
@@ -95,7 +107,11 @@ impl RequestError {
     /// Returns whether the same request to the same node can succeed later.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::NoUrls | Self::InvalidUrl | Self::TlsSetup(_) | Self::WrongNetwork { .. } => false,
+            Self::NoUrls
+            | Self::InvalidUrl
+            | Self::TlsSetup(_)
+            | Self::WrongNetwork { .. }
+            | Self::HttpStatus { .. } => false,
             Self::Transport { .. } => true,
             Self::Refused { error, .. } => error.retryable,
         }

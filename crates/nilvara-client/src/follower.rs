@@ -66,7 +66,7 @@ impl EventFollower {
 
     /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if the
     /// cursor is of another network, or if every node refuses permanently, as when none stores the history at the
-    /// cursor. Cancelling the call loses no event.
+    /// cursor or accepts the password. Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
         let mut refusal_count = 0;
         loop {
@@ -87,8 +87,9 @@ impl EventFollower {
                 }
                 Ok(Err(error)) if !error.is_retryable() => {
                     refusal_count += 1;
-                    if refusal_count == self.client.count_nodes() || error.get_code() == Some(ErrorCode::InvalidCursor)
-                    {
+                    let is_foreign = error.get_code() == Some(ErrorCode::InvalidCursor)
+                        && self.cursor != self.cursor.with_network(self.client.network_id());
+                    if refusal_count == self.client.count_nodes() || is_foreign {
                         return Err(error);
                     }
                 }

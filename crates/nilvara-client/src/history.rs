@@ -93,7 +93,9 @@ impl Client {
             let read_page = |node: NodeClient| async move {
                 let page = node.get_lane_history(address, lane, query).await?;
                 let mut remaining = query.from_sequence..query.before_sequence;
-                let is_consecutive = page.events.iter().all(|event| remaining.next_back() == Some(event.sequence));
+                let is_consecutive = page.events.iter().all(|event| {
+                    (event.sender, event.lane, Some(event.sequence)) == (*address, lane, remaining.next_back())
+                });
                 let is_complete =
                     if page.has_more { !page.events.is_empty() } else { remaining.is_empty() || from_height > 1 };
                 if !(is_consecutive && is_complete) {

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use nilvara_api::{Event, Status};
+use nilvara_api::{Event, Reason, Status};
 use nilvara_types::{Domain, Hash, Transfer};
 
 use crate::{PaymentKey, RequestError, Wallet};
@@ -12,6 +12,8 @@ pub(crate) enum IndexKey {
     Nonce(u64),
     /// The hash of a row without an idempotency key.
     Row(u64),
+    /// The nonce of a transaction that its guard has rejected.
+    GuardConflict(u64),
 }
 
 impl IndexKey {
@@ -42,6 +44,9 @@ impl Wallet {
             (Status::Final, Some(nonce)) => entries.push((IndexKey::Nonce(nonce), event.sequence)),
             (Status::Final, None) => {
                 entries.extend(client.list_transfers(&event).map(|row| (IndexKey::from_row(&row), event.sequence)))
+            }
+            (_, Some(nonce)) if event.reason == Some(Reason::GuardConflict) => {
+                entries.push((IndexKey::GuardConflict(nonce), event.sequence))
             }
             _ => {}
         };

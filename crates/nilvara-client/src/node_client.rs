@@ -11,7 +11,7 @@ use nilvara_api::{
     NodeStatus, OUTCOME_MESSAGE, Prices, Progress, RecentEventsQuery, StatusList, TransactionContent, TransactionProof,
     TransactionStatus, WaitQuery,
 };
-use nilvara_types::{EpochProof, ExecutedBlock, IssuedCurrency, PublicKey, Transaction, TransactionId};
+use nilvara_types::{EpochProof, ExecutedBlock, IssuedCurrency, NetworkId, PublicKey, Transaction, TransactionId};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use sse_stream::SseByteStream;
@@ -22,6 +22,8 @@ use crate::{RequestError, endpoint::create_http_client, error::describe_root_cau
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Three times the server's keep-alive interval.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+const NETWORK_ID_HEADER: &str = "nilvara-network-id";
 
 type Result<T> = std::result::Result<T, RequestError>;
 
@@ -49,6 +51,7 @@ pub struct NodeClient {
     http: reqwest::Client,
     url: Arc<str>,
     request_timeout: Duration,
+    network_id: Option<NetworkId>,
 }
 
 impl NodeClient {
@@ -56,12 +59,17 @@ impl NodeClient {
     /// connect. Credentials are sent as Basic authentication, and appear in no error.
     pub fn new(url: &str) -> Result<Self> {
         let (http, url) = create_http_client(url)?;
-        Ok(Self { http, url, request_timeout: DEFAULT_REQUEST_TIMEOUT })
+        Ok(Self { http, url, request_timeout: DEFAULT_REQUEST_TIMEOUT, network_id: None })
     }
 
     /// Replaces the default timeout of 15 s. A request that waits for an outcome gets its `wait` in addition.
     pub fn with_request_timeout(self, request_timeout: Duration) -> Self {
         Self { request_timeout, ..self }
+    }
+
+    /// Refuses every response that names another network, as when the URL starts to serve a successor.
+    pub(crate) fn with_network_id(self, network_id: NetworkId) -> Self {
+        Self { network_id: Some(network_id), ..self }
     }
 
     pub fn url(&self) -> &str {
@@ -110,7 +118,7 @@ impl NodeClient {
             borsh::to_writer(&mut body, transaction).expect("encoding into memory cannot fail");
         }
         let request = self.build_post("transactions").header(CONTENT_TYPE, BINARY_CONTENT_TYPE).body(body);
-        let response = request.send().await.map_err(|error| self.convert_error(error))?;
+        let response = self.receive_response(request).await?;
         let http_status = response.status();
         let body = self.read_body(response).await?;
         match serde_json::from_slice(&body) {
@@ -120,7 +128,8 @@ impl NodeClient {
     }
 
     pub async fn get_transaction(&self, id: &TransactionId, query: WaitQuery) -> Result<TransactionStatus> {
-        self.fetch_json(self.add_wait(self.build_get(&format!("transactions/{id}")), query)).await
+        let status = self.fetch_json(self.add_wait(self.build_get(&format!("transactions/{id}")), query)).await?;
+        self.check_subject(status, |status: &TransactionStatus| status.id == *id)
     }
 
     /// Like [`Self::look_up_ids`], for ids that the caller has computed from their transactions.
@@ -156,7 +165,8 @@ impl NodeClient {
     }
 
     pub async fn get_account(&self, address: &PublicKey) -> Result<Account> {
-        self.fetch_json(self.build_get(&format!("accounts/{address}"))).await
+        let account = self.fetch_json(self.build_get(&format!("accounts/{address}"))).await?;
+        self.check_subject(account, |account: &Account| account.address == *address)
     }
 
     /// Like [`Self::get_account`], but a syncing node answers too, with the state at its own final height.
@@ -262,8 +272,25 @@ impl NodeClient {
         request.query(&query).timeout(self.request_timeout.saturating_add(query.wait.unwrap_or_default()))
     }
 
-    async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
+    async fn receive_response(&self, request: RequestBuilder) -> Result<Response> {
         let response = request.send().await.map_err(|error| self.convert_error(error))?;
+        let actual = response.headers().get(NETWORK_ID_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        match actual.zip(self.network_id) {
+            Some((actual, expected)) if actual != expected => {
+                Err(RequestError::WrongNetwork { url: self.url.to_string(), actual, expected })
+            }
+            _ => Ok(response),
+        }
+    }
+
+    fn check_subject<T>(&self, answer: T, is_requested: impl Fn(&T) -> bool) -> Result<T> {
+        Some(answer)
+            .filter(is_requested)
+            .ok_or_else(|| self.create_transport_error("the response does not match the request".into()))
+    }
+
+    async fn send_request(&self, request: RequestBuilder) -> Result<Response> {
+        let response = self.receive_response(request).await?;
         match response.status() {
             http_status if http_status.is_success() => Ok(response),
             http_status => Err(self.parse_refusal(http_status, &self.read_body(response).await?)),
@@ -293,8 +320,8 @@ impl NodeClient {
     fn parse_refusal(&self, http_status: reqwest::StatusCode, body: &[u8]) -> RequestError {
         match serde_json::from_slice(body) {
             Ok(ErrorResponse { error }) => RequestError::Refused { url: self.url.to_string(), error },
-            Err(_) if http_status == reqwest::StatusCode::UNAUTHORIZED => {
-                self.create_transport_error(format!("HTTP status {http_status}; check the URL's user and password"))
+            Err(_) if http_status.is_client_error() && !matches!(http_status.as_u16(), 408 | 429) => {
+                RequestError::HttpStatus { url: self.url.to_string(), status: http_status }
             }
             Err(_) => self.create_transport_error(format!("HTTP status {http_status} with an unexpected body")),
         }

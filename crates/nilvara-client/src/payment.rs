@@ -1,16 +1,19 @@
 //! One payment, from its first signature to its outcome, across repeated calls. See `journal/idempotency-keys.md`.
 
-use std::io;
+use std::{io, time::Duration};
 
 use nilvara_api::{Reason, Status, TransactionStatus};
 use nilvara_types::{Link, Transaction, Transfer};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Error, FIRST_BULK_LANE, IdempotencyKey, PaymentKey, SettlementFailure, SettlementProgress, WaitOptions, Wallet,
     payment_journal::JournalEntry,
     shared_lane::{LaneCursor, NextStep, get_link},
 };
+
+/// The reads before a signature get this long even if the call's timeout is shorter.
+pub const MIN_PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How a call recognizes an earlier attempt of the same payment.
 #[derive(Clone, Debug)]
@@ -38,6 +41,9 @@ pub struct Payment<'a> {
     /// Whether the call has resumed a journal entry without stating that it is a retry.
     is_ambiguous: bool,
     awaits_outcome: bool,
+    /// Whether the last result of `settle` ends the payment.
+    is_decided: bool,
+    defers_acknowledgement: bool,
 }
 
 impl Wallet {
@@ -66,29 +72,43 @@ impl Wallet {
 
     /// Signs and sends nothing.
     pub fn begin_payment(&self, transfer: Transfer, deduplication: Deduplication) -> Result<Payment<'_>, Error> {
+        let is_retry = matches!(deduplication, Deduplication::Retry);
+        match deduplication {
+            Deduplication::Journal | Deduplication::Retry => {
+                let entry =
+                    self.journal.register_call(&self.address(), &PaymentKey::from_transfer(&transfer), is_retry)?;
+                self.begin_registered_payment(transfer, entry)
+            }
+            Deduplication::Key(key) => self.create_payment(transfer, Some(LaneCursor::from_key(key)), None, None),
+            Deduplication::Stored(transaction) => self.create_payment(transfer, None, None, transaction),
+        }
+    }
+
+    /// Like [`Self::begin_payment`], for the `entry` from [`PaymentJournal::register_call`](crate::PaymentJournal::register_call).
+    pub fn begin_registered_payment(&self, transfer: Transfer, entry: JournalEntry) -> Result<Payment<'_>, Error> {
+        self.create_payment(transfer, None, Some(entry), None)
+    }
+
+    fn create_payment(
+        &self,
+        transfer: Transfer,
+        cursor: Option<LaneCursor>,
+        mut entry: Option<JournalEntry>,
+        mut transaction: Option<Transaction>,
+    ) -> Result<Payment<'_>, Error> {
         transfer.recipient.check_validity()?;
         if self.from_height.is_none() && self.client.genesis().find_predecessor_hash().is_some() {
             let (sender, key) = (self.address(), PaymentKey::from_transfer(&transfer));
-            if matches!(deduplication, Deduplication::Key(_))
-                || self.journal.has_foreign_entry(self.client.network_id(), &sender, &key)
-            {
+            if cursor.is_some() || self.journal.has_foreign_entry(self.client.network_id(), &sender, &key) {
                 return Err(Error::ReplacedNetwork);
             }
         }
-        let (entry, transaction) = match &deduplication {
-            Deduplication::Journal | Deduplication::Retry => {
-                let is_retry = matches!(deduplication, Deduplication::Retry);
-                let mut entry =
-                    self.journal.claim_entry(self.client.network_id(), &self.address(), &transfer, is_retry)?;
-                let transaction = entry.transaction.clone().or(entry.running_transaction.take());
-                (Some(entry), transaction)
-            }
-            Deduplication::Key(_) => (None, None),
-            Deduplication::Stored(transaction) => (None, transaction.clone()),
-        };
+        if let Some(entry) = &mut entry {
+            entry.journal.clone().claim_entry(entry, self.client.network_id(), &self.address(), &transfer)?;
+            transaction = entry.transaction.clone();
+        }
         let is_resumed = transaction.is_some();
-        let is_ambiguous = is_resumed && matches!(deduplication, Deduplication::Journal);
-        let cursor = if let Deduplication::Key(key) = deduplication { Some(LaneCursor::from_key(key)) } else { None };
+        let is_ambiguous = is_resumed && entry.as_ref().is_some_and(|entry| !entry.is_retry);
         Ok(Payment {
             wallet: self,
             transfer,
@@ -98,6 +118,8 @@ impl Wallet {
             is_resumed,
             is_ambiguous,
             awaits_outcome: true,
+            is_decided: false,
+            defers_acknowledgement: false,
         })
     }
 }
@@ -112,6 +134,21 @@ impl Payment<'_> {
     /// Makes [`Self::settle`] return once a node holds the transaction. That counts as the caller's result.
     pub fn skip_outcome(&mut self) {
         self.awaits_outcome = false;
+    }
+
+    /// Keeps the journal entry after [`Self::settle`], for a caller that must first pass the result on.
+    pub fn defer_acknowledgement(&mut self) {
+        self.defers_acknowledgement = true;
+    }
+
+    /// Removes the journal entry if [`Self::settle`] has decided the payment. An identical call is then a new payment.
+    pub fn acknowledge_outcome(&mut self) -> Result<(), Error> {
+        let Some(entry) = self.entry.take_if(|_| self.is_decided) else { return Ok(()) };
+        entry
+            .journal
+            .clone()
+            .remove_entry(entry, self.is_resumed)
+            .map_err(|cause| Error::UnresolvedPayment(cause.into()))
     }
 
     /// Whether an earlier call has signed this payment, as far as is known yet.
@@ -141,12 +178,15 @@ impl Payment<'_> {
         let is_decided = matches!(result, Ok(_) | Err(Error::ReferenceReuse(_)));
         let is_refused =
             matches!(&result, Err(Error::Settlement(error)) if matches!(error.cause, SettlementFailure::Refused(_)));
-        if let Some(entry) = self.entry.take_if(|_| is_decided || (is_refused && !self.is_resumed)) {
-            self.wallet.journal.remove_entry(entry).map_err(|cause| Error::UnresolvedPayment(cause.into()))?;
+        self.is_decided = is_decided || (is_refused && !self.is_resumed);
+        if !self.defers_acknowledgement {
+            self.acknowledge_outcome()?;
         }
         let may_have_settled = self.transaction.is_some() || self.cursor.is_some();
         result.map_err(|error| match error {
-            Error::Request(_) | Error::LaneTimeout(_) if may_have_settled => Error::UnresolvedPayment(error.into()),
+            Error::Request(_) | Error::LaneTimeout(_) | Error::PreparationTimeout if may_have_settled => {
+                Error::UnresolvedPayment(error.into())
+            }
             _ => error,
         })
     }
@@ -161,15 +201,19 @@ impl Payment<'_> {
         let get_options = || WaitOptions { timeout: options.timeout.saturating_sub(start_time.elapsed()), ..options };
         loop {
             let previous = self.transaction.as_ref();
-            let step = match (&mut self.cursor, previous) {
-                (Some(cursor), _) => {
-                    cursor.find_next_step(wallet, &self.transfer, previous, get_options().timeout).await?
-                }
-                (None, Some(transaction)) => NextStep::Resend(transaction.clone()),
-                (None, None) => {
-                    NextStep::Send(wallet.sign_transfers(std::slice::from_ref(&self.transfer), 1).await?.remove(0))
+            let find_step = async {
+                match (&mut self.cursor, previous) {
+                    (Some(cursor), _) => {
+                        cursor.find_next_step(wallet, &self.transfer, previous, get_options().timeout).await
+                    }
+                    (None, Some(transaction)) => Ok(NextStep::Resend(transaction.clone())),
+                    (None, None) => Ok(NextStep::Send(
+                        wallet.sign_transfers(std::slice::from_ref(&self.transfer), 1).await?.remove(0),
+                    )),
                 }
             };
+            let step = timeout(get_options().timeout.max(MIN_PREPARATION_TIMEOUT), find_step).await;
+            let step = step.map_err(|_| Error::PreparationTimeout)??;
             let previous_id = previous.map(|transaction| *transaction.id());
             let wait_for_outcome =
                 async |id| Ok(wallet.client.wait_for_ids(&[id], true, get_options()).await?.remove(0));
@@ -188,8 +232,10 @@ impl Payment<'_> {
                     return wait_for_outcome(previous_id.expect("a cancellation follows a transaction")).await;
                 }
             };
+            // The gap filler must not cancel the transaction while it is being saved.
+            let _registration = wallet.register_sequences(std::slice::from_ref(&transaction));
             if let Some(entry) = &mut self.entry {
-                wallet.journal.save_transaction(entry, &transaction).await?;
+                entry.journal.clone().save_transaction(entry, &transaction).await?;
             }
             before_sending(&transaction)?;
             let mut attempt_options = get_options();
@@ -215,20 +261,14 @@ impl Payment<'_> {
             };
             self.cursor = self.cursor.take().or_else(|| LaneCursor::from_rejected(&transactions[0]));
             match (&mut self.cursor, status.position) {
-                (Some(cursor), Some(position)) if may_continue(&transactions[0], &status) => {
+                (Some(cursor), Some(position))
+                    if may_continue(&transactions[0], &status)
+                        || (cursor.has_key() && status.status == Status::Rejected) =>
+                {
                     cursor.min_height = cursor.min_height.max(position.height);
                 }
                 _ => return Ok(status),
             }
-        }
-    }
-}
-
-impl Drop for Payment<'_> {
-    fn drop(&mut self) {
-        if let Some(entry) = self.entry.take_if(|entry| entry.transaction.is_none()) {
-            // The next claim removes an empty entry that remains.
-            let _ = self.wallet.journal.remove_entry(entry);
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use nilvara_api::{ErrorCode, Event, LaneHead, MAX_HEAD_LENGTH, Reason, Status};
+use nilvara_api::{ErrorCode, Event, Lane, LaneHead, MAX_HEAD_LENGTH, Reason, Status};
 use nilvara_types::{Guard, Link, Operation, PublicKey, Transaction, TransactionId, Transfer};
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +27,7 @@ pub(crate) enum NextStep {
 }
 
 /// How far one payment has read its lane.
+#[derive(Default)]
 pub(crate) struct LaneCursor {
     lane: u16,
     nonce: u64,
@@ -36,18 +37,32 @@ pub(crate) struct LaneCursor {
     next_sequence: Option<u64>,
     /// A node below this final height lacks the outcome of the payment's last transaction.
     pub min_height: u64,
+    /// The transactions that this call has signed.
+    signed_ids: Vec<TransactionId>,
+    /// The guard's `read_height` in the first of them.
+    signed_read_height: Option<u64>,
 }
 
 impl LaneCursor {
     pub fn from_key(IdempotencyKey { lane, nonce }: IdempotencyKey) -> Self {
-        Self { lane, nonce, first_read_height: None, next_sequence: None, min_height: 0 }
+        Self { lane, nonce, ..Self::default() }
+    }
+
+    pub fn has_key(&self) -> bool {
+        self.first_read_height.is_none()
     }
 
     /// Continues a payment whose guard has failed. Every process that holds `rejected` derives the same lane.
     pub fn from_rejected(rejected: &Transaction) -> Option<Self> {
         let (nonce, guard) = (rejected.body().nonce?, rejected.body().find_guard()?);
         let lane = FIRST_BULK_LANE + (nonce % u64::from(BULK_LANE_COUNT)) as u16;
-        Some(Self { lane, nonce, first_read_height: Some(guard.read_height), next_sequence: Some(0), min_height: 0 })
+        Some(Self {
+            lane,
+            nonce,
+            first_read_height: Some(guard.read_height),
+            next_sequence: Some(0),
+            ..Self::default()
+        })
     }
 
     /// Waits while a transaction is pending that cannot be linked to, so as not to displace it. `previous` is the
@@ -89,11 +104,17 @@ impl LaneCursor {
             return Ok(None);
         }
         self.min_height = head.final_height;
-        if let Some(step) = self.find_decision(wallet, transfer, previous, head.next_sequence).await? {
-            return Ok(Some(step));
-        }
         let pending: Vec<_> = head.pending_transactions.iter().map(|encoded| &encoded.0).collect();
-        if let Some(&own) = pending.iter().find(|transaction| transaction.body().nonce == Some(self.nonce)) {
+        let own = pending.iter().find(|transaction| transaction.body().nonce == Some(self.nonce));
+        match self.find_decision(wallet, transfer, previous, head.next_sequence).await? {
+            Some((step, is_paid)) if is_paid || !self.has_key() => return Ok(Some(step)),
+            // A later call may have paid the key after this rejection or cancellation.
+            Some((step, _)) if own.is_none() => {
+                return Ok(wallet.is_lane_current(self.lane, head.next_sequence).await?.then_some(step));
+            }
+            _ => {}
+        }
+        if let Some(&own) = own {
             let is_same = get_sole_transfer(own).is_some_and(|other| is_same_payment(other, transfer));
             return if is_same { Ok(Some(NextStep::Resend(own.clone()))) } else { Err(Error::KeyReuse(*own.id())) };
         }
@@ -110,26 +131,37 @@ impl LaneCursor {
                 return Ok(Some(NextStep::ReportOutcome(id)));
             }
         } else if !transfer.reference.is_empty() {
-            read_height = wallet.check_rows(transfer).await?;
+            read_height = read_height.min(wallet.check_rows(transfer).await?);
+            // A row with another idempotency key is in that key's lane, so only its lock locates it.
+            let conflict_key = IndexKey::GuardConflict(self.nonce);
+            if wallet.find_settled_event(self.lane, conflict_key, head.next_sequence).await?.is_some() {
+                let checked_height =
+                    self.signed_read_height.unwrap_or(wallet.from_height.unwrap_or(1).saturating_sub(1));
+                if let Some(id) = wallet.find_concurrent_row(transfer, checked_height, read_height).await? {
+                    return Err(Error::ReferenceReuse(id));
+                }
+            }
         }
-        let expiry_height = match previous {
+        let expiry_height = match previous.filter(|last| !self.has_key() || self.signed_ids.contains(last.id())) {
             Some(transaction) => transaction.body().expiry_height,
             None => wallet.get_expiry_height().await?,
         };
         let guard = Guard { link, ..create_guard([transfer], read_height).unwrap_or_default() };
         let operations = vec![Operation::Transfer(transfer.clone()), Operation::Guard(guard)];
         let transaction = wallet.sign_operations(self.lane, sequence, expiry_height, operations, Some(self.nonce))?;
+        self.signed_ids.push(*transaction.id());
+        self.signed_read_height.get_or_insert(read_height);
         Ok(Some(NextStep::Send(transaction)))
     }
 
-    /// Reads the lane's final transactions below `end_sequence`.
+    /// Reads the lane's final transactions below `end_sequence`. Also returns whether the payment was made.
     async fn find_decision(
         &mut self,
         wallet: &Wallet,
         transfer: &Transfer,
         previous: Option<&Transaction>,
         end_sequence: u64,
-    ) -> Result<Option<NextStep>, Error> {
+    ) -> Result<Option<(NextStep, bool)>, Error> {
         let (client, mut events) = (&wallet.client, Vec::new());
         let sequences = *self.next_sequence.get_or_insert(end_sequence)..end_sequence;
         if self.first_read_height.is_none() {
@@ -141,10 +173,13 @@ impl LaneCursor {
         }
         let previous_slot = previous.map(|transaction| (transaction.body().lane, transaction.body().sequence));
         for event in events.iter().rev() {
-            if event.nonce == Some(self.nonce) && event.reason != Some(Reason::GuardConflict) {
+            let is_paid = event.status == Status::Final;
+            // The rejection of another call's transaction may precede this call, so a key then gets a new attempt.
+            let is_decisive = is_paid || !self.has_key() || self.signed_ids.contains(&event.id);
+            if is_decisive && event.nonce == Some(self.nonce) && event.reason != Some(Reason::GuardConflict) {
                 if client.list_transfers(event).any(|other| is_same_payment(&other, transfer)) {
-                    return Ok(Some(NextStep::ReportOutcome(event.id)));
-                } else if event.status == Status::Final {
+                    return Ok(Some((NextStep::ReportOutcome(event.id), is_paid)));
+                } else if is_paid {
                     return Err(Error::KeyReuse(event.id));
                 }
             }
@@ -152,7 +187,7 @@ impl LaneCursor {
             let may_be_own_slot =
                 self.first_read_height.is_some() || previous_slot == Some((event.lane, event.sequence));
             if event.transfers.is_empty() && may_be_own_slot {
-                return Ok(Some(NextStep::ReportCancellation));
+                return Ok(Some((NextStep::ReportCancellation, false)));
             }
         }
         self.next_sequence = Some(end_sequence);
@@ -165,6 +200,15 @@ pub(crate) fn get_link(transaction: &Transaction) -> Link {
 }
 
 impl Wallet {
+    /// Returns whether `lane` ends at `next_sequence` on a node whose finality advances.
+    async fn is_lane_current(&self, lane: u16, next_sequence: u64) -> Result<bool, RequestError> {
+        let accounts = self.client.list_account_views(&self.address()).await?;
+        let has_same_end = |view: &Lane| (view.lane, view.next_sequence) == (lane, next_sequence);
+        Ok(accounts
+            .iter()
+            .any(|account| account.freshness.withheld_reason.is_none() && account.lanes.iter().any(has_same_end)))
+    }
+
     /// Returns whether `pending` is complete, no link in it has failed, and its last transaction can settle only after
     /// all the others.
     async fn can_extend_chain(&self, pending: &[&Transaction]) -> Result<bool, RequestError> {

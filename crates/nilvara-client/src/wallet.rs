@@ -161,7 +161,7 @@ impl Wallet {
 
     /// Marks the sequence numbers as active until the result is dropped. Transactions that were restored after a
     /// restart may be unknown to every node, so later signatures also skip their sequence numbers.
-    fn register_sequences(&self, transactions: &[Transaction]) -> Arc<[u64]> {
+    pub(crate) fn register_sequences(&self, transactions: &[Transaction]) -> Arc<[u64]> {
         let lane_key = LaneKey::new(&self.address(), self.lane);
         let ids = transactions.iter().map(Transaction::id).filter(|id| id.lane_key == lane_key);
         let registration: Arc<[u64]> = ids.map(|id| id.sequence).collect();

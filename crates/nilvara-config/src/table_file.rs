@@ -13,8 +13,8 @@ const SEPARATORS: [u8; 3] = *b",;\t";
 const HEADER_SEARCH_ROW_COUNT: usize = 20;
 /// An error lists at most this many invalid rows, and counts the others.
 pub const MAX_REPORTED_ERROR_COUNT: usize = 1_000;
-/// The column in which an unquoted comma must not be taken for a separator.
-const AMOUNT_COLUMN: &str = "amount";
+/// The columns in which an unquoted comma must not be taken for a separator.
+const AMOUNT_COLUMNS: [&str; 2] = ["amount", "weight"];
 
 /// The encoding of a file without a byte order mark. Default UTF-8.
 #[derive(Clone, Copy, Debug)]
@@ -141,7 +141,7 @@ impl<'a> TableFormat<'a> {
         mut parse_row: impl FnMut(&TableRow) -> Result<T, String>,
     ) -> Result<Vec<T>, String> {
         let min_cell_count = header.columns.iter().map(|(_, index)| index + 1).max().unwrap_or_default();
-        let amount_index = header.find_index(AMOUNT_COLUMN).filter(|index| header.is_ignored(index + 1));
+        let amount_index = AMOUNT_COLUMNS.iter().find_map(|column| header.find_index(column));
         let (mut reader, mut values, mut errors) =
             (RowReader::new(text, header.separator), Vec::new(), RowErrors::default());
         // These are errors unless the column after the amount has a number in every row, and an unambiguous one in some.
@@ -159,12 +159,20 @@ impl<'a> TableFormat<'a> {
                     };
                 }
                 reader.check_cell_count(&header.record)?;
+                // A split amount moves the cell of a required next column to the right, so a later cell has text.
+                let may_be_shifted = |index: &usize| {
+                    !self.required_columns.iter().any(|column| header.find_index(column) == Some(index + 1))
+                        || reader.record.iter().skip(index + 2).any(|cell| !cell.trim().is_empty())
+                };
                 if let Some(index) = amount_index {
                     let next_cell = reader.record.get(index + 1).unwrap_or_default();
-                    if reader.is_split_number(index, &are_quoted) {
-                        let cells = format!("{},{next_cell}", row.get_text(AMOUNT_COLUMN));
-                        split_amounts
-                            .add_error(row.number, format!("{cells} may be one amount or two cells; quote the amount"));
+                    if may_be_shifted(&index) && reader.is_split_number(index, &are_quoted) {
+                        let cells = format!("{},{next_cell}", reader.record[index].trim());
+                        let cause = format!("{cells} may be one amount or two cells; quote the amount");
+                        if !header.is_ignored(index + 1) {
+                            return Err(cause);
+                        }
+                        split_amounts.add_error(row.number, cause);
                     } else {
                         number_count += usize::from(next_cell.parse::<f64>().is_ok());
                     }
@@ -302,7 +310,8 @@ mod tests {
 
     #[test]
     fn ambiguous_files_are_refused() {
-        let cases: [(&[u8], &str); 15] = [
+        let cases: [(&[u8], &str); 16] = [
+            (b"account_index,amount,reference,note\n1,5,2027,a\n1,1,250,INV-2\n", "row 3: 1,250 may be one amount"),
             (b"account_index,amount,note\n1,1,250.00,\n", "row 2: 4 cells, but the header has 3"),
             (b"account_index,amount,note\n1,1,250.00\n", "row 2: 1,250.00 may be one amount"),
             (b"account_index,amount,note\n1,5,2027\n1,5,\n1,12,50\n", "row 4: 12,50 may be one amount"),

@@ -167,7 +167,8 @@ fn main() -> ExitCode {
             CLOSED_PIPE_EXIT_CODE.into()
         }
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // The exit code must reflect a payment even if standard error is closed.
+            let _ = io::Write::write_all(&mut io::stderr(), format!("error: {error:#}\n").as_bytes());
             if error.is::<UnresolvedOutcome>() {
                 UnresolvedOutcome::EXIT_CODE.into()
             } else if error.is::<AmbiguousPayment>() {

@@ -17,9 +17,7 @@ impl UnresolvedOutcome {
 
 /// The command has paid nothing, because it can be either a retry or a further payment.
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "{0}\nRepeat the command with --retry to acknowledge that payment. After that, the command makes a new payment."
-)]
+#[error("{0}")]
 pub struct AmbiguousPayment(pub String);
 
 impl AmbiguousPayment {
@@ -47,7 +45,8 @@ pub fn report_outcome(output: Output, result: Result<Vec<TransactionStatus>, Set
     let status = result.as_ref().unwrap_or_else(|error| &error.statuses)[0].clone();
     // The exit code must reflect the payment even if standard output is closed.
     let _ = output.print_result(&status, &format_fields(&list_status_fields(&status)));
-    if status.status == Status::Rejected {
+    // After a failed wait, another transaction may have made the payment, or the rejection's risk is too high.
+    if status.status == Status::Rejected && result.is_ok() {
         let consequence = match status.reason {
             Some(Reason::Conflict | Reason::GuardConflict) => {
                 "so it moved no funds; `nilvara find` shows whether another one made the same payment"

@@ -63,17 +63,17 @@ def test_abandoned_final_payment_is_reported_only_to_a_retry(devnet: Devnet, ref
 def test_retry_of_a_running_payment_pays_once(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
     client, transfer, retry_ids = Client(devnet.urls[0]), Transfer(create_address(), "USD", 1), set()
     wallet, retrying_wallet = (Wallet(client, devnet.keys[1], lane) for lane in (110, 111))
-    sign_transfers = wallet.sign_transfers
+    sign_transfers = wallet._sign_transfers
 
     def retry_payment(*_: object) -> None:
         retry_ids.add(retrying_wallet.send_transfer(transfer, is_retry=True).id)
 
-    def retry_before_signing(transfers: list[Transfer]) -> list[Transaction]:
+    def retry_before_signing(*arguments: object) -> list[Transaction]:
         with pytest.raises(UnresolvedError, match="about to sign"):
             retry_payment()
-        return sign_transfers(transfers)
+        return sign_transfers(*arguments)
 
-    monkeypatch.setattr(wallet, "sign_transfers", retry_before_signing)
+    monkeypatch.setattr(wallet, "_sign_transfers", retry_before_signing)
     outcome = wallet.send_transfer(transfer, on_status=retry_payment)
     assert (retry_ids, client.get_balances(transfer.recipient)["USD"]) == ({outcome.id}, 1)
 

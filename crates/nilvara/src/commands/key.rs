@@ -1,9 +1,13 @@
 //! `nilvara key`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::Instant,
+};
 
 use anyhow::{Context, Result, ensure};
-use nilvara_api::Status;
+use nilvara_api::{Reason, Status};
+use nilvara_client::WaitOptions;
 use nilvara_config::{read_key_file, write_key_file};
 use nilvara_storage::initialize_signing_state;
 use nilvara_types::{SecretKey, SigningPolicy};
@@ -87,8 +91,8 @@ fn generate_key(file: &Path, data_directory: Option<&Path>) -> Result<SecretKey>
 async fn rotate_key(RotateArguments { key_file, output_file, wait, nodes }: RotateArguments) -> Result<SecretKey> {
     let (old_key, client) = (read_key_file(&key_file)?, nodes.connect_client().await?);
     let address = old_key.address();
-    let policy = client.get_account(&address).await?.signing_policy;
-    let can_sign = policy.is_satisfied_by(&[old_key.public_key()]);
+    let mut account = client.get_account(&address).await?;
+    let can_sign = account.signing_policy.is_satisfied_by(&[old_key.public_key()]);
     let refusal = format!("{} cannot sign for {address} alone; use `nilvara draft set-policy`", key_file.display());
     if !output_file.try_exists()? {
         ensure!(can_sign, refusal);
@@ -97,13 +101,21 @@ async fn rotate_key(RotateArguments { key_file, output_file, wait, nodes }: Rota
     let new_key = read_key_file(&output_file)?;
     let is_new_key = new_key.address() == address && ![address, old_key.public_key()].contains(&new_key.public_key());
     ensure!(is_new_key, "{} exists, and is not a new key of {address}", output_file.display());
-    if policy.keys.contains(&new_key.public_key()) && !policy.keys.contains(&old_key.public_key()) {
-        return Ok(new_key);
+    let (options, start_time) = (wait.to_options(), Instant::now());
+    loop {
+        let policy = &account.signing_policy;
+        if policy.keys.contains(&new_key.public_key()) && !policy.keys.contains(&old_key.public_key()) {
+            return Ok(new_key);
+        }
+        ensure!(policy.is_satisfied_by(&[old_key.public_key()]), refusal);
+        let keys = policy.keys.iter().copied().filter(|key| *key != old_key.public_key()).chain([new_key.public_key()]);
+        let options = WaitOptions { timeout: options.timeout.saturating_sub(start_time.elapsed()), ..options };
+        let result = client.replace_policy(&old_key, &account, SigningPolicy::new(1, keys.collect())?, options).await;
+        let status = result.context("the rotation may still settle; keep both key files and repeat the command")?;
+        if status.reason != Some(Reason::Conflict) {
+            ensure!(status.status == Status::Final, "the rotation is {}; keep both key files", status.describe_state());
+            return Ok(new_key);
+        }
+        account = client.get_account(&address).await?;
     }
-    ensure!(can_sign, refusal);
-    let keys = policy.keys.into_iter().filter(|key| *key != old_key.public_key()).chain([new_key.public_key()]);
-    let result = client.set_policy(&old_key, SigningPolicy::new(1, keys.collect())?, wait.to_options()).await;
-    let status = result.context("the rotation may still settle; keep both key files and repeat the command")?;
-    ensure!(status.status == Status::Final, "the rotation is {}; keep both key files", status.describe_state());
-    Ok(new_key)
 }

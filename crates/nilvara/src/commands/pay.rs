@@ -19,7 +19,6 @@ use serde_json::json;
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
     csv_output::{CsvFile, ReferenceArguments},
-    files::lock_key_file,
     outcome::UnresolvedOutcome,
     output::{Output, format_fields},
 };
@@ -85,9 +84,6 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
             .collect::<Result<_>>()?,
         allows_missing_history: arguments.allow_missing_predecessor,
     };
-    if !arguments.ignore_other_transfers {
-        drop(lock_key_file(&arguments.key_file)?);
-    }
 
     let progress_bar = ProgressBar::new(file.payments().len() as u64)
         .with_style(ProgressStyle::with_template("{elapsed:>3} {wide_bar} {human_pos}/{human_len} final, {msg}")?)

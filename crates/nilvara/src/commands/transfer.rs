@@ -1,22 +1,22 @@
 //! `nilvara transfer`.
 
 use std::{
-    io,
+    fs, io,
     path::{Path, PathBuf},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use nilvara_client::{
-    Client, Deduplication, Error, IdempotencyKey, PaymentJournal, PaymentKey, RequestError, TransactionFile, Wallet,
-    get_sole_transfer, is_same_payment,
+    Client, Deduplication, Error, IdempotencyKey, MIN_PREPARATION_TIMEOUT, PaymentJournal, PaymentKey, RequestError,
+    TransactionFile, WaitOptions, Wallet, get_sole_transfer, is_same_payment,
 };
 use nilvara_config::{parse_written_amount, read_key_file};
 use nilvara_types::{PublicKey, Transaction, Transfer, verify_transactions};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
-    files::{create_versioned_file, lock_key_file, read_versioned_file},
+    files::{create_versioned_file, lock_lane, read_versioned_file},
     outcome::{AmbiguousPayment, UnresolvedOutcome, mark_unresolved, report_outcome},
     output::Output,
     shutdown::listen_for_shutdown,
@@ -98,30 +98,60 @@ fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> boo
     let has_journal_entry = read_key_file(&arguments.key_file)
         .is_ok_and(|key| PaymentJournal::default().has_entry(&key.address(), &payment_key));
     let is_input_valid = error.is::<RequestError>()
-        || matches!(error.downcast_ref(), Some(Error::Request(_) | Error::Journal { .. } | Error::ReplacedNetwork));
-    is_input_valid && (arguments.idempotency_key.is_some() || has_journal_entry)
+        || matches!(
+            error.downcast_ref(),
+            Some(Error::Request(_) | Error::Journal { .. } | Error::ReplacedNetwork | Error::PreparationTimeout)
+        );
+    is_input_valid && (arguments.idempotency_key.is_some() || arguments.retry || has_journal_entry)
 }
 
 /// Sets `is_first_attempt` once it is known whether an earlier run has signed this payment.
 async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool>) -> Result<()> {
     let key = read_key_file(&arguments.key_file)?;
-    let client = arguments.nodes.connect_client().await?;
-    // Concurrent commands with one key would otherwise sign the same sequence number.
-    let mut key_lock = Some(lock_key_file(&arguments.key_file)?);
-    let wallet = Wallet::open(client.clone(), key, arguments.lane).await?;
+    let (sender, options, start_time) = (key.address(), arguments.wait.to_options(), Instant::now());
+    let has_key = arguments.idempotency_key.is_some();
+    let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
+    let register_call = || PaymentJournal::default().register_call(&sender, &payment_key, arguments.retry);
+    let entry = (!has_key && arguments.transaction_file.is_none()).then(register_call).transpose()?;
+    let is_journal_retry = arguments.retry && entry.is_some();
+    let open_wallet = async {
+        let client = arguments.nodes.connect_client().await?;
+        // Concurrent commands in one lane would otherwise sign the same sequence number.
+        let lane_lock =
+            if has_key { None } else { Some(lock_lane(&arguments.key_file, &sender, arguments.lane).await?) };
+        anyhow::Ok((Wallet::open(client.clone(), key, arguments.lane).await?, client, lane_lock))
+    };
+    let opened = tokio::time::timeout(options.timeout.max(MIN_PREPARATION_TIMEOUT), open_wallet).await;
+    let (wallet, client, mut lane_lock) = opened.map_err(|_| Error::PreparationTimeout)??;
     let mut wallet = wallet.with_validity(arguments.expires_in);
     if let Some(from_height) = arguments.from_height {
         wallet = wallet.with_from_height(from_height);
     }
     let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
     let transfer = Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
-    let deduplication = match (arguments.idempotency_key, &arguments.transaction_file) {
-        (Some(key), _) => Deduplication::Key(key),
-        (_, Some(path)) => Deduplication::Stored(read_transaction(path, &client, wallet.address(), &transfer)?),
-        (None, None) if arguments.retry => Deduplication::Retry,
-        (None, None) => Deduplication::Journal,
-    };
-    let mut payment = wallet.begin_payment(transfer, deduplication)?;
+    let mut payment = match (entry, arguments.idempotency_key, &arguments.transaction_file) {
+        (Some(entry), ..) => wallet.begin_registered_payment(transfer.clone(), entry),
+        (_, Some(key), _) => wallet.begin_payment(transfer.clone(), Deduplication::Key(key)),
+        (.., path) => {
+            let stored = path.as_ref().map(|path| read_transaction(path, &client, sender, &transfer)).transpose()?;
+            wallet.begin_payment(transfer.clone(), Deduplication::Stored(stored.flatten()))
+        }
+    }
+    .map_err(|error| match error {
+        Error::AmbiguousRetry(_) => anyhow!(AmbiguousPayment(error.to_string())),
+        _ => error.into(),
+    })?;
+    if is_journal_retry
+        && !payment.is_resumed()
+        && let Some(path) = find_legacy_file(&arguments.key_file, &client, sender, &transfer)
+    {
+        bail!(AmbiguousPayment(format!(
+            "no new payment was made: an earlier release has saved an identical one. Resume that with \
+             --transaction-file {}, or move the file if its outcome is known",
+            path.display()
+        )));
+    }
+    payment.defer_acknowledgement();
     if arguments.no_wait {
         payment.skip_outcome();
     }
@@ -131,35 +161,56 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
         if let Some(path) = new_file.take() {
             create_versioned_file(path, &TransactionFile::new(transaction)).map_err(io::Error::other)?;
         }
-        *is_first_attempt = Some(true);
+        // The nodes may lack an earlier payment of the idempotency key.
+        *is_first_attempt = Some(!has_key);
         eprintln!("Sending transaction {}", transaction.id());
         Ok(())
     };
     let shutdown = listen_for_shutdown()?;
+    let options = WaitOptions { timeout: options.timeout.saturating_sub(start_time.elapsed()), ..options };
     let result = tokio::select! {
-        result = payment.settle(arguments.wait.to_options(), announce_transaction, |_| drop(key_lock.take())) => Some(result),
+        result = payment.settle(options, announce_transaction, |_| drop(lane_lock.take())) => Some(result),
         () = shutdown => None,
     };
+    drop(lane_lock);
     if let Some(Err(error @ Error::AlreadyPaid(status))) = &result {
         report_outcome(arguments.output, Ok(vec![*status.clone()]))?;
-        return Err(AmbiguousPayment(error.to_string()).into());
+        bail!(AmbiguousPayment(format!(
+            "{error}\nRepeat the command with --retry to acknowledge that payment. After that, the command makes a new \
+             payment."
+        )));
     }
     if let Some(Err(error @ Error::ReferenceReuse(_))) = result {
         // No earlier transaction of this payment can settle after that row.
         *is_first_attempt = Some(true);
+        payment.acknowledge_outcome().map_err(|error| UnresolvedOutcome(error.into()))?;
         return Err(error.into());
     }
     if payment.is_resumed() {
         *is_first_attempt = Some(false);
         eprintln!("An earlier run has signed this payment. This run resumed it, and made no new payment.");
     }
-    match result {
+    let report = match result {
         Some(Ok(status)) => report_outcome(arguments.output, Ok(vec![status])),
         Some(Err(Error::Settlement(error))) => report_outcome(arguments.output, Err(error)),
         Some(Err(error @ Error::UnresolvedPayment(_))) => Err(UnresolvedOutcome(error.into()).into()),
         Some(Err(error)) => Err(error.into()),
         None => Err(UnresolvedOutcome(anyhow!("a signal has interrupted the command")).into()),
-    }
+    };
+    // Any write above can block or end the process, and a retry must then still find the payment.
+    payment.acknowledge_outcome().map_err(|error| UnresolvedOutcome(error.into()))?;
+    report
+}
+
+/// Returns the file beside `key_file` in which the first release has saved an unresolved `transfer`.
+fn find_legacy_file(key_file: &Path, client: &Client, sender: PublicKey, transfer: &Transfer) -> Option<PathBuf> {
+    let directory = std::path::absolute(key_file).ok()?.with_file_name("");
+    let entries = fs::read_dir(directory).ok()?.flatten();
+    let candidates = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("transaction-"));
+    candidates.map(|entry| entry.path()).find(|path| {
+        let saved = read_transaction(path, client, sender, transfer).ok().flatten();
+        saved.is_some_and(|saved| path.ends_with(format!("transaction-{:.16}.json", saved.id().digest.to_string())))
+    })
 }
 
 /// Returns the transaction in `path`, or `None` if there is no such file.

@@ -6,6 +6,7 @@ from .currency import Supply, SupplyAudit
 from .draft import Draft
 from .errors import (
     AlreadyPaidError,
+    AmbiguousRetryError,
     InvalidInputError,
     NilvaraError,
     RejectedError,
@@ -27,6 +28,7 @@ from .wallet import Wallet
 __all__ = [
     "Account",
     "AlreadyPaidError",
+    "AmbiguousRetryError",
     "Amount",
     "Balances",
     "Cancellation",

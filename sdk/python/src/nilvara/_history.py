@@ -32,7 +32,8 @@ def scan_lane(pool: NodePool, address: str, lane: int, sequences: range, from_he
         query = {"from_sequence": sequences.start, "before_sequence": sequences.stop, "from_height": from_height}
         page = pool.fetch_from_any(f"accounts/{address}/lanes/{lane}", query)
         events = page["events"]
-        is_consecutive = [event["sequence"] for event in events] == list(sequences[::-1][: len(events)])
+        slots = [(event["sender"], event["lane"], event["sequence"]) for event in events]
+        is_consecutive = slots == [(address, lane, sequence) for sequence in sequences[::-1][: len(events)]]
         sequences = range(sequences.start, sequences.stop - len(events))
         if not (is_consecutive and (events if page["has_more"] else not sequences or from_height > 1)):
             raise RequestError(f"the node's history of lane {lane} is incomplete")

@@ -1,6 +1,8 @@
 """Keeps each signed payment on disk until a caller has received its outcome. The Rust SDK shares the files.
 
 A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
+An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known. A `retry`
+file requests a copy of such a call's transaction.
 """
 
 import os
@@ -15,7 +17,8 @@ from typing import BinaryIO
 
 from ._attempt import PaymentTerms, decode_attempt
 from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, format_json, parse_versioned_json
-from .errors import InvalidInputError, UnresolvedError
+from ._fork import register_fork_handler
+from .errors import AmbiguousRetryError, InvalidInputError, UnresolvedError
 from .genesis import Genesis
 from .transaction import Transaction
 
@@ -31,6 +34,8 @@ LOCK_POLL_INTERVAL = 0.01
 def _lock_file(path: Path, is_blocking: bool) -> Iterator[BinaryIO | None]:
     """Creates the file if it is missing. Yields None if it is locked and `is_blocking` is false."""
     with open(path, "a+b", buffering=0) as file:
+        # A child's copy of the descriptor would keep the lock after a crash of this process.
+        register_fork_handler(file, lambda inherited: inherited.close())
         file.seek(0)
         while not (is_locked := _try_lock(file, is_blocking)) and is_blocking:
             time.sleep(LOCK_POLL_INTERVAL)
@@ -38,7 +43,7 @@ def _lock_file(path: Path, is_blocking: bool) -> Iterator[BinaryIO | None]:
             yield file if is_locked else None
         finally:
             # Closing alone would keep the lock while a forked process holds a copy of the descriptor.
-            if sys.platform != "win32":
+            if sys.platform != "win32" and not file.closed:
                 fcntl.flock(file, fcntl.LOCK_UN)
 
 
@@ -57,6 +62,10 @@ def _format_prefix(sender_key: bytes, terms: PaymentTerms) -> str:
     return compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.key)[:16].hex()
 
 
+def _get_call_id(path: Path) -> str:
+    return path.name.partition(".")[0].rpartition("-")[2]
+
+
 @dataclass
 class JournalEntry:
     """The locked file of one running payment."""
@@ -66,8 +75,9 @@ class JournalEntry:
     lock: ExitStack
     # What an earlier call or this one has saved.
     transaction: Transaction | None
-    # What an identical call that still runs has saved, if this one is its retry.
-    running_transaction: Transaction | None
+    is_resumed: bool
+    # In minor units.
+    amount: int
 
 
 class PaymentJournal:
@@ -82,7 +92,9 @@ class PaymentJournal:
         return any(path.name.split("-")[1] != self._genesis.network_id[:8].hex() for path in paths)
 
     @contextmanager
-    def claim_entry(self, sender_key: bytes, terms: PaymentTerms, is_retry: bool) -> Iterator[JournalEntry]:
+    def claim_entry(
+        self, sender_key: bytes, terms: PaymentTerms, reference: str, is_retry: bool
+    ) -> Iterator[JournalEntry]:
         """Locks the entry of an abandoned payment with `terms`, or else a new entry.
 
         With `is_retry`, raises `UnresolvedError` instead if a running call may be about to sign that payment.
@@ -92,13 +104,13 @@ class PaymentJournal:
         )
         with ExitStack() as lock:
             with self._convert_errors(), self._lock_directory():
-                prefix = f"{_format_prefix(sender_key, terms)}-{self._genesis.network_id[:8].hex()}-{asset}-"
-                entry = self._select_entry(prefix, terms, is_retry, lock)
+                infix = f"-{self._genesis.network_id[:8].hex()}-{asset}-"
+                entry = self._select_entry(sender_key, infix, terms, reference, is_retry, lock)
             try:
                 yield entry
             finally:
                 if entry.transaction is None:
-                    # The next claim removes an empty entry that remains.
+                    # A later retry removes an empty entry that remains.
                     with suppress(OSError):
                         self.remove_entry(entry)
 
@@ -107,22 +119,40 @@ class PaymentJournal:
         if entry.transaction:
             return
         with self._convert_errors():
-            content = format_json({"version": FORMAT_VERSION, "transaction": transaction.to_hex()}).encode()
-            while content:
-                content = content[entry.file.write(content) :]
-            os.fsync(entry.file)
-            if os.name == "posix":
-                descriptor = os.open(self._directory, os.O_RDONLY)
-                try:
-                    os.fsync(descriptor)
-                finally:
-                    os.close(descriptor)
+            self._write_durably(entry.file, transaction)
+            with self._lock_directory():
+                if entry.path.with_suffix(f".{entry.amount}.retry").exists():
+                    name = entry.path.name.replace(_get_call_id(entry.path), secrets.token_hex(8))
+                    with open(self._directory / name, "xb", buffering=0) as copy:
+                        self._write_durably(copy, transaction)
         entry.transaction = transaction
 
+    def _write_durably(self, file: BinaryIO, transaction: Transaction) -> None:
+        content = format_json({"version": FORMAT_VERSION, "transaction": transaction.to_hex()}).encode()
+        while content:
+            content = content[file.write(content) :]
+        os.fsync(file)
+        if os.name == "posix":
+            descriptor = os.open(self._directory, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+
     def remove_entry(self, entry: JournalEntry) -> None:
+        """A resumed payment can have an abandoned entry for each of its calls, and its report resolves them all."""
+        if entry.is_resumed and (transaction := entry.transaction):
+            self.remove_resolved_entries(lambda saved: saved.id == transaction.id)
         with self._lock_directory():
             entry.lock.close()
-            entry.path.unlink(missing_ok=True)
+            self._remove_call_files(entry.path)
+
+    def _remove_call_files(self, path: Path) -> None:
+        """Removes the entry at `path` and the requests for its transaction. Needs the directory's lock."""
+        for name in os.listdir(self._directory):
+            if name.endswith(".retry") and _get_call_id(Path(name)) == _get_call_id(path):
+                (self._directory / name).unlink()
+        path.unlink(missing_ok=True)
 
     def remove_resolved_entries(self, is_resolved: Callable[[Transaction], bool]) -> None:
         """Removes the abandoned entries whose outcome a caller has received in another way."""
@@ -135,30 +165,52 @@ class PaymentJournal:
                 if attempt and is_resolved(attempt[0]):
                     path.unlink()
 
-    def _select_entry(self, prefix: str, terms: PaymentTerms, is_retry: bool, lock: ExitStack) -> JournalEntry:
-        running = []
-        selected_path, transaction = self._directory / f"{prefix}{secrets.token_hex(8)}.json", None
-        for path in [self._directory / name for name in os.listdir(self._directory) if name.startswith(prefix)]:
+    def _list_candidates(self, key_prefix: str, infix: str, reference: str) -> Iterator[Path]:
+        # An earlier release derived the prefix of a non-ASCII reference from its runtime's Unicode version.
+        for name in os.listdir(self._directory):
+            has_prefix = name.startswith(key_prefix)
+            is_entry = name.endswith(".json") and infix in name and (has_prefix or not reference.isascii())
+            if is_entry or (has_prefix and name.endswith(".call")):
+                yield self._directory / name
+
+    def _select_entry(
+        self, sender_key: bytes, infix: str, terms: PaymentTerms, reference: str, is_retry: bool, lock: ExitStack
+    ) -> JournalEntry:
+        def lock_entry(path: Path, transaction: Transaction | None) -> JournalEntry:
+            file = lock.enter_context(_lock_file(path, is_blocking=True))
+            assert file
+            return JournalEntry(path, file, lock, transaction, transaction is not None, terms.amount)
+
+        key_prefix, joined, crashed_path, unsigned_paths = _format_prefix(sender_key, terms), None, None, []
+        for path in self._list_candidates(key_prefix, infix, reference):
             with _lock_file(path, is_blocking=False) as file:
-                attempt = self._read_attempt(file) if file else None
-            if not file:
-                if is_retry:
-                    with path.open("rb") as running_file:
-                        running.append(self._read_attempt(running_file))
+                is_abandoned = file is not None
+            if not (is_abandoned or is_retry):
                 continue
-            if not attempt:
-                # The write did not complete, so nothing was sent.
-                path.unlink()
-            elif attempt[1] == [terms]:
-                selected_path, transaction = path, attempt[0]
-                break
-        running_transaction = next((saved[0] for saved in running if saved and saved[1] == [terms]), None)
-        if not (transaction or running_transaction) and None in running:
+            with path.open("rb") as reader:
+                attempt = self._read_attempt(reader)
+            if attempt and (attempt[0].sender_key, attempt[1]) == (sender_key, [terms]):
+                if is_abandoned:
+                    return lock_entry(path, attempt[0])
+                joined = attempt[0]
+            elif not attempt and is_retry and path.name.startswith(key_prefix):
+                if is_abandoned:
+                    crashed_path = path
+                else:
+                    unsigned_paths.append(path)
+        if unsigned_paths and not joined:
+            for path in unsigned_paths:
+                (self._directory / f"{key_prefix}{infix}{_get_call_id(path)}.{terms.amount}.retry").touch()
             cause = "a running call with this recipient, asset and reference is about to sign; wait for its result"
             raise UnresolvedError(f"the outcome of the payment is unknown: {cause}", [], [])
-        file = lock.enter_context(_lock_file(selected_path, is_blocking=True))
-        assert file
-        return JournalEntry(selected_path, file, lock, transaction, running_transaction)
+        entry = lock_entry(self._directory / f"{key_prefix}{infix}{secrets.token_hex(8)}.json", joined)
+        if joined:
+            self._write_durably(entry.file, joined)
+        if crashed_path:
+            self._remove_call_files(crashed_path)
+            if joined:
+                raise AmbiguousRetryError(joined.id)
+        return entry
 
     def _read_attempt(self, file: BinaryIO) -> tuple[Transaction, list[PaymentTerms]] | None:
         content = file.read()

@@ -15,19 +15,23 @@ class LaneIndex:
     """The nonces and rows of one sender's settled transactions. Threads may share it, since entries are only added."""
 
     def __init__(self, pool: NodePool, address: str, from_height: int) -> None:
-        self.pool, self.address, self._from_height = pool, address, from_height
+        self.pool, self.address, self.from_height = pool, address, from_height
         self._next_sequences: dict[int, int] = {}
         self._sequences: dict[int, dict[int, int]] = {}
+        # The lane and nonce of each transaction read so far that its guard has rejected.
+        self.guard_conflicts: set[tuple[int, int]] = set()
 
     def find_settled_event(self, lane: int, key: int, end_sequence: int) -> Json | None:
         """Returns the settled transaction with the nonce or row `key`, after reading `lane` up to `end_sequence`."""
         unread, sequences = range(self._next_sequences.get(lane, 0), end_sequence), self._sequences.setdefault(lane, {})
-        for event in scan_lane(self.pool, self.address, lane, unread, self._from_height):
+        for event in scan_lane(self.pool, self.address, lane, unread, self.from_height):
             if event["status"] == "final":
                 keys = (
                     map(hash_row, list_terms(event["transfers"])) if event["nonce"] is None else [int(event["nonce"])]
                 )
                 sequences.update(dict.fromkeys(keys, int(event["sequence"])))
+            elif event["reason"] == "guard_conflict" and event["nonce"] is not None:
+                self.guard_conflicts.add((lane, int(event["nonce"])))
         self._next_sequences[lane] = max(unread.start, end_sequence)
         if (sequence := sequences.get(key)) is None:
             return None

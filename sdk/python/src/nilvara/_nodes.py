@@ -2,10 +2,11 @@
 
 import json
 import re
+import threading
 import time
 from base64 import b64encode
 from collections.abc import Callable, Generator, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future
 from contextlib import closing, contextmanager
 from functools import partial
 from typing import TypeVar
@@ -14,6 +15,7 @@ from urllib.parse import unquote_to_bytes, urlencode
 import urllib3
 
 from ._encoding import Json
+from ._fork import register_fork_handler
 from .errors import InvalidInputError, RequestError
 from .genesis import Genesis
 
@@ -30,6 +32,9 @@ SYNC_POLL_INTERVAL = 0.2
 # These refusals show that the other nodes' answers may be wrong.
 DECISIVE_CODES = {"halted", "mistyped_id"}
 MAX_IDLE_CONNECTION_COUNT = 32
+NETWORK_ID_HEADER = "nilvara-network-id"
+# The field of a response that repeats the last segment of these paths.
+SUBJECT_FIELDS = {"accounts": "address", "transactions": "id"}
 URL_PATTERN = re.compile(r"(https?://)(?:([^/?#]*)@)?((?:[\w.-]+|\[[0-9A-Fa-f:.]+\])(?::\d+)?(?:/[^@?#]*)?)")
 
 
@@ -46,29 +51,59 @@ def split_credentials(url: str) -> tuple[str, dict[str, str]]:
     return scheme + location.rstrip("/"), {"Authorization": f"Basic {token}"} if credentials else {}
 
 
+def _start_call(call: Callable[[], T]) -> Future[T]:
+    """Unlike `ThreadPoolExecutor`, also works after the main thread has ended."""
+    future = Future[T]()
+
+    def run_call() -> None:
+        try:
+            future.set_result(call())
+        except Exception as error:
+            future.set_exception(error)
+
+    try:
+        threading.Thread(target=run_call).start()
+    except RuntimeError:
+        # Python 3.12 starts no thread during the interpreter's shutdown.
+        run_call()
+    return future
+
+
 class Node:
     """A client of one node, without retries."""
 
     def __init__(self, url: str) -> None:
         self.url, self._headers = split_credentials(url)
         self._network_id: str | None = None
+        self._expected_network_id: str | None = None
+        self._reset_connections()
+        register_fork_handler(self, Node._reset_connections)
+
+    def _reset_connections(self) -> None:
         self._pool = urllib3.PoolManager(maxsize=MAX_IDLE_CONNECTION_COUNT, retries=False)
 
     def confirm_network(self, genesis: Genesis, timeout: float = REQUEST_TIMEOUT) -> "Node":
         """A transaction id does not name its network, so a node of another network could report a false conflict."""
-        expected = genesis.network_id.hex()
-        if self._network_id != expected:
+        self._expected_network_id = genesis.network_id.hex()
+        if self._network_id != self._expected_network_id:
             self._network_id = self.fetch_json("status", timeout=timeout)["network_id"]
-        if self._network_id != expected:
-            raise RequestError(f"{self.url} serves network {self._network_id}, expected {expected}", None, False)
+        self._check_network(self._network_id)
         return self
+
+    def _check_network(self, actual: str | None) -> None:
+        if actual and (expected := self._expected_network_id) and actual != expected:
+            raise RequestError(f"{self.url} serves network {actual}, expected {expected}", None, False)
 
     def fetch_json(
         self, path: str, query: Json | None = None, body: bytes | Json | None = None, timeout: float = REQUEST_TIMEOUT
     ) -> Json:
         """Sends a POST request if there is a `body`, and otherwise a GET request."""
         with self._convert_transport_errors():
-            return self._read_json(self._send_request(path, query, body, timeout))
+            answer = self._read_json(self._send_request(path, query, body, timeout))
+            route, _, subject = path.rpartition("/")
+            if body is None and route in SUBJECT_FIELDS and answer[SUBJECT_FIELDS[route]] != subject.lower():
+                raise RequestError(f"the response from {self.url} does not match the request for {path}")
+            return answer
 
     def stream_events(
         self, query: Json, get_timeout: Callable[[], float]
@@ -78,6 +113,7 @@ class Node:
             self._convert_transport_errors(),
             closing(self._send_request("events", query, timeout=get_timeout())) as response,
         ):
+            self._check_network(response.headers.get(NETWORK_ID_HEADER))
             if response.status != 200:
                 self._read_json(response)
             name = ""
@@ -114,12 +150,18 @@ class Node:
         )
 
     def _read_json(self, response: urllib3.BaseHTTPResponse) -> Json:
-        if response.status == 401:
-            raise RequestError(f"{self.url} returned HTTP status 401; check the URL's user and password")
-        document: Json = json.loads(response.read())
-        # A submission whose transactions were all refused still has one result for each.
-        if response.status >= 300 and "results" not in document:
-            raise self.convert_refusal(document["error"])
+        content = response.read()
+        self._check_network(response.headers.get(NETWORK_ID_HEADER))
+        try:
+            document: Json = json.loads(content)
+            # A submission whose transactions were all refused still has one result for each.
+            if response.status >= 300 and "results" not in document:
+                raise self.convert_refusal(document["error"])
+        except (ValueError, KeyError, TypeError):
+            if response.status not in range(400, 500) or response.status in (408, 429):
+                raise
+            advice = "check the URL's user and password, and the proxy's configuration"
+            raise RequestError(f"{self.url} returned HTTP status {response.status}; {advice}", None, False) from None
         return document
 
     @contextmanager
@@ -191,9 +233,9 @@ class NodePool:
                     raise
             return None
 
-        with ThreadPoolExecutor(len(self.nodes)) as executor:
-            other_answers = executor.map(fetch_answer, self.nodes[1:])
-            answers = dict(zip(self.nodes, (fetch_answer(self.nodes[0]), *other_answers), strict=True))
+        futures = [_start_call(partial(fetch_answer, node)) for node in self.nodes[1:]]
+        results = [fetch_answer(self.nodes[0]), *(future.result() for future in futures)]
+        answers = dict(zip(self.nodes, results, strict=True))
         # Otherwise the next request would wait for the full request timeout of a node that has just been silent.
         for node in self._list_nodes_from_current():
             if not answers[node]:

@@ -5,7 +5,7 @@ ledger accepts one transaction per sequence number. Each transaction is therefor
 """
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
@@ -75,6 +75,13 @@ class LaneCursor:
     next_sequence: int | None = None
     # A node below this final height lacks the outcome of the payment's last transaction.
     min_height: int = 0
+    # The transactions that this call has signed, and the guard's `read_height` in the first of them.
+    signed_ids: set[str] = field(default_factory=set)
+    signed_read_height: int | None = None
+
+    @property
+    def has_key(self) -> bool:
+        return self.first_read_height is None
 
     def __post_init__(self) -> None:
         self._pool, self._address = self.lane_index.pool, self.lane_index.address
@@ -90,7 +97,10 @@ class LaneCursor:
             try:
                 if step := self._inspect_lane(previous, time.monotonic() > stall_time):
                     return step
-                raise RequestError(f"the timeout has passed while another transaction was pending in lane {self.lane}")
+                raise RequestError(
+                    f"the timeout has passed while another transaction was pending in lane {self.lane}, "
+                    "or no node had its current state"
+                )
             except RequestError as error:
                 if not error.is_retryable or error.code == "halted" or time.monotonic() >= deadline:
                     raise
@@ -101,14 +111,18 @@ class LaneCursor:
         if head.final_height < self.min_height:
             return None
         self.min_height = read_height = head.final_height
-        if transaction_id := self._find_decision(previous, head.next_sequence):
-            return transaction_id
+        decisive_id, is_paid = self._find_decision(previous, head.next_sequence)
+        if decisive_id and (is_paid or not self.has_key):
+            return decisive_id
         pending = []
         for transaction, terms in (decode_attempt(text, self._pool.genesis) for text in head.pending_encodings):
             if transaction.nonce == self.nonce:
                 self._check_terms(terms, transaction.id)
                 return transaction
             pending.append(transaction)
+        if decisive_id:
+            # A later call may have paid the key after this rejection or cancellation.
+            return decisive_id if self._is_lane_current(head.next_sequence) else None
         pending.sort(key=lambda transaction: transaction.sequence)
         sequence, link = head.next_sequence, FIRST_LINK
         if pending and self.first_read_height is None and self._can_extend_chain(pending):
@@ -119,12 +133,25 @@ class LaneCursor:
             if transaction_id := self._find_concurrent_row(self.first_read_height, read_height):
                 return transaction_id
         elif self.transfer.reference:
-            read_height = self._check_rows()
+            read_height = min(read_height, self._check_rows())
+            # A row with another idempotency key is in that key's lane, so only its lock locates it.
+            if (self.lane, self.nonce) in self.lane_index.guard_conflicts:
+                checked_height = self.signed_read_height or self.lane_index.from_height - 1
+                if transaction_id := self._find_concurrent_row(checked_height, read_height):
+                    raise ReferenceReuseError(transaction_id)
+        if self.signed_read_height is None:
+            self.signed_read_height = read_height
         return NewAttempt(self.lane, sequence, self.nonce, Guard(read_height, list_locks([self.transfer]), link))
 
-    def _find_decision(self, previous: Transaction | None, end_sequence: int) -> str | None:
-        """Reads the lane's final transactions below `end_sequence`."""
-        is_keyed = self.first_read_height is None
+    def _is_lane_current(self, next_sequence: int) -> bool:
+        """Returns whether the lane ends at `next_sequence` on a node whose finality advances."""
+        accounts = self._pool.fetch_from_all(f"accounts/{self._address}")
+        views = (view for account in accounts if account["withheld_reason"] is None for view in account["lanes"])
+        return any((view["lane"], view["next_sequence"]) == (self.lane, next_sequence) for view in views)
+
+    def _find_decision(self, previous: Transaction | None, end_sequence: int) -> tuple[str | None, bool]:
+        """Returns the id that decides the payment below `end_sequence`, if any, and whether the payment was made."""
+        is_keyed = self.has_key
         sequences = range(end_sequence if self.next_sequence is None else self.next_sequence, end_sequence)
         if is_keyed and (settled := self.lane_index.find_settled_event(self.lane, self.nonce, end_sequence)):
             events = [settled]
@@ -135,14 +162,16 @@ class LaneCursor:
                 terms = list_terms(event["transfers"])
                 if event["status"] == "final":
                     self._check_terms(terms, event["id"])
-                if self._terms in terms:
-                    return str(event["id"])
+                    return str(event["id"]), True
+                # The rejection of another call's transaction may precede this call, so a key then gets a new attempt.
+                if self._terms in terms and (not is_keyed or event["id"] in self.signed_ids):
+                    return str(event["id"]), False
             # A cancellation ends the payment. Without a key, an earlier call may have signed any of these slots.
             slot = (self.lane, event["sequence"])
             if previous and not event["transfers"] and (not is_keyed or (previous.lane, previous.sequence) == slot):
-                return previous.id
+                return previous.id, False
         self.next_sequence = end_sequence
-        return None
+        return None, False
 
     def _can_extend_chain(self, pending: list[Transaction]) -> bool:
         """Returns whether `pending` is complete, no link in it has failed, and each depends on all earlier ones."""

@@ -49,6 +49,17 @@ class AlreadyPaidError(NilvaraError):
         self.status = status
 
 
+class AmbiguousRetryError(NilvaraError):
+    """The retry can belong to either of two identical calls, and has paid nothing."""
+
+    def __init__(self, transaction_id: str) -> None:
+        super().__init__(
+            f"no new payment was made: this retry repeats either the call that has signed transaction {transaction_id}"
+            ", or an identical call that crashed before it signed. Retry again for the former, or make a new payment "
+            "for the latter"
+        )
+
+
 class UnresolvedError(NilvaraError):
     """A transaction has settled or may still settle. Resend `transactions`, but never sign the payment again.
 

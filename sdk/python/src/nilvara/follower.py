@@ -7,6 +7,7 @@ from typing import Self
 
 from ._address import format_address, parse_address
 from ._encoding import Json
+from ._fork import register_fork_handler
 from ._nodes import REQUEST_TIMEOUT, Node, NodePool
 from .errors import InvalidInputError, RequestError
 from .status import Event
@@ -35,36 +36,55 @@ class EventFollower:
         # Seconds spent waiting since the cursor last advanced, summed over calls.
         self._stall_duration = 0.0
         self._message_timeout = MIN_MESSAGE_TIMEOUT
+        self._inherited_streams: list[object] = []
+        register_fork_handler(self, EventFollower._detach_stream)
+
+    def _detach_stream(self) -> None:
+        # Closing the stream could wait for a buffer's lock that a thread of the parent holds.
+        self._inherited_streams.append(self._stream)
+        self._stream = None
 
     def __iter__(self) -> Self:
         return self
-
-    def __next__(self) -> Event:
-        return self.receive_event()
 
     def receive_event(self, timeout: float = math.inf) -> Event:
         """Raises `TimeoutError` at the first message or connection failure after `timeout` seconds, losing no event.
 
         Raises `RequestError` only if the cursor is of another network, or if every node refuses permanently, as when
-        none stores the history at the cursor.
+        none stores the history at the cursor or accepts the password. After any exception, such as that of a signal
+        handler, the next call continues before the event that this one has not returned.
         """
         deadline, refusing_nodes = time.monotonic() + timeout, set[Node]()
+        last_error: RequestError | None = None
         while True:
+            cursor = self.cursor
             try:
                 if event := self._receive_message():
                     return event
                 refusing_nodes.clear()
+                last_error = None
             except RequestError as error:
                 self.close()
                 if not error.is_retryable:
                     refusing_nodes.add(self._node)
-                if len(refusing_nodes) == len(self._pool.nodes) or error.code == "invalid_cursor":
+                else:
+                    refusing_nodes.discard(self._node)
+                has_own_tag = self.cursor.endswith(f"-{self._pool.genesis.network_id[:4].hex()}")
+                if len(refusing_nodes) == len(self._pool.nodes) or (error.code == "invalid_cursor" and not has_own_tag):
                     raise
                 self._message_timeout = min(2 * self._message_timeout, REQUEST_TIMEOUT)
                 self._pool.switch_node(self._node)
                 time.sleep(RECONNECT_DELAY)
+                last_error = error
+            except BaseException:
+                # The stream may be ahead of the last returned event.
+                self.cursor, self._stream = cursor, None
+                raise
             if time.monotonic() >= deadline:
-                raise TimeoutError(f"no event after cursor {self.cursor} within {timeout} s")
+                raise TimeoutError(f"no event after cursor {self.cursor} within {timeout} s") from last_error
+
+    # A wrapper would add a frame in which an exception loses the event.
+    __next__ = receive_event
 
     def close(self) -> None:
         """Closes the connection. The next call reconnects."""

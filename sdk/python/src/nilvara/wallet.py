@@ -14,6 +14,7 @@ from itertools import chain, islice, takewhile
 
 from ._attempt import PaymentTerms
 from ._encoding import MAX_U64
+from ._fork import register_fork_handler
 from ._guard import LINK_AFTER_TAG
 from ._journal import PaymentJournal
 from ._lane_index import LaneIndex
@@ -37,6 +38,8 @@ WALLET_LANES = range(SHARED_LANES.start)
 MAX_GAP_LENGTH = 1 << 16
 GAP_CHECK_INTERVAL = 2.0
 EXPIRY_CACHE_DURATION = 5.0
+# The reads before a signature get this long even if the call's timeout is shorter.
+MIN_PREPARATION_TIMEOUT = 5.0
 
 
 class Wallet:
@@ -65,13 +68,17 @@ class Wallet:
         if (gap_length := sum(gap.stop - gap.start for gap in gaps)) > MAX_GAP_LENGTH:
             raise InvalidInputError(f"lane {lane} lacks {gap_length} sequence numbers, the limit is {MAX_GAP_LENGTH}")
         self._account = Account(client, key.address)
-        self._lock = threading.Lock()
+        self._reset_lock()
+        register_fork_handler(self, Wallet._reset_lock)
         # The sequence numbers of each running settlement, which resends those itself.
-        self._active_sequences: dict[Settlement, list[int]] = {}
+        self._active_sequences: dict[object, list[int]] = {}
         self._expiry_height, self._expiry_time, self._gap_check_time = 0, -math.inf, -math.inf
         self._journal = PaymentJournal(state_directory, self._genesis)
         self._lane_index = LaneIndex(self._pool, self.address, from_height or 1)
         self._needs_predecessor = from_height is None and re.search(r" after [0-9a-f]{64}\Z", self._genesis.name)
+
+    def _reset_lock(self) -> None:
+        self._lock = threading.Lock()
 
     def send_transfer(
         self,
@@ -104,8 +111,8 @@ class Wallet:
         if idempotency_key is not None:
             outcome = settle_payment(LaneCursor(self._lane_index, transfer, *hash_idempotency_key(idempotency_key)))
         else:
-            with self._journal.claim_entry(self._key.account_key, terms, is_retry) as entry:
-                start_height, transaction = 0, entry.transaction or entry.running_transaction
+            with self._journal.claim_entry(self._key.account_key, terms, transfer.reference, is_retry) as entry:
+                start_height, transaction = 0, entry.transaction
                 if entry.transaction and not is_retry:
                     with _mark_unresolved(entry.transaction):
                         start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
@@ -128,7 +135,11 @@ class Wallet:
         `guard_conflict` if a bulk payment that may contain one of them settles first.
         """
         check_operation_count("transfers_per_transaction", transfers_per_transaction)
-        transfers = list(transfers)
+        return self._sign_transfers(list(transfers), transfers_per_transaction, math.inf)
+
+    def _sign_transfers(
+        self, transfers: list[Transfer], transfers_per_transaction: int, deadline: float
+    ) -> list[Transaction]:
         operations: list[bytes] = []
         for transfer in transfers:
             try:
@@ -142,6 +153,7 @@ class Wallet:
             indexes = slice(start, start + transfers_per_transaction)
             batches.append(operations[indexes] + list_guard_operations(transfers[indexes], read_height))
         expiry_height = self._get_expiry_height()
+        _check_deadline(deadline)
         with self._lock:
             transactions = [
                 self._sign_operations(sequence, expiry_height, batch, secrets.randbits(64))
@@ -181,18 +193,25 @@ class Wallet:
     def _settle_with_gap_filling(
         self, transactions: list[Transaction], timeout: float, max_risk: float, on_status: StatusCallback | None
     ) -> list[TransactionStatus]:
-        ids, own_lane = [transaction.id for transaction in transactions], (self._key.account_key, self.lane)
+        ids = [transaction.id for transaction in transactions]
         settlement = Settlement(self._pool, ids, transactions, timeout, max_risk, on_status)
+        with self._register_sequences(transactions):
+            return settlement.wait_for_outcomes(self._fill_gaps)
+
+    @contextmanager
+    def _register_sequences(self, transactions: list[Transaction]) -> Iterator[None]:
+        """Keeps the gap filler from cancelling `transactions`."""
+        token, own_lane = object(), (self._key.account_key, self.lane)
         sequences = [signed.sequence for signed in transactions if (signed.sender_key, signed.lane) == own_lane]
         with self._lock:
             # Transactions that were restored after a restart may be unknown to every node.
             self._next_sequence = max(self._next_sequence, max(sequences, default=-1) + 1)
-            self._active_sequences[settlement] = sequences
+            self._active_sequences[token] = sequences
         try:
-            return settlement.wait_for_outcomes(self._fill_gaps)
+            yield
         finally:
             with self._lock:
-                del self._active_sequences[settlement]
+                del self._active_sequences[token]
 
     def sign_offer(
         self,
@@ -271,23 +290,32 @@ class Wallet:
     ) -> TransactionStatus:
         """Signs again only in a shared lane, after the previous transaction has lost to an unrelated payment."""
 
+        def may_continue(status: TransactionStatus) -> bool:
+            if cursor and cursor.has_key:
+                return status.status == "rejected"
+            return transaction is not None and _may_continue(transaction, status)
+
         def report_status(status: TransactionStatus) -> None:
-            if on_status and not (transaction and _may_continue(transaction, status)):
+            if on_status and not may_continue(status):
                 on_status(status)
 
         while True:
+            preparation_deadline = max(deadline, time.monotonic() + MIN_PREPARATION_TIMEOUT)
             if cursor:
                 with _mark_unresolved(transaction):
                     step = self._prepare_attempt(cursor, transaction, deadline)
+                    if not isinstance(step, str):
+                        _check_deadline(preparation_deadline)
             else:
-                step = transaction or self.sign_transfers([transfer])[0]
+                step = transaction or self._sign_transfers([transfer], 1, preparation_deadline)[0]
             timeout = deadline - time.monotonic()
             if isinstance(step, str):
                 settlement = Settlement(self._pool, [step], [], timeout, max_risk, on_status, are_computed=True)
                 return settlement.wait_for_outcomes()[0]
             transaction, node = renew_signature(self._genesis, self._key, step), self._pool.current_node
             if save_transaction:
-                save_transaction(transaction)
+                with self._register_sequences([transaction]):
+                    save_transaction(transaction)
             # The predecessor of a link can be lost, and only another reading of the lane shows that gap.
             if read_link(transaction, self._genesis).startswith(LINK_AFTER_TAG):
                 timeout = min(timeout, self._pool.failover_timeout)
@@ -300,7 +328,7 @@ class Wallet:
                 self._pool.switch_node(node)
                 continue
             guard, nonce = transaction.read_guard(self._genesis), transaction.nonce
-            if not (guard and nonce is not None and outcome.position and _may_continue(transaction, outcome)):
+            if not (guard and nonce is not None and outcome.position and may_continue(outcome)):
                 return outcome
             # Every process that holds the rejected transaction derives the same lane.
             lane = SHARED_LANES[nonce % len(SHARED_LANES)]
@@ -312,9 +340,13 @@ class Wallet:
         step = cursor.find_next_step(previous, deadline)
         if not isinstance(step, NewAttempt):
             return step
+        if previous and cursor.has_key and previous.id not in cursor.signed_ids:
+            previous = None
         expiry_height = previous.expiry_height if previous else self._get_expiry_height()
         operations = [cursor.transfer.to_operation(self._genesis), step.guard.to_operation()]
-        return self._sign_operations(step.sequence, expiry_height, operations, step.nonce, step.lane)
+        transaction = self._sign_operations(step.sequence, expiry_height, operations, step.nonce, step.lane)
+        cursor.signed_ids.add(transaction.id)
+        return transaction
 
     def _fill_gaps(self) -> None:
         with self._lock:
@@ -333,13 +365,11 @@ class Wallet:
                 self._pool.current_node.fetch_json("transactions", body=b"".join(noops), timeout=GAP_CHECK_INTERVAL)
 
     def _get_expiry_height(self) -> int:
-        with self._lock:
-            if time.monotonic() - self._expiry_time > min(EXPIRY_CACHE_DURATION, self._validity / 10):
-                self._expiry_height, self._expiry_time = (
-                    compute_expiry_height(self._pool, self._validity),
-                    time.monotonic(),
-                )
-            return self._expiry_height
+        # The request runs without the lock, so that an unresponsive node does not make calls queue.
+        if time.monotonic() - self._expiry_time > min(EXPIRY_CACHE_DURATION, self._validity / 10):
+            self._expiry_height = compute_expiry_height(self._pool, self._validity)
+            self._expiry_time = time.monotonic()
+        return self._expiry_height
 
     def _sign_operations(
         self,
@@ -351,6 +381,11 @@ class Wallet:
     ) -> Transaction:
         lane = self.lane if lane is None else lane
         return sign_transaction(self._genesis, self._key, lane, sequence, expiry_height, operations, nonce)
+
+
+def _check_deadline(deadline: float) -> None:
+    if time.monotonic() > deadline:
+        raise RequestError("the timeout has passed while the call waited for a node")
 
 
 def _may_continue(transaction: Transaction, status: TransactionStatus) -> bool:

@@ -1,0 +1,25 @@
+"""Keeps a forked process from using its parent's connections and locks."""
+
+import os
+import sys
+from collections.abc import Callable
+from typing import Any, TypeVar
+from weakref import WeakKeyDictionary
+
+T = TypeVar("T")
+
+_handlers: WeakKeyDictionary[Any, Callable[[Any], object]] = WeakKeyDictionary()
+
+
+def register_fork_handler(owner: T, handler: Callable[[T], object]) -> None:
+    """Calls `handler(owner)` in each child that is forked while `owner` exists."""
+    _handlers[owner] = handler
+
+
+def _run_handlers() -> None:
+    for owner, handler in list(_handlers.items()):
+        handler(owner)
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_run_handlers)
