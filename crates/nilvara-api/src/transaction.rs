@@ -3,7 +3,10 @@
 use std::{fmt, time::Duration};
 
 use nilvara_types::{Amount, Hash, PendingReason, PublicKey, RejectionReason, Transaction, TransactionId};
-use serde::{Deserialize, Serialize};
+use serde::{
+    Deserialize, Deserializer, Serialize,
+    de::{Error, IntoDeserializer},
+};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
@@ -197,9 +200,28 @@ pub struct LookupRequest {
 #[into_params(parameter_in = Query)]
 pub struct WaitQuery {
     /// How long to wait for the outcome, such as `30s`. After that the response has the current status.
-    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "deserialize_wait")]
     #[param(value_type = Option<String>)]
     pub wait: Option<Duration>,
     /// Also waits until `vote_risk` is established and at most this. From 1e-30 to 1, which waits for nothing.
     pub max_risk: Option<f64>,
+}
+
+/// `humantime` panics if a sum reaches exactly 2^64 seconds. Text within these limits stays below 2^61 seconds.
+const MAX_WAIT_BYTES: usize = 64;
+const MAX_WAIT_DIGIT_COUNT: usize = 10;
+
+fn deserialize_wait<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
+    let text = String::deserialize(deserializer)?;
+    let count_integer_digits =
+        |number: &str| number.bytes().take_while(|&byte| byte != b'.').filter(u8::is_ascii_digit).count();
+    let mut digit_counts = text.split(char::is_alphabetic).map(count_integer_digits);
+    if text.len() > MAX_WAIT_BYTES || digit_counts.any(|digit_count| digit_count > MAX_WAIT_DIGIT_COUNT) {
+        return Err(D::Error::custom(format!(
+            "expected a duration such as 30s, with at most {MAX_WAIT_BYTES} bytes and {MAX_WAIT_DIGIT_COUNT} digits \
+             per integer"
+        )));
+    }
+    humantime_serde::deserialize(text.into_deserializer()).map(Some)
 }

@@ -14,8 +14,11 @@ use crate::{
 const MAX_UNNOTICED_LAG: u64 = 64;
 
 /// Checks a client's `cursor`, and returns it with this network's tag and a height of at least 1. The default follows
-/// the final block.
+/// the final block, so a syncing or halted node has none.
 pub async fn validate_cursor(context: &Arc<Context>, cursor: Option<Cursor>) -> Result<Cursor> {
+    if cursor.is_none() {
+        context.check_current()?;
+    }
     let cursor =
         cursor.unwrap_or(Cursor::from_height(context.get_final_height() + 1).with_network(&context.network_id));
     let Cursor { height, index, network_tag } = cursor;

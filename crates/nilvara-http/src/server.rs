@@ -57,6 +57,7 @@ const DEFAULT_HEADERS: [(HeaderName, &str); 3] = [
 struct Server {
     context: Arc<Context>,
     router: TowerToHyperService<Router>,
+    network_id: HeaderValue,
     /// `None` accepts any host name.
     allowed_hosts: Option<Vec<String>>,
 }
@@ -80,6 +81,7 @@ pub async fn serve_api(
     let is_public = listener.local_addr().is_ok_and(|address| !address.ip().is_loopback());
     let server = Arc::new(Server {
         router: TowerToHyperService::new(build_router(context.clone())),
+        network_id: context.network_id.to_string().try_into().expect("hexadecimal digits are a valid header value"),
         context,
         allowed_hosts: (!is_public).then(|| [config.allowed_hosts, vec!["localhost".into()]].concat()),
     });
@@ -122,6 +124,7 @@ impl Server {
             for (name, value) in DEFAULT_HEADERS {
                 response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
             }
+            response.headers_mut().insert("nilvara-network-id", self.network_id.clone());
             Ok::<_, Infallible>(response)
         });
         let mut builder = http1::Builder::new();

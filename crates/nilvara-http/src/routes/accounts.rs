@@ -106,8 +106,5 @@ pub async fn get_recent_events(
     Path(address): Path<PublicKey>,
     Query(query): Query<RecentEventsQuery>,
 ) -> Result<Json<EventPage>> {
-    if query.before.is_none() {
-        context.check_current()?;
-    }
     Ok(Json(read_recent_page(&context, address, query).await?))
 }

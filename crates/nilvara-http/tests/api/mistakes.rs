@@ -101,3 +101,26 @@ async fn a_cursor_from_another_network_is_refused() {
         "or the node is behind",
     );
 }
+
+#[tokio::test]
+async fn a_wait_that_overflows_a_duration_is_refused() {
+    let (node, _) = start_node();
+    let path = format!("/v1/transactions/{}", "0".repeat(112));
+    for wait in ["18446744073709551615s1000000000ns", "5124095576030431h15s1000ms", "51240955+76030431h15s1000ms"] {
+        assert_error(get_json(&node, &format!("{path}?wait={wait}")).await, 400, "digits per integer");
+    }
+    for wait in ["1ms+999us+999ns", "0.001s"] {
+        assert_eq!(get_json(&node, &format!("{path}?wait={wait}")).await.0, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_syncing_node_opens_no_stream_without_a_cursor() {
+    let (node, _) = start_node();
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::Syncing));
+    for (path, expected_status) in [("/v1/events", 503), ("/v1/final-blocks", 503), ("/v1/events?cursor=1-0", 200)] {
+        let response = crate::build_request(&node, reqwest::Method::GET, path).send().await.unwrap();
+        assert_eq!(response.status().as_u16(), expected_status, "{path}");
+        assert_eq!(response.headers()["nilvara-network-id"], node.genesis().compute_network_id().to_string());
+    }
+}
