@@ -53,7 +53,7 @@ pub struct Synchronizer {
     unsearched_epoch: u64,
     /// The higher of the stored height and the engine's committed height.
     own_height: u64,
-    /// The highest height whose commit certificate sync has verified.
+    /// The highest height whose commit certificate sync has verified. It falls to `own_height` once no peer is ahead.
     proven_height: u64,
     /// The jobs that have ended since `own_height` last advanced.
     failed_job_count: u32,
@@ -139,6 +139,11 @@ impl Synchronizer {
             (self.job, self.failed_job_count) = (Job::Idle, 0);
         }
         while self.poll_job(history).is_ready() {}
+        // A syncing engine neither signs nor requests blocks, so it must not wait for blocks that no peer stores.
+        let has_source = self.downloader.sources.values().any(|source| source.status.stored_height > own_height);
+        if matches!(self.job, Job::Idle) && self.unapplied_count == 0 && !has_source {
+            self.proven_height = self.proven_height.min(own_height);
+        }
 
         let is_syncing = self.checkpoint_height.is_none() || own_height < self.proven_height;
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) {

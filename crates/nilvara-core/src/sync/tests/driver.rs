@@ -82,6 +82,10 @@ impl<'a> Driver<'a> {
         false
     }
 
+    pub fn disconnect_peer(&mut self, peer: PeerId) {
+        self.synchronizer.handle_input(self.now, SyncInput::PeerDisconnected(peer));
+    }
+
     pub fn reach_height(&mut self, height: u64, end_seconds: u64) {
         let is_reached = self.run_until(end_seconds, |driver| driver.history.get_stored_height() == height);
         assert!(is_reached, "the stored height is {}, expected {height}", self.history.get_stored_height());

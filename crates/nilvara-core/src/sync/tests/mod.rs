@@ -148,6 +148,18 @@ fn a_node_with_proof_of_its_lag_stays_syncing_while_no_peer_delivers() {
 }
 
 #[test]
+fn syncing_ends_once_the_only_source_has_disconnected() {
+    let (own, source) = (build_history(3), build_history(5));
+    let peer: Peer = Box::new(|request| {
+        (if matches!(request.item, Item::Block { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
+    });
+    let mut driver = Driver::new(own.clone(), vec![peer, create_honest_peer(&own)], |_| ());
+    assert!(driver.run_until(10, |driver| driver.syncing_changes == [true]));
+    driver.disconnect_peer(PeerId(0));
+    assert!(driver.run_until(60, |driver| driver.syncing_changes == [true, false]));
+}
+
+#[test]
 fn a_snapshot_of_26_mb_arrives_at_the_rate_of_any_link() {
     let empty = TestHistory::new(3, 1, 542_000);
     let source = empty.clone().with_blocks(2, None);

@@ -1,0 +1,10 @@
+# A node stayed `syncing` after its source died
+
+Found by an independent, model-run test of real nodes.
+A node verified a proof, its source died before sending the blocks, and the remaining signers never finalized. `proven_height` never
+fell, and a syncing engine does not sign.
+
+`proven_height` now falls to the own height once no job runs and no peer claims a higher block. Such a node stops reporting `syncing`
+although it has seen a higher certificate, as it did after a restart.
+
+Test: `syncing_ends_once_the_only_source_has_disconnected`.
