@@ -20,6 +20,9 @@ use crate::{
 const MAX_REFERENCE_AGE: Duration = RETENTION.saturating_sub(Duration::from_secs(3));
 /// Without flooding, younger votes are sent in full, because a peer may not have received them.
 const MIN_REFERENCE_AGE: Duration = Duration::from_secs(1);
+/// How many of the newest cached messages are searched for a signature that the node has not verified yet. This bounds the
+/// work per certificate, because peers can fill the cache. A certificate that needs an older one is requested in full.
+const MAX_SEARCHED_MESSAGES: usize = 4096;
 
 /// The signers that have made two valid signatures on one statement. A reference cannot tell those apart.
 #[derive(Default)]
@@ -138,7 +141,7 @@ impl<'a> GossipView<'a> {
         }
         let (statement, mut missing_signers) = (compact.statement, compact.referenced_signers.clone());
         let verified = self.tables.find_table(&statement).into_iter().flat_map(|table| &table.signatures);
-        let unverified = self.messages.cache.iter().filter_map(|entry| match &entry.item {
+        let unverified = self.messages.cache.iter().take(MAX_SEARCHED_MESSAGES).filter_map(|entry| match &entry.item {
             SmallMessage::Attestation(signed) if signed.statement == statement => {
                 Some((&signed.signer_index, &signed.signature))
             }

@@ -23,6 +23,8 @@ use crate::{
 
 /// No transaction has a shorter encoding.
 const MIN_TRANSACTION_BYTES: u64 = 120;
+/// The encoded size of a `Chunk` frame without transactions.
+const CHUNK_HEADER_BYTES: usize = 46;
 /// The limits on one peer's offers.
 const MAX_OFFERS: usize = 512;
 const MAX_OFFER_BYTES: usize = 3 << 20;
@@ -389,7 +391,7 @@ impl PayloadState {
             context
                 .get_peer_mut(*slot)
                 .send_window
-                .record_sent_bytes(transactions.iter().map(Item::get_wire_bytes).sum());
+                .record_sent_bytes(CHUNK_HEADER_BYTES + transactions.iter().map(Item::get_wire_bytes).sum::<usize>());
             let chunk = PayloadFrame::Chunk { first_index: request.first_index, transactions };
             context.send_frame(*slot, Frame::Payload(block, chunk));
             false

@@ -14,7 +14,7 @@ use super::{
     congestion::DelayControllerFactory,
     identity::get_remote_key,
     socket::Sockets,
-    streams::{FrameReader, FrameWriter, ReadBuffers},
+    streams::{FrameReader, FrameWriter, MAX_HELLO_BYTES, MAX_INCOMPLETE_BYTES, ReadBuffers},
 };
 use crate::{Command, ControlFrame, Frame, Link, Protocol, is_valid_address, wire::decoding::create_data_error};
 
@@ -114,8 +114,10 @@ impl Connection {
                 _ => {}
             }
         }
+        let awaits_hello = self.phase != Phase::Linked && self.dialed_address.is_none();
+        let max_incomplete_bytes = if awaits_hello { MAX_HELLO_BYTES } else { MAX_INCOMPLETE_BYTES };
         // A `Refusal` arrives together with the end of its connection.
-        for frame in self.reader.read_frames(now, &mut self.quic, buffers)? {
+        for frame in self.reader.read_frames(now, &mut self.quic, buffers, max_incomplete_bytes)? {
             match (self.phase, frame) {
                 (Phase::Closed, _) => {}
                 (Phase::Linked, Ok(frame)) => protocol.handle_frame(self.peer, frame),

@@ -324,8 +324,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn flow_control_holds_a_peer_to_its_byte_rate() {
+    /// Returns the acceptor and the dialer.
+    fn dial_loopback_node() -> [(Transport, Protocol); 2] {
         let mut nodes = [0, 1].map(|seed| {
             let identity = Identity::generate(Hash::ZERO).unwrap();
             let protocol = Protocol::new(&NetworkConfig::default(), 1 << 20, identity.node_key, seed);
@@ -334,6 +334,12 @@ mod tests {
         let [(receiver, _), (sender, protocol)] = &mut nodes;
         let address = receiver.sockets.get_listen_address().to_string();
         sender.dial_address(Duration::ZERO, protocol, address, AddressScope::Any);
+        nodes
+    }
+
+    #[test]
+    fn flow_control_holds_a_peer_to_its_byte_rate() {
+        let mut nodes = dial_loopback_node();
         let frame = Frame::Control(ControlFrame::Addresses(vec!["?".repeat(60_000)]));
         // The sender offers 60 MB per simulated second.
         let mut now = Duration::ZERO;
@@ -353,6 +359,26 @@ mod tests {
         }
         // The burst of 32 MiB and two stream windows are free, and the rest takes 8 MB/s.
         assert!(now > Duration::from_secs(4), "72 MiB arrived within {now:?}");
+    }
+
+    #[test]
+    fn a_long_first_frame_ends_the_connection_before_it_is_complete() {
+        let mut nodes = dial_loopback_node();
+        let dialer = nodes[1].0.connections.values_mut().next().unwrap();
+        dialer.writer = Default::default();
+        let frame = Frame::Sync(crate::wire::frame::SyncFrame::Response(1, vec![0; 4 << 20]));
+        assert!(dialer.writer.push_frame(&frame, &mut Vec::new()));
+        let mut now = Duration::ZERO;
+        while nodes[1].0.connections.values().any(|connection| connection.phase != Phase::Closed) {
+            now += Duration::from_millis(1);
+            assert!(now < Duration::from_secs(600), "the connection is still open");
+            for (transport, protocol) in &mut nodes {
+                transport.read_sockets(now, protocol);
+                transport.write_sockets(now, protocol);
+            }
+        }
+        let received_bytes = nodes[0].0.get_statistics().received_bytes;
+        assert!(received_bytes < 2 << 20, "received_bytes is {received_bytes}");
     }
 
     #[test]

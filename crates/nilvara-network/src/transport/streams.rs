@@ -31,7 +31,9 @@ const MIN_COMPRESSED_BYTES: usize = 300;
 /// The small ordered frames of one flush share an allocation.
 const MIN_ALLOCATION_BYTES: usize = 1024;
 /// The limit on the bytes of one peer's incomplete frames.
-const MAX_INCOMPLETE_BYTES: usize = 32 << 20;
+pub const MAX_INCOMPLETE_BYTES: usize = 32 << 20;
+/// The same before the dialer's `Hello`, which is the only frame that it sends until the link is accepted.
+pub const MAX_HELLO_BYTES: usize = 1024;
 
 #[derive(Default)]
 struct Queue {
@@ -90,7 +92,8 @@ impl FrameWriter {
         {
             Some(last) => last.extend_from_slice(buffer),
             None => {
-                let mut encoding = BytesMut::with_capacity(buffer.len().max(MIN_ALLOCATION_BYTES));
+                let min_capacity = if frame.is_ordered() { MIN_ALLOCATION_BYTES } else { 0 };
+                let mut encoding = BytesMut::with_capacity(buffer.len().max(min_capacity));
                 encoding.extend_from_slice(buffer);
                 queue.encodings.push_back(encoding);
             }
@@ -154,6 +157,7 @@ impl FrameReader {
         now: Duration,
         connection: &mut Connection,
         buffers: &mut ReadBuffers,
+        max_incomplete_bytes: usize,
     ) -> io::Result<Vec<io::Result<Frame>>> {
         let mut frames = Vec::new();
         while !self.readable_streams.is_empty() && !self.is_throttled(now) {
@@ -182,8 +186,8 @@ impl FrameReader {
                 self.incomplete_bytes += rest.len();
                 if is_finished {
                     return Err(create_data_error("a stream ends inside a frame"));
-                } else if self.incomplete_bytes > MAX_INCOMPLETE_BYTES {
-                    return Err(create_data_error(format!("incomplete frames exceed {MAX_INCOMPLETE_BYTES} bytes")));
+                } else if self.incomplete_bytes > max_incomplete_bytes {
+                    return Err(create_data_error(format!("incomplete frames exceed {max_incomplete_bytes} bytes")));
                 }
                 // A long frame grows in place.
                 let copy = (rest.len() < buffer.capacity() / 2 || rest.len() < buffer.len()).then(|| rest.to_vec());
@@ -275,6 +279,14 @@ mod tests {
         assert_eq!(writer.count_queued_bytes(), 0);
         assert_eq!((0..10).filter(|_| writer.push_frame(&create_response(4 << 20), &mut Vec::new())).count(), 8);
         assert!(writer.push_frame(&Frame::Control(ControlFrame::Ping(0)), &mut Vec::new()));
+    }
+
+    #[test]
+    fn an_unordered_frame_allocates_only_the_counted_bytes() {
+        let mut writer = FrameWriter::default();
+        assert!(writer.push_frame(&Frame::Transactions(Batch::default()), &mut Vec::new()));
+        let encodings = writer.queues.as_flattened().iter().flat_map(|queue| &queue.encodings);
+        assert_eq!(encodings.map(BytesMut::capacity).sum::<usize>(), writer.count_queued_bytes());
     }
 
     fn encode_to_vec(frame: &Frame) -> Vec<u8> {
