@@ -7,6 +7,7 @@ mod payment_run;
 mod pending_transfers;
 mod predecessor;
 mod reference;
+mod reserve_estimate;
 mod row_locks;
 mod sent_history;
 mod statement;

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::{HashMap, HashSet};
 use nilvara_api::Event;
 use nilvara_client::{IdempotencyKey, PaymentKey, is_same_payment};
-use nilvara_types::{Asset, ISSUED_DECIMALS, Transfer};
+use nilvara_types::{Asset, ISSUED_DECIMALS, LaneKey, Transfer};
 
-use crate::{PaymentFile, PaymentResult, PaymentStatus, sent_history::SettledTransaction};
+use crate::{PaymentFile, PaymentResult, PaymentStatus, PredecessorHistory, sent_history::SettledTransaction};
 
 /// By row number, the payments that resemble a settled transfer without being equal to it.
 pub(crate) type RowErrors = BTreeMap<usize, String>;
@@ -42,6 +43,29 @@ impl PaymentFile {
                     errors.remove(&payment.row_number);
                     payment.result = PaymentResult { status, reason: None, transaction_id, height: Some(height), risk };
                 }
+            }
+        }
+    }
+
+    /// Marks the payments that `history` contains, and reports the rows whose keys may have paid something else in it.
+    pub(crate) fn record_predecessor(&mut self, history: &PredecessorHistory, errors: &mut RowErrors) {
+        let keyed_lanes: HashMap<_, _> =
+            self.key_indexes.keys().map(|key| (LaneKey::new(&history.sender, key.lane), key.lane)).collect();
+        let mut unverified_lanes = HashSet::default();
+        for (index, transaction) in history.transactions.iter().enumerate() {
+            self.record_transaction(transaction, None, errors);
+            let Some(&lane) = keyed_lanes.get(&transaction.id.lane_key) else { continue };
+            match history.nonces.as_ref().and_then(|nonces| nonces.get(index)) {
+                Some(&Some(nonce)) => self.check_key(IdempotencyKey { lane, nonce }, transaction, errors),
+                Some(None) => {}
+                None => unverified_lanes.extend([lane]),
+            }
+        }
+        for payment in self.key_indexes.values().map(|&index| &self.payments[index]) {
+            if unverified_lanes.contains(&payment.lane) && !payment.result.status.is_settled() {
+                let cause = "the idempotency key may have paid on a predecessor, whose history of version 1 lists no \
+                             keys; export it again with `nilvara successor history`";
+                errors.entry(payment.row_number).or_insert_with(|| cause.into());
             }
         }
     }

@@ -17,7 +17,8 @@ use tokio::time::Instant;
 
 use crate::{
     Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors, payment_matching::RowErrors,
-    pending_transfers::AccountPoller, row_locks::list_row_locks, sent_history::scan_settled_transactions,
+    pending_transfers::AccountPoller, reserve_estimate::estimate_reserve, row_locks::list_row_locks,
+    sent_history::scan_settled_transactions,
 };
 
 /// How long a transaction of an interrupted run can still settle.
@@ -80,15 +81,14 @@ impl PaymentRun {
         scope: HistoryScope,
         predecessors: &Predecessors,
     ) -> Result<Self> {
+        let start_time = Instant::now();
         predecessors.check_coverage(client.genesis(), &key.address())?;
         let mut account = client.get_account(&key.address()).await?;
         let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
         let mut run = Self { client, key, file, scope, next_sequences: HashMap::default(), read_height: 0 };
         let mut errors = RowErrors::new();
-        for transaction in predecessors.histories.iter().flat_map(|history| &history.transactions) {
-            run.file.record_transaction(transaction, None, &mut errors);
-        }
+        predecessors.histories.iter().for_each(|history| run.file.record_predecessor(history, &mut errors));
         run.read_history(&account, errors).await?;
         if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
             let mut poller = AccountPoller::new(&run.client, account.address, account.height, scope.pending_timeout);
@@ -98,7 +98,17 @@ impl PaymentRun {
             account = poller.wait_for_pending_transfers().await?;
             run.read_new_history(&account).await?;
         }
-        run.check_balances(&account)?;
+        if run.file.count_payments(PaymentStatus::Unpaid) > 0 {
+            if account.freshness.withheld_reason.is_some() {
+                let timeout = scope.pending_timeout.saturating_sub(start_time.elapsed());
+                account = AccountPoller::new(&run.client, account.address, account.height, timeout)
+                    .get_current_account()
+                    .await?;
+                run.read_new_history(&account).await?;
+            }
+            run.check_balances(&account)?;
+            run.check_reserves(&account).await?;
+        }
         Ok(run)
     }
 
@@ -254,6 +264,27 @@ impl PaymentRun {
             }
         }
         ensure!(shortfalls.is_empty(), "insufficient funds: the unpaid rows and fees need {}", shortfalls.join("; "));
+        Ok(())
+    }
+
+    async fn check_reserves(&self, account: &Account) -> Result<()> {
+        let genesis = self.client.genesis();
+        let rows: Vec<_> = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid).collect();
+        let currency = genesis.get_currency(&Asset::NATIVE);
+        let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
+        let committed = self.file.sum_amounts(PaymentStatus::Unpaid).get(&Asset::NATIVE).copied().unwrap_or_default()
+            + i128::from(genesis.operation_fee) * rows.len() as i128
+            + i128::from(account.reserve);
+        let available = (i128::from(balance) - committed).max(0);
+        let reserve =
+            estimate_reserve(&self.client, account, &rows, self.scope.includes_other_lanes, available).await?;
+        ensure!(
+            reserve <= available,
+            "insufficient funds: the unpaid rows, fees and reserves need up to {} {}, but the balance is {}",
+            currency.format_total(committed + reserve),
+            currency.code,
+            currency.format_amount(balance)
+        );
         Ok(())
     }
 

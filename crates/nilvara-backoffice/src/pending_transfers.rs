@@ -45,6 +45,17 @@ impl<'a> AccountPoller<'a> {
         Ok(accounts.into_iter().max_by_key(|account| account.height).expect("a node has answered"))
     }
 
+    /// Like [`Self::get_account`], but also waits until finality advances, so that no final payment is missing.
+    pub async fn get_current_account(&self) -> Result<Account, PendingTransferError> {
+        loop {
+            let account = self.get_account().await?;
+            if account.freshness.withheld_reason.is_none() {
+                return Ok(account);
+            }
+            self.wait_for_next_poll(PendingTransferError::StalledNodes { min_height: account.height + 1 }).await?;
+        }
+    }
+
     /// Waits until a node finalizes another block, which a partitioned node cannot, and then for the delay bound.
     pub async fn wait_for_propagation(&mut self) -> Result<(), PendingTransferError> {
         self.min_height += 1;

@@ -17,17 +17,22 @@ pub trait ChecksummedFile: BorshSerialize + BorshDeserialize {
         [Self::FORMAT_LINE.as_bytes(), &encode(&(self, Hash::compute(Domain::FileChecksum, self)))].concat()
     }
 
-    fn read_file(path: &Path) -> Result<Self> {
-        let decode_file = || -> Result<Self> {
-            let bytes = fs::read(path)?;
-            let content = (bytes.strip_prefix(Self::FORMAT_LINE.as_bytes()))
-                .with_context(|| format!("expected a file that starts with {:?}", Self::FORMAT_LINE))?;
-            let (file, checksum): (Self, Hash) = borsh::from_slice(content).context("the file is corrupt")?;
-            ensure!(checksum == Hash::compute(Domain::FileChecksum, &file), "the file is corrupt");
-            Ok(file)
-        };
-        decode_file().with_context(|| path.display().to_string())
+    fn decode_file(bytes: &[u8]) -> Result<Self> {
+        decode_content(bytes, Self::FORMAT_LINE)
     }
+
+    fn read_file(path: &Path) -> Result<Self> {
+        let read_file = || Self::decode_file(&fs::read(path)?);
+        read_file().with_context(|| path.display().to_string())
+    }
+}
+
+fn decode_content<T: BorshSerialize + BorshDeserialize>(bytes: &[u8], format_line: &str) -> Result<T> {
+    let content = (bytes.strip_prefix(format_line.as_bytes()))
+        .with_context(|| format!("expected a file that starts with {format_line:?}"))?;
+    let (file, checksum): (T, Hash) = borsh::from_slice(content).context("the file is corrupt")?;
+    ensure!(checksum == Hash::compute(Domain::FileChecksum, &file), "the file is corrupt");
+    Ok(file)
 }
 
 /// The end of a replaced network, which its own nodes may never report as final.
@@ -47,15 +52,26 @@ impl ChecksummedFile for AdoptedBlocks {
 /// Every transfer that one account paid on a replaced network.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct PredecessorHistory {
-    sender: PublicKey,
+    pub(crate) sender: PublicKey,
     last_hash: Hash,
     /// The `last_hash` of the network before, if the replaced network was itself a successor.
     earlier_last_hash: Option<Hash>,
     pub(crate) transactions: Vec<SettledTransaction>,
+    /// The nonce of each of `transactions`. `None` in a file of version 1.
+    pub(crate) nonces: Option<Vec<Option<u64>>>,
 }
 
 impl ChecksummedFile for PredecessorHistory {
-    const FORMAT_LINE: &str = "nilvara predecessor history 1\n";
+    const FORMAT_LINE: &str = "nilvara predecessor history 2\n";
+
+    fn decode_file(bytes: &[u8]) -> Result<Self> {
+        const FIRST_FORMAT_LINE: &str = "nilvara predecessor history 1\n";
+        if !bytes.starts_with(FIRST_FORMAT_LINE.as_bytes()) {
+            return decode_content(bytes, Self::FORMAT_LINE);
+        }
+        let (sender, last_hash, earlier_last_hash, transactions) = decode_content(bytes, FIRST_FORMAT_LINE)?;
+        Ok(Self { sender, last_hash, earlier_last_hash, transactions, nonces: None })
+    }
 }
 
 impl PredecessorHistory {
@@ -73,10 +89,10 @@ impl PredecessorHistory {
             account.height
         );
 
-        let mut transactions = Vec::new();
+        let mut entries = Vec::new();
         let ranges = account.lanes.iter().map(|view| (view.lane, 0..view.next_sequence)).collect();
-        scan_settled_transactions(client, &sender, ranges, from_height, |transaction, _| {
-            transactions.extend((transaction.height <= final_height).then_some(transaction));
+        scan_settled_transactions(client, &sender, ranges, from_height, |transaction, event| {
+            entries.extend((transaction.height <= final_height).then_some((transaction, event.nonce)));
         })
         .await?;
         for ExecutedBlock { block, payload, rejections } in &adopted.blocks {
@@ -87,12 +103,22 @@ impl PredecessorHistory {
                         _ => None,
                     });
                     let (id, height) = (*transaction.id(), block.height());
-                    transactions.push(SettledTransaction { id, height, transfers: transfers.collect() });
+                    entries.push((
+                        SettledTransaction { id, height, transfers: transfers.collect() },
+                        transaction.body().nonce,
+                    ));
                 }
             }
         }
+        let (transactions, nonces) = entries.into_iter().unzip();
         let earlier_last_hash = client.genesis().find_predecessor_hash();
-        Ok(Self { sender, last_hash: adopted.last_header.compute_hash(), earlier_last_hash, transactions })
+        Ok(Self {
+            sender,
+            last_hash: adopted.last_header.compute_hash(),
+            earlier_last_hash,
+            transactions,
+            nonces: Some(nonces),
+        })
     }
 
     pub fn count_transfers(&self) -> usize {

@@ -149,6 +149,12 @@ mod tests {
         assert_eq!(original.truncate_digits(), Some(saved));
     }
 
+    /// Another version changes the identity of some references, and must match the Python SDK's `_unicode.py`.
+    #[test]
+    fn unicode_versions_are_pinned() {
+        assert_eq!((unicode_normalization::UNICODE_VERSION.0, char::UNICODE_VERSION.0), (18, 17));
+    }
+
     #[test]
     fn lane_assignment_is_stable() {
         assert_eq!(create_key("Invoice 7").compute_lane(), 32_055);

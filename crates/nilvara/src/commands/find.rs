@@ -1,15 +1,18 @@
 //! `nilvara find`.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
+use nilvara_api::Status;
 use nilvara_backoffice::format_timestamp;
 
 use crate::{
     client_arguments::{AccountArguments, NodeArguments},
+    outcome::UnresolvedOutcome,
     output::{Output, format_amount, format_fields, list_freshness_fields},
 };
 
 #[derive(clap::Args)]
-#[command(after_help = "Lists final and rejected transfers, but no pending ones. Exits with 1 if there is none.")]
+#[command(after_help = "Lists final and rejected transfers, but no pending ones. \
+    Exit codes: 0 found, 1 none is final or rejected, 3 not known, because no node with a current history answered.")]
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
@@ -27,9 +30,12 @@ pub struct Arguments {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let (address, reference) = (arguments.account.read_address()?, &arguments.reference);
-    let client = arguments.nodes.connect_client().await?;
-    let matches = client.find_transfers(&address, reference, arguments.from_height).await?;
+    let reference = &arguments.reference;
+    let read_matches = async {
+        let (address, client) = (arguments.account.read_address()?, arguments.nodes.connect_client().await?);
+        anyhow::Ok((client.find_transfers(&address, reference, arguments.from_height).await?, client))
+    };
+    let (matches, client) = read_matches.await.map_err(UnresolvedOutcome)?;
     let mut fields = list_freshness_fields(&matches.freshness);
     for event in &matches.events {
         let reason = event.reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
@@ -45,7 +51,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             ]);
         }
     }
-    arguments.output.print_result(&matches, &format_fields(&fields))?;
+    arguments.output.print_result(&matches, &format_fields(&fields)).map_err(UnresolvedOutcome)?;
+    if let Some(reason) = matches.freshness.withheld_reason {
+        let is_any_final = matches.events.iter().any(|event| event.status == Status::Final);
+        ensure!(
+            is_any_final,
+            UnresolvedOutcome(anyhow!("finality is withheld ({reason}), so the nodes may lack the transfer"))
+        );
+    }
     ensure!(!matches.events.is_empty(), "no transfer with reference {reference:?} has an outcome; one may be pending");
     Ok(())
 }

@@ -10,6 +10,7 @@ from .errors import InvalidInputError
 from .exchange import EXCHANGE_LANES, Offer, OfferLeg
 from .genesis import Amount
 
+POLICY_LANE = EXCHANGE_LANES[-1]
 # An address, and the currency and amount that it pays.
 Payer = tuple[str, str, Amount]
 
@@ -40,9 +41,19 @@ def select_draft_lane(pool: NodePool, address: str) -> int | None:
     """Returns a random lane that payments never use. In a full ledger, returns one that `address` has, if any."""
     account = fetch_account(pool, address)
     if not account["should_reuse_lanes"]:
-        return secrets.choice(EXCHANGE_LANES)
+        return secrets.choice(range(EXCHANGE_LANES.start, POLICY_LANE))
     lanes = [int(view["lane"]) for view in account["lanes"] if view["lane"] in EXCHANGE_LANES and view["next_sequence"]]
     return secrets.choice(lanes) if lanes else None
+
+
+def select_policy_slot(account: Json) -> tuple[int, int]:
+    """Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`.
+
+    In a full ledger, the account's highest lane replaces `POLICY_LANE`.
+    """
+    slots = ((int(view["lane"]), int(view["next_sequence"])) for view in account["lanes"] if view["next_sequence"])
+    slot = max(slots, default=(0, 0))
+    return slot if slot[0] == POLICY_LANE or account["should_reuse_lanes"] else (POLICY_LANE, 0)
 
 
 def compute_expiry_height(pool: NodePool, validity: float) -> int:

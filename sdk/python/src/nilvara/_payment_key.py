@@ -5,11 +5,11 @@ Both are a stored format, which the Rust SDK shares: clients that differ in them
 
 import re
 from collections.abc import Iterable
-from unicodedata import normalize
 
 from ._address import parse_address
 from ._encoding import Domain, compute_hash, encode_string
 from ._guard import Guard
+from ._unicode import convert_to_lower_case, normalize_nfkc
 from .errors import InvalidInputError
 from .transaction import Transfer
 
@@ -30,10 +30,10 @@ TYPOGRAPHIC_CHARACTERS = str.maketrans(
 
 def normalize_reference(reference: str) -> str:
     """Removes the differences that editors and spreadsheets introduce."""
-    text = normalize("NFKC", INVISIBLE_PATTERN.sub("", reference)).translate(TYPOGRAPHIC_CHARACTERS)
-    text = " ".join(text.split()).lstrip("' ").lower()
+    text = normalize_nfkc(INVISIBLE_PATTERN.sub("", reference)).translate(TYPOGRAPHIC_CHARACTERS)
+    text = convert_to_lower_case(" ".join(text.split()).lstrip("' "))
     # Some letters have a composed form in lower case only.
-    return text.lstrip("0") if _is_number(text) else normalize("NFKC", text)
+    return text.lstrip("0") if _is_number(text) else normalize_nfkc(text)
 
 
 def encode_payment_key(recipient: str, reference: str) -> bytes:

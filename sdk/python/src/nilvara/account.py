@@ -8,7 +8,14 @@ from typing import NamedTuple
 
 from ._address import parse_address
 from ._encoding import MAX_U64, Reader
-from ._lanes import compute_expiry_height, create_unsigned_offer, fetch_account, get_lane_state, select_draft_lane
+from ._lanes import (
+    compute_expiry_height,
+    create_unsigned_offer,
+    fetch_account,
+    get_lane_state,
+    select_draft_lane,
+    select_policy_slot,
+)
 from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
 from ._payment_key import SHARED_LANES, list_guard_operations
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
@@ -59,8 +66,10 @@ class Account:
         return self._prepare_operations(operations, validity)
 
     def prepare_policy(self, policy: SigningPolicy, *, validity: float = DEFAULT_VALIDITY) -> Draft:
-        """Prepares the replacement of the keys that control the account."""
-        return self._prepare_operations([SET_POLICY_TAG + policy.to_bytes()], validity)
+        """Prepares new keys for the account. Of the changes prepared from one state of it, at most one settles."""
+        lane, sequence = select_policy_slot(fetch_account(self._pool, self.address))
+        expiry_height, operations = compute_expiry_height(self._pool, validity), [SET_POLICY_TAG + policy.to_bytes()]
+        return self._create_draft(lane, sequence, expiry_height, operations, secrets.randbits(64))
 
     def prepare_cancellation(self, transaction_id: str) -> Draft:
         """Prepares the transaction that competes for the slot of `transaction_id`. At most one of the two settles."""
