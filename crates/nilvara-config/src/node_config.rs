@@ -108,8 +108,8 @@ pub struct StorageConfig {
     /// receipts and statements of deleted blocks are no longer served. Turn it on if another node keeps the history.
     /// See `journal/storage.md`.
     pub retained_heights: Option<u64>,
-    /// The node deletes its oldest blocks while the disk has less free space than this. `None` is 2% of the file system, but
-    /// at least 2 GiB or a quarter of it. With 0 the node keeps every block, and stops when the disk is full.
+    /// The node deletes its oldest blocks while the disk has less free space than this. Off because equal disks would
+    /// delete the same history at once. Turn it on if another node keeps the history.
     pub min_free_bytes: Option<u64>,
     /// The number of recent heights that keep all their certificates. `None` is 1,024. See `journal/compaction.md`.
     pub certificate_heights: Option<u64>,

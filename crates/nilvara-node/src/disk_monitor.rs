@@ -1,4 +1,4 @@
-//! Warns in the log before the disk is so full that pruning starts.
+//! Warns in the log before the disk is so full that the node stops or prunes.
 //! All nodes store the same blocks, so equal disks fill at the same time.
 
 use std::{collections::VecDeque, path::PathBuf, time::Duration};
@@ -46,7 +46,7 @@ pub async fn monitor_disk_space(data_directory: PathBuf, min_free_bytes: u64) {
                 if let Some(hours) = samples.estimate_remaining_hours().filter(|hours| *hours < WARNING_HOURS) {
                     tracing::warn!(
                         available_bytes,
-                        "the free space will reach storage.min_free_bytes in about {hours:.1} h; add space to keep the whole history"
+                        "the disk will be full in about {hours:.1} h; add space"
                     );
                 }
             }

@@ -8,7 +8,7 @@ use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
-use nilvara_storage::{Recovered, StoreOptions, compute_min_free_bytes, get_address_path};
+use nilvara_storage::{Recovered, StoreOptions, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use tokio::{
     net::TcpListener,
@@ -116,7 +116,7 @@ pub fn run_node(
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
-    let min_free_bytes = config.storage.min_free_bytes.unwrap_or(compute_min_free_bytes(&config.data_directory)?);
+    let min_free_bytes = config.storage.min_free_bytes.unwrap_or(0);
     let default_options = StoreOptions::default();
     let store_options = StoreOptions {
         segment_bytes: config.storage.segment_bytes.unwrap_or(default_options.segment_bytes),

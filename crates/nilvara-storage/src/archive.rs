@@ -41,7 +41,9 @@ impl StoreReader {
 
     /// Makes the archive's complete segments readable.
     pub(crate) fn open_archive(&self) -> Result<()> {
-        for segment in list_segments(&self.history.archive_files.directory, HEIGHTS_EXTENSION)? {
+        let segments = list_segments(&self.history.archive_files.directory, HEIGHTS_EXTENSION)?;
+        // A restored log can end below a segment, whose blocks cannot be read or indexed then.
+        for segment in segments.into_iter().filter(|segment| segment.number <= self.get_stored_height()) {
             match self.publish_archived_segment(segment) {
                 Err(error) if error.is_damage() => {}
                 result => result?,
@@ -53,6 +55,7 @@ impl StoreReader {
 
     fn publish_archived_segment(&self, segment: SegmentId) -> Result<()> {
         let (history, first_height) = (&self.history, segment.first_height);
+        let _guard = self.archive_index.coverage_lock.lock();
         history.view.write().archived_segments.insert(first_height, segment);
         let result = self.archive_index.add_heights(history, first_height..=segment.number, &self.options);
         result.inspect_err(|_| {
@@ -62,6 +65,8 @@ impl StoreReader {
 
     /// Deletes the archive's segments that end below `height`.
     pub(crate) fn prune_archive(&self, height: u64) -> Result<()> {
+        // The next call repeats the pruning, so the log's writer need not wait for the index.
+        let Some(_guard) = self.archive_index.coverage_lock.try_lock() else { return Ok(()) };
         let mut view = self.history.view.write();
         let pruned = view.archived_segments.extract_if(..height, |_, segment| segment.number < height).last();
         let Some((_, last_pruned)) = pruned else { return Ok(()) };

@@ -138,16 +138,6 @@ pub fn read_available_bytes(path: &Path) -> Result<u64> {
     Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
 }
 
-/// Returns the default of [`StoreOptions::min_free_bytes`](crate::StoreOptions) for the file system of `data_directory`: 2% of
-/// its size, but at least 2 GiB or a quarter.
-pub fn compute_min_free_bytes(data_directory: &Path) -> Result<u64> {
-    let path = std::path::absolute(data_directory).with_path(data_directory)?;
-    create_directory(&path)?;
-    let usage = rustix::fs::statvfs(&path).map_err(io::Error::from).with_path(&path)?;
-    let total_bytes = usage.f_blocks.saturating_mul(usage.f_frsize);
-    Ok((total_bytes / 50).max((total_bytes / 4).min(2 << 30)))
-}
-
 pub fn require_available_bytes(path: &Path, required_bytes: u64) -> Result<()> {
     let available_bytes = read_available_bytes(path)?;
     if available_bytes < required_bytes {

@@ -14,11 +14,11 @@ use std::{
 
 use itertools::Itertools;
 use nilvara_types::{LaneKey, Operation, Payload, PublicKey, Transaction};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use siphasher::sip::SipHasher13;
 
 use crate::{
-    Result, StorageError,
+    Result,
     directory::list_files,
     error::PathContext,
     index_run::{Entry, MAX_HEIGHT, RUN_EXTENSION, Run, select_entries},
@@ -26,6 +26,9 @@ use crate::{
 
 /// The keys of this many transactions are copied before any is hashed, so that the processor overlaps the cache misses.
 const KEY_BATCH_LENGTH: usize = 64;
+
+/// Part of the archive's index key, so runs of another version are rebuilt. Those of version 0 may omit blocks.
+const ARCHIVE_RUN_VERSION: u8 = 1;
 
 /// A keyed hash, so that senders cannot choose colliding keys. The two kinds of key differ in length.
 #[derive(Clone, Copy)]
@@ -89,6 +92,9 @@ pub struct Index {
     hasher: KeyHasher,
     view: RwLock<Arc<IndexView>>,
     pub is_closing: AtomicBool,
+    pub allows_gaps: bool,
+    /// Keeps the archive's set of segments constant while runs are built from it.
+    pub coverage_lock: Mutex<()>,
 }
 
 impl Index {
@@ -99,10 +105,11 @@ impl Index {
         heights: RangeInclusive<u64>,
         allows_gaps: bool,
     ) -> Result<Self> {
+        let index_key = if allows_gaps { index_key.map(|byte| byte ^ ARCHIVE_RUN_VERSION) } else { index_key };
         let mut runs = Vec::new();
         for path in list_files(&directory, RUN_EXTENSION)? {
             match Run::open(&path) {
-                Err(error @ StorageError::Corrupt { .. }) => {
+                Err(error) if error.is_damage() => {
                     tracing::warn!(%error, "rebuilding an index run from the log");
                     fs::remove_file(&path).with_path(&path)?;
                 }
@@ -123,7 +130,7 @@ impl Index {
             }
         }
         let hasher = KeyHasher(SipHasher13::new_with_key(&index_key));
-        Ok(Self { directory, hasher, view: RwLock::new(Arc::new(view)), is_closing: AtomicBool::new(false) })
+        Ok(Self { directory, hasher, view: RwLock::new(Arc::new(view)), is_closing: AtomicBool::new(false), allows_gaps, coverage_lock: Mutex::default() })
     }
 
     pub fn get_flushed_height(&self) -> u64 {

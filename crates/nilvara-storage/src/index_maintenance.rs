@@ -80,7 +80,8 @@ impl Index {
         Ok(())
     }
 
-    /// Writes runs that cover `range`, from the stored blocks at `heights`.
+    /// Writes runs that cover `range`, from the stored blocks at `heights`. In an index with gaps, no run covers a block
+    /// that is not held, so that it is indexed once it is fetched.
     fn build_runs(
         &self,
         history: &History,
@@ -92,7 +93,7 @@ impl Index {
         let (mut runs, mut blocks, mut entry_count) = (Vec::new(), Vec::new(), 0);
         for height in heights.take_while(|height| *height <= last_height) {
             self.require_open()?;
-            if entry_count >= options.index_flush_entry_count {
+            if entry_count >= options.index_flush_entry_count && first_height < height {
                 runs.push(self.write_run(first_height..=height - 1, &std::mem::take(&mut blocks))?);
                 (first_height, entry_count) = (height, 0);
             }
@@ -100,9 +101,16 @@ impl Index {
                 let entries = self.build_entries(height, &executed.payload);
                 entry_count += entries.len();
                 blocks.push(entries);
+            } else if self.allows_gaps {
+                if first_height < height {
+                    runs.push(self.write_run(first_height..=height - 1, &std::mem::take(&mut blocks))?);
+                }
+                (first_height, entry_count) = (height + 1, 0);
             }
         }
-        runs.push(self.write_run(first_height..=last_height, &blocks)?);
+        if first_height <= last_height {
+            runs.push(self.write_run(first_height..=last_height, &blocks)?);
+        }
         Ok(runs)
     }
 
@@ -117,8 +125,8 @@ impl Index {
         if range.is_empty() {
             return Ok(());
         }
-        self.replace_runs(&[], self.build_runs(history, range.clone(), range, options)?)?;
-        self.add_heights(history, heights, options)
+        self.replace_runs(&[], self.build_runs(history, range.clone(), range.clone(), options)?)?;
+        self.add_heights(history, range.end() + 1..=*heights.end(), options)
     }
 
     /// Replaces the damaged runs. `list_heights` gives the held heights of this index from its argument on.
@@ -201,7 +209,10 @@ impl Index {
 fn maintain_indexes(StoreReader { history, index, archive_index, options, .. }: &StoreReader) -> Result<()> {
     let first_height = history.view.read().get_first_height();
     index.repair_runs(history, |height| history.list_log_heights(height), options)?;
-    archive_index.repair_runs(history, |height| height.., options)?;
+    if archive_index.get_view().runs.iter().any(|run| run.is_damaged.load(Ordering::Relaxed)) {
+        let _guard = archive_index.coverage_lock.lock();
+        archive_index.repair_runs(history, |height| height.., options)?;
+    }
     index.compact_runs(first_height, options)?;
     archive_index.compact_runs(first_height, options)
 }

@@ -31,7 +31,7 @@ mod upgrade_record;
 mod worker;
 
 pub use archive::ArchiveWriter;
-pub use directory::{compute_min_free_bytes, get_address_path, read_available_bytes, read_legacy_creation_time_ms};
+pub use directory::{get_address_path, read_available_bytes, read_legacy_creation_time_ms};
 pub use error::{Result, StorageError};
 pub use identity::initialize_signing_state;
 pub use model::*;

@@ -94,8 +94,9 @@ impl ScannedSegment {
         }
     }
 
+    /// Only sealed segments are compacted.
     pub fn has_successor(&self) -> bool {
-        self.watermark.has_successor
+        self.watermark.has_successor || matches!(self.records.first(), Some((RecordKind::CompactedLogState, _)))
     }
 
     /// Discards a torn group, and makes the complete ones durable.

@@ -13,7 +13,7 @@ use crate::{
     compaction::Compactor,
     directory::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY,
-        read_available_bytes,
+        read_available_bytes, require_available_bytes,
     },
     handover::transfer_signer,
     identity::{Marker, SignerRecord},
@@ -27,6 +27,8 @@ use crate::{
 };
 
 const SNAPSHOT_RESERVE_DIVISOR: u64 = 256;
+/// Without pruning for space, the node stops below this fraction of `reserved_bytes`, and snapshots leave twice as much.
+const STOP_RESERVE_DIVISOR: u64 = 64;
 /// While the disk is short of space, segments end at this fraction of `segment_bytes`, so that they can be pruned sooner.
 const SHORT_SEGMENT_DIVISOR: u64 = 32;
 
@@ -111,7 +113,8 @@ impl Store {
         let failure = WriteFailure::default();
         let (close_sender, close_signal) = crossbeam_channel::bounded(0);
         let compactor = Compactor::spawn(&reader, &failure, close_signal.clone());
-        let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes / SNAPSHOT_RESERVE_DIVISOR);
+        let divisor = if options.min_free_bytes == 0 { STOP_RESERVE_DIVISOR / 2 } else { SNAPSHOT_RESERVE_DIVISOR };
+        let (history, reserved_bytes) = (log.history.clone(), options.reserved_bytes / divisor);
         let write_snapshot = move |(metadata, chunks): SnapshotJob| {
             snapshot_set.write_paced_snapshot(&metadata, chunks, reserved_bytes, &close_signal)
         };
@@ -366,7 +369,7 @@ impl Store {
     }
 
     /// Applies `retained_heights`, and deletes the oldest segment if the disk has less than `min_free_bytes`. Must follow a
-    /// commit.
+    /// commit. If `min_free_bytes` is 0, fails before the disk is full.
     pub fn prune_history(&mut self) -> Result<()> {
         let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
         let mut height = options.get_retained_height(self.log.state.stored_height);
@@ -389,7 +392,10 @@ impl Store {
         if is_short && can_rotate && has_heights {
             self.guard_write(|store| store.log.rotate_segment())?;
         }
-        self.prune_below(height)
+        self.prune_below(height)?;
+        let options = &self.reader.options;
+        let required_bytes = if options.min_free_bytes == 0 { options.reserved_bytes / STOP_RESERVE_DIVISOR } else { 0 };
+        require_available_bytes(&self.log.history.log_files.directory, required_bytes)
     }
 
     /// Deletes whole segments below `height`, but keeps every block from the older stored snapshot on. Deletes nothing

@@ -122,3 +122,26 @@ fn a_disk_short_of_space_is_pruned_to_its_snapshot_and_not_refilled() {
     );
     fixture.assert_held(&reader, 70..=80);
 }
+
+#[test]
+fn archived_blocks_above_a_replaced_log_are_indexed() {
+    let fixture = Fixture::new(41, 6, SMALL_FILES);
+    for _ in 0..2 {
+        let (mut store, _) = fixture.open_store().unwrap();
+        fixture.install_snapshot(&mut store, 40, 2).unwrap();
+        while fetch_missing_range(&fixture, &store.create_reader()).is_some() {}
+        assert_complete(&fixture, &store.create_reader(), 40);
+        drop(store);
+        fs::remove_dir_all(fixture.path().join("log")).unwrap();
+        fs::remove_file(fixture.path().join("format")).unwrap();
+    }
+}
+
+#[test]
+fn a_full_disk_is_an_error_and_keeps_the_history_by_default() {
+    let fixture = Fixture::new(41, 6, StoreOptions { reserved_bytes: u64::MAX / 2, ..SMALL_FILES });
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=30).and_then(|()| fixture.install_snapshot(&mut store, 40, 2)).unwrap();
+    assert!(store.prune_history().unwrap_err().is_out_of_space());
+    fixture.assert_held(&store.create_reader(), 1..=30);
+}

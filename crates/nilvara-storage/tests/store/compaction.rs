@@ -291,3 +291,11 @@ fn a_failed_compaction_does_not_stop_the_writer_and_is_repeated() {
     wait_for_compaction(&fixture, &mut store);
     assert!(check_heights(&fixture, &store.create_reader(), 1..=80).starts_with(&Vec::from_iter(1..=45)));
 }
+
+#[test]
+fn the_loss_of_the_segments_above_a_compacted_one_is_detected() {
+    let fixture = create_uncompacted_store(60);
+    wait_for_compaction(&fixture, &mut fixture.open_store().unwrap().0);
+    fixture.list_files("log", "log")[1..].iter().for_each(|path| fs::remove_file(path).unwrap());
+    assert!(matches!(fixture.open_store(), Err(nilvara_storage::StorageError::MissingSegment { number: 1, .. })));
+}

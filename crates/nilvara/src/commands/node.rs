@@ -2,15 +2,22 @@
 
 use std::{
     io::{IsTerminal, Write},
+    os::unix::process::CommandExt,
     path::PathBuf,
+    process::Command,
+    time::Duration,
 };
 
 use nilvara_config::NodeConfig;
 use nilvara_node::{ActionHook, EngineFactory};
+use nilvara_storage::{StorageError, read_available_bytes};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::NonBlockingBuilder;
 
 /// Further lines are dropped while standard error is blocked, so that a full pipe cannot stop the node.
 const MAX_BUFFERED_LINES: usize = 16_384;
+
+const RESTART_FREE_BYTES: u64 = 32 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -36,13 +43,40 @@ pub fn run(
         .with_writer(writer.clone())
         .with_ansi(std::io::stderr().is_terminal())
         .init();
-    if let Err(error) =
-        nilvara_node::run_node(edit_config(NodeConfig::read(&arguments.config)?), create_engine, action_hook)
-    {
+    let config = edit_config(NodeConfig::read(&arguments.config)?);
+    if let Err(error) = nilvara_node::run_node(config.clone(), create_engine, action_hook) {
         // A direct write to a full pipe would keep the failed process alive.
         writer.write_all(format!("error: {error:#}\n").as_bytes())?;
+        // A node that prunes for space frees it only while it runs, so it must not wait.
+        let is_disk_full = config.storage.min_free_bytes.unwrap_or(0) == 0
+            && error.downcast_ref().is_some_and(StorageError::is_out_of_space)
+            && !has_restart_space(&config)?;
+        if is_disk_full {
+            tracing::error!("the node has stopped, and restarts once data_directory has {RESTART_FREE_BYTES} bytes free");
+        }
         drop(flush_guard);
+        if is_disk_full {
+            return restart_with_space(&config);
+        }
         std::process::exit(1);
     }
     Ok(())
+}
+
+fn has_restart_space(config: &NodeConfig) -> anyhow::Result<bool> {
+    Ok(read_available_bytes(&config.data_directory)? >= RESTART_FREE_BYTES)
+}
+
+/// Replaces the process with a new one once the disk has space. Returns at SIGTERM or SIGINT.
+#[tokio::main(flavor = "current_thread")]
+async fn restart_with_space(config: &NodeConfig) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    while !has_restart_space(config)? {
+        tokio::select! {
+            _ = terminate.recv() => return Ok(()),
+            _ = interrupt.recv() => return Ok(()),
+            () = tokio::time::sleep(Duration::from_secs(1)) => {}
+        }
+    }
+    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
 }

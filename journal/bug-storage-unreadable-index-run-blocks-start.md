@@ -1,0 +1,9 @@
+# An unreadable index run blocked the start
+
+Found by an independent, model-run test of the storage.
+
+**Symptom and cause.** Start-up rebuilt a run after a checksum error, but exited on EIO.
+
+**Fix.** It uses `is_damage`, like the other repairs. It has no cost.
+
+**Test.** None in the repository; the reproduction injects EIO with strace.
