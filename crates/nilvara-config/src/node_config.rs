@@ -20,6 +20,9 @@ pub struct NodeConfig {
     pub key_file: PathBuf,
     /// The key that `key_file` replaces. It hands its signer weight over, and signs until then.
     pub previous_key_file: Option<PathBuf>,
+    /// Records which data directory has a key's last signature. `None` is `key-state` beside each key file. Set it if that is
+    /// read-only or does not survive a reboot.
+    pub key_state_directory: Option<PathBuf>,
     pub data_directory: PathBuf,
     /// Puzzle attempts per second. A node with 0 follows the ledger, and neither mines nor signs.
     pub hash_rate: f64,
@@ -137,11 +140,25 @@ impl NodeConfig {
             }
             let directory = path.parent().unwrap_or(Path::new(""));
             let fields = [&mut config.genesis_file, &mut config.key_file, &mut config.data_directory];
-            for field in fields.into_iter().chain(&mut config.previous_key_file) {
+            for field in fields.into_iter().chain(&mut config.previous_key_file).chain(&mut config.key_state_directory)
+            {
                 *field = directory.join(&*field);
             }
             Ok(config)
         })
+    }
+
+    pub fn get_key_state_directory(&self, key_file: &Path) -> PathBuf {
+        self.key_state_directory.clone().unwrap_or_else(|| key_file.with_file_name("key-state"))
+    }
+
+    /// Returns the directory of `key_file`, and then that of `previous_key_file`.
+    pub fn list_key_state_directories(&self) -> Vec<PathBuf> {
+        [&self.key_file]
+            .into_iter()
+            .chain(&self.previous_key_file)
+            .map(|path| self.get_key_state_directory(path))
+            .collect()
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {

@@ -44,10 +44,7 @@ pub async fn monitor_disk_space(data_directory: PathBuf, min_free_bytes: u64) {
             Ok(available_bytes) => {
                 samples.add_sample(available_bytes - min_free_bytes);
                 if let Some(hours) = samples.estimate_remaining_hours().filter(|hours| *hours < WARNING_HOURS) {
-                    tracing::warn!(
-                        available_bytes,
-                        "the disk will be full in about {hours:.1} h; add space"
-                    );
+                    tracing::warn!(available_bytes, "the disk will be full in about {hours:.1} h; add space");
                 }
             }
             Err(error) => tracing::warn!(%error, "cannot read the free disk space"),

@@ -92,7 +92,7 @@ fn build_engine_setup(
     let is_upgrading = recovered.legacy_signing_state.is_some() && recovered.signing_state.is_none();
     if !recovered.is_disk_trusted && !is_upgrading {
         tracing::warn!(
-            "data_directory is new, moved, copied or restored, so it may lack signatures of this key; the node signs \
+            "data_directory does not match the marker in key_state_directory, so it may lack signatures of this key; the node signs \
              only above the height that signers with trusted disks report"
         );
     }

@@ -28,11 +28,23 @@ pub enum BatchOrigin {
 }
 
 pub enum StorageTask {
-    Persist { signing_state: Vec<u8>, blocks: Vec<ExecutedBlock>, messages: Vec<ConsensusMessage> },
-    StoreBatch { batch: CommittedBatch, origin: BatchOrigin },
-    WriteSnapshot { metadata: SnapshotMetadata, export: SnapshotExport },
+    Persist {
+        signing_state: Vec<u8>,
+        blocks: Vec<ExecutedBlock>,
+        messages: Vec<ConsensusMessage>,
+    },
+    StoreBatch {
+        batch: CommittedBatch,
+        origin: BatchOrigin,
+    },
+    WriteSnapshot {
+        metadata: SnapshotMetadata,
+        export: SnapshotExport,
+    },
     InstallSnapshot(Box<VerifiedSnapshot>),
     StoreConflict(Conflict),
+    /// For signatures that are stored outside the log. Replies once they may leave.
+    RenewMarkers(crossbeam_channel::Sender<()>),
     Stop,
 }
 
@@ -87,6 +99,11 @@ impl StorageWorker {
                 self.store.append_conflict(&conflict.evidence, conflict.height)?;
                 self.store.commit()?;
                 tracing::warn!("the halt at height {} is stored, and survives a restart", conflict.height);
+            }
+            StorageTask::RenewMarkers(sender) => {
+                self.store.renew_markers()?;
+                self.store.commit()?;
+                sender.send(()).ok();
             }
             StorageTask::Stop => self.is_stopping = true,
         }

@@ -20,12 +20,12 @@ const NETWORK_DIRECTORY: &str = "network";
 pub const FORMAT_FILE: &str = "format";
 const LOCK_FILE: &str = "lock";
 const ADDRESS_FILE: &str = "peers";
-const FORMAT: &str = "nilvara-storage 2";
-/// Format 2 only adds kinds of records and files, so it reads these directories as they are.
+const FORMAT: &str = "nilvara-storage 3";
+/// Each format only adds kinds of records and files, so it reads older directories as they are.
+const PREVIOUS_FORMAT: &str = "nilvara-storage 2";
 const LEGACY_FORMAT: &str = "nilvara-storage 1";
 
-/// Returns the path of the network's address file. It is in a subdirectory, because the ctime of `data_directory` is
-/// part of the disk's identity.
+/// Returns the path of the network's address file.
 pub fn get_address_path(data_directory: &Path) -> PathBuf {
     data_directory.join(NETWORK_DIRECTORY).join(ADDRESS_FILE)
 }
@@ -71,7 +71,7 @@ impl DataDirectory {
         let mut has_legacy_format = false;
         if is_initialized {
             let found = fs::read_to_string(&format_path).with_path(&format_path)?.trim().to_owned();
-            has_legacy_format = found == LEGACY_FORMAT;
+            has_legacy_format = found == LEGACY_FORMAT || found == PREVIOUS_FORMAT;
             if found != FORMAT && !has_legacy_format {
                 return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
             }
@@ -109,7 +109,10 @@ impl DataDirectory {
         sync_path(&self.path)
     }
 
-    pub fn upgrade_format(&self) -> Result<()> {
+    pub fn upgrade_format(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.has_legacy_format) {
+            return Ok(());
+        }
         let legacy_path = self.path.join(ADDRESS_FILE);
         if legacy_path.try_exists().with_path(&legacy_path)? {
             fs::rename(&legacy_path, get_address_path(&self.path)).with_path(&legacy_path)?;

@@ -24,6 +24,8 @@ pub enum StorageError {
     UnsupportedFormat { path: PathBuf, found: String, expected: &'static str },
     #[error("{} belongs to network {found}, but the genesis defines network {expected}", path.display())]
     WrongNetwork { path: PathBuf, found: NetworkId, expected: NetworkId },
+    #[error("the keys contradict data_directory: {0}")]
+    WrongKeys(String),
     /// The arguments break the method's contract. Nothing was written, and the store remains usable.
     #[error("invalid write: {0}")]
     InvalidWrite(String),

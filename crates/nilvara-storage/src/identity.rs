@@ -1,158 +1,164 @@
-//! Tells the disk that made a key's signatures from a copy or a restored backup (section R of the protocol).
+//! What a key records outside its data directories: which log holds its last signature, and whether it has retired.
 //!
-//! Each signing state in the log has a sequence number and a [`DiskIdentity`], which consists of values that only the
-//! kernel assigns. A *marker* file is named after the sequence number, and is renamed before a signature leaves. A
-//! restore over the existing files cannot undo that rename, so the marker is then ahead of the log. See
+//! A *marker* file is renamed to a new random token, which the log has stored, before each signature leaves. Every older
+//! log lacks that token. The marker counts only with its own inode, so a restore that includes it fails too. See
 //! `journal/disk-identity.md`.
 
 use std::{
     fs::{self, File},
-    os::unix::fs::MetadataExt,
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{PublicKey, encode};
+use nilvara_types::{NetworkId, PublicKey};
+use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 
 use crate::{
     Result,
-    directory::{DataDirectory, FORMAT_FILE, IDENTITY_DIRECTORY, create_directory, list_files, sync_path},
+    directory::{create_directory, list_files, sync_path},
     error::PathContext,
 };
 
-/// The sequence number of a key that has never signed. Its marker contains its own [`FileIdentity`].
-const NEW_KEY_SEQUENCE: u64 = 0;
-
-/// Marks `key` as just generated. The first [`Store::open`](crate::Store::open) erases the mark, and a copy of the mark
-/// has no effect.
-pub fn initialize_signing_state(data_directory: &Path, key: &PublicKey) -> Result<()> {
-    let directory = DataDirectory::lock(data_directory)?;
-    create_directory(&directory.path.join(IDENTITY_DIRECTORY))?;
-    Marker { data_directory: directory.path.clone(), key: *key, sequence: None }.create_file(NEW_KEY_SEQUENCE)
-}
+const MARKER_EXTENSION: &str = "marker";
+const RETIREMENT_FILE: &str = "retired";
+/// The token of a marker under which no signature has left.
+const UNUSED_TOKEN: u64 = 0;
 
 /// File systems reuse inode numbers, so the timestamp is necessary.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct FileIdentity {
-    inode: u64,
-    timestamp_ns: i128,
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FileIdentity {
+    pub inode: u64,
+    /// Negative for an inode generation.
+    pub timestamp_ns: i128,
 }
 
 impl FileIdentity {
-    /// Uses the birth time, which a rename keeps, or 0 on a file system that records none.
-    fn read_birth(path: &Path) -> Result<Self> {
-        let metadata = fs::metadata(path).with_path(path)?;
+    /// Uses the birth time, or the inode's generation on a file system that records none. A rename keeps both.
+    pub fn read_birth(path: &Path) -> Result<Self> {
+        // Opening for writing makes overlayfs copy the file out of an image layer, which gives it a new birth time.
+        let file = File::options().write(true).open(path).with_path(path)?;
+        let metadata = file.metadata().with_path(path)?;
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
-        Ok(Self { inode: metadata.ino(), timestamp_ns: birth_time.unwrap_or_default().as_nanos() as i128 })
-    }
-
-    /// Uses the ctime, which every write, rename and hard link changes.
-    fn read_last_change(path: &Path) -> Result<Self> {
-        let metadata = fs::metadata(path).with_path(path)?;
-        let timestamp_ns = i128::from(metadata.ctime()) * 1_000_000_000 + i128::from(metadata.ctime_nsec());
+        let timestamp_ns = match birth_time.filter(|time| !time.is_zero()) {
+            Some(time) => time.as_nanos() as i128,
+            None => -1 - read_generation(&file).with_path(path)? as i128,
+        };
         Ok(Self { inode: metadata.ino(), timestamp_ns })
     }
 }
 
-/// Contains no device number, because a reboot can change that.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct DiskIdentity {
-    data_directory: FileIdentity,
-    format_file: FileIdentity,
-    marker: FileIdentity,
+#[allow(unsafe_code)]
+fn read_generation(file: &File) -> io::Result<usize> {
+    const FS_IOC_GETVERSION: Opcode = opcode::read::<usize>(b'v', 1);
+    let mut generation = 0;
+    // SAFETY: This request writes an integer of at most the size of `usize`.
+    unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, usize>::new(&mut generation)) }
+        .map_err(|_| io::Error::other("the file system has neither birth times nor inode generations"))?;
+    Ok(generation)
 }
 
-/// What the log holds for one key.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct SignerRecord {
-    pub sequence: u64,
-    pub identity: DiskIdentity,
-    pub is_retired: bool,
-    /// Empty for a key that has never signed.
-    pub signing_state: Vec<u8>,
+/// Deletes a marker, and empties it so that no hard link keeps it valid.
+pub fn erase_marker(path: &Path) -> Result<()> {
+    File::create(path).and_then(|file| file.sync_all()).and_then(|()| fs::remove_file(path)).with_path(path)
 }
 
-/// The file `identity/SEQUENCE.KEY`, which exists only while the disk is trusted.
-pub struct Marker {
-    data_directory: PathBuf,
-    key: PublicKey,
-    sequence: Option<u64>,
+/// The marker that a log expects.
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct MarkerRecord {
+    identity: FileIdentity,
+    /// The marker contains this number or a lower one. A hard link keeps an old name, but not an old content.
+    sequence: u64,
+    token: u64,
+    /// The marker's token until this record is durable.
+    previous_token: u64,
 }
 
-impl Marker {
-    /// Checks the disk against `record`. A failed check deletes the marker, so that no later restore can pass it.
-    pub fn open(data_directory: &Path, key: PublicKey, record: Option<&SignerRecord>) -> Result<Self> {
-        let mut marker = Self { data_directory: data_directory.to_owned(), key, sequence: None };
-        let paths = list_files(&marker.get_directory(), &key.to_string())?;
-        if let [path] = &*paths
-            && let Some(sequence) = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok())
-        {
-            let is_trusted = match record {
-                // A crash or a power loss can leave the marker behind the log.
-                Some(record) => sequence <= record.sequence && record.identity == marker.read_identity(path)?,
-                None => {
-                    sequence == NEW_KEY_SEQUENCE
-                        && fs::read(path).with_path(path)? == encode(&FileIdentity::read_birth(path)?)
-                }
-            };
-            marker.sequence = is_trusted.then_some(sequence);
+/// The files of one key on one network.
+pub struct KeyState {
+    directory: PathBuf,
+    /// The marker as it is on disk, if it belongs to the open log.
+    marker: Option<MarkerRecord>,
+}
+
+impl KeyState {
+    pub fn open(root: &Path, key: &PublicKey, network_id: NetworkId, record: Option<MarkerRecord>) -> Result<Self> {
+        let root = std::path::absolute(root).with_path(root)?;
+        let mut state = Self { directory: root.join(format!("{key}-{:.16}", network_id.to_string())), marker: None };
+        create_directory(&state.directory)?;
+        let Some(record) = record else { return Ok(state) };
+        for token in [record.previous_token, record.token] {
+            let path = state.get_marker_path(token);
+            if path.try_exists().with_path(&path)?
+                && FileIdentity::read_birth(&path)? == record.identity
+                && let Ok(content) = fs::read(&path).with_path(&path)?.try_into()
+                && u64::from_le_bytes(content) <= record.sequence
+            {
+                state.marker = Some(MarkerRecord { token, ..record });
+            }
         }
-        if !marker.is_trusted() {
-            paths.iter().try_for_each(|path| fs::remove_file(path).with_path(path))?;
-            sync_path(&marker.get_directory())?;
-        }
-        Ok(marker)
+        Ok(state)
     }
 
-    pub fn is_trusted(&self) -> bool {
-        self.sequence.is_some()
+    fn get_marker_path(&self, token: u64) -> PathBuf {
+        self.directory.join(format!("{token:016x}.{MARKER_EXTENSION}"))
     }
 
-    fn get_directory(&self) -> PathBuf {
-        self.data_directory.join(IDENTITY_DIRECTORY)
+    /// Returns whether the open log holds the key's last signature.
+    pub fn is_current(&self) -> bool {
+        self.marker.is_some()
     }
 
-    fn get_path(&self, sequence: u64) -> PathBuf {
-        self.get_directory().join(format!("{sequence}.{}", self.key))
+    /// Returns whether no log has claimed the key.
+    pub fn is_unused(&self) -> Result<bool> {
+        Ok(list_files(&self.directory, MARKER_EXTENSION)?
+            .iter()
+            .all(|path| *path == self.get_marker_path(UNUSED_TOKEN)))
     }
 
-    fn read_identity(&self, marker_path: &Path) -> Result<DiskIdentity> {
-        Ok(DiskIdentity {
-            data_directory: FileIdentity::read_last_change(&self.data_directory)?,
-            format_file: FileIdentity::read_last_change(&self.data_directory.join(FORMAT_FILE))?,
-            marker: FileIdentity::read_birth(marker_path)?,
-        })
+    /// Returns the next record for the log. Replaces the marker of any other log.
+    pub fn prepare_marker(&mut self) -> Result<MarkerRecord> {
+        let marker = match self.marker {
+            Some(marker) => marker,
+            None => *self.marker.insert(self.create_marker()?),
+        };
+        let token = rand::random_range(1..=u64::MAX);
+        Ok(MarkerRecord { sequence: marker.sequence + 1, token, previous_token: marker.token, ..marker })
     }
 
-    fn create_file(&mut self, sequence: u64) -> Result<()> {
-        let path = self.get_path(sequence);
-        File::create(&path).with_path(&path)?;
-        fs::write(&path, encode(&FileIdentity::read_birth(&path)?)).with_path(&path)?;
-        self.sequence = Some(sequence);
+    fn create_marker(&self) -> Result<MarkerRecord> {
+        let token = if self.is_unused()? { UNUSED_TOKEN } else { rand::random_range(1..=u64::MAX) };
+        let path = self.get_marker_path(token);
+        fs::write(&path, 0_u64.to_le_bytes()).with_path(&path)?;
         sync_path(&path)?;
-        self.sync_name()
+        let paths = list_files(&self.directory, MARKER_EXTENSION)?;
+        paths.iter().filter(|other| **other != path).try_for_each(|other| erase_marker(other))?;
+        sync_path(&self.directory)?;
+        Ok(MarkerRecord { identity: FileIdentity::read_birth(&path)?, sequence: 0, token, previous_token: token })
     }
 
-    /// Returns the identity for the record `sequence`, and creates the marker if the disk was not trusted.
-    pub fn prepare_identity(&mut self, sequence: u64) -> Result<DiskIdentity> {
-        if self.sequence.is_none() {
-            self.create_file(sequence)?;
+    /// Durably renames the marker, after `record` has become durable.
+    pub fn advance_marker(&mut self, record: MarkerRecord) -> Result<()> {
+        let Some(marker) = self.marker.filter(|marker| marker.token != record.token) else { return Ok(()) };
+        let (old_path, path) = (self.get_marker_path(marker.token), self.get_marker_path(record.token));
+        fs::rename(&old_path, &path).with_path(&old_path)?;
+        let file = File::options().write(true).open(&path).with_path(&path)?;
+        file.write_all_at(&record.sequence.to_le_bytes(), 0).with_path(&path)?;
+        self.marker = Some(record);
+        sync_path(&self.directory)
+    }
+
+    pub fn is_retired(&self) -> Result<bool> {
+        self.directory.join(RETIREMENT_FILE).try_exists().with_path(&self.directory)
+    }
+
+    pub fn record_retirement(&self) -> Result<()> {
+        if !self.is_retired()? {
+            let path = self.directory.join(RETIREMENT_FILE);
+            File::create(&path).and_then(|file| file.sync_all()).with_path(&path)?;
         }
-        self.read_identity(&self.get_path(self.sequence.unwrap_or(sequence)))
-    }
-
-    /// Renames the marker after the record `sequence` has become durable.
-    pub fn advance_sequence(&mut self, sequence: u64) -> Result<()> {
-        if let Some(previous) = self.sequence.filter(|previous| *previous < sequence) {
-            let path = self.get_path(previous);
-            fs::rename(&path, self.get_path(sequence)).with_path(&path)?;
-            self.sequence = Some(sequence);
-        }
-        Ok(())
-    }
-
-    pub fn sync_name(&self) -> Result<()> {
-        sync_path(&self.get_directory())
+        sync_path(&self.directory)
     }
 }

@@ -130,7 +130,14 @@ impl Index {
             }
         }
         let hasher = KeyHasher(SipHasher13::new_with_key(&index_key));
-        Ok(Self { directory, hasher, view: RwLock::new(Arc::new(view)), is_closing: AtomicBool::new(false), allows_gaps, coverage_lock: Mutex::default() })
+        Ok(Self {
+            directory,
+            hasher,
+            view: RwLock::new(Arc::new(view)),
+            is_closing: AtomicBool::new(false),
+            allows_gaps,
+            coverage_lock: Mutex::default(),
+        })
     }
 
     pub fn get_flushed_height(&self) -> u64 {

@@ -17,8 +17,8 @@ use crate::{
     Result, StorageError,
     block_record::{StoredBlock, encode_record, encode_record_without_payload},
     directory::ARCHIVE_DIRECTORY,
+    first_start::SignerRecord,
     history::{History, HistoryView},
-    identity::SignerRecord,
     record::{RecordKind, read_optional_value_file, write_value_file},
     segment::{
         FIRST_RECORD_OFFSET, LOG_EXTENSION, Location, ScannedSegment, SegmentId, SegmentWriter, create_segment,
@@ -26,6 +26,7 @@ use crate::{
     },
     segment_files::{HEIGHTS_EXTENSION, HeightEntry, SegmentFiles},
     segment_reader::SegmentReader,
+    signers::SigningRecord,
 };
 
 const PRUNING_FILE: &str = "pruned";
@@ -53,7 +54,7 @@ pub struct ReportingState {
     pub conflict_height: u64,
 }
 
-/// The skipped fields are new in storage format 2. They follow in records of their own.
+/// The skipped fields are newer than storage format 1. They follow in records of their own.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct LogState {
     network_id: NetworkId,
@@ -70,12 +71,15 @@ pub struct LogState {
     pub signers: BTreeMap<PublicKey, SignerRecord>,
     #[borsh(skip)]
     pub reporting: ReportingState,
+    #[borsh(skip)]
+    pub signing: Option<SigningRecord>,
 }
 
 impl LogState {
     fn to_records(&self) -> Vec<(RecordKind, Vec<u8>)> {
         let mut records = vec![(RecordKind::LogState, encode(self)), (RecordKind::Reporting, encode(&self.reporting))];
         records.extend(self.signers.iter().map(|entry| (RecordKind::Signer, encode(&entry))));
+        records.extend(self.signing.iter().map(|record| (RecordKind::Signing, encode(record))));
         records
     }
 
@@ -119,6 +123,7 @@ fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry
                     .ok_or_else(|| file.create_corruption_error(extent.offset, "a finalized block is not stored"))?,
             ),
             RecordKind::Signer => state.signers.extend([file.decode_extent::<(_, _)>(extent)?]),
+            RecordKind::Signing => state.signing = Some(file.decode_extent(extent)?),
             RecordKind::Reporting => state.reporting = file.decode_extent(extent)?,
             RecordKind::LegacySigningState => {
                 let (key, signing_state) = file.decode_extent(extent)?;
@@ -149,6 +154,7 @@ pub fn initialize_log(directory: &Path, genesis: &Genesis) -> Result<()> {
         evidence: None,
         tentative_blocks: BTreeMap::new(),
         signers: BTreeMap::new(),
+        signing: None,
         reporting: ReportingState::default(),
     };
     create_segment(directory, SegmentId::FIRST, &state.to_records())
@@ -234,9 +240,9 @@ impl Log {
         Ok(())
     }
 
-    pub fn append_signer(&mut self, key: PublicKey, record: SignerRecord) -> Result<()> {
-        self.segment.append_record(RecordKind::Signer, &encode(&(key, &record)))?;
-        self.state.signers.insert(key, record);
+    pub fn append_signing_record(&mut self, record: &SigningRecord) -> Result<()> {
+        self.segment.append_record(RecordKind::Signing, &encode(record))?;
+        self.state.signing = Some(record.clone());
         Ok(())
     }
 

@@ -40,11 +40,13 @@ pub enum RecordKind {
     Commit,
     /// A record outside the log, whose position in its file determines its type.
     Value,
+    /// Of storage format 2.
     Signer,
     Reporting,
     /// The `LogState` of a compacted segment.
     CompactedLogState,
     RecordTable,
+    Signing,
 }
 
 /// Paged bytes in a file. `length` excludes the checksums.

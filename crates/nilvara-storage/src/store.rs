@@ -1,6 +1,9 @@
 //! The single writer of a data directory.
 
-use std::{path::Path, sync::Arc};
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use crossbeam_channel::Sender;
 use nilvara_types::{
@@ -15,13 +18,13 @@ use crate::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY,
         read_available_bytes, require_available_bytes,
     },
-    handover::transfer_signer,
-    identity::{Marker, SignerRecord},
+    first_start::erase_marks,
     index::Index,
     index_maintenance::IndexWriter,
     log::{Log, ReportingState, initialize_log},
     record::write_value_file,
     segment::LOG_EXTENSION,
+    signers::Signers,
     snapshot::SnapshotSet,
     worker::{Worker, WriteFailure},
 };
@@ -41,8 +44,7 @@ type SnapshotJob = (SnapshotMetadata, Box<dyn ExactSizeIterator<Item = Vec<u8>> 
 pub struct Store {
     log: Log,
     reader: StoreReader,
-    key: PublicKey,
-    marker: Marker,
+    signers: Signers,
     segment_bytes: u64,
     failure: WriteFailure,
     /// The heights and payloads of the uncommitted finalizations.
@@ -57,7 +59,7 @@ pub struct Store {
     /// Deletes the segments below a number.
     segment_remover: Worker<u64>,
     /// Declared last, so that the lock outlives the background threads.
-    _directory: DataDirectory,
+    directory: DataDirectory,
 }
 
 fn require_valid(is_valid: bool, describe_cause: impl FnOnce() -> String) -> Result<()> {
@@ -71,8 +73,20 @@ fn check_proof_subject(proof: &FinalityProof, block: &Block) -> Result<()> {
 }
 
 impl Store {
-    /// Opens or creates `data_directory`. Everything that it returns, or that a reader sees, is durable.
+    /// Like [`Self::open_with_key_state`], with the markers inside `data_directory`, which does not suffice for a node.
     pub fn open(
+        data_directory: &Path,
+        genesis: &Genesis,
+        key: &PublicKey,
+        options: StoreOptions,
+    ) -> Result<(Self, Recovered)> {
+        Self::open_with_key_state(&[], data_directory, genesis, key, options)
+    }
+
+    /// Opens or creates `data_directory`. Everything that it returns, or that a reader sees, is durable.
+    /// `key_state_directories` hold the markers of `key` and then of the previous key.
+    pub fn open_with_key_state(
+        key_state_directories: &[PathBuf],
         data_directory: &Path,
         genesis: &Genesis,
         key: &PublicKey,
@@ -85,14 +99,15 @@ impl Store {
             initialize_log(&log_directory, genesis)?;
             directory.write_format_file()?;
         }
-        let mut log = Log::open(log_directory, genesis.compute_network_id())?;
-        if directory.has_legacy_format {
-            directory.upgrade_format()?;
-        }
-        if let Some(previous_key) = options.previous_key {
-            transfer_signer(&directory.path, &mut log, previous_key, *key)?;
-        }
-        let marker = Marker::open(&directory.path, *key, log.state.signers.get(key))?;
+        let log = Log::open(log_directory, genesis.compute_network_id())?;
+        let signers = Signers::open(
+            &directory.path,
+            &log.state,
+            genesis.compute_network_id(),
+            *key,
+            &options,
+            key_state_directories,
+        )?;
         let stored_height = log.state.stored_height;
         let heights = log.history.view.read().get_first_height()..=stored_height;
         let open_index = |name, allows_gaps| {
@@ -120,8 +135,7 @@ impl Store {
         };
         let remove_segments = move |number| history.log_files.remove_files_below(number, LOG_EXTENSION);
         let mut store = Self {
-            key: *key,
-            marker,
+            signers,
             segment_bytes: options.segment_bytes,
             uncommitted_payloads: Vec::new(),
             index_writer: IndexWriter::spawn(&reader, &failure),
@@ -133,15 +147,15 @@ impl Store {
             log,
             reader,
             failure,
-            _directory: directory,
+            directory,
         };
-        store.erase_new_key_mark()?;
-        let (state, signer) = (&store.log.state, store.get_signer());
+        store.register_keys()?;
+        let (state, signers) = (&store.log.state, &store.signers);
         let recovered = Recovered {
-            signing_state: Some(signer.signing_state).filter(|bytes| !bytes.is_empty()),
+            signing_state: Some(signers.record.signing_state.clone()).filter(|bytes| !bytes.is_empty()),
             legacy_signing_state: state.legacy_signing_states.get(key).cloned(),
-            is_disk_trusted: store.marker.is_trusted(),
-            is_retired: signer.is_retired,
+            is_disk_trusted: signers.is_trusted,
+            is_retired: signers.is_retired,
             stored_height,
             final_block: state.get_reported_block(),
             tentative_blocks: store.log.read_tentative_blocks()?,
@@ -150,18 +164,21 @@ impl Store {
         Ok((store, recovered))
     }
 
-    /// Replaces the mark of a new key with an empty signing state, so that the mark cannot outlive a signature.
-    fn erase_new_key_mark(&mut self) -> Result<()> {
-        if self.marker.is_trusted() && !self.log.state.signers.contains_key(&self.key) {
-            self.append_signing_state(&[])?;
+    /// Stores a changed replacement, and gives trusted keys their markers. The mark of a new key then ends.
+    fn register_keys(&mut self) -> Result<()> {
+        self.signers.advance_markers()?;
+        let is_registered = self.log.state.signing.as_ref() == Some(&self.signers.record)
+            && self.signers.key_states.iter().all(|(_, state)| state.is_current());
+        if self.signers.is_trusted && !is_registered {
+            self.renew_markers()?;
             self.commit()?;
         }
-        self.marker.advance_sequence(self.get_signer().sequence)?;
-        self.marker.sync_name()
+        self.signers.key_states.iter().try_for_each(|(key, _)| erase_marks(&self.directory.path, key))
     }
 
-    fn get_signer(&self) -> SignerRecord {
-        self.log.state.signers.get(&self.key).cloned().unwrap_or_default()
+    /// Makes the existing copies of a trusted directory untrusted at the next commit, as a new signing state does.
+    pub fn renew_markers(&mut self) -> Result<()> {
+        if self.signers.is_trusted { self.append_signer() } else { Ok(()) }
     }
 
     /// Returns the hash of the last block of the last appended finalization.
@@ -185,26 +202,29 @@ impl Store {
     /// Replaces the signing state of the key that the store was opened with. The disk then passes the next
     /// identity check, so after a failed check `signing_state` itself must record what may have been forgotten.
     pub fn append_signing_state(&mut self, signing_state: &[u8]) -> Result<()> {
-        match self.get_signer() {
-            SignerRecord { is_retired: true, .. } => Ok(()),
-            record => self.append_signer(SignerRecord { signing_state: signing_state.to_vec(), ..record }),
+        if self.signers.is_retired {
+            return Ok(());
         }
+        self.signers.record.signing_state = signing_state.to_vec();
+        self.append_signer()
     }
 
-    /// Records that the key must never sign on this network again. Its signing state no longer changes.
+    /// Records that the key and the previous key must never sign on this network again, from any data directory.
     pub fn retire_key(&mut self) -> Result<()> {
-        let record = SignerRecord { is_retired: true, ..self.get_signer() };
-        if self.marker.is_trusted() {
-            return self.append_signer(record);
-        }
-        self.guard_write(|store| store.log.append_signer(store.key, record))
+        self.guard_write(|store| {
+            store.signers.is_retired = true;
+            for (key, state) in &store.signers.key_states {
+                state.record_retirement()?;
+                store.signers.record.keys.entry(*key).or_default().is_retired = true;
+            }
+            store.log.append_signing_record(&store.signers.record)
+        })
     }
 
-    fn append_signer(&mut self, mut record: SignerRecord) -> Result<()> {
+    fn append_signer(&mut self) -> Result<()> {
         self.guard_write(|store| {
-            record.sequence += 1;
-            record.identity = store.marker.prepare_identity(record.sequence)?;
-            store.log.append_signer(store.key, record)
+            store.signers.prepare_markers()?;
+            store.log.append_signing_record(&store.signers.record)
         })
     }
 
@@ -285,16 +305,16 @@ impl Store {
         Ok(new_blocks)
     }
 
-    /// Makes everything appended so far durable with one fdatasync, and then readable.
+    /// Makes everything appended so far durable, and then readable. The first commit upgrades an older format.
     pub fn commit(&mut self) -> Result<()> {
         self.guard_write(|store| {
             if !store.log.segment.has_uncommitted_records() {
-                return Ok(());
+                return store.directory.upgrade_format();
             }
             store.log.segment.commit_group()?;
-            store
-                .marker
-                .advance_sequence(store.log.state.signers.get(&store.key).map_or(0, |signer| signer.sequence))?;
+            // The old format file proves an original directory until its first markers are durable.
+            store.directory.upgrade_format()?;
+            store.signers.advance_markers()?;
             for (height, payload) in store.uncommitted_payloads.drain(..) {
                 store.index_writer.add_block(height, payload);
             }
@@ -394,7 +414,8 @@ impl Store {
         }
         self.prune_below(height)?;
         let options = &self.reader.options;
-        let required_bytes = if options.min_free_bytes == 0 { options.reserved_bytes / STOP_RESERVE_DIVISOR } else { 0 };
+        let required_bytes =
+            if options.min_free_bytes == 0 { options.reserved_bytes / STOP_RESERVE_DIVISOR } else { 0 };
         require_available_bytes(&self.log.history.log_files.directory, required_bytes)
     }
 

@@ -13,23 +13,33 @@ const TRUSTED_CASES: &[&[&str]] = &[
     &["sign", "sign"],
     &["sign", "cp -a data backup; tar cf backup.tar data"],
     &["sign", "rm -r data/index/* data/network/* 2>/dev/null; true"],
-    // A power loss undoes the last rename of the marker.
-    &["sign", "ls data/identity > name", "sign", "mv data/identity/* data/identity/$(cat name)"],
+    &["sign", "tar --atime-preserve -cf backup.tar data keys; chmod -R go-rwx data keys"],
+    // A crash precedes the last rename of the marker.
+    &["sign", "ls keys/*/* > name", "sign", "mv keys/*/* $(cat name)"],
+    // These copies have every signature.
+    &["sign", "cp -a data backup; rm -r data; mv backup data"],
+    &["sign", "tar cf backup.tar data; rm -r data; tar xf backup.tar"],
+    &["sign", "cp -al data backup; rm -r data; mv backup data"],
+    &["sign", "cp -a data backup; sleep 0.05; cp -a backup/. data"],
     // The engine's signing state records that the copy may have forgotten signatures.
     &["sign", "cp -a data backup; rm -r data; mv backup data", "sign"],
 ];
 
 const UNTRUSTED_CASES: &[&[&str]] = &[
     &["rm -r data"],
-    &["sign", "cp -a data backup; rm -r data; mv backup data"],
-    &["sign", "tar cf backup.tar data; rm -r data; tar xf backup.tar"],
-    &["sign", "cp -al data backup; rm -r data; mv backup data"],
+    &["sign", "cp -a data backup", "sign", "rm -r data; mv backup data"],
+    // The key has signed from another directory, and this one is untouched.
+    &["mv data old; ln -s old data", "sign", "mkdir new; ln -sfn new data", "sign", "ln -sfn old data"],
+    // Restores that include the marker.
+    &["sign", "tar cf backup.tar data keys", "sign", "rm -r data keys; sleep 0.05; tar xf backup.tar"],
+    &["sign", "mkdir backup; cp -a data keys backup", "sign", "cp -a backup/. ."],
+    &["sign", "mkdir backup; cp -a data backup; cp -al keys backup", "sign", "rm -r data keys; mv backup/* ."],
+    &["cp -al data backup", "sign", "rm -r data keys; mv backup data"],
     // A backup from before the first start contains the mark of a new key.
     &["cp -a data backup", "sign", "rm -r data; cp -a backup data"],
     &["cp -a data backup", "sign", "rm -r data/log data/format; cp -a backup/. data"],
     // Restores over the existing files, which keep their inodes with `cp`.
     &["sign", "cp -a data backup", "sign", "cp -a backup/. data"],
-    &["sign", "cp -a data backup; sleep 0.05; cp -a backup/. data"],
     &["sign", "tar cf backup.tar data", "sign", "tar xf backup.tar"],
     &["sign", "cp -a data backup", "sign", "cp -a backup/log/. data/log"],
     &["sign", "cp -a data backup", "sign", "cp backup/log/* data/log"],
@@ -42,7 +52,15 @@ const UNTRUSTED_CASES: &[&[&str]] = &[
 
 fn open_store(fixture: &Fixture) -> (Store, Recovered) {
     let key = create_key().public_key();
-    Store::open(&fixture.path().join("data"), &fixture.genesis, &key, StoreOptions::default()).unwrap()
+    let directories = [fixture.path().join("keys")];
+    Store::open_with_key_state(
+        &directories,
+        &fixture.path().join("data"),
+        &fixture.genesis,
+        &key,
+        StoreOptions::default(),
+    )
+    .unwrap()
 }
 
 #[test]
@@ -66,4 +84,12 @@ fn only_the_disk_that_stored_the_last_signing_state_is_trusted() {
             }
         }
     }
+}
+
+#[test]
+fn a_retirement_outlasts_the_data_directory() {
+    let fixture = Fixture::new(0, 0, SMALL_FILES);
+    open_store(&fixture).0.retire_key().unwrap();
+    std::fs::remove_dir_all(fixture.path().join("data")).unwrap();
+    assert!(open_store(&fixture).1.is_retired);
 }

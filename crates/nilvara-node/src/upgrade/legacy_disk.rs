@@ -24,8 +24,15 @@ pub fn open_store(
     key: &PublicKey,
     options: StoreOptions,
 ) -> Result<(Store, Recovered)> {
+    let directories = config.list_key_state_directories();
+    for directory in &directories {
+        std::fs::create_dir_all(directory).with_context(|| {
+            format!("cannot create {}; set key_state_directory to a writable, persistent path", directory.display())
+        })?;
+    }
     let creation_time_ms = read_legacy_creation_time_ms(&config.data_directory)?;
-    let (mut store, mut recovered) = Store::open(&config.data_directory, genesis, key, options)?;
+    let (mut store, mut recovered) =
+        Store::open_with_key_state(&directories, &config.data_directory, genesis, key, options)?;
     let marker = UpgradeMarker::new(config, genesis);
     if let Some(creation_time_ms) = creation_time_ms
         && let Some(header) = store.create_reader().read_header(recovered.stored_height)?.into_option()
@@ -35,9 +42,9 @@ pub fn open_store(
         && !marker.is_present()?
     {
         store.append_signing_state(&[])?;
-        store.commit()?;
         recovered.is_disk_trusted = true;
     }
+    store.commit()?;
     if genesis.version1_parameters.is_some() && (recovered.is_disk_trusted || recovered.signing_state.is_some()) {
         marker.write_or_warn();
     }

@@ -243,6 +243,9 @@ impl UpgradeWorker {
         let bytes = encode(&record);
         if bytes != context.upgrade_items.read().record {
             context.store.write_upgrade_record(&record)?;
+            let (sender, receiver) = crossbeam_channel::bounded(1);
+            context.send_to_storage(StorageTask::RenewMarkers(sender));
+            receiver.recv()?;
             context.upgrade_items.write().record = bytes;
         }
         Ok(())

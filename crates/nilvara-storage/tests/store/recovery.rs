@@ -206,7 +206,7 @@ fn the_reported_block_advances_only_by_its_own_record() {
 }
 
 #[test]
-fn signing_state_belongs_to_one_key_and_is_never_reset() {
+fn trust_belongs_to_one_key_and_the_signing_state_is_never_reset() {
     let (fixture, key) = (Fixture::new(0, 0, SMALL_FILES), create_key().public_key());
     let directory = fixture.path().join("missing/data");
     let open_store = |key| Store::open(&directory, &fixture.genesis, &key, SMALL_FILES).unwrap();
@@ -221,7 +221,7 @@ fn signing_state_belongs_to_one_key_and_is_never_reset() {
     drop(store);
 
     initialize_signing_state(&directory, &key).unwrap();
-    assert_eq!(open_store(create_account(1)).1.signing_state, None);
+    assert!(!open_store(create_account(1)).1.is_disk_trusted);
     assert_eq!(open_store(key).1.signing_state, Some(b"signed".into()));
 }
 
@@ -234,6 +234,6 @@ fn directory_is_locked_and_bound_to_one_network_and_format() {
     drop(opened);
     fixture.genesis.name = "other".into();
     assert!(matches!(fixture.open_store(), Err(StorageError::WrongNetwork { .. })));
-    fs::write(fixture.path().join("format"), "nilvara-storage 3\n").unwrap();
+    fs::write(fixture.path().join("format"), "nilvara-storage 4\n").unwrap();
     assert!(matches!(fixture.open_store(), Err(StorageError::UnsupportedFormat { .. })));
 }

@@ -52,7 +52,9 @@ pub fn run(
             && error.downcast_ref().is_some_and(StorageError::is_out_of_space)
             && !has_restart_space(&config)?;
         if is_disk_full {
-            tracing::error!("the node has stopped, and restarts once data_directory has {RESTART_FREE_BYTES} bytes free");
+            tracing::error!(
+                "the node has stopped, and restarts once data_directory has {RESTART_FREE_BYTES} bytes free"
+            );
         }
         drop(flush_guard);
         if is_disk_full {

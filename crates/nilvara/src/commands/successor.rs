@@ -165,6 +165,7 @@ fn write_successor(
         genesis_file: "genesis.json".into(),
         key_file: node.config.key_file.canonicalize()?,
         previous_key_file: None,
+        key_state_directory: Some(node.config.get_key_state_directory(&node.config.key_file).canonicalize()?),
         data_directory: "data".into(),
         ..node.config.clone()
     };

@@ -1,0 +1,193 @@
+//! The keys that have run in a data directory. One signing state covers them all, so a key replacement moves nothing.
+
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_types::{NetworkId, PublicKey};
+
+use crate::{
+    Result, StorageError, StoreOptions,
+    directory::IDENTITY_DIRECTORY,
+    first_start::is_original,
+    identity::{KeyState, MarkerRecord},
+    log::LogState,
+};
+
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct KeyRecord {
+    pub marker: Option<MarkerRecord>,
+    pub is_retired: bool,
+    is_replaced: bool,
+}
+
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SigningRecord {
+    /// Empty before the first signature.
+    pub signing_state: Vec<u8>,
+    pub keys: BTreeMap<PublicKey, KeyRecord>,
+    /// The previous and the new key of the last replacement.
+    replacement: Option<(PublicKey, PublicKey)>,
+}
+
+impl LogState {
+    /// Returns the key whose record of storage format 2 has the signing state of `key`.
+    fn find_legacy_holder(&self, key: PublicKey) -> PublicKey {
+        let keys = std::iter::successors(Some(key), |key| self.signers.get(key)?.find_replacement());
+        keys.take(self.signers.len() + 1).last().unwrap_or(key)
+    }
+
+    fn convert_legacy_signers(&self, keys: &[PublicKey]) -> SigningRecord {
+        let mut record = SigningRecord::default();
+        let holder = keys.iter().find(|key| self.signers.contains_key(key)).map(|key| self.find_legacy_holder(*key));
+        for (key, signer) in &self.signers {
+            let replacement = signer.find_replacement();
+            let is_replaced = replacement.is_some();
+            record
+                .keys
+                .insert(*key, KeyRecord { marker: None, is_retired: signer.is_retired && !is_replaced, is_replaced });
+            if is_replaced && replacement == holder && (record.replacement.is_none() || keys.contains(key)) {
+                record.replacement = Some(*key).zip(holder);
+            } else if !is_replaced && holder == Some(*key) {
+                record.signing_state.clone_from(&signer.signing_state);
+            }
+        }
+        record
+    }
+
+    /// Returns the record for a start with these keys, or an error if they contradict the log.
+    fn select_keys(&self, key: PublicKey, previous_key: Option<PublicKey>) -> Result<SigningRecord> {
+        let keys = Vec::from_iter([key].into_iter().chain(previous_key));
+        let mut record = self.signing.clone().unwrap_or_else(|| self.convert_legacy_signers(&keys));
+        let get_record = |key| record.keys.get(&key).copied().unwrap_or_default();
+        let has_signed = |key| {
+            get_record(key).marker.is_some()
+                || self.signers.contains_key(&key)
+                || self.legacy_signing_states.contains_key(&key)
+        };
+        if previous_key.is_some_and(|previous_key| !has_signed(previous_key)) && has_signed(key) {
+            return Err(StorageError::WrongKeys(
+                "previous_key_file has never signed in it, and key_file has; exchange the two settings".into(),
+            ));
+        }
+        if let Some((replaced, newest)) = record.replacement
+            && !keys.contains(&newest)
+            && (get_record(key).is_replaced
+                || previous_key.is_some_and(|previous| get_record(previous).is_replaced && previous != replaced))
+        {
+            return Err(StorageError::WrongKeys(format!(
+                "the key {newest} has replaced a configured key; set key_file or previous_key_file to it"
+            )));
+        }
+        if let Some(previous_key) = previous_key {
+            record.keys.entry(key).or_default().is_replaced = false;
+            record.keys.entry(previous_key).or_default().is_replaced = true;
+            record.replacement = Some((previous_key, key));
+        }
+        Ok(record)
+    }
+}
+
+/// The keys that the store was opened with.
+pub struct Signers {
+    pub record: SigningRecord,
+    pub key_states: Vec<(PublicKey, KeyState)>,
+    /// Whether the signing state covers every signature of these keys, or itself records that it may not.
+    pub is_trusted: bool,
+    pub is_retired: bool,
+}
+
+impl Signers {
+    /// Changes neither the log nor a marker.
+    pub fn open(
+        data_directory: &Path,
+        log: &LogState,
+        network_id: NetworkId,
+        key: PublicKey,
+        options: &StoreOptions,
+        key_state_directories: &[PathBuf],
+    ) -> Result<Self> {
+        let previous_key = options.previous_key.filter(|previous_key| *previous_key != key);
+        let record = log.select_keys(key, previous_key)?;
+        let mut signers = Self { record, key_states: Vec::new(), is_trusted: true, is_retired: false };
+        let default_root = data_directory.join(IDENTITY_DIRECTORY);
+        for (index, key) in [key].into_iter().chain(previous_key).enumerate() {
+            let record = signers.record.keys.get(&key).copied().unwrap_or_default();
+            let root = key_state_directories.get(index).unwrap_or(&default_root);
+            let state = KeyState::open(root, &key, network_id, record.marker)?;
+            let (is_replacement, holder) = (index == 0 && previous_key.is_some(), log.find_legacy_holder(key));
+            signers.is_trusted &= state.is_current()
+                || (record.marker.is_none()
+                    && state.is_unused()?
+                    && (is_replacement || is_original(data_directory, &holder, log.signers.get(&holder))?));
+            if record.is_retired {
+                state.record_retirement()?;
+            }
+            signers.is_retired |= state.is_retired()?;
+            signers.key_states.push((key, state));
+        }
+        Ok(signers)
+    }
+
+    /// Gives the record new tokens, which make every other log of these keys untrusted.
+    pub fn prepare_markers(&mut self) -> Result<()> {
+        for (key, state) in &mut self.key_states {
+            self.record.keys.entry(*key).or_default().marker = Some(state.prepare_marker()?);
+        }
+        self.is_trusted = true;
+        Ok(())
+    }
+
+    /// The record must be durable.
+    pub fn advance_markers(&mut self) -> Result<()> {
+        for (key, state) in &mut self.key_states {
+            if let Some(marker) = self.record.keys.get(key).and_then(|record| record.marker) {
+                state.advance_marker(marker)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Genesis, Profile};
+
+    use super::*;
+    use crate::{Store, initialize_signing_state};
+
+    /// Returns the recovered state, trust and retirement for the key and previous key of `seeds`, and stores `next_state`.
+    fn open_store(path: &Path, seeds: &[u8], next_state: Option<u8>) -> Option<(Option<u8>, bool, bool)> {
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+        let previous_key = seeds.get(1).map(|seed| PublicKey([*seed; 32]));
+        let options = StoreOptions { previous_key, ..StoreOptions::default() };
+        let (mut store, recovered) = Store::open(path, &genesis, &PublicKey([seeds[0]; 32]), options).ok()?;
+        next_state.into_iter().for_each(|state| store.append_signing_state(&[state]).unwrap());
+        store.commit().unwrap();
+        Some((recovered.signing_state.map(|state| state[0]), recovered.is_disk_trusted, recovered.is_retired))
+    }
+
+    #[test]
+    fn replacements_keep_the_signing_state_and_contradictory_keys_are_refused() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        open_store(path, &[1], Some(0));
+        assert_eq!(open_store(path, &[1, 2], Some(99)), None);
+        let starts: [&[u8]; 7] = [&[2, 1], &[2, 1], &[3, 1], &[3], &[4, 3], &[1, 4], &[2, 1]];
+        for (state, seeds) in (0..).zip(starts) {
+            assert_eq!(open_store(path, seeds, Some(state + 1)), Some((Some(state), true, false)), "{seeds:?}");
+        }
+        assert_eq!(open_store(path, &[1], Some(99)), None);
+    }
+
+    #[test]
+    fn a_new_key_is_untrusted_if_the_disk_lacks_the_state_of_the_previous_one() {
+        let directory = tempfile::tempdir().unwrap();
+        initialize_signing_state(directory.path(), &PublicKey([2; 32])).unwrap();
+        for _ in 0..2 {
+            assert_eq!(open_store(directory.path(), &[2, 1], None), Some((None, false, false)));
+        }
+    }
+}
