@@ -54,7 +54,6 @@ impl Harness {
         Ok(nodes.iter().try_for_each(move_backup)?)
     }
 
-    /// Changes the configuration only, because a node distrusts a data directory that was renamed.
     fn select_directories(&self, nodes: &[usize], get_directory: fn(&Self, usize) -> PathBuf) -> Result<()> {
         let select_directory =
             |&node| self.edit_config(node, |config| config.data_directory = get_directory(self, node));
