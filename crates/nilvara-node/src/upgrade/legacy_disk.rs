@@ -100,6 +100,7 @@ mod tests {
             (read_genesis(&config.genesis_file).unwrap(), read_key_file(&config.key_file).unwrap().public_key());
         let (mut store, recovered) =
             Store::open(&config.data_directory, &genesis, &key, StoreOptions::default()).unwrap();
+        store.commit().unwrap();
         std::fs::write(config.data_directory.join("format"), "nilvara-storage 1\n").unwrap();
         let creation_time_ms = read_legacy_creation_time_ms(&config.data_directory).unwrap().unwrap();
 
