@@ -10,7 +10,7 @@ use utoipa::{
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Risk {
-    /// The larger of the established bounds, `vote_risk` and `signer_risk`.
+    /// The larger of `vote_risk` and `signer_risk`. At least the network's `risk_bound` while `vote_risk` is null.
     pub risk: f64,
     /// Bounds the probability that the block is on a secret history, even if the signers' keys are stolen. Null until
     /// this node has established it; a request with `max_risk` waits for that.
@@ -21,7 +21,7 @@ pub struct Risk {
     pub signer_risk: f64,
     /// The largest share of the signer weight that one key held in the block's epoch.
     pub largest_key_share: f64,
-    /// The larger of the established union bounds over one day: `vote_risk` once per block, and `signer_risk` once per
+    /// The larger of the union bounds over one day: `vote_risk` once per block, and `signer_risk` once per
     /// epoch.
     pub risk_per_day: f64,
     pub assumptions: Assumptions,
@@ -41,13 +41,13 @@ impl Risk {
     pub fn new(bounds: BlockRisk, largest_key_share: f64, parameters: &Parameters) -> Self {
         let block_seconds = parameters.block_interval_ms as f64 / 1000.0;
         let daily_signer_risk = compute_daily_risk(bounds.signer_risk, block_seconds * parameters.epoch_length as f64);
-        let daily_vote_risk = bounds.vote_risk.map(|vote_risk| compute_daily_risk(vote_risk, block_seconds));
+        let vote_risk = bounds.vote_risk.unwrap_or(parameters.risk_bound);
         Self {
-            risk: bounds.get_larger_bound(),
+            risk: vote_risk.max(bounds.signer_risk),
             vote_risk: bounds.vote_risk,
             signer_risk: bounds.signer_risk,
             largest_key_share,
-            risk_per_day: daily_vote_risk.unwrap_or(0.0).max(daily_signer_risk),
+            risk_per_day: compute_daily_risk(vote_risk, block_seconds).max(daily_signer_risk),
             assumptions: Assumptions {
                 attacker_share: parameters.attacker_share,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,

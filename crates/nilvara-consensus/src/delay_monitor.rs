@@ -92,9 +92,10 @@ impl DelayMonitor {
         let difference_ms = i128::from(now.wall_ms) - i128::from(timestamp_ms);
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
         let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
-        // A round trip that two timely messages can explain is no evidence of a late one.
-        let Timing { delay_bound, min_heartbeat_interval, .. } = self.timing;
-        let is_explained = |duration| duration <= 2 * delay_bound + min_heartbeat_interval;
+        // A round trip that two timely messages can explain is no evidence of a late one. The time for which the signer
+        // held the nonce is unknown, so an allowance for it would hide as much excess delay.
+        let delay_bound = self.timing.delay_bound;
+        let is_explained = |duration| duration <= 2 * delay_bound;
         let round_trip = round_trip
             .map(|duration| if is_explained(duration) { duration.min(delay_bound * 3 / 4) } else { duration });
         let max_delay = (late_count >= MAX_LATE_COUNT).then_some(self.timing.delay_bound / 2).or(round_trip);
@@ -207,5 +208,35 @@ impl DelayMonitor {
             weight_sum += weight;
             is_quorum(weight_sum, self.weights.total).then_some(sample.delay)
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Profile, Signature};
+
+    use super::*;
+
+    #[test]
+    fn only_a_round_trip_within_two_delay_bounds_makes_a_late_heartbeat_timely() {
+        let monitor = DelayMonitor::new(Timing::new(&Profile::Fast.to_parameters()), PublicKey::default());
+        let heartbeat = Heartbeat {
+            key: PublicKey([1; 32]),
+            instance: 1,
+            sequence: 1,
+            timestamp_ms: 0,
+            epoch: 0,
+            height: 0,
+            is_trusted: true,
+            is_signing: false,
+            is_lagging: false,
+            nonces: Vec::new(),
+            signature: Signature([0; 64]),
+        };
+        let now = Now { monotonic: Duration::ZERO, wall_ms: 2_200 };
+        for (round_trip_ms, expected) in [(4_000, true), (4_400, false)] {
+            let sample = monitor.create_sample(now, &heartbeat, Some(Duration::from_millis(round_trip_ms)));
+            assert_eq!(monitor.is_timely(&sample), expected, "round trip of {round_trip_ms} ms");
+        }
     }
 }

@@ -86,10 +86,23 @@ impl ConsensusWorker {
         worker
     }
 
+    /// Applies the stored bound of the final block to its ancestors, which have none on the disk if they came from sync.
+    fn restore_vote_risk(&self) -> anyhow::Result<()> {
+        let height = self.context.finality.borrow().height;
+        if height > 0
+            && let Some((_, risk)) = self.context.store.read_executed_block(height)?.into_option()
+            && let Some(vote_risk) = risk.vote_risk
+        {
+            self.context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
+        }
+        Ok(())
+    }
+
     pub fn run_tasks(mut self, tasks: &Receiver<ConsensusTask>) -> anyhow::Result<()> {
+        self.restore_vote_risk()?;
         let mut deadline = Duration::ZERO;
         loop {
-            let first_task = tasks.recv_deadline(self.context.started_at + deadline).ok();
+            let first_task = tasks.recv_timeout(deadline.saturating_sub(self.context.read_clocks().monotonic)).ok();
             // Only tasks that were queued before the clock reading may carry its time.
             let queued_count = tasks.len();
             let now = self.context.read_clocks();

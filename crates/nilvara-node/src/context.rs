@@ -2,7 +2,7 @@
 
 use std::{
     sync::Arc,
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
@@ -26,12 +26,22 @@ use crate::{
 const MAX_SYNC_INPUTS: usize = 64;
 const MAX_STORAGE_TASKS: usize = 256;
 
+/// Unlike [`Instant`] on Linux, includes the time in a suspend, during which an attacker keeps mining.
+fn read_uptime() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock_id = rustix::time::ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock_id = rustix::time::ClockId::Monotonic;
+    rustix::time::clock_gettime(clock_id).try_into().expect("the uptime is not negative")
+}
+
 pub struct Context {
     pub config: NodeConfig,
     pub genesis: Arc<Genesis>,
     pub network_id: NetworkId,
     pub miner: PublicKey,
     pub started_at: Instant,
+    start_uptime: Duration,
 
     pub store: StoreReader,
     pub ledger: LedgerReader,
@@ -73,6 +83,7 @@ impl Context {
             network_id: genesis.compute_network_id(),
             miner,
             started_at: Instant::now(),
+            start_uptime: read_uptime(),
             store,
             ledger,
             finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
@@ -93,7 +104,7 @@ impl Context {
 
     pub fn read_clocks(&self) -> Now {
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { monotonic: self.started_at.elapsed(), wall_ms: wall_time.as_millis() as u64 }
+        Now { monotonic: read_uptime() - self.start_uptime, wall_ms: wall_time.as_millis() as u64 }
     }
 
     pub fn insert_tentative_block(&self, block: &Arc<Block>, payload: &ExecutedPayload) {

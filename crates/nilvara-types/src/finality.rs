@@ -15,13 +15,6 @@ pub struct BlockRisk {
     pub signer_risk: f64,
 }
 
-impl BlockRisk {
-    /// Returns the larger of the established bounds.
-    pub fn get_larger_bound(&self) -> f64 {
-        self.vote_risk.unwrap_or(0.0).max(self.signer_risk)
-    }
-}
-
 /// Two numbers, with infinity for a `vote_risk` of `None`.
 impl BorshSerialize for BlockRisk {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {

@@ -105,6 +105,11 @@ impl ChainState {
         }
     }
 
+    /// Returns the table of the epoch of [`Self::build_checkpoint`].
+    pub fn table(&self) -> &SignerTable {
+        &self.table
+    }
+
     /// Returns the draw of the epoch of [`Self::build_checkpoint`].
     pub fn leader_draw(&self) -> &Arc<LeaderDraw> {
         &self.leader_draw

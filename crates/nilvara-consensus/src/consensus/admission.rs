@@ -192,6 +192,9 @@ impl Consensus {
     pub(super) fn advance_stored_block(&mut self, hash: Hash) {
         self.tree.get_block_mut(&hash).is_persisted = true;
         self.tree.set_stored(hash, self.parameters().late_vote_heights);
+        if hash == self.finality.hash {
+            self.update_vote_basis();
+        }
         let stored = self.tree.stored();
         if self.parameters().is_snapshot_height(stored.height()) {
             let chain_state = stored.state.encode_snapshot(self.parameters());

@@ -2,15 +2,27 @@
 
 use nilvara_types::{Attestation, Certificate, ConsensusMessage, Hash, Phase, encode};
 
-use super::Consensus;
+use super::{Consensus, VoteBasis};
 use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extract_nonce};
 
-/// The first byte of an encoded signing state.
+/// The first byte of the encoded limits and certificates.
 pub const SIGNING_STATE_VERSION: u8 = 2;
+
+/// The first byte of a signing state in which a [`VoteBasis`] precedes the limits and certificates.
+const VOTE_BASIS_VERSION: u8 = 3;
+
+/// Returns the basis at the start of `bytes`, if there is one, and the remaining bytes.
+pub(super) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {
+    let mut remainder = bytes;
+    match borsh::BorshDeserialize::deserialize(&mut remainder) {
+        Ok((VOTE_BASIS_VERSION, basis)) => (Some(basis), remainder),
+        _ => (None, bytes),
+    }
+}
 
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.
 pub fn decode_signing_state(bytes: Option<&[u8]>) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
-    match bytes.map(borsh::from_slice) {
+    match bytes.map(|bytes| borsh::from_slice(split_vote_basis(bytes).1)) {
         None => Ok((None, Vec::new())),
         Some(Ok((SIGNING_STATE_VERSION, state, evidence))) => Ok((Some(state), evidence)),
         Some(_) => Err(SetupError::SigningStateFormat { expected_version: SIGNING_STATE_VERSION }),
@@ -92,7 +104,8 @@ impl Consensus {
                 (statement.epoch, statement.height) >= (state.epoch, state.prepared_height.max(state.committed_height))
             }
         });
-        let signing_state = encode(&(SIGNING_STATE_VERSION, state, &self.signing_evidence));
+        let signing_state =
+            encode(&(VOTE_BASIS_VERSION, self.vote_basis, SIGNING_STATE_VERSION, state, &self.signing_evidence));
         self.effects.push(Effect::Persist { signing_state, blocks, messages });
     }
 }

@@ -12,18 +12,17 @@ use crate::{
 };
 
 /// Committed blocks that are not final go to the store once there are this many.
-const MAX_UNSTORED_HEIGHTS: u64 = 128;
+pub(super) const MAX_UNSTORED_HEIGHTS: u64 = 128;
 
 impl Consensus {
     /// Returns the attempts per second that the vote bound assumes for all honest miners.
     pub(super) fn get_reference_hash_rate(&self) -> f64 {
-        let get_chain_rate = || self.tree.stored().state.get_reference_hash_rate(&self.genesis);
-        self.options.reference_hash_rate.unwrap_or_else(get_chain_rate)
+        self.options.reference_hash_rate.unwrap_or(self.vote_basis.reference_hash_rate)
     }
 
     /// A smaller node has too few anchors, and a larger one too few other miners (section V).
     pub(super) fn waits_for_vote_risk(&self) -> bool {
-        (1.0 / 2_000.0..=0.1).contains(&self.get_weight_share(&self.key))
+        (1.0 / 2_000.0..=0.1).contains(&self.vote_basis.own_weight_share)
             && self.options.variant != Some(Variant::NoVoteBound)
     }
 
@@ -54,7 +53,7 @@ impl Consensus {
 
     pub(super) fn finalize_blocks(&mut self) {
         while self.tree.committed().height() > self.tree.stored().height() && self.finality.conflict.is_none() {
-            let is_open = self.is_active() && self.poll_timer(self.finality.hold_end_time);
+            let is_open = self.is_active() && !self.is_isolated() && self.poll_timer(self.finality.hold_end_time);
             let is_overdue = self.tree.committed().height() > self.tree.stored().height() + MAX_UNSTORED_HEIGHTS;
             if !is_open && !is_overdue {
                 return;
@@ -114,6 +113,7 @@ impl Consensus {
             }
             (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());
             self.finality.last_time = Some(self.now.monotonic);
+            self.update_vote_basis();
         }
     }
 

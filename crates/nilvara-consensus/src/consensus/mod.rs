@@ -20,6 +20,7 @@ mod proposing;
 mod repair;
 mod reports;
 mod status;
+mod vote_basis;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -28,7 +29,7 @@ use nilvara_types::{
 };
 
 pub use self::attesting::{SIGNING_STATE_VERSION, decode_signing_state};
-use self::{proposing::Proposal, repair::RepairSchedule};
+use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
@@ -96,6 +97,7 @@ pub struct Consensus {
     duplicate_key_time: Option<Duration>,
 
     vote_bound: VoteRiskTracker,
+    vote_basis: VoteBasis,
     finality: Finality,
     repair: RepairSchedule,
 }
@@ -123,6 +125,7 @@ impl Consensus {
         };
         let checkpoint = state.build_checkpoint(&genesis);
         let (stored_state, signing_evidence) = decode_signing_state(signing_state.as_deref())?;
+        let vote_basis = signing_state.as_deref().and_then(|bytes| split_vote_basis(bytes).0);
         let mut signing = SigningRules::new(stored_state, is_disk_trusted);
         signing.enter_epoch(checkpoint.epoch, checkpoint.epoch * checkpoint.epoch_length);
         let (epoch, height) = (block.height().saturating_sub(1) / checkpoint.epoch_length, block.height());
@@ -167,9 +170,13 @@ impl Consensus {
             report_collector: ReportCollector::new(timing),
             duplicate_key_time: None,
             vote_bound,
+            vote_basis: vote_basis.unwrap_or_default(),
             repair: RepairSchedule::default(),
         };
         consensus.select_signing_key();
+        if vote_basis.is_none() || height <= consensus.finality.height {
+            consensus.update_vote_basis();
+        }
         for certificate in signing_evidence {
             consensus.queue_message(LOCAL_PEER, ConsensusMessage::Certificate(certificate));
         }
@@ -236,6 +243,11 @@ impl Consensus {
 
     fn is_cut_off(&self) -> bool {
         self.is_syncing || self.monitor.find_suspension_reason().is_some()
+    }
+
+    /// Returns whether no rival certificate can reach this node, although it is no quorum by itself (rule F4).
+    fn is_isolated(&self) -> bool {
+        !self.repair.has_peers() && self.get_weight_share(&self.key) <= 2.0 / 3.0
     }
 
     /// The engine reads the wall clock only at its start, so a later step has no effect.

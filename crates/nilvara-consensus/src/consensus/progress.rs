@@ -4,11 +4,12 @@ use std::ops::Range;
 
 use nilvara_types::{Certificate, Hash};
 
-use super::{Consensus, to_remote_peer};
+use super::{Consensus, finalizing::MAX_UNSTORED_HEIGHTS, to_remote_peer};
 use crate::{Effect, Stage, reporter::Requester};
 
-/// Committed blocks further above the tip are left to the driver's sync.
-const MAX_FETCHED_HEIGHTS: u64 = 64;
+/// Committed blocks further above the tip are left to the driver's sync. Sync ends near a peer's stored block, so
+/// this must also cover the committed blocks that the peer has not stored.
+const MAX_FETCHED_HEIGHTS: u64 = MAX_UNSTORED_HEIGHTS + 64;
 
 impl Consensus {
     pub(super) fn advance_chain(&mut self) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use nilvara_types::PendingReason;
+use nilvara_types::{PendingReason, is_quorum};
 
 use super::Consensus;
 use crate::{ConsensusStatus, SigningStatus, TentativeBlockStatus, finality::is_contested};
@@ -53,6 +53,9 @@ impl Consensus {
         if let Some(reason) = self.monitor.find_suspension_reason() {
             return Some(reason);
         }
+        if self.is_isolated() {
+            return Some(PendingReason::InsufficientSigners);
+        }
         let obstacle = self.find_next_obstacle().map(|(_, reason)| reason);
         if obstacle == Some(PendingReason::RivalVotes) {
             return obstacle;
@@ -62,7 +65,10 @@ impl Consensus {
         }
         let min_hash_rate =
             nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share() * self.get_reference_hash_rate();
-        Some(if self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate {
+        let weights = self.monitor.weights();
+        Some(if !is_quorum(weights.signing, weights.total) {
+            PendingReason::InsufficientSigners
+        } else if self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate {
             PendingReason::LowHashRate
         } else if self.tree.committed().height() > self.finality.height || self.round.is_none() {
             PendingReason::AwaitingVotes

@@ -3,7 +3,8 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use nilvara_consensus::{
-    Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, LOCAL_PEER, MiningJob, Now, PayloadVerdict,
+    ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, LOCAL_PEER, MiningJob, Now,
+    PayloadVerdict,
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, Genesis, Hash, Parameters, PayloadCommitment, PeerId, Phase,
@@ -19,6 +20,8 @@ pub struct Disk {
     pub stored_blocks: Vec<(Arc<Block>, BlockRisk)>,
     certificate: Option<Certificate>,
     final_block: Option<(u64, Hash)>,
+    /// Where a restarted engine starts.
+    pub snapshot: Option<ChainSnapshot>,
 }
 
 pub struct Node {
@@ -31,8 +34,9 @@ pub struct Node {
     pub is_lagging: bool,
     pub clock_offset_ms: i64,
     pub votes_per_step: usize,
+    pub latest_snapshot: Option<ChainSnapshot>,
     job: Option<MiningJob>,
-    inputs: Vec<Input>,
+    pub inputs: Vec<Input>,
 }
 
 pub struct Cluster {
@@ -51,9 +55,15 @@ impl Cluster {
     }
 
     pub fn with_epoch_length(node_count: usize, epoch_length: u64) -> Self {
+        Self::with_parameters(
+            node_count,
+            Parameters { initial_vote_work: 1, epoch_length, ..Profile::Fast.to_parameters() },
+        )
+    }
+
+    pub fn with_parameters(node_count: usize, parameters: Parameters) -> Self {
         let keys = Vec::from_iter((0..node_count as u64).map(|index| SecretKey::derive_insecure("engine", index)));
         let founders = keys.iter().map(|key| Signer { key: key.public_key(), weight: 1 }).collect();
-        let parameters = Parameters { initial_vote_work: 1, epoch_length, ..Profile::Fast.to_parameters() };
         let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], founders, &[]));
         let mut cluster = Self {
             nodes: Vec::new(),
@@ -73,6 +83,7 @@ impl Cluster {
         let setup = EngineSetup {
             signing_state: disk.signing_state.clone(),
             final_block: disk.final_block,
+            snapshot: disk.snapshot.clone(),
             is_disk_trusted,
             ..EngineSetup::new(
                 self.genesis.clone(),
@@ -94,6 +105,7 @@ impl Cluster {
             is_lagging: false,
             clock_offset_ms: 0,
             votes_per_step,
+            latest_snapshot: None,
             job: None,
             inputs,
         }
@@ -230,6 +242,7 @@ impl Cluster {
             Effect::ExpectProposal { parent, height, .. } => {
                 self.expected_proposals.push((parent, height, node.key.public_key()))
             }
+            Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
             Effect::Penalize { .. } => self.penalty_count += 1,
             _ => {}
         }

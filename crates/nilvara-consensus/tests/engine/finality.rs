@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use nilvara_consensus::{Engine, Input, Now, PayloadVerdict};
-use nilvara_types::{ConsensusMessage, Hash, PendingReason, Phase};
+use nilvara_types::{ConsensusMessage, Hash, Parameters, PeerId, PendingReason, Phase, Profile};
 
 use crate::cluster::{Cluster, Disk};
 
@@ -120,4 +120,36 @@ fn a_block_is_not_prepared_before_its_parent() {
         apply_input(Input::PayloadChecked { block: blocks[index].hash(), verdict: PayloadVerdict::Valid })
     });
     assert_eq!(tip_heights, [0, 2]);
+}
+
+#[test]
+fn blocks_that_are_not_final_do_not_lower_the_reference_rate_even_after_a_restart() {
+    let parameters = Parameters {
+        initial_vote_work: 1,
+        epoch_length: 40,
+        window_epochs: 3,
+        snapshot_interval: 20,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(12, parameters);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 2);
+    cluster.run_seconds(240.0);
+    assert!(cluster.nodes[0].disk.stored_blocks.len() > 140);
+    cluster.nodes[0].disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+    cluster.restart_node(0, None);
+    cluster.run_seconds(12.0);
+    for status in [0, 1].map(|index| cluster.get_status(index)) {
+        assert_eq!((status.final_height, status.reference_vote_rate), (0, 512.0));
+    }
+}
+
+#[test]
+fn a_node_without_peers_finalizes_nothing() {
+    let mut cluster = start_cluster(4);
+    let final_height = cluster.get_status(0).final_height;
+    cluster.nodes[0].side = 1;
+    cluster.nodes[0].inputs.extend((1..4).map(|peer| Input::PeerDisconnected(PeerId(peer))));
+    cluster.run_seconds(3.0);
+    let status = cluster.get_status(0);
+    assert_eq!((status.withheld_reason, status.final_height), (Some(PendingReason::InsufficientSigners), final_height));
 }

@@ -111,3 +111,25 @@ fn a_key_on_two_nodes_is_reported_but_a_restart_is_not() {
     cluster.run_seconds(6.0);
     assert_eq!([0, 1, 4].map(|index| cluster.get_status(index).signing.is_key_duplicated), [true, false, true]);
 }
+
+#[test]
+fn present_signers_that_do_not_sign_are_reported_as_insufficient() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    (0..2).for_each(|index| cluster.restart_node(index, Some(cluster.nodes[index].disk.clone())));
+    cluster.run_seconds(20.0);
+    assert_eq!(cluster.get_status(3).withheld_reason, Some(PendingReason::InsufficientSigners));
+}
+
+#[test]
+fn a_node_fetches_all_committed_blocks_that_its_peers_have_not_stored() {
+    let mut cluster = Cluster::new(12);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 2);
+    cluster.nodes[0].is_paused = true;
+    cluster.run_seconds(110.0);
+    let status = cluster.get_status(1);
+    assert!(status.final_height == 0 && status.committed_height > 100, "committed_height {}", status.committed_height);
+    cluster.restart_node(0, None);
+    cluster.run_seconds(60.0);
+    assert!(cluster.get_status(0).committed_height > status.committed_height);
+}

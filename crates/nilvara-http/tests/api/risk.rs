@@ -17,7 +17,10 @@ async fn vote_risk_is_null_until_established_and_a_caller_can_wait_for_it() {
     let id = *node.finalize_transactions(&create_unsigned_transfers(1)).payload[0].id();
     let (_, body) = get_json(&node, &format!("/v1/transactions/{id}?max_risk=0.5")).await;
     assert_eq!(body.get("vote_risk"), Some(&Value::Null));
-    assert_eq!(json!([body["status"], body["risk"], body["meets_max_risk"]]), json!(["final", 1e-20, false]));
+    assert_eq!(
+        json!([body["status"], body["risk"], body["meets_max_risk"]]),
+        json!(["final", node.genesis().parameters.risk_bound, false])
+    );
 
     let query = WaitQuery { wait: Some(Duration::from_secs(100)), max_risk: Some(0.5) };
     let mut request = std::pin::pin!(client.get_transaction(&id, query));
