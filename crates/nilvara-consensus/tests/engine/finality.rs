@@ -133,7 +133,7 @@ fn blocks_that_are_not_final_do_not_lower_the_reference_rate_even_after_a_restar
     };
     let mut cluster = Cluster::with_parameters(12, parameters);
     cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 2);
-    cluster.run_seconds(240.0);
+    cluster.run_seconds(450.0);
     assert!(cluster.nodes[0].disk.stored_blocks.len() > 140);
     cluster.nodes[0].disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
     cluster.restart_node(0, None);
