@@ -22,6 +22,8 @@ use crate::{
 
 /// The limit on the request bodies that are being received or processed.
 const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_BODY_BYTES;
+/// The limit on the estimated memory of the decoded transactions of all submissions. One request takes up to 84 MiB.
+const MAX_DECODED_BYTES: usize = 160 << 20;
 /// The limit on the response bodies that no socket has taken yet.
 const MAX_BUFFERED_RESPONSE_BYTES: usize = 128 << 20;
 /// A request or response body up to this size counts against neither limit.
@@ -47,6 +49,7 @@ pub struct Context {
     pub finality: watch::Receiver<FinalityState>,
     pub shutdown: CancellationToken,
     pub body_bytes: Limit,
+    pub decoded_bytes: Limit,
     response_bytes: Limit,
     pub block_reader_permits: Semaphore,
     pub lookup_ids: Limit,
@@ -67,6 +70,7 @@ impl Context {
             backend,
             shutdown: CancellationToken::new(),
             body_bytes: Limit::new(MAX_BUFFERED_BODY_BYTES, "bytes of request bodies"),
+            decoded_bytes: Limit::new(MAX_DECODED_BYTES, "bytes of decoded transactions"),
             response_bytes: Limit::new(MAX_BUFFERED_RESPONSE_BYTES, "bytes of unsent responses"),
             block_reader_permits: Semaphore::new(MAX_BLOCK_READER_COUNT),
             lookup_ids: Limit::new(MAX_LOOKUP_ID_COUNT, "ids in batch look-ups"),

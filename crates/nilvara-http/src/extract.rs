@@ -65,6 +65,11 @@ pub struct RequestBody {
 }
 
 impl RequestBody {
+    #[cfg(test)]
+    pub fn from_bytes(bytes: Vec<u8>, is_binary: bool) -> Self {
+        Self { bytes, is_binary, _permit: None }
+    }
+
     pub fn parse_json<T: DeserializeOwned>(&self) -> Result<T> {
         let create_error = |cause: &dyn Display| HttpError::from_malformed(format!("invalid JSON body: {cause}"));
         if self.bytes.trim_ascii_start().starts_with(b"[") {

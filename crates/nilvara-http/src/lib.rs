@@ -18,6 +18,7 @@ mod response_body;
 mod risk;
 mod routes;
 mod server;
+mod submission_body;
 #[cfg(feature = "test-node")]
 pub mod test_node;
 mod visibility;

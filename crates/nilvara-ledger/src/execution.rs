@@ -69,7 +69,7 @@ pub enum Overdraft {
 
 pub enum Execution<'a> {
     /// The transaction has settled or is rejected.
-    Included,
+    Included { is_settled: bool },
     /// The state is unchanged. A credit to `debtor` may let the transaction settle.
     Deferred { debtor: &'a PublicKey },
 }
@@ -168,7 +168,7 @@ impl<'a> Executor<'a> {
         self.check_stateless_rules(transaction)?;
         let before_fee = self.writer.create_savepoint();
         let result = self.apply_transaction(transaction, overdraft, before_fee);
-        if matches!(result, Ok(Execution::Included)) {
+        if matches!(result, Ok(Execution::Included { .. })) {
             self.transaction_count += 1;
             self.free_operation_count -= transaction.body().count_operations() as u64;
             return result;
@@ -235,8 +235,9 @@ impl<'a> Executor<'a> {
             }
             self.writer.roll_back(before_operations);
             self.rejections.0.push((self.transaction_count, reason));
+            return Ok(Execution::Included { is_settled: false });
         }
-        Ok(Execution::Included)
+        Ok(Execution::Included { is_settled: true })
     }
 
     /// Burns the fee and advances the lane. Returns the sender's row.

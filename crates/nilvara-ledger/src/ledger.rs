@@ -14,6 +14,7 @@ use crate::{
     Admission, AdmissionError, ExecutedPayload, GenesisError, LedgerReader, MempoolLimits, Origin, PayloadError,
     Selection, SnapshotError, SnapshotExport, SnapshotImporter, SnapshotManifest,
     admission::{check_includable, is_admissible_signer},
+    arrival_order::Arrival,
     block_tree::{BlockTree, TentativeBlock},
     execution::{BlockVersions, Executor, count_payload_bytes},
     mempool::{Mempool, get_slot},
@@ -24,6 +25,9 @@ use crate::{
     state::{InitialState, State},
     tables::Tables,
 };
+
+/// How often a congested mempool is checked for transactions that count as executable and no longer are.
+const CONGESTION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// An executed payload whose block has no hash yet. It may be dropped; admission treats it as the tip until the next
 /// payload is built or checked.
@@ -57,6 +61,9 @@ pub struct Ledger {
     /// The manifest of the final state, if it has been computed.
     final_manifest: Option<SnapshotManifest>,
     next_eviction_time: Duration,
+    next_congestion_check_time: Duration,
+    /// The oldest executable transaction at the last check, if the mempool was congested.
+    oldest_executable: Option<Arrival>,
 }
 
 impl Ledger {
@@ -84,7 +91,17 @@ impl Ledger {
         // Hashes the keys now, which keeps that work out of the validation of the first snapshot block.
         let final_manifest = Some(manifest_builder.build_manifest(&state));
         let mempool = Arc::new(RwLock::new(Mempool::new(limits, genesis.operation_fee)));
-        Self { genesis, state, tree, mempool, manifest_builder, final_manifest, next_eviction_time: Duration::ZERO }
+        Self {
+            genesis,
+            state,
+            tree,
+            mempool,
+            manifest_builder,
+            final_manifest,
+            next_eviction_time: Duration::ZERO,
+            next_congestion_check_time: Duration::ZERO,
+            oldest_executable: None,
+        }
     }
 
     /// Advances the final state to a snapshot and discards every tentative block. Readers remain valid, and admitted
@@ -180,15 +197,43 @@ impl Ledger {
         transactions.take(max_count).cloned().collect()
     }
 
-    /// Evicts the transactions that have waited for `stale_timeout` and follow a sequence gap or an unpayable fee.
-    /// Returns their number. May be called often: it scans at most four times per `stale_timeout`.
+    /// Evicts transactions that follow a sequence gap or an unpayable fee: after `stale_timeout`, or without a timeout if
+    /// they congest the mempool. Returns their number. May be called often.
     pub fn evict_stale(&mut self, now: Duration) -> usize {
-        let timeout = self.mempool.read().limits.stale_timeout;
-        let Some(arrived_by) = now.checked_sub(timeout).filter(|_| now >= self.next_eviction_time) else { return 0 };
+        let timed_out = self.list_timed_out(now);
+        self.remove_transactions(&timed_out);
+        let congesting = self.list_congesting(now);
+        self.remove_transactions(&congesting);
+        timed_out.len() + congesting.len()
+    }
+
+    /// Scans at most four times per `stale_timeout`.
+    fn list_timed_out(&mut self, now: Duration) -> Vec<Transaction> {
+        let mempool = self.mempool.read();
+        let timeout = mempool.limits.stale_timeout;
+        let Some(arrived_by) = now.checked_sub(timeout).filter(|_| now >= self.next_eviction_time) else {
+            return Vec::new();
+        };
         self.next_eviction_time = now + timeout / 4;
-        let stale = self.mempool.read().list_stale(&self.genesis, &self.state, arrived_by);
-        self.update_mempool(&stale, |mempool, transaction| mempool.remove_transaction(transaction.id()));
-        stale.len()
+        mempool.list_stale(&self.genesis, &self.state, arrived_by)
+    }
+
+    /// Returns the transactions of a congested mempool that count as executable and no longer are. Leaders select oldest
+    /// first, so it scans only if no block has taken the oldest one since the last check.
+    fn list_congesting(&mut self, now: Duration) -> Vec<Transaction> {
+        if now < self.next_congestion_check_time {
+            return Vec::new();
+        }
+        self.next_congestion_check_time = now + CONGESTION_CHECK_INTERVAL;
+        let mempool = self.mempool.read();
+        let is_congested = mempool.is_congested(self.genesis.parameters.max_payload_bytes);
+        let oldest = is_congested.then(|| mempool.find_oldest_executable()).flatten();
+        if std::mem::replace(&mut self.oldest_executable, oldest) != oldest || oldest.is_none() {
+            return Vec::new();
+        }
+        let mut stale = mempool.list_stale(&self.genesis, &self.state, now);
+        stale.retain(|transaction| mempool.counts_as_executable(transaction.id()));
+        stale
     }
 
     /// Selects and executes the transactions of a child of `parent`.
@@ -417,7 +462,11 @@ impl Ledger {
         let is_unauthorized = |transaction: &&Transaction| !is_admissible_signer(&tables, &self.state.tip, transaction);
         let evicted: Vec<_> =
             self.mempool.read().list_waiting_of_sender(sender).filter(is_unauthorized).cloned().collect();
-        self.update_mempool(&evicted, |mempool, transaction| mempool.remove_transaction(transaction.id()));
+        self.remove_transactions(&evicted);
+    }
+
+    fn remove_transactions(&self, transactions: &[Transaction]) {
+        self.update_mempool(transactions, |mempool, transaction| mempool.remove_transaction(transaction.id()));
     }
 
     fn remove_slots(&self, transactions: &[Transaction]) {

@@ -426,6 +426,16 @@ impl Mempool {
         self.indexes.waiting.list_until(arrived_by).map(|(_, index)| &self.entries[index].transaction)
     }
 
+    /// Returns the arrival of the oldest waiting transaction that counts as executable.
+    pub fn find_oldest_executable(&self) -> Option<Arrival> {
+        let mut waiting = self.indexes.waiting.list_until(Duration::MAX);
+        waiting.find(|&(_, index)| self.entries[index].was_executable).map(|(arrival, _)| arrival)
+    }
+
+    pub fn counts_as_executable(&self, id: &TransactionId) -> bool {
+        self.find_entry(id).is_some_and(|entry| entry.was_executable)
+    }
+
     /// Returns the waiting transactions that arrived by `arrived_by` and follow a gap or a transaction that no block can contain.
     pub fn list_stale(&self, genesis: &Genesis, state: &State, arrived_by: Duration) -> Vec<Transaction> {
         let tables = state.tables.read();

@@ -2,7 +2,7 @@
 //!
 //! State is measured in *units* that take up to about 80 bytes of memory.
 
-use nilvara_types::{Amount, Genesis, MAX_OPERATIONS, Transaction};
+use nilvara_types::{Amount, Genesis, MAX_OPERATIONS, PAYLOAD_BYTES_PER_OPERATION, Transaction};
 
 use crate::{
     capacity::{Capacity, Pool},
@@ -20,8 +20,6 @@ const DOUBLING_CURRENCY_COUNT: u64 = 2_048;
 const GROWTH_UNITS_PER_MILLISECOND: u64 = 16;
 /// Exceeds the growth of any one transaction.
 const MIN_BLOCK_GROWTH_UNITS: u64 = 4_096;
-/// A no-op has one encoded byte but takes as much memory as a transfer, so bytes alone do not bound a block's memory.
-const PAYLOAD_BYTES_PER_OPERATION: u64 = 32;
 /// Bounds the bytes that a transaction has besides its transfers and its signatures after the first.
 const UNPRICED_BYTE_COUNT: usize = 208;
 /// Each started multiple of this many further bytes costs one operation fee. A further signature has this length.

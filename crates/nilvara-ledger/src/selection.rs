@@ -23,8 +23,12 @@ const SENDER_SHARE_DIVISOR: u64 = 4;
 const BLOCKING_TIMEOUT_DIVISOR: u32 = 6;
 /// How many later sequences are searched for such a funded transaction.
 const SUCCESSOR_SEARCH_LENGTH: u64 = 8;
-/// How often credits to an account cause another execution of one deferred transaction, per block.
+/// How often a credit causes an immediate execution of one deferred transaction, per block. After that, its execution is
+/// postponed until a rejection is due or the block ends.
 const MAX_RETRY_COUNT: u8 = 4;
+/// The limit on a block's postponed executions: this many per candidate, and [`MIN_POSTPONED_EXECUTION_COUNT`].
+const POSTPONED_EXECUTIONS_PER_CANDIDATE: usize = 4;
+const MIN_POSTPONED_EXECUTION_COUNT: usize = 4_096;
 
 /// The candidates for a block. The block contains those that are executable, as far as they fit.
 #[derive(Clone, Copy, Debug)]
@@ -104,10 +108,14 @@ struct Selector<'a, 'b> {
     ready: Vec<CandidateIndex>,
     awaiting_predecessor: HashMap<Slot, SmallVec<[CandidateIndex; 2]>>,
     awaiting_credit: HashMap<PublicKey, SmallVec<[CandidateIndex; 2]>>,
+    /// The candidates whose debtor has been credited after their last immediate retry.
+    postponed: Vec<CandidateIndex>,
+    /// How many more of `postponed` the block may execute.
+    postponed_execution_budget: usize,
     /// When to decide again whether an unfunded candidate is rejected.
     deadlines: BTreeSet<(Duration, CandidateIndex)>,
     over_sender_share: Vec<CandidateIndex>,
-    /// Set once a candidate has not fitted. It may hold the funds of another, so no timeout expires after it.
+    /// Set once a limit of the block has excluded a candidate. It may hold the funds of another, so no timeout expires after it.
     is_clock_stopped: bool,
     sender_bytes: HashMap<PublicKey, u64>,
     free_bytes: u64,
@@ -127,6 +135,9 @@ pub fn select_transactions(
         ready: Vec::new(),
         awaiting_predecessor: HashMap::default(),
         awaiting_credit: HashMap::default(),
+        postponed: Vec::new(),
+        postponed_execution_budget: MIN_POSTPONED_EXECUTION_COUNT
+            + POSTPONED_EXECUTIONS_PER_CANDIDATE * candidates.transactions.len(),
         deadlines: BTreeSet::new(),
         over_sender_share: Vec::new(),
         is_clock_stopped: false,
@@ -137,6 +148,7 @@ pub fn select_transactions(
     };
     selector.replay_arrivals();
     selector.fill_remaining_bytes();
+    selector.execute_postponed();
     selector.selected
 }
 
@@ -174,6 +186,18 @@ impl Selector<'_, '_> {
         }
     }
 
+    fn execute_postponed(&mut self) {
+        while !self.postponed.is_empty() {
+            let indexes = std::mem::take(&mut self.postponed);
+            let Some(budget) = self.postponed_execution_budget.checked_sub(indexes.len()) else {
+                self.is_clock_stopped = true;
+                return;
+            };
+            self.postponed_execution_budget = budget;
+            indexes.into_iter().for_each(|index| self.execute_with_dependents(index));
+        }
+    }
+
     fn execute_candidate(&mut self, index: CandidateIndex) {
         let (transaction, progress) = (self.candidates.transactions[index], self.progress[index]);
         let sender = &transaction.body().sender;
@@ -191,7 +215,7 @@ impl Selector<'_, '_> {
         let is_timed_out = progress.is_timed_out || self.limits.funding_timeout.is_zero();
         let overdraft = if is_timed_out { Overdraft::Reject } else { Overdraft::Defer };
         match self.executor.execute_transaction(transaction, overdraft) {
-            Ok(Execution::Included) => self.record_inclusion(index),
+            Ok(Execution::Included { is_settled }) => self.record_inclusion(index, is_settled),
             Ok(Execution::Deferred { debtor }) => {
                 self.wait_for_credit(index, debtor);
                 if !std::mem::replace(&mut self.progress[index].has_deadline, true) {
@@ -204,11 +228,12 @@ impl Selector<'_, '_> {
             Err(InclusionError::SequenceGap { .. }) => {
                 self.awaiting_predecessor.entry(get_slot(transaction.id())).or_default().push(index);
             }
+            Err(InclusionError::GrowthLimit | InclusionError::OperationLimit) => self.is_clock_stopped = true,
             Err(_) => {}
         }
     }
 
-    fn record_inclusion(&mut self, index: CandidateIndex) {
+    fn record_inclusion(&mut self, index: CandidateIndex, is_settled: bool) {
         let transaction = self.candidates.transactions[index];
         let (byte_count, (lane_key, sequence)) = (transaction.encoded_length() as u64, get_slot(transaction.id()));
         self.progress[index].is_selected = true;
@@ -220,18 +245,26 @@ impl Selector<'_, '_> {
         if !self.awaiting_predecessor.is_empty() {
             self.ready.extend(self.awaiting_predecessor.remove(&(lane_key, sequence + 1)).into_iter().flatten().rev());
         }
-        if !self.awaiting_credit.is_empty() {
-            for (recipient, ..) in list_credits(transaction.body()) {
-                self.ready.extend(self.awaiting_credit.remove(recipient).into_iter().flatten().rev());
-            }
+        if is_settled && !self.awaiting_credit.is_empty() {
+            list_credits(transaction.body()).for_each(|(recipient, ..)| self.schedule_retries(recipient));
         }
     }
 
-    fn wait_for_credit(&mut self, index: CandidateIndex, debtor: &PublicKey) {
-        if self.progress[index].retry_count < MAX_RETRY_COUNT {
-            self.progress[index].retry_count += 1;
-            self.awaiting_credit.entry(*debtor).or_default().push(index);
+    fn schedule_retries(&mut self, debtor: &PublicKey) {
+        let first_ready = self.ready.len();
+        for index in self.awaiting_credit.remove(debtor).into_iter().flatten() {
+            if self.progress[index].retry_count < MAX_RETRY_COUNT {
+                self.progress[index].retry_count += 1;
+                self.ready.push(index);
+            } else {
+                self.postponed.push(index);
+            }
         }
+        self.ready[first_ready..].reverse();
+    }
+
+    fn wait_for_credit(&mut self, index: CandidateIndex, debtor: &PublicKey) {
+        self.awaiting_credit.entry(*debtor).or_default().push(index);
     }
 
     fn compute_last_deadline(&self, index: CandidateIndex) -> Duration {
@@ -249,10 +282,15 @@ impl Selector<'_, '_> {
             && !self.is_clock_stopped
         {
             self.deadlines.pop_first();
+            if self.progress[index].is_selected {
+                continue;
+            }
             if deadline == self.compute_last_deadline(index) || self.blocks_funded_successor(index) {
-                self.progress[index].is_timed_out = true;
+                // A postponed candidate may hold the funds of this one.
+                self.execute_postponed();
+                self.progress[index].is_timed_out = !self.is_clock_stopped;
                 self.execute_with_dependents(index);
-            } else if !self.progress[index].is_selected {
+            } else {
                 self.schedule_deadline(index, deadline);
             }
         }

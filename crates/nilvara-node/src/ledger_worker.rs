@@ -26,7 +26,7 @@ use crate::{
 };
 
 const CONGESTION_SAMPLE_INTERVAL: Duration = Duration::from_millis(500);
-const EVICTION_INTERVAL: Duration = Duration::from_secs(5);
+const EVICTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A leader builds during the wait for votes if the mempool fills this fraction of a payload. A smaller payload is built
 /// quickly, and the transactions that arrive during that wait would lose a height. See `journal/throughput.md`.
 const EARLY_PAYLOAD_DIVISOR: u64 = 2;

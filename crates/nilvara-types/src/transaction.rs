@@ -21,6 +21,8 @@ const VERSION_WITH_NONCE: u8 = 2;
 /// Precedes a body of version 1 or 2 that has [`Approvals`].
 const VERSION_WITH_APPROVALS: u8 = 3;
 pub const MAX_OPERATIONS: usize = 256;
+/// A no-op has one encoded byte but takes as much memory as a transfer, so bytes alone do not bound a block's memory.
+pub const PAYLOAD_BYTES_PER_OPERATION: u64 = 32;
 
 /// The signed part of a transaction. Either all of its operations settle or none does.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -271,6 +273,12 @@ impl Transaction {
 
     pub fn encoded_length(&self) -> usize {
         self.0.encoded_length as usize
+    }
+
+    /// Returns the length to count against a limit that is stated in encoded bytes and protects memory: the encoded length,
+    /// or [`PAYLOAD_BYTES_PER_OPERATION`] for each operation if that is more.
+    pub fn compute_charged_length(&self) -> u64 {
+        u64::from(self.0.encoded_length).max(PAYLOAD_BYTES_PER_OPERATION * self.body().operations.len() as u64)
     }
 
     /// Returns whether [`verify_transactions`] has accepted this value or one of its clones.

@@ -8,10 +8,9 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use borsh::BorshDeserialize;
 use nilvara_api::{
-    ApiError, ErrorCode, ErrorResponse, LookupRequest, MAX_BATCH_LENGTH, Reason, StatusList, SubmitRequest,
-    TransactionContent, TransactionStatus, WaitQuery,
+    ApiError, ErrorCode, ErrorResponse, LookupRequest, Reason, StatusList, SubmitRequest, TransactionContent,
+    TransactionStatus, WaitQuery,
 };
 use nilvara_ledger::AdmissionError;
 use nilvara_types::{Transaction, TransactionId, verify_transactions};
@@ -24,6 +23,7 @@ use crate::{
     extract::{Path, Query, RequestBody, check_batch_length},
     history::AccountFilter,
     lookup::{Outcome, Record, find_records, find_typed_records, wait_for_statuses},
+    submission_body::decode_submission,
 };
 
 /// An upper bound on the JSON encoding of a [`TransactionStatus`].
@@ -66,8 +66,8 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
         }
         return Err(HttpError(convert_error(&context, &SubmitError::Overloaded)));
     }
-    let transactions = if body.is_binary { decode_binary(&body.bytes) } else { decode_json(&body) }?;
-    check_batch_length(transactions.len(), "transactions")?;
+    let memory_permit = context.decoded_bytes.acquire_permit(0)?;
+    let transactions = decode_submission(&body, &memory_permit)?;
     // A refusal after the submission would state that nothing was submitted.
     let permit = context.reserve_response((transactions.len() + 1) * MAX_STATUS_BYTES)?;
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
@@ -176,27 +176,6 @@ pub async fn get_transactions(
     let _permit = context.lookup_ids.acquire_permit(ids.len())?;
     drop(body);
     Ok(Json(StatusList { results: wait_for_statuses(&context, &ids, are_computed, query).await?, error: None }))
-}
-
-fn decode_json(body: &RequestBody) -> Result<Vec<Transaction>> {
-    match body.parse_json()? {
-        SubmitRequest { transaction: Some(transaction), transactions: None } => Ok(vec![transaction.0]),
-        SubmitRequest { transaction: None, transactions: Some(transactions) } => {
-            Ok(transactions.into_iter().map(|transaction| transaction.0).collect())
-        }
-        _ => Err(HttpError::from_malformed("expected exactly one of the fields transaction and transactions")),
-    }
-}
-
-/// Stops after one transaction more than the limit.
-fn decode_binary(mut bytes: &[u8]) -> Result<Vec<Transaction>> {
-    let mut transactions = Vec::new();
-    while !bytes.is_empty() && transactions.len() <= MAX_BATCH_LENGTH {
-        let index = transactions.len();
-        let create_error = |error| HttpError::from_malformed(format!("transaction {index} is malformed: {error}"));
-        transactions.push(Transaction::deserialize(&mut bytes).map_err(create_error)?);
-    }
-    Ok(transactions)
 }
 
 /// The backend skips the signature of a known id or a consumed sequence number. A bad one must still be refused.

@@ -243,3 +243,24 @@ fn eviction_removes_only_old_transactions_that_cannot_execute() {
     assert_eq!(chain.ledger.evict_stale(timeout * 100), 1);
     assert_eq!(chain.ledger.reader().get_mempool_usage().pending_count, 2);
 }
+
+#[test]
+fn transactions_that_lost_their_funds_do_not_keep_the_mempool_congested() {
+    let mut setup = Setup::with_two_accounts();
+    setup.limits.max_bytes = 1 << 20;
+    let mut chain = setup.create_chain();
+    for sequence in 0..36 {
+        chain.admit_one(&create_transaction(0, 1, sequence, &vec![Operation::Noop; 256])).unwrap();
+    }
+    let (reader, payment) = (chain.ledger.reader(), create_noop(1, 0));
+    let run_eviction = |chain: &mut Chain, seconds: std::ops::Range<u64>| {
+        seconds.map(|second| chain.ledger.evict_stale(Duration::from_secs(second))).sum::<usize>()
+    };
+    assert_eq!(run_eviction(&mut chain, 0..5), 0);
+    assert_eq!(reader.precheck_transactions(std::slice::from_ref(&payment)), [Err(AdmissionError::Full)]);
+
+    // Another node has accepted the transaction that takes the funds.
+    chain.settle_all(&[create_transaction(0, 0, 0, &[create_transfer(1, NATIVE_ASSET, 1_000_000 - FEE)])]);
+    assert_eq!(run_eviction(&mut chain, 5..8), 36);
+    assert_eq!(reader.precheck_transactions(&[payment]), [Ok(Admission::Admitted)]);
+}

@@ -114,3 +114,53 @@ fn transaction_above_max_bytes_gets_a_payload_to_itself() {
     assert_eq!(*append_block(&mut chain, 0, 0).transactions, []);
     assert_eq!(*append_block(&mut chain, 0, 1).transactions, transactions[..1]);
 }
+
+#[test]
+fn dependent_payment_does_not_expire_while_its_funding_waits_for_a_block_limit() {
+    let create_new_accounts = |sequence: u64| {
+        Vec::from_iter((0..256).map(|index| create_transfer(100 + 256 * sequence as u32 + index, USD, 1)))
+    };
+    let create_noops = |_| vec![Operation::Noop; 256];
+    let cases = [(create_new_accounts as fn(u64) -> Vec<Operation>, 1 << 20), (create_noops, 8_192)];
+    for (create_operations, max_payload_bytes) in cases {
+        let mut setup = Setup::new(&[
+            (0, NATIVE_ASSET, 1_000_000),
+            (0, USD, 100),
+            (1, NATIVE_ASSET, 1_000_000),
+            (3, NATIVE_ASSET, 1 << 40),
+            (3, USD, 10_000),
+        ]);
+        setup.genesis.parameters.max_payload_bytes = max_payload_bytes;
+        let mut chain = setup.create_chain();
+        let create_filler = |sequence| create_transaction(3, 0, sequence, &create_operations(sequence));
+        admit_at(&mut chain, 0, &Vec::from_iter((0..10).map(create_filler)));
+        // The funding creates an account, and has more operations than the dependent payment.
+        let funding = create_transaction(0, 0, 0, &[create_transfer(1, USD, 99), create_transfer(50, USD, 1)]);
+        admit_at(&mut chain, 1, &[funding, create_payment(1, 0, 0, 99)]);
+        while chain.ledger.reader().get_mempool_usage().pending_count > 0 {
+            assert_eq!(append_block(&mut chain, 60_000, u64::MAX).rejections.0, []);
+        }
+    }
+}
+
+#[test]
+fn chain_settles_after_a_stall_however_many_credits_an_account_needs() {
+    for credit_count in [4, 5, 100] {
+        let mut chain = create_setup().create_chain();
+        let mut payments = vec![create_payment(2, 0, 3, credit_count), create_payment(1, 0, 2, credit_count)];
+        payments.extend((0..credit_count).map(|sequence| create_payment(0, sequence, 1, 1)));
+        admit_at(&mut chain, 0, &payments);
+        let executed = append_block(&mut chain, 8_000, u64::MAX);
+        assert_eq!((executed.transactions.len(), &executed.rejections.0[..]), (payments.len(), &[][..]));
+    }
+}
+
+#[test]
+fn overdrafts_that_pay_each_other_are_rejected_in_one_block() {
+    let mut chain = create_setup().create_chain();
+    let create_overdraft = |lane: u16| {
+        create_transaction(1 + u32::from(lane % 2), lane, 0, &[create_transfer(2 - u32::from(lane % 2), USD, 1)])
+    };
+    admit_at(&mut chain, 0, &Vec::from_iter((0..400).map(create_overdraft)));
+    assert_eq!(append_block(&mut chain, 8_000, u64::MAX).rejections.0.len(), 400);
+}

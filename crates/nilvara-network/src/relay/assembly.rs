@@ -33,6 +33,8 @@ pub struct Assembly {
     pub manifest: Arc<Manifest>,
     pub verified_chunk_count: usize,
     pub verified_bytes: u64,
+    /// The charged length of the same transactions.
+    pub charged_bytes: u64,
     salt: Salt,
     transactions: Vec<Option<Transaction>>,
     /// The index of each key that no cached transaction has matched.
@@ -57,6 +59,7 @@ impl Assembly {
         Self {
             verified_chunk_count: 0,
             verified_bytes: 0,
+            charged_bytes: 0,
             salt: Salt::new(block),
             chunks: chunks.map(|chunk| ChunkState::Open { missing_count: chunk.len() }).collect(),
             transactions,
@@ -164,6 +167,7 @@ impl Assembly {
         let transactions = self.transactions[self.get_chunk_range(chunk_index)].iter().flatten();
         let root = merkle::compute_root(transactions.clone().map(Transaction::witness_hash));
         if root == self.manifest.chunk_roots[chunk_index] {
+            self.charged_bytes += transactions.clone().map(Transaction::compute_charged_length).sum::<u64>();
             self.verified_bytes += transactions.map(|transaction| transaction.encoded_length() as u64).sum::<u64>();
             self.verified_chunk_count += 1;
             self.chunks[chunk_index] = ChunkState::Verified;

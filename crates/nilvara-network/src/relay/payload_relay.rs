@@ -68,7 +68,7 @@ struct PayloadState {
     height: u64,
     commitment: PayloadCommitment,
     content: Content,
-    /// The encoded length of a complete payload.
+    /// The charged length of a complete payload.
     byte_count: u64,
     /// How many transactions at the end of a published payload the cache does not yet hold as included.
     uncached_count: usize,
@@ -126,7 +126,7 @@ impl PayloadRelay {
         if let Some(state) = self.activate_block(block)
             && !matches!(state.content, Content::Complete(_))
         {
-            state.byte_count = payload.iter().map(|transaction| transaction.encoded_length() as u64).sum();
+            state.byte_count = payload.iter().map(Transaction::compute_charged_length).sum();
             state.uncached_count = payload.len();
             if state.manifest.is_none() {
                 state.push_hop_count = get_push_hop_count(context, &state.commitment);
@@ -272,12 +272,15 @@ impl PayloadRelay {
             {
                 assembly.fill_from_cache(&mut gossip.cache);
                 has_pending_work |= assembly.has_pending_work();
-                if assembly.verified_bytes > self.max_payload_bytes {
+                // The limits on a block's bytes and on its operations each allow a charge of `max_payload_bytes`.
+                if assembly.verified_bytes > self.max_payload_bytes
+                    || assembly.charged_bytes / 2 > self.max_payload_bytes
+                {
                     self.states.remove(&block);
                     return false;
                 }
                 if let Some(payload) = assembly.take_payload() {
-                    state.byte_count = assembly.verified_bytes;
+                    state.byte_count = assembly.charged_bytes;
                     fetch.log_completion(context.now);
                     context.deliver_event(Event::PayloadComplete { block, payload: payload.clone() });
                     (state.content, state.informed_slots) = (Content::Complete(payload), SlotSet::default());

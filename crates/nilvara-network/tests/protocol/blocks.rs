@@ -1,5 +1,7 @@
 //! Blocks and payloads.
 
+use nilvara_types::{Operation, PAYLOAD_BYTES_PER_OPERATION, Payload, TransactionBody};
+
 use crate::*;
 
 #[test]
@@ -182,6 +184,18 @@ fn a_stored_block_is_found_at_any_peer_until_it_is_pruned() {
 fn final_payloads_are_retained_up_to_four_times_the_payload_limit() {
     let payload = Arc::new(create_transactions(0..10));
     let max_payload_bytes = payload.iter().map(|transaction| transaction.encoded_length() as u64).sum();
+    assert_four_final_payloads_are_retained(payload, max_payload_bytes);
+}
+
+#[test]
+fn retained_no_ops_count_by_their_memory() {
+    let transaction = create_transaction(0, 0, 1);
+    let body = TransactionBody { operations: vec![Operation::Noop; 256], ..transaction.body().clone() };
+    let payload = Arc::new(vec![Transaction::new(body, transaction.authorization().clone()).unwrap()]);
+    assert_four_final_payloads_are_retained(payload, 256 * PAYLOAD_BYTES_PER_OPERATION);
+}
+
+fn assert_four_final_payloads_are_retained(payload: Payload, max_payload_bytes: u64) {
     let mut protocol = nilvara_network::Protocol::new(&NetworkConfig::default(), max_payload_bytes, [0; 32], 0);
     let blocks = Vec::from_iter((1..=8).map(|height| create_block(height, BlockBody::default(), &payload)));
     for block in blocks.clone() {
