@@ -81,6 +81,4 @@ even while it reports `syncing`, since its peers may be gone, and checks its fin
 ## Not solved
 
 - Old nodes call the adopted blocks' transfers pending for ever, and there is no receipt for them.
-- If the last block is a boundary that no reporter has left, the reporters also need a
-  third of the next table, which the command does not check.
-- Retirement belongs to the data directory. An operator who restores a backup undoes it.
+  `bug-k32-adopted-transfers-stay-pending.md` has the argument.

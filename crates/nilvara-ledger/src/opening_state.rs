@@ -3,14 +3,17 @@
 //! Issued balances and signing policies do not fit an [`OpeningBalance`]. Their encoding follows the other balances, as
 //! the amounts of entries whose asset is [`ISSUED_ASSET_TAG`], so `opening_balances_hash` covers it.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{
-    Amount, Genesis, ISSUED_ASSET_TAG, IssuedCurrency, OpeningBalance, PublicKey, SigningPolicy,
+    Amount, Genesis, ISSUED_ASSET_TAG, IssuedCurrency, NATIVE_ASSET, OpeningBalance, PublicKey, SigningPolicy,
     compute_opening_balances_hash, encode,
 };
 
 use crate::{
     GenesisError,
+    capacity::FOUNDING_ACCOUNT_COUNT,
     policy::{Policies, encode_policy},
     state::InitialState,
     tables::{AccountIndex, CellKey, Field, Tables},
@@ -96,13 +99,18 @@ impl InitialState {
     }
 }
 
-/// Returns the positive final balances by ascending account and asset, and then any extension.
+/// Returns the positive final balances, and then any extension. The accounts keep their order, and a founding account
+/// without a balance has an entry of 0, so that the same accounts have guaranteed capacity.
 pub fn list_opening_balances(tables: &Tables) -> Vec<OpeningBalance> {
     let (mut balances, mut extension) = (Vec::new(), Extension::default());
+    let mut empty_accounts = BTreeSet::from_iter((0..FOUNDING_ACCOUNT_COUNT).take(tables.final_counts.accounts));
     for cell in tables.cells.iter_from(0).filter(|cell| cell.final_value > 0) {
         let (account, amount) = (tables.accounts[cell.get_key().account].key, cell.final_value);
         match cell.get_key().field {
-            Field::Balance(asset) => balances.push(OpeningBalance { account, asset, amount }),
+            Field::Balance(asset) => {
+                empty_accounts.remove(&cell.get_key().account);
+                balances.push((cell.get_key().account, asset, amount));
+            }
             Field::IssuedBalance(index) => {
                 let currency = tables.currencies.get_currency(index);
                 extension
@@ -117,7 +125,10 @@ pub fn list_opening_balances(tables: &Tables) -> Vec<OpeningBalance> {
             Field::Sequence(_) | Field::Attribute(_) => {}
         }
     }
-    balances.sort_unstable_by_key(|balance| (balance.account, balance.asset));
+    balances.extend(empty_accounts.into_iter().map(|index| (index, NATIVE_ASSET, 0)));
+    balances.sort_unstable();
+    let to_balance = |(index, asset, amount)| OpeningBalance { account: tables.accounts[index].key, asset, amount };
+    let mut balances = Vec::from_iter(balances.into_iter().map(to_balance));
     if extension != Extension::default() {
         balances.extend(extension.to_entries());
     }

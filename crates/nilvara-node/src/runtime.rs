@@ -72,6 +72,19 @@ fn route_event(context: &Context, sync_requests: &mut RequestQueue, event: Event
     true
 }
 
+pub fn build_store_options(config: &NodeConfig, previous_key: Option<&SecretKey>) -> StoreOptions {
+    let default_options = StoreOptions::default();
+    StoreOptions {
+        segment_bytes: config.storage.segment_bytes.unwrap_or(default_options.segment_bytes),
+        certificate_heights: config.storage.certificate_heights.unwrap_or(default_options.certificate_heights),
+        retained_heights: config.storage.retained_heights,
+        min_free_bytes: config.storage.min_free_bytes.unwrap_or(0),
+        previous_key: previous_key.map(SecretKey::public_key),
+        initialize_thread: lower_thread_priority,
+        ..default_options
+    }
+}
+
 fn build_engine_setup(
     config: &NodeConfig,
     genesis: Arc<Genesis>,
@@ -116,17 +129,8 @@ pub fn run_node(
     nilvara_risk::check_genesis(&genesis).with_context(|| config.genesis_file.display().to_string())?;
     let key = read_key_file(&config.key_file)?;
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
-    let min_free_bytes = config.storage.min_free_bytes.unwrap_or(0);
-    let default_options = StoreOptions::default();
-    let store_options = StoreOptions {
-        segment_bytes: config.storage.segment_bytes.unwrap_or(default_options.segment_bytes),
-        certificate_heights: config.storage.certificate_heights.unwrap_or(default_options.certificate_heights),
-        retained_heights: config.storage.retained_heights,
-        min_free_bytes,
-        previous_key: previous_key.as_ref().map(SecretKey::public_key),
-        initialize_thread: lower_thread_priority,
-        ..default_options
-    };
+    let store_options = build_store_options(&config, previous_key.as_ref());
+    let min_free_bytes = store_options.min_free_bytes;
     let (store, mut recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     recovered.is_retired |= LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;

@@ -78,7 +78,7 @@ pub struct MarkerRecord {
 
 /// The files of one key on one network.
 pub struct KeyState {
-    directory: PathBuf,
+    pub directory: PathBuf,
     /// The marker as it is on disk, if it belongs to the open log.
     marker: Option<MarkerRecord>,
 }

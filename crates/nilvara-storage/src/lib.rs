@@ -17,6 +17,7 @@ mod identity;
 mod index;
 mod index_maintenance;
 mod index_run;
+mod lineage;
 mod log;
 mod model;
 mod reader;

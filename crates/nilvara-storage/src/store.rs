@@ -149,6 +149,7 @@ impl Store {
             failure,
             directory,
         };
+        store.signers.key_states.iter().try_for_each(|(_, state)| state.record_successor(genesis))?;
         store.register_keys()?;
         let (state, signers) = (&store.log.state, &store.signers);
         let recovered = Recovered {
@@ -179,6 +180,11 @@ impl Store {
     /// Makes the existing copies of a trusted directory untrusted at the next commit, as a new signing state does.
     pub fn renew_markers(&mut self) -> Result<()> {
         if self.signers.is_trusted { self.append_signer() } else { Ok(()) }
+    }
+
+    /// Returns the name of a network that has replaced `genesis`, and on which a key of this store has run.
+    pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
+        self.signers.key_states.iter().find_map(|(_, state)| state.find_successor_name(genesis).transpose()).transpose()
     }
 
     /// Returns the hash of the last block of the last appended finalization.

@@ -154,3 +154,11 @@ fn first_block_of_version_3_raises_the_capacity_of_a_larger_state_once() {
     assert_eq!(pay_accounts(&mut chain, 1_200..1_799, USD), None);
     assert_eq!(pay_accounts(&mut chain, 1_799..1_800, USD), Some(StateFull));
 }
+
+#[test]
+fn a_successor_keeps_the_order_that_selects_the_founding_accounts() {
+    let chain = Setup::new(&[(3, NATIVE_ASSET, 9), (0, USD, 0), (2, USD, 7), (1, NATIVE_ASSET, 5)]).create_chain();
+    let balances = chain.create_successor().ledger.reader().list_balances();
+    let entries = Vec::from_iter(balances.iter().map(|balance| (balance.account, balance.amount)));
+    assert_eq!(entries, [(3, 9), (0, 0), (2, 7), (1, 5)].map(|(account, amount)| (derive_key(account), amount)));
+}

@@ -4,25 +4,31 @@
 //! signer of each commit certificate, and that signer has stored a certified block at or above it. The highest
 //! certified block among the survivors therefore extends every final block, and the successor starts from it.
 
+mod founders;
 mod report;
 mod retirement;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context as _, Result, ensure};
-use nilvara_config::{NodeConfig, read_genesis, read_key_file};
+use founders::Reporters;
+use nilvara_config::{NetworkConfig, NodeConfig, read_genesis, read_key_file};
+use nilvara_network::is_valid_address;
 use nilvara_risk::{GenesisError, MAX_WINDOW_EPOCHS, check_parameters};
-use nilvara_storage::{Recovered, Store, StoreOptions};
+use nilvara_storage::{Recovered, Store};
 use nilvara_types::{
-    BlockHeader, Checkpoint, ExecutedBlock, Genesis, OpeningBalance, SecretKey, Signer, SignerTable, Work,
+    BlockHeader, Checkpoint, ExecutedBlock, Genesis, OpeningBalance, PublicKey, SecretKey, Signer, SignerTable, Work,
     compute_opening_balances_hash,
 };
 use report::Rank;
 pub use report::{CertifiedRange, RetirementReport};
 
-use crate::{recovery::recover_state, stored_history::read_stored_checkpoint, upgrade::open_store};
+use crate::{
+    boundary_table::compute_next_table, recovery::recover_state, runtime::build_store_options,
+    stored_history::read_stored_checkpoint, upgrade::open_store,
+};
 
 /// The stored blocks that a report carries, for survivors that are behind.
 const RECENT_HEIGHT_COUNT: u64 = 128;
@@ -36,8 +42,10 @@ pub struct Successor {
     pub adopted_blocks: Vec<ExecutedBlock>,
     /// The founders' share of the old network's signer weight.
     pub weight_share: f64,
-    /// The part of `weight_share` whose reports come from trusted disks.
-    pub trusted_weight_share: f64,
+    /// The reporters that have no weight, and so are no founders.
+    pub weightless_reporters: Vec<PublicKey>,
+    /// Why a block that some node has reported final may be missing.
+    pub finality_risks: Vec<String>,
 }
 
 /// The verified blocks of a report that extend this node's stored block.
@@ -51,7 +59,8 @@ struct Branch<'a> {
 pub struct StoppedNode {
     pub config: NodeConfig,
     pub key: SecretKey,
-    genesis: Arc<Genesis>,
+    pub previous_key: Option<SecretKey>,
+    pub genesis: Arc<Genesis>,
     store: Store,
     recovered: Recovered,
 }
@@ -63,10 +72,9 @@ impl StoppedNode {
         let directory = &config.data_directory;
         ensure!(directory.is_dir(), "data_directory {} does not exist", directory.display());
         let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
-        let options =
-            StoreOptions { previous_key: previous_key.map(|key| key.public_key()), ..StoreOptions::default() };
+        let options = build_store_options(&config, previous_key.as_ref());
         let (store, recovered) = open_store(&config, &genesis, &key.public_key(), options)?;
-        Ok(Self { config, key, genesis, store, recovered })
+        Ok(Self { config, key, previous_key, genesis, store, recovered })
     }
 
     fn read_header(&self, height: u64) -> Result<Option<BlockHeader>> {
@@ -161,21 +169,78 @@ impl StoppedNode {
         }
         let balances = ledger.reader().list_balances();
         let boundaries = self.list_window_boundaries(last_header.height, &adopted_blocks)?;
-        let old_table = self.find_newest_table(last_header.height, &boundaries, reports)?;
-
-        let select_founders = |requires_trust: bool| {
-            let reports = reports.iter().filter(|report| report.is_disk_trusted || !requires_trust);
-            let reporters: BTreeSet<_> = reports.map(|report| report.signer).collect();
-            let mut table = old_table.clone();
-            table.signers.retain(|signer| reporters.contains(&signer.key));
-            (table.compute_total_weight() as f64 / old_table.compute_total_weight() as f64, table.signers)
-        };
-        let ((weight_share, founders), (trusted_weight_share, _)) = (select_founders(false), select_founders(true));
+        let tables = self.list_last_tables(last_header.height, &adopted_blocks, reports)?;
+        let finality_risks = self.list_finality_risks(reports, &tables)?;
+        let reporters = Reporters::new(reports.iter())?;
+        let (weight_share, founders) = (reporters.compute_share(&tables[0]), reporters.list_founders(&tables[0]));
+        ensure!(!founders.is_empty(), "no reporter has signer weight");
         // The founders then reach the target vote rate with unchanged hash rates.
         let vote_work = (self.compute_median_work(&boundaries) as f64 * weight_share).ceil() as Work;
         let genesis = build_genesis(&self.genesis, &last_header, founders, vote_work, &balances);
         nilvara_risk::check_genesis(&genesis)?;
-        Ok(Successor { genesis, balances, last_header, adopted_blocks, weight_share, trusted_weight_share })
+        let weightless_reporters = (reports.iter().map(|report| report.signer))
+            .filter(|key| genesis.founders.iter().all(|founder| founder.key != *key))
+            .collect();
+        Ok(Successor {
+            genesis,
+            balances,
+            last_header,
+            adopted_blocks,
+            weight_share,
+            weightless_reporters,
+            finality_risks,
+        })
+    }
+
+    fn list_finality_risks(&self, reports: &[RetirementReport], tables: &[SignerTable]) -> Result<Vec<String>> {
+        let mut risks = Vec::new();
+        if let Some(name) = self.store.find_successor_name(&self.genesis)? {
+            risks.push(format!(
+                "this key has run on the successor {name:?}, but --config names its predecessor {:?}; to replace the \
+                 successor, retire and create with its node.toml",
+                self.genesis.name
+            ));
+        }
+        if self.recovered.conflict.is_some() || reports.iter().any(|report| report.is_halted) {
+            risks.push("a survivor has halted on conflicting certificates, and only one history can continue".into());
+        }
+        let reporters = Reporters::new(reports.iter())?;
+        let trusted_reporters = Reporters::new(reports.iter().filter(|report| report.is_disk_trusted))?;
+        let epoch_names = ["", " of the epoch that the last block ends"];
+        if let Some((table, epoch_name)) =
+            tables.iter().zip(epoch_names).find(|entry| !trusted_reporters.has_third(entry.0))
+        {
+            risks.push(format!(
+                "the reports have {:.1}% of the signer weight{epoch_name}, and those from trusted disks {:.1}%, expected \
+                 at least a third; add reports",
+                reporters.compute_share(table) * 100.0,
+                trusted_reporters.compute_share(table) * 100.0
+            ));
+        }
+        Ok(risks)
+    }
+
+    /// Returns this node's configuration for a successor, with paths relative to the successor's directory.
+    pub fn build_successor_config(&self, reports: &[RetirementReport]) -> Result<NodeConfig> {
+        let mut config = NodeConfig {
+            genesis_file: "genesis.json".into(),
+            key_file: self.config.key_file.canonicalize()?,
+            previous_key_file: None,
+            key_state_directory: Some(self.config.get_key_state_directory(&self.config.key_file).canonicalize()?),
+            data_directory: "data".into(),
+            ..self.config.clone()
+        };
+        (config.consensus.checkpoint, config.consensus.reference_hash_rate) = (None, None);
+        let NetworkConfig { advertised_address, bootstrap_addresses, .. } = &mut config.network;
+        for address in reports.iter().flat_map(|report| &report.advertised_address) {
+            if is_valid_address(address)
+                && advertised_address.as_ref() != Some(address)
+                && !bootstrap_addresses.contains(address)
+            {
+                bootstrap_addresses.push(address.clone());
+            }
+        }
+        Ok(config)
     }
 
     /// Returns the headers of the last `window_epochs` boundaries up to `last_height`, newest first.
@@ -196,22 +261,28 @@ impl StoppedNode {
             .collect()
     }
 
-    /// Returns the table of the last of `boundaries`, or the previous table if no reporter has committed that boundary.
-    fn find_newest_table(
+    /// Returns the tables that may have committed a block above `last_height`: that of its children, and then its own if it
+    /// is a boundary. Lost nodes may have entered the next epoch although no reporter has.
+    fn list_last_tables(
         &self,
         last_height: u64,
-        boundaries: &[BlockHeader],
+        adopted_blocks: &[ExecutedBlock],
         reports: &[RetirementReport],
-    ) -> Result<SignerTable> {
-        let tables = reports.iter().flat_map(|report| &report.ranges).flat_map(|range| &range.next_table);
-        // Only the reports decide on a boundary at `last_height`, because this node may have stored it since.
-        let stored_height = self.recovered.stored_height.min(last_height.saturating_sub(1));
-        let reported = (boundaries.iter().take_while(|header| header.height > stored_height))
-            .find_map(|header| tables.clone().find(|table| header.next_table_hash == Some(table.compute_hash())));
-        match reported {
-            Some(table) => Ok(table.clone()),
-            None => Ok(self.read_checkpoint(stored_height / self.genesis.parameters.epoch_length)?.table),
-        }
+    ) -> Result<Vec<SignerTable>> {
+        let (epoch_length, stored_height) = (self.genesis.parameters.epoch_length, self.recovered.stored_height);
+        let find_table = |epoch: u64| {
+            let heights = stored_height + 1..=epoch * epoch_length;
+            let branch =
+                Vec::from_iter(adopted_blocks.iter().filter(|executed| heights.contains(&executed.block.height())));
+            let Some(boundary) = branch.last() else { return Ok(self.read_checkpoint(epoch)?.table) };
+            let mut tables = reports.iter().flat_map(|report| &report.ranges).flat_map(|range| &range.next_table);
+            match tables.find(|table| boundary.block.header().next_table_hash == Some(table.compute_hash())) {
+                Some(table) => Ok(table.clone()),
+                None => compute_next_table(&self.genesis, &self.store.create_reader(), &branch)?
+                    .with_context(|| format!("the block at height {} names no signer table", heights.end())),
+            }
+        };
+        (last_height.saturating_sub(1) / epoch_length..=last_height / epoch_length).rev().map(find_table).collect()
     }
 
     /// Returns the median `vote_work` at the starts of the signer window's epochs. That of the last block may reflect a

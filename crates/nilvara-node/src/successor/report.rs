@@ -9,7 +9,9 @@ use nilvara_types::{
 
 use crate::upgrade::verify_legacy_certificate;
 
-const REPORT_VERSION: u8 = 2;
+const REPORT_VERSION: u8 = 3;
+/// Has only the fields up to `ranges`, and one signature.
+const PREVIOUS_REPORT_VERSION: u8 = 2;
 
 /// What one signer knew when it stopped signing permanently.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -23,6 +25,11 @@ pub struct RetirementReport {
     pub final_hash: Hash,
     /// One chain, from the recent stored blocks to the highest certified block.
     pub ranges: Vec<CertifiedRange>,
+    /// The key that `signer` replaces. It signs the report too, and its weight goes to `signer`.
+    pub previous_signer: Option<PublicKey>,
+    /// Whether the node holds two conflicting certificates.
+    pub is_halted: bool,
+    pub advertised_address: Option<String>,
 }
 
 /// Consecutive blocks of one epoch.
@@ -38,18 +45,49 @@ pub struct CertifiedRange {
 }
 
 impl RetirementReport {
-    pub fn encode_signed(&self, key: &SecretKey) -> Vec<u8> {
-        encode(&(REPORT_VERSION, self, key.sign(&Hash::compute(Domain::RetirementReport, self))))
+    /// `keys` are those of `signer` and then of `previous_signer`.
+    pub fn encode_signed<'a>(&self, keys: impl IntoIterator<Item = &'a SecretKey>) -> Vec<u8> {
+        let message = Hash::compute(Domain::RetirementReport, self);
+        encode(&(REPORT_VERSION, self, Vec::from_iter(keys.into_iter().map(|key| key.sign(&message)))))
     }
 
     pub fn decode_signed(bytes: &[u8]) -> Result<Self> {
-        let [REPORT_VERSION, content @ ..] = bytes else {
-            bail!("not a retirement report of version {REPORT_VERSION}")
-        };
-        let (report, signature): (Self, Signature) = borsh::from_slice(content).context("the report is corrupt")?;
-        let message = Hash::compute(Domain::RetirementReport, &report);
-        ensure!(SignatureClaim { key: report.signer, message, signature }.is_valid(), "the signature is invalid");
+        let (report, message, signatures) = match bytes {
+            [REPORT_VERSION, content @ ..] => borsh::from_slice(content).map(|(report, signatures)| {
+                let message = Hash::compute(Domain::RetirementReport, &report);
+                (report, message, signatures)
+            }),
+            [PREVIOUS_REPORT_VERSION, content @ ..] => Self::decode_previous_version(content),
+            _ => bail!("not a retirement report of version {PREVIOUS_REPORT_VERSION} or {REPORT_VERSION}"),
+        }
+        .context("the report is corrupt")?;
+        let mut claims =
+            report.list_keys().zip(&signatures).map(|(key, &signature)| SignatureClaim { key, message, signature });
+        let is_valid = report.list_keys().count() == signatures.len() && claims.all(|claim| claim.is_valid());
+        ensure!(is_valid, "the signature is invalid");
         Ok(report)
+    }
+
+    fn decode_previous_version(content: &[u8]) -> std::io::Result<(Self, Hash, Vec<Signature>)> {
+        let (fields, signature) = borsh::from_slice(content)?;
+        let message = Hash::compute(Domain::RetirementReport, &fields);
+        let (network_id, signer, is_disk_trusted, final_height, final_hash, ranges) = fields;
+        let report = Self {
+            network_id,
+            signer,
+            is_disk_trusted,
+            final_height,
+            final_hash,
+            ranges,
+            previous_signer: None,
+            is_halted: false,
+            advertised_address: None,
+        };
+        Ok((report, message, vec![signature]))
+    }
+
+    pub fn list_keys(&self) -> impl Iterator<Item = PublicKey> + use<> {
+        [self.signer].into_iter().chain(self.previous_signer)
     }
 
     pub fn get_certified_height(&self) -> u64 {

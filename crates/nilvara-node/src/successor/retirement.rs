@@ -2,7 +2,7 @@
 
 use anyhow::{Context as _, Result};
 use nilvara_consensus::decode_signing_state;
-use nilvara_types::{Certificate, ExecutedBlock};
+use nilvara_types::{Certificate, ExecutedBlock, SecretKey};
 
 use super::{CertifiedRange, RECENT_HEIGHT_COUNT, RetirementReport, StoppedNode};
 use crate::{boundary_table::compute_next_table, upgrade::LegacyRecord};
@@ -25,6 +25,9 @@ impl StoppedNode {
             final_height,
             final_hash,
             ranges,
+            previous_signer: self.previous_key.as_ref().map(SecretKey::public_key),
+            is_halted: self.recovered.conflict.is_some(),
+            advertised_address: self.config.network.advertised_address.clone(),
         })
     }
 

@@ -9,7 +9,8 @@ use nilvara_consensus::{
 use nilvara_core::sync::test_history::{TestHistory, create_key};
 use nilvara_fuzz::{Format, fuzz_decoder};
 use nilvara_ledger::{Ledger, MempoolLimits, Selection};
-use nilvara_types::{Block, BlockRisk, Certificate, Hash, Phase, Statement, Vote, encode};
+use nilvara_storage::initialize_signing_state;
+use nilvara_types::{Block, BlockRisk, Certificate, Domain, Hash, Phase, Statement, Vote, encode};
 use tempfile::TempDir;
 
 use super::*;
@@ -53,13 +54,17 @@ fn create_report(fixture: &TestHistory, heights: RangeInclusive<usize>) -> Retir
     let mut blocks = Vec::from_iter(fixture.blocks.values().take(*heights.end()).cloned());
     let certificate = sign_certificate(&checkpoint, &blocks.last().unwrap().block, Phase::Prepare);
     let later_headers = blocks.drain(heights.start()..).map(|executed| executed.block.header().clone()).collect();
+    let next_table = blocks.last().unwrap().block.header().next_table_hash.map(|_| checkpoint.table.clone());
     RetirementReport {
         network_id: checkpoint.network_id,
         signer: create_key().public_key(),
         is_disk_trusted: true,
         final_height: 0,
         final_hash: checkpoint.boundary,
-        ranges: vec![CertifiedRange { blocks, later_headers, certificate, next_table: None }],
+        ranges: vec![CertifiedRange { blocks, later_headers, certificate, next_table }],
+        previous_signer: None,
+        is_halted: false,
+        advertised_address: None,
     }
 }
 
@@ -131,20 +136,23 @@ fn a_final_block_outside_the_adopted_chain_is_refused() {
     }
 }
 
-#[test]
-fn the_blocks_above_a_committed_boundary_that_is_not_stored_are_adopted() {
+/// Opens a node whose tentative blocks up to `last_height` have one own vote in `vote_divisor`. It has committed each
+/// boundary below the last block.
+fn open_tentative_node(last_height: u64, vote_divisor: u64) -> (StoppedNode, Arc<Block>, TempDir) {
     let (mut fixture, directory, key) = (TestHistory::new(3, 4, 1), tempfile::tempdir().unwrap(), create_key());
     Arc::make_mut(&mut fixture.genesis).parameters.initial_vote_work = 1;
+    initialize_signing_state(directory.path(), &key.public_key()).unwrap();
     let StoppedNode { config, mut store, genesis, .. } =
         StoppedNode::open(write_config(&fixture, directory.path())).unwrap();
     let mut ledger = Ledger::from_genesis(genesis.clone(), &fixture.balances, MempoolLimits::default()).unwrap();
     let (mut block, mut state) = (Arc::new(genesis.build_block()), ChainState::from_genesis(&genesis));
     let (mut certificate, mut evidence) = (None, Vec::new());
-    for height in 1..=8 {
+    for height in 1..=last_height {
+        let get_miner = |nonce| if nonce % vote_divisor == 0 { key.public_key() } else { PublicKey([7; 32]) };
         let vote_count = genesis.parameters.votes_per_block.into();
-        let votes = Vec::from_iter((0..vote_count).map(|nonce| Vote::new(block.hash(), key.public_key(), 0, nonce)));
+        let votes = Vec::from_iter((0..vote_count).map(|nonce| Vote::new(block.hash(), get_miner(nonce), 0, nonce)));
         let draft = BlockDraft::assemble(&genesis, &state, &[VoteSource { block: &block, votes: &votes }], certificate);
-        let miners = vec![key.public_key(); votes.len()];
+        let miners = Vec::from_iter((0..vote_count).map(get_miner));
         let built = ledger.build_payload(block.hash(), height, &miners, Selection::Given(&[])).unwrap();
         let checkpoint = state.build_checkpoint(&genesis);
         block = Arc::new(draft.sign_block(&key, built.commitment()));
@@ -154,13 +162,19 @@ fn the_blocks_above_a_committed_boundary_that_is_not_stored_are_adopted() {
         store.append_block(&ExecutedBlock { block: block.clone(), payload, rejections }).unwrap();
         let is_boundary = genesis.parameters.is_epoch_boundary(height);
         certificate = (!is_boundary).then(|| sign_certificate(&checkpoint, &block, Phase::Prepare));
-        evidence.extend(is_boundary.then(|| sign_certificate(&checkpoint, &block, Phase::Commit)));
+        let phase = if height < last_height { Phase::Commit } else { Phase::Prepare };
+        evidence.extend(is_boundary.then(|| sign_certificate(&checkpoint, &block, phase)));
     }
-    store.append_signing_state(&encode(&(SIGNING_STATE_VERSION, DurableState::default(), evidence))).unwrap();
+    let state = DurableState { is_trusted: true, ..DurableState::default() };
+    store.append_signing_state(&encode(&(SIGNING_STATE_VERSION, state, evidence))).unwrap();
     store.commit().unwrap();
     drop(store);
+    (StoppedNode::open(config).unwrap(), block, directory)
+}
 
-    let mut node = StoppedNode::open(config).unwrap();
+#[test]
+fn the_blocks_above_a_committed_boundary_that_is_not_stored_are_adopted() {
+    let (mut node, block, _directory) = open_tentative_node(8, 1);
     let successor = node.retire_key().and_then(|report| node.derive_successor(&[report])).unwrap();
     assert_eq!((successor.last_header.compute_hash(), successor.adopted_blocks.len()), (block.parent(), 7));
 }
@@ -180,7 +194,8 @@ fn the_report_of_an_untrusted_disk_makes_a_founder_and_adds_no_trusted_weight() 
     for _ in 0..2 {
         let mut node = StoppedNode::open(config.clone()).unwrap();
         let successor = node.retire_key().and_then(|report| node.derive_successor(&[report])).unwrap();
-        assert_eq!((successor.weight_share, successor.trusted_weight_share), (1.0, 0.0));
+        assert_eq!(successor.weight_share, 1.0);
+        assert!(successor.finality_risks[0].contains("those from trusted disks 0.0%"));
     }
 }
 
@@ -201,4 +216,104 @@ fn a_mutated_and_signed_report_cannot_change_the_successor() {
         assert_eq!((&successor.genesis, list_outcomes(&successor)), (&expected.genesis, list_outcomes(&expected)));
         true
     });
+}
+
+fn derive_own_successor(node: &mut StoppedNode) -> Successor {
+    node.retire_key().and_then(|report| node.derive_successor(&[report])).unwrap()
+}
+
+#[test]
+fn a_prepared_boundary_needs_a_third_of_the_next_table() {
+    let (mut node, boundary, _directory) = open_tentative_node(3, 8);
+    let successor = derive_own_successor(&mut node);
+    assert_eq!(&successor.last_header, boundary.header());
+    assert!(successor.weight_share < 1.0 && successor.finality_risks.is_empty());
+
+    let reports = [node.retire_key().unwrap()];
+    let tables = node.list_last_tables(3, &successor.adopted_blocks, &reports).unwrap();
+    assert_eq!(Some(tables[0].compute_hash()), boundary.header().next_table_hash);
+    assert_eq!(tables[1..], [node.genesis.build_signer_table()]);
+    let build_table = |other_weight| {
+        let signers = vec![
+            Signer { key: reports[0].signer, weight: 10 },
+            Signer { key: PublicKey([7; 32]), weight: other_weight },
+        ];
+        SignerTable { signers, signer_risk: 0.0 }
+    };
+    for (other_weights, expected_count) in [([20, 20], 0), ([21, 20], 1), ([20, 21], 1)] {
+        assert_eq!(node.list_finality_risks(&reports, &other_weights.map(build_table)).unwrap().len(), expected_count);
+    }
+}
+
+#[test]
+fn a_halt_of_any_reporter_is_a_risk() {
+    let fixture = create_fixture();
+    let (StoppedNode { config, mut store, .. }, _directory) = open_node(&fixture, 1);
+    store.append_conflict(&[1, 2].map(|height| fixture.proofs[&height].certificate.clone()), 1).unwrap();
+    store.commit().unwrap();
+    drop(store);
+    let reports = [StoppedNode::open(config).unwrap().retire_key().unwrap(), create_report(&fixture, 1..=1)];
+    let (node, _other_directory) = open_node(&fixture, 1);
+    assert!(node.derive_successor(&reports).unwrap().finality_risks[0].contains("has halted"));
+    assert_eq!(node.derive_successor(&reports[1..]).unwrap().finality_risks, [""; 0]);
+}
+
+#[test]
+fn a_network_is_not_continued_again_once_the_key_has_run_on_its_successor() {
+    let (mut node, _, directory) = open_tentative_node(2, 1);
+    let successor = derive_own_successor(&mut node);
+    assert_eq!(derive_own_successor(&mut node).finality_risks, [""; 0]);
+
+    let mut config = node.build_successor_config(&[]).unwrap();
+    (config.genesis_file, config.data_directory) = (directory.path().join("next.json"), directory.path().join("next"));
+    write_genesis(&config.genesis_file, &successor.genesis, &successor.balances).unwrap();
+    initialize_signing_state(&config.data_directory, &node.key.public_key()).unwrap();
+    let mut next_node = StoppedNode::open(config.clone()).unwrap();
+    assert!(next_node.recovered.is_disk_trusted);
+    assert!(derive_own_successor(&mut node).finality_risks[0].contains("this key has run on the successor"));
+    assert_eq!(derive_own_successor(&mut next_node).finality_risks, [""; 0]);
+
+    // What a repeated `create` with `--allow-lost-finality` writes.
+    config.data_directory = directory.path().join("repeated");
+    initialize_signing_state(&config.data_directory, &node.key.public_key()).unwrap();
+    assert!(!StoppedNode::open(config).unwrap().recovered.is_disk_trusted);
+}
+
+#[test]
+fn the_weight_of_a_previous_key_goes_to_the_key_that_replaces_it() {
+    let (StoppedNode { mut config, .. }, _, directory) = open_tentative_node(2, 1);
+    let new_key = SecretKey::derive_insecure("replacement", 0);
+    config.previous_key_file = Some(std::mem::replace(&mut config.key_file, directory.path().join("new.key")));
+    write_key_file(&config.key_file, &new_key).unwrap();
+    let mut node = StoppedNode::open(config).unwrap();
+    let report = node.retire_key().unwrap();
+    assert!(RetirementReport::decode_signed(&report.encode_signed([&new_key])).is_err());
+    assert!(RetirementReport::decode_signed(&report.encode_signed([&new_key, &new_key])).is_err());
+    let report = RetirementReport::decode_signed(&report.encode_signed([&new_key, &create_key()])).unwrap();
+    let successor = node.derive_successor(&[report]).unwrap();
+    assert_eq!(successor.genesis.founders, [Signer { key: new_key.public_key(), weight: 1 }]);
+    assert_eq!(successor.finality_risks, [""; 0]);
+}
+
+#[test]
+fn a_report_of_the_previous_version_is_read() {
+    let report = create_report(&create_fixture(), 2..=2);
+    let fields = (report.network_id, report.signer, true, report.final_height, report.final_hash, &report.ranges);
+    let bytes = encode(&(2_u8, fields, create_key().sign(&Hash::compute(Domain::RetirementReport, &fields))));
+    assert_eq!(RetirementReport::decode_signed(&bytes).unwrap(), report);
+}
+
+#[test]
+fn the_successor_dials_the_other_reporters_and_has_its_own_reference_hash_rate() {
+    let fixture = create_fixture();
+    let (mut node, _directory) = open_node(&fixture, 0);
+    node.config.consensus.reference_hash_rate = Some(1e6);
+    node.config.network.bootstrap_addresses = vec!["lost:1".into()];
+    let reports = ["other:1", "no port", "other:1", "own:1"].map(|address| {
+        node.config.network.advertised_address = Some(address.into());
+        node.retire_key().unwrap()
+    });
+    let config = node.build_successor_config(&reports).unwrap();
+    assert_eq!(config.network.bootstrap_addresses, ["lost:1", "other:1"]);
+    assert_eq!(config.consensus.reference_hash_rate, None);
 }

@@ -11,7 +11,7 @@ use nilvara_backoffice::{AdoptedBlocks, ChecksummedFile, PredecessorHistory};
 use nilvara_config::{NodeConfig, write_genesis};
 use nilvara_node::{RetirementReport, StoppedNode, Successor};
 use nilvara_storage::initialize_signing_state;
-use nilvara_types::{ExecutedBlock, NetworkId};
+use nilvara_types::ExecutedBlock;
 use serde_json::json;
 
 use crate::{
@@ -70,8 +70,9 @@ struct CreateArguments {
     /// The directory to create, with the new genesis, configuration and data directory.
     #[arg(long, value_name = "DIR")]
     output_directory: PathBuf,
-    /// Accepts reports with under a third of the weight. Off because transfers that a lost node reported final may then
-    /// be missing. Use it only if no further report can be had. See journal/successor-network.md.
+    /// Accepts reports with under a third of the weight, a halted network, and one whose earlier successor this key has
+    /// run on. Off because final transfers may then be missing. Use it only if no further report can be had, or to
+    /// abandon that successor. See journal/successor-network.md.
     #[arg(long)]
     allow_lost_finality: bool,
     /// The report of every survivor. Their keys become the founders.
@@ -104,12 +105,13 @@ async fn export_history(arguments: &HistoryArguments, output: Output) -> Result<
 fn retire_node(config_file: &Path, report_file: &Path, output: Output) -> Result<()> {
     let mut node = StoppedNode::open(NodeConfig::read(config_file)?)?;
     let report = node.retire_key()?;
-    create_file(report_file, &report.encode_signed(&node.key))?;
-    let RetirementReport { signer, final_height, .. } = report;
+    create_file(report_file, &report.encode_signed([&node.key].into_iter().chain(&node.previous_key)))?;
+    let RetirementReport { network_id, signer, final_height, .. } = report;
     let certified_height = report.get_certified_height();
     output.print_result(
-        &json!({ "signer": signer, "final_height": final_height, "certified_height": certified_height }),
+        &json!({ "network_id": network_id, "signer": signer, "final_height": final_height, "certified_height": certified_height }),
         &format_fields(&[
+            ("Old network", format!("{} ({network_id})", node.genesis.name)),
             ("Retired signer", signer.to_string()),
             ("Final height", final_height.to_string()),
             ("Certified height", certified_height.to_string()),
@@ -124,16 +126,15 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         .collect::<Result<_>>()?;
     let node = StoppedNode::open(NodeConfig::read(&arguments.config)?)?;
     let successor = node.derive_successor(&reports)?;
-    let Successor { genesis, last_header, weight_share, trusted_weight_share, .. } = &successor;
+    let Successor { genesis, last_header, weight_share, weightless_reporters, finality_risks, .. } = &successor;
     let share_text = format!("{:.1}% of the signer weight", weight_share * 100.0);
     ensure!(
-        trusted_weight_share * 3.0 >= 1.0 || arguments.allow_lost_finality,
-        "the reports have {share_text}, and those from trusted disks {:.1}%, expected at least a third; add reports, or \
-         see --allow-lost-finality",
-        trusted_weight_share * 100.0
+        finality_risks.is_empty() || arguments.allow_lost_finality,
+        "final transfers may be missing from the successor: {}; see --allow-lost-finality",
+        finality_risks.join("; ")
     );
     let directory = &arguments.output_directory;
-    write_successor(directory, &node, &successor, reports[0].network_id)
+    write_successor(directory, &node, &successor, &reports)
         .with_context(|| format!("cannot create {}", directory.display()))?;
 
     let (network_id, last_hash) = (genesis.compute_network_id(), last_header.compute_hash());
@@ -144,37 +145,32 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         "last_hash": last_hash,
         "founder_count": genesis.founders.len(),
         "weight_share": weight_share,
+        "weightless_reporters": weightless_reporters,
         "outcome_count": outcome_count,
     });
-    let text = format_fields(&[
+    let mut fields = vec![
+        ("Old network", format!("{} ({})", node.genesis.name, node.genesis.compute_network_id())),
         ("New network id", network_id.to_string()),
         ("Last old block", format!("height {} ({last_hash})", last_header.height)),
         ("Founders", format!("{}, with {share_text}", genesis.founders.len())),
         ("Rows in outcomes.csv", outcome_count.to_string()),
-    ]);
-    output.print_result(&result, &text)
+    ];
+    fields.extend(weightless_reporters.iter().map(|key| ("Reporter without weight", key.to_string())));
+    output.print_result(&result, &format_fields(&fields))
 }
 
 fn write_successor(
     directory: &Path,
     node: &StoppedNode,
     successor: &Successor,
-    old_network_id: NetworkId,
+    reports: &[RetirementReport],
 ) -> Result<()> {
-    let mut config = NodeConfig {
-        genesis_file: "genesis.json".into(),
-        key_file: node.config.key_file.canonicalize()?,
-        previous_key_file: None,
-        key_state_directory: Some(node.config.get_key_state_directory(&node.config.key_file).canonicalize()?),
-        data_directory: "data".into(),
-        ..node.config.clone()
-    };
-    config.consensus.checkpoint = None;
+    let config = node.build_successor_config(reports)?;
     fs::create_dir(directory)?;
     write_genesis(&directory.join(&config.genesis_file), &successor.genesis, &successor.balances)?;
     create_file(&directory.join("outcomes.csv"), format_outcomes(&successor.adopted_blocks).as_bytes())?;
     let adopted = AdoptedBlocks {
-        network_id: old_network_id,
+        network_id: node.genesis.compute_network_id(),
         last_header: successor.last_header.clone(),
         blocks: successor.adopted_blocks.clone(),
     };

@@ -1,0 +1,16 @@
+# Transfers that a successor adopted have no receipt, and stay `pending` on old nodes
+
+Known from a rehearsal of the successor procedure, which ended at final height 13 and certified height 14. **Not fixed.** No final
+transfer is lost, and no answer is false.
+
+A successor starts from the highest certified block, so it executes a few blocks that no survivor has finalized. Each way to avoid that
+breaks a stronger promise:
+
+| Option | Why it fails |
+|---|---|
+| Do not adopt them | Take two runs that the survivors cannot tell apart. In one, the lost nodes received the survivors' commits and reported the block final; in the other they did not. The first run needs the block, so both adopt it |
+| Issue a receipt | A receipt is a commit certificate of over two thirds of the old weight. The survivors have less, and a verifier that accepted less would accept a forgery by one side of a partition |
+| Let old nodes answer `final` | An old node cannot know which reports the operators use in the end, or whether they start that successor. Another set of reports can adopt a rival of a prepared block |
+
+The successor's genesis names the hash of the last adopted block, and `adopted.blocks` holds the blocks that lead to it. So their outcomes
+can be verified against the successor's network id, which `successor history` does. `outcomes.csv` lists them.
