@@ -133,9 +133,9 @@ impl StorageWorker {
 
     fn install_snapshot(&mut self, snapshot: Box<VerifiedSnapshot>) -> Result<()> {
         self.store.commit()?;
-        let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs } = &*snapshot;
-        // The engine may have reached the snapshot's height during the download.
-        if metadata.block.height() <= self.context.store.get_stored_height() {
+        let VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs, .. } = &*snapshot;
+        // The engine may have reached the snapshot's height during the download, or stored a block of another history.
+        if !snapshot.extends_block(self.store.get_last_hash()) {
             self.context.send_to_sync(SyncInput::Applied);
             return Ok(());
         }

@@ -49,6 +49,10 @@ impl History for StoredHistory<'_> {
         log_failure(self.0.read_header(height))?.into_option()
     }
 
+    fn read_pruned_headers(&self, height: u64) -> Vec<BlockHeader> {
+        log_failure(self.0.read_pruned_headers(height)).unwrap_or_default()
+    }
+
     fn read_finality_proof(&self, height: u64) -> Option<FinalityProof> {
         log_failure(self.0.read_finality_proof(height))?.into_option()
     }

@@ -41,10 +41,16 @@ impl SyncWorker {
                 self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
             effects.drain(..).for_each(|effect| self.start_effect(effect));
             if now >= log_time
-                && let Some(SyncProgress { height, proven_height, missing_chunk_count }) =
+                && let Some(SyncProgress { height, proven_height, missing_chunk_count, has_unproven_ancestry }) =
                     self.synchronizer.get_progress()
             {
                 tracing::info!(height, proven_height, missing_chunk_count, "syncing");
+                if has_unproven_ancestry {
+                    tracing::warn!(
+                        "no peer proves that its snapshot extends the stored block at height {height}; connect to a node \
+                         that holds older blocks, or start with an empty data_directory"
+                    );
+                }
                 log_time = now + PROGRESS_LOG_INTERVAL;
             }
         }

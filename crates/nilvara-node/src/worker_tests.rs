@@ -213,7 +213,8 @@ async fn a_finalization_of_a_replaced_engine_reaches_the_new_one() {
     let proof = node.history.proofs[&4].clone();
     {
         let _gate = node.ledger_gate.lock();
-        let snapshot = VerifiedSnapshot { metadata, importer, risk: RISK, proof, epoch_proofs: Vec::new() };
+        let (epoch_proofs, ancestor_hashes) = (Vec::new(), vec![node.context.genesis.build_block().hash()]);
+        let snapshot = VerifiedSnapshot { metadata, importer, risk: RISK, proof, epoch_proofs, ancestor_hashes };
         node.context.send_to_storage(StorageTask::InstallSnapshot(snapshot.into()));
         node.finalize_block(5, true);
         node.persist_signature(Vec::new());

@@ -26,6 +26,7 @@ pub(crate) struct Disk {
     /// The committed blocks above `pruned_height`.
     blocks: Vec<Arc<Block>>,
     pruned_height: u64,
+    pruned_headers: BTreeMap<u64, BlockHeader>,
 }
 
 impl Disk {
@@ -79,7 +80,9 @@ impl Disk {
         let (height, stored_height) = (snapshot.block.height(), self.get_stored_height());
         if height > self.get_snapshot_height() {
             self.pruned_height = if height > stored_height { height } else { self.get_snapshot_height() };
-            self.blocks.retain(|block| block.height() > self.pruned_height);
+            let pruned_blocks = self.blocks.extract_if(.., |block| block.height() <= self.pruned_height);
+            let blocks = pruned_blocks.chain(self.snapshot.take().map(|snapshot| snapshot.block));
+            self.pruned_headers.extend(blocks.map(|block| (block.height(), block.header().clone())));
             self.tentative_blocks.retain(|(tentative_height, _), _| *tentative_height > height);
             self.proofs = self.proofs.split_off(&self.pruned_height);
             self.snapshot = Some(snapshot);
@@ -108,6 +111,10 @@ impl History for DiskHistory<'_> {
 
     fn read_header(&self, height: u64) -> Option<BlockHeader> {
         Some(self.disk.get_block(height)?.header().clone())
+    }
+
+    fn read_pruned_headers(&self, height: u64) -> Vec<BlockHeader> {
+        self.disk.pruned_headers.get(&height).cloned().into_iter().collect()
     }
 
     fn read_finality_proof(&self, height: u64) -> Option<FinalityProof> {

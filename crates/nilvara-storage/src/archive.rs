@@ -1,7 +1,7 @@
 //! Old blocks fetched from peers: those that an installed snapshot skipped, and replacements of damaged ones.
 //!
-//! The log only grows upward, so these go into immutable segments beside it. Their heights follow a fixed grid, so two
-//! segments never overlap. See `journal/history-archive.md`.
+//! The log only grows upward, so these go into immutable segments beside it. Their heights follow a fixed grid. A
+//! segment starts later if no peer holds its first blocks, and a longer one may then contain it. See `journal/history-archive.md`.
 
 use std::ops::RangeInclusive;
 
@@ -58,9 +58,13 @@ impl StoreReader {
         let _guard = self.archive_index.coverage_lock.lock();
         history.view.write().archived_segments.insert(first_height, segment);
         let result = self.archive_index.add_heights(history, first_height..=segment.number, &self.options);
-        result.inspect_err(|_| {
-            history.view.write().archived_segments.remove(&first_height);
-        })
+        let segments = &mut history.view.write().archived_segments;
+        match result {
+            // A contained segment would hide the blocks that replace its damaged ones.
+            Ok(()) => segments.retain(|first, other| *first <= first_height || other.number > segment.number),
+            Err(_) => drop(segments.remove(&first_height)),
+        }
+        result
     }
 
     /// Deletes the archive's segments that end below `height`.
@@ -87,7 +91,7 @@ pub struct ArchiveWriter {
 }
 
 impl ArchiveWriter {
-    /// `heights` must come from [`StoreReader::take_missing_heights`].
+    /// `heights` must be the end of a result of [`StoreReader::take_missing_heights`].
     pub fn new(reader: StoreReader, heights: RangeInclusive<u64>) -> Result<Self> {
         let segment = SegmentId { number: *heights.end(), first_height: *heights.start() };
         let file = AtomicFile::create(&segment.get_path(&reader.history.archive_files.directory, LOG_EXTENSION))?;

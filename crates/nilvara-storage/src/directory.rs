@@ -15,6 +15,7 @@ pub const INDEX_DIRECTORY: &str = "index";
 pub const EPOCH_DIRECTORY: &str = "epochs";
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 pub const ARCHIVE_DIRECTORY: &str = "archive";
+pub const HEADER_DIRECTORY: &str = "headers";
 pub const IDENTITY_DIRECTORY: &str = "identity";
 const NETWORK_DIRECTORY: &str = "network";
 pub const FORMAT_FILE: &str = "format";
@@ -87,6 +88,7 @@ impl DataDirectory {
             EPOCH_DIRECTORY,
             SNAPSHOT_DIRECTORY,
             ARCHIVE_DIRECTORY,
+            HEADER_DIRECTORY,
             IDENTITY_DIRECTORY,
             NETWORK_DIRECTORY,
         ] {

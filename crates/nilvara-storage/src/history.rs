@@ -48,6 +48,13 @@ impl HistoryView {
         self.segments[..self.count_segments_through(height)].last().copied()
     }
 
+    /// Returns the height after the last segment, of the log or the archive, that lies below `height`.
+    pub fn find_pruning_end(&self, height: u64) -> u64 {
+        let mut archived_ends = self.archived_segments.range(..height).rev().map(|(_, segment)| segment.number + 1);
+        let archived_end = archived_ends.find(|end| *end <= height);
+        archived_end.max(self.find_log_segment(height).map(|segment| segment.first_height)).unwrap_or(0)
+    }
+
     fn find_archived_segment(&self, height: u64) -> Option<SegmentId> {
         let (_, segment) = self.archived_segments.range(..=height).next_back()?;
         (height <= segment.number).then_some(*segment)

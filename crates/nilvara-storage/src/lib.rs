@@ -20,6 +20,7 @@ mod index_run;
 mod lineage;
 mod log;
 mod model;
+mod pruned_headers;
 mod reader;
 mod record;
 mod segment;

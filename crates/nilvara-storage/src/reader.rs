@@ -25,6 +25,7 @@ pub struct StoreReader {
     pub(crate) options: StoreOptions,
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
+    pub(crate) header_directory: Arc<Path>,
     pub(crate) epoch_length: u64,
 }
 

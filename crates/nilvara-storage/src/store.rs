@@ -15,8 +15,8 @@ use crate::{
     Recovered, Result, SnapshotMetadata, StorageError, StoreOptions, StoreReader,
     compaction::Compactor,
     directory::{
-        ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY, SNAPSHOT_DIRECTORY,
-        read_available_bytes, require_available_bytes,
+        ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, HEADER_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY,
+        SNAPSHOT_DIRECTORY, read_available_bytes, require_available_bytes,
     },
     first_start::erase_marks,
     index::Index,
@@ -52,6 +52,8 @@ pub struct Store {
     index_writer: IndexWriter,
     /// The height of the latest snapshot that this process has queued.
     snapshot_height: u64,
+    /// The lowest height whose header this process has not copied for pruning.
+    uncopied_height: u64,
     /// Declared before `snapshot_writer` and `compactor`, so that dropping it ends their pacing before the joins.
     _close_sender: Sender<()>,
     snapshot_writer: Worker<SnapshotJob>,
@@ -121,6 +123,7 @@ impl Store {
             options: options.clone(),
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
+            header_directory: directory.path.join(HEADER_DIRECTORY).into(),
             epoch_length: genesis.parameters.epoch_length,
         };
         reader.open_archive()?;
@@ -140,6 +143,7 @@ impl Store {
             uncommitted_payloads: Vec::new(),
             index_writer: IndexWriter::spawn(&reader, &failure),
             snapshot_height: 0,
+            uncopied_height: 0,
             _close_sender: close_sender,
             snapshot_writer: Worker::spawn("snapshot", 1, &options, failure.clone(), write_snapshot),
             compactor,
@@ -411,6 +415,10 @@ impl Store {
                 snapshot_set.remove_oldest(1)?;
             }
         }
+        // Pruning blocks keeps more than this free, unless none are left to prune.
+        if available_bytes < options.min_free_bytes / 2 && archived_end.or(logged_end).is_none() {
+            self.reader.remove_header_files(1)?;
+        }
         // A rotation needs some space itself.
         let can_rotate =
             self.log.segment.get_length().min(available_bytes) >= self.segment_bytes / SHORT_SEGMENT_DIVISOR;
@@ -426,12 +434,21 @@ impl Store {
     }
 
     /// Deletes whole segments below `height`, but keeps every block from the older stored snapshot on. Deletes nothing
-    /// before the first snapshot. Cheap when no segment qualifies. A background thread removes the files.
+    /// before the first snapshot. Cheap when no segment qualifies. A background thread removes the files. The headers are
+    /// copied first, which can take several calls.
     pub fn prune_below(&mut self, height: u64) -> Result<()> {
         let snapshot_height = self.reader.snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
         self.guard_write(|store| {
-            store.reader.prune_archive(height.min(snapshot_height))?;
-            if let Some(first_kept_number) = store.log.prune_below(height.min(snapshot_height))? {
+            let view = store.log.history.view.read();
+            let (first_height, end_height) =
+                (view.get_first_height(), view.find_pruning_end(height.min(snapshot_height)));
+            let first_height =
+                view.archived_segments.keys().next().map_or(first_height, |first| first_height.min(*first));
+            drop(view);
+            store.uncopied_height = store.reader.copy_headers(store.uncopied_height.max(first_height), end_height);
+            let height = end_height.min(store.uncopied_height);
+            store.reader.prune_archive(height)?;
+            if let Some(first_kept_number) = store.log.prune_below(height)? {
                 store.segment_remover.replace_job(first_kept_number);
             }
             Ok(())

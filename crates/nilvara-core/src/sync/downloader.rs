@@ -190,6 +190,10 @@ impl Downloader {
         durations.get(durations.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
+    pub fn demote_source(&mut self, peer: PeerId) {
+        self.sources.entry(peer).and_modify(|source| source.demoted_until = self.now + DEMOTION_DURATION);
+    }
+
     fn exclude_source(&mut self, peer: PeerId, error: &anyhow::Error) {
         self.effects.push(SyncEffect::Penalize { peer, reason: format!("invalid sync response: {error}") });
         self.sources.entry(peer).and_modify(|source| {
@@ -233,8 +237,7 @@ impl Downloader {
                 Some(Ok(value)) => {
                     self.max_verified_bytes = self.max_verified_bytes.max(attempt.bytes.len());
                     for slower in fetch.attempts.iter().filter(|other| other.start_time < attempt.start_time) {
-                        let source = self.sources.entry(slower.peer);
-                        source.and_modify(|source| source.demoted_until = self.now + DEMOTION_DURATION);
+                        self.demote_source(slower.peer);
                     }
                     return Poll::Ready(Some(value));
                 }

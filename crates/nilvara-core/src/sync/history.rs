@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use nilvara_consensus::Conflict;
 use nilvara_types::{BlockHeader, Certificate, Checkpoint, EpochProof, FinalityProof, Genesis, Hash};
 
-use super::Piece;
+use super::{Piece, protocol::MAX_PRUNED_PROOF_HEIGHTS};
 
 /// The durable committed blocks. A read returns `None` for data that is not held or not readable.
 pub trait History {
@@ -15,6 +15,8 @@ pub trait History {
     /// Returns the height of the latest snapshot, or 0.
     fn get_snapshot_height(&self) -> u64;
     fn read_header(&self, height: u64) -> Option<BlockHeader>;
+    /// Returns consecutive headers of pruned blocks, starting at `height`. They need not be all that are held.
+    fn read_pruned_headers(&self, height: u64) -> Vec<BlockHeader>;
     /// Returns a proof whose first header is at `height`.
     fn read_finality_proof(&self, height: u64) -> Option<FinalityProof>;
     /// Returns the proof that closes `epoch`. These are never pruned.
@@ -45,16 +47,41 @@ fn read_boundary_proof(genesis: &Genesis, history: &dyn History, height: u64) ->
     Some(history.read_epoch_proof(epoch)?.finality)
 }
 
-/// Like [`History::read_finality_proof`], but also proves a pruned epoch boundary.
-pub(super) fn read_proof(genesis: &Genesis, history: &dyn History, height: u64) -> Option<FinalityProof> {
-    history.read_finality_proof(height).or_else(|| read_boundary_proof(genesis, history, height))
+/// Like [`History::read_finality_proof`], but also proves a pruned block, by the headers up to the next held certificate.
+pub(super) fn read_proof(genesis: &Genesis, history: &dyn History, mut height: u64) -> Option<FinalityProof> {
+    let mut headers = Vec::new();
+    while headers.len() <= MAX_PRUNED_PROOF_HEIGHTS {
+        let proof = history.read_finality_proof(height).or_else(|| read_boundary_proof(genesis, history, height));
+        if let Some(mut proof) = proof {
+            proof.headers.splice(..0, headers);
+            return Some(proof);
+        }
+        let pruned_headers = history.read_pruned_headers(height).into_iter();
+        let pruned_headers =
+            Vec::from_iter(pruned_headers.take_while(|header| !genesis.parameters.is_epoch_boundary(header.height)));
+        height = pruned_headers.last()?.height + 1;
+        headers.extend(pruned_headers);
+    }
+    None
+}
+
+/// Returns the headers at all of `heights`, including those of pruned blocks.
+pub(super) fn read_headers(history: &dyn History, heights: Range<u64>) -> Option<Vec<BlockHeader>> {
+    let (mut headers, mut pruned_headers) = (Vec::new(), Vec::new().into_iter());
+    for height in heights {
+        headers.push(pruned_headers.next().or_else(|| history.read_header(height)).or_else(|| {
+            pruned_headers = history.read_pruned_headers(height).into_iter();
+            pruned_headers.next()
+        })?);
+    }
+    Some(headers)
 }
 
 pub(super) fn read_hash(genesis: &Genesis, history: &dyn History, height: u64) -> Option<Hash> {
     if height == 0 {
         return Some(genesis.build_block().hash());
     }
-    let header = history.read_header(height);
+    let header = read_headers(history, height..height.saturating_add(1)).and_then(|mut headers| headers.pop());
     Some(header.or_else(|| read_boundary_proof(genesis, history, height)?.headers.into_iter().next())?.compute_hash())
 }
 

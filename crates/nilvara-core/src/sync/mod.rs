@@ -3,10 +3,12 @@
 //! Every byte is checked against a commit certificate before it is stored, so a malicious or stalled peer costs only
 //! time, and no rule of a block version is needed. The engine fetches recent blocks by itself.
 
+mod ancestry;
 mod backfill;
 mod downloader;
 mod fork;
 mod history;
+mod probe;
 mod protocol;
 mod replay;
 mod server;
@@ -86,9 +88,11 @@ pub enum SyncEffect {
     /// Stores and executes the blocks, and passes them to the engine as `Input::CommittedBlocks`. The engine may have
     /// stored some of their heights meanwhile, so the driver first calls [`find_conflict`].
     StoreBatch(CommittedBatch),
-    /// Installs the snapshot and starts a new engine from it, unless the store has reached its height.
+    /// Installs the snapshot and starts a new engine from it, if [`VerifiedSnapshot::extends_block`] holds for the
+    /// last stored block.
     InstallSnapshot(Box<VerifiedSnapshot>),
-    /// The next blocks of the `heights` that [`History::take_missing_heights`] returned. The driver writes them before its next
+    /// The next blocks of `heights`, which are the end of a result of [`History::take_missing_heights`].
+    /// The driver writes them before its next
     /// poll, without an answer. A batch that starts at the first of `heights` abandons any incomplete range.
     ArchiveBatch {
         heights: RangeInclusive<u64>,
@@ -104,4 +108,6 @@ pub struct SyncProgress {
     pub proven_height: u64,
     /// Present during the download of a snapshot.
     pub missing_chunk_count: Option<usize>,
+    /// Whether the last snapshot was refused, because no peer proved that it extends the stored history.
+    pub has_unproven_ancestry: bool,
 }

@@ -11,6 +11,8 @@ use nilvara_types::Hash;
 pub const MAX_PIECE_BYTES: u32 = 2 << 20;
 /// The limit on the heights that one proof request covers.
 pub const MAX_PROOF_HEIGHTS: u64 = 128;
+/// The limit on the headers that lead from a pruned block to a held certificate. They fit into [`MAX_PROOF_BYTES`].
+pub const MAX_PRUNED_PROOF_HEIGHTS: usize = 10_000;
 /// Holds the certificate and the table of 10,000 signers, and 10,000 headers above an epoch boundary.
 const MAX_PROOF_BYTES: u64 = 4 << 20;
 /// Space for a block's votes, certificates and rejections, beyond its payload.
@@ -87,7 +89,7 @@ pub struct PeerStatus {
     pub first_height: u64,
     /// 0 if the peer has no snapshot.
     pub snapshot_height: u64,
-    /// Of the block at the requested height or at `stored_height`, whichever is lower. `None` if it is pruned.
+    /// Of the block at the requested height or at `stored_height`, whichever is lower. `None` if its header is not held.
     pub hash: Option<Hash>,
 }
 

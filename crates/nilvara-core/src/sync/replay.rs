@@ -9,7 +9,7 @@ use std::{
 use anyhow::ensure;
 use nilvara_consensus::Conflict;
 use nilvara_types::{
-    BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash, SignerTable,
+    BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash, PeerId, SignerTable,
 };
 
 use super::{
@@ -54,6 +54,8 @@ pub struct Replay {
     /// The last height of `ranges`.
     pub proven_height: u64,
     pub proven_hash: Option<Hash>,
+    /// While present, one block at a time is fetched, and only from this peer.
+    pub probed_peer: Option<PeerId>,
     /// The last height of a backfill. `None` follows the peers that are ahead.
     max_height: Option<u64>,
     /// Of the epoch that contains the height after `proven_height`.
@@ -74,6 +76,7 @@ impl Replay {
             proven_height: height,
             proven_hash: read_hash(&setup.genesis, history, height),
             checkpoint: read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?,
+            probed_peer: None,
             max_height: None,
             next_proof: None,
             is_exhausted: false,
@@ -89,6 +92,10 @@ impl Replay {
 
     fn get_end_height(&self) -> u64 {
         self.checkpoint.get_end_height().min(self.max_height.unwrap_or(u64::MAX))
+    }
+
+    fn has_block(&self, source: &Source, height: u64) -> bool {
+        source.status.holds_block(height) && self.probed_peer.is_none_or(|peer| peer == source.peer)
     }
 
     /// Advances the downloads. Yields a batch only if `accepts_batch`.
@@ -125,9 +132,10 @@ impl Replay {
     fn poll_proof(&self, setup: &SyncSetup, downloader: &mut Downloader) -> Poll<Option<FinalityProof>> {
         let first_height = self.proven_height + 1;
         let last_height = self.get_end_height().min(self.proven_height + MAX_PROOF_HEIGHTS);
-        let get_priority = |Source { status, is_ahead, .. }: &Source| {
-            (self.max_height.map_or(*is_ahead, |height| status.holds_block(height)) && status.holds_block(first_height))
-                .then_some(status.stored_height.min(last_height))
+        let get_priority = |source @ Source { status, is_ahead, .. }: &Source| {
+            (self.max_height.map_or(*is_ahead, |height| status.holds_block(height))
+                && self.has_block(source, first_height))
+            .then_some(status.stored_height.min(last_height))
         };
         downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, status| {
             let proof = verify_proof(&*setup.keyring, &self.checkpoint, first_height, bytes)?;
@@ -181,7 +189,11 @@ impl Replay {
     /// Fetches the next blocks, also beyond one that is late. Returns `false` if no peer delivers the block at `next_height`.
     fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
         let (mut pending_count, mut transaction_count) = (0, 0);
-        let fetch_count = if self.max_height.is_some() { MAX_BACKFILL_FETCHES } else { MAX_CONCURRENT_FETCHES };
+        let fetch_count = match (self.probed_peer, self.max_height) {
+            (Some(_), _) => 1,
+            (None, Some(_)) => MAX_BACKFILL_FETCHES,
+            (None, None) => MAX_CONCURRENT_FETCHES,
+        };
         let headers = self.ranges.iter().flat_map(|range| {
             range.proof.headers.iter().filter(|header| (self.next_height..=range.last_height).contains(&header.height))
         });
@@ -194,7 +206,7 @@ impl Replay {
             if self.blocks.contains_key(&height) {
                 continue;
             }
-            let get_priority = |source: &Source| source.status.holds_block(height).then_some(());
+            let get_priority = |source: &Source| self.has_block(source, height).then_some(());
             let item = Item::Block { height };
             match downloader.poll_item(item, get_priority, |bytes, _| verify_block(&*setup.keyring, header, bytes)) {
                 Poll::Ready(Some(block)) => drop(self.blocks.insert(height, block)),

@@ -5,7 +5,7 @@ use std::io;
 use nilvara_types::{FinalityProof, Genesis, encode};
 
 use super::{
-    history::{History, read_hash, read_proof},
+    history::{History, read_hash, read_headers, read_proof},
     protocol::{Item, MAX_PIECE_BYTES, MAX_PROOF_HEIGHTS, PeerStatus, Piece, Request},
 };
 
@@ -40,7 +40,7 @@ fn read_range_proof(
     last_height: u64,
 ) -> Option<FinalityProof> {
     last_height.checked_sub(first_height).filter(|difference| *difference < MAX_PROOF_HEIGHTS)?;
-    let proof = read_proof(genesis, history, last_height)?;
-    let headers = (first_height..last_height).map(|height| history.read_header(height));
-    Some(FinalityProof { headers: headers.chain(proof.headers.into_iter().map(Some)).collect::<Option<_>>()?, ..proof })
+    let mut proof = read_proof(genesis, history, last_height)?;
+    proof.headers.splice(..0, read_headers(history, first_height..last_height)?);
+    Some(proof)
 }

@@ -34,6 +34,15 @@ pub struct VerifiedSnapshot {
     pub proof: FinalityProof,
     /// Includes each epoch that closes above the node's stored block and at or below the snapshot.
     pub epoch_proofs: Vec<EpochProof>,
+    /// The node's stored block, and the further blocks that are proven to lead to the snapshot.
+    pub ancestor_hashes: Vec<Hash>,
+}
+
+impl VerifiedSnapshot {
+    /// Returns whether the block `hash` is a proven ancestor. The engine may store further blocks during the download.
+    pub fn extends_block(&self, hash: Hash) -> bool {
+        hash != self.metadata.block.hash() && self.ancestor_hashes.contains(&hash)
+    }
 }
 
 enum Candidate {
@@ -165,7 +174,9 @@ impl SnapshotSelection {
         };
         let signer_risk = self.build_checkpoint(epoch).table.compute_reported_risk(&setup.genesis);
         let (risk, proof) = (BlockRisk { vote_risk: None, signer_risk }, proof.clone());
-        self.newest = Some(Box::new(VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs: Vec::new() }));
+        let (epoch_proofs, ancestor_hashes) = (Vec::new(), Vec::new());
+        self.newest =
+            Some(Box::new(VerifiedSnapshot { metadata, importer, risk, proof, epoch_proofs, ancestor_hashes }));
         self.timeout = NEWER_CLAIM_TIMEOUT + (downloader.now - self.progress_time);
         (self.min_height, self.progress_time) = (height + 1, downloader.now);
         Poll::Ready(())

@@ -81,6 +81,11 @@ impl Survey {
                 if hashes.is_some_and(|(hash, own_hash)| hash != own_hash) {
                     (peer.query, status) = (Query::Fork(ForkSearch::new(height)), PeerStatus::default());
                 }
+                // A missing hash is no agreement, and both sides hold that of the last boundary.
+                let boundary_height = height - height % setup.genesis.parameters.epoch_length;
+                if hashes.is_none() && (1..height).contains(&boundary_height) {
+                    peer.query = Query::Status { height: boundary_height };
+                }
                 downloader.sources.entry(id).and_modify(|source| source.status = status);
             }
             if let Query::Fork(search) = &mut peer.query

@@ -10,10 +10,12 @@ use nilvara_types::Certificate;
 
 use super::{
     SyncEffect, SyncInput, SyncProgress, SyncSetup,
+    ancestry::{Ancestry, AncestryCheck},
     backfill::Backfill,
     downloader::Downloader,
     fork::check_old_certificate,
     history::{History, read_checkpoint},
+    probe::ReplayProbe,
     protocol::PeerStatus,
     replay::{Replay, ReplayOutput},
     snapshot::{SnapshotDownload, SnapshotSelection},
@@ -34,6 +36,7 @@ enum Job {
     Idle,
     Replay(Box<Replay>),
     SelectSnapshot(Box<SnapshotSelection>),
+    CheckAncestry(Box<AncestryCheck>),
     DownloadSnapshot(SnapshotDownload),
 }
 
@@ -43,6 +46,7 @@ pub struct Synchronizer {
     downloader: Downloader,
     survey: Survey,
     job: Job,
+    probe: ReplayProbe,
     backfill: Backfill,
     tick_time: Duration,
     retry_time: Duration,
@@ -63,6 +67,7 @@ pub struct Synchronizer {
     has_switched_job: bool,
     unapplied_count: usize,
     is_syncing: bool,
+    has_unproven_ancestry: bool,
 }
 
 impl Synchronizer {
@@ -71,6 +76,7 @@ impl Synchronizer {
             downloader: Downloader::new(setup.genesis.parameters.max_payload_bytes),
             survey: Survey::default(),
             job: Job::Idle,
+            probe: ReplayProbe::default(),
             backfill: Backfill::default(),
             tick_time: Duration::ZERO,
             retry_time: Duration::ZERO,
@@ -84,6 +90,7 @@ impl Synchronizer {
             has_switched_job: false,
             unapplied_count: 0,
             is_syncing: false,
+            has_unproven_ancestry: false,
             setup,
         }
     }
@@ -114,7 +121,7 @@ impl Synchronizer {
         let stored_height = history.get_stored_height();
         let own_height = stored_height.max(committed_height);
         if own_height > std::mem::replace(&mut self.own_height, own_height) {
-            (self.failed_job_count, self.has_switched_job) = (0, false);
+            (self.failed_job_count, self.has_switched_job, self.has_unproven_ancestry) = (0, false, false);
         }
         self.search_checkpoint(history, stored_height);
         if now >= self.tick_time {
@@ -130,14 +137,15 @@ impl Synchronizer {
         let has_tried_job = match self.job {
             Job::Idle => self.failed_job_count > 0,
             Job::Replay(_) | Job::SelectSnapshot(_) => true,
-            Job::DownloadSnapshot(_) => false,
+            Job::CheckAncestry(_) | Job::DownloadSnapshot(_) => false,
         };
         if has_tried_job
             && self.preferred_snapshot != self.prefers_snapshot(stored_height)
             && !std::mem::replace(&mut self.has_switched_job, true)
         {
-            (self.job, self.failed_job_count) = (Job::Idle, 0);
+            (self.job, self.failed_job_count, self.retry_time) = (Job::Idle, 0, now);
         }
+        self.poll_probe(history, stored_height);
         while self.poll_job(history).is_ready() {}
         // A syncing engine neither signs nor requests blocks, so it must not wait for blocks that no peer stores.
         let has_source = self.downloader.sources.values().any(|source| source.status.stored_height > own_height);
@@ -163,8 +171,13 @@ impl Synchronizer {
             Job::DownloadSnapshot(download) => Some(download.snapshot.importer.list_missing_chunks().count()),
             _ => None,
         };
-        let (height, proven_height) = (self.own_height, self.proven_height);
-        (height < proven_height).then_some(SyncProgress { height, proven_height, missing_chunk_count })
+        let Self { own_height: height, proven_height, has_unproven_ancestry, .. } = *self;
+        (height < proven_height).then_some(SyncProgress {
+            height,
+            proven_height,
+            missing_chunk_count,
+            has_unproven_ancestry,
+        })
     }
 
     fn search_checkpoint(&mut self, history: &dyn History, stored_height: u64) {
@@ -178,6 +191,23 @@ impl Synchronizer {
     fn report_conflict(&mut self, conflict: Conflict) {
         if conflict.height > self.checkpoint_height.unwrap_or(0) {
             self.downloader.effects.push(SyncEffect::Engine(Input::Conflict(conflict)));
+        }
+    }
+
+    /// Replaces a snapshot job by the probe's replay once that delivers, and ends the replay if it is too slow.
+    fn poll_probe(&mut self, history: &dyn History, stored_height: u64) {
+        if !self.prefers_snapshot(stored_height) || stored_height == 0 || self.checkpoint_height.is_none() {
+            self.probe = ReplayProbe::default();
+            return;
+        }
+        if !self.probe.check_pace(&self.downloader, self.own_height) && matches!(self.job, Job::Replay(_)) {
+            (self.job, self.failed_job_count) = (Job::Idle, 0);
+        }
+        if matches!(self.job, Job::Idle | Job::Replay(_)) {
+            self.probe.stop_replay(&mut self.downloader);
+        } else if let Some((replay, batch)) = self.probe.take_replay(&self.setup, history, &mut self.downloader) {
+            self.job = Job::Replay(replay);
+            self.request_write(SyncEffect::StoreBatch(batch));
         }
     }
 
@@ -204,10 +234,27 @@ impl Synchronizer {
             Job::SelectSnapshot(selection) => match ready!(selection.poll_snapshot(setup, downloader)) {
                 Some(snapshot) => {
                     self.proven_height = self.proven_height.max(snapshot.metadata.block.height());
-                    self.job = Job::DownloadSnapshot(SnapshotDownload::new(snapshot));
+                    match AncestryCheck::new(setup, history, snapshot) {
+                        Some(check) => self.job = Job::CheckAncestry(check.into()),
+                        None => drop(self.end_job()),
+                    }
                 }
                 None => drop(self.end_job()),
             },
+            Job::CheckAncestry(check) => {
+                let ancestry = ready!(check.poll_ancestry(setup, history, downloader));
+                self.has_unproven_ancestry = !matches!(ancestry, Ancestry::Proven);
+                match (ancestry, std::mem::replace(&mut self.job, Job::Idle)) {
+                    (Ancestry::Proven, Job::CheckAncestry(check)) => {
+                        self.job = Job::DownloadSnapshot(SnapshotDownload::new(check.snapshot));
+                    }
+                    (Ancestry::Conflict(conflict), _) => {
+                        self.report_conflict(conflict);
+                        self.end_job();
+                    }
+                    _ => drop(self.end_job()),
+                }
+            }
             Job::DownloadSnapshot(download) => {
                 if let (true, Job::DownloadSnapshot(download)) =
                     (ready!(download.poll_chunks(downloader)), self.end_job())
@@ -225,6 +272,7 @@ impl Synchronizer {
     }
 
     fn end_job(&mut self) -> Job {
+        self.probe.stop_replay(&mut self.downloader);
         self.failed_job_count += 1;
         std::mem::replace(&mut self.job, Job::Idle)
     }

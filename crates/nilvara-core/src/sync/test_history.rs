@@ -23,6 +23,7 @@ pub struct TestHistory {
     pub blocks: BTreeMap<u64, ExecutedBlock>,
     /// By height. The block of an installed snapshot has only a proof.
     pub proofs: BTreeMap<u64, FinalityProof>,
+    pub pruned_headers: BTreeMap<u64, BlockHeader>,
     pub epoch_proofs: Vec<EpochProof>,
     pub snapshot: Option<(SnapshotMetadata, Vec<Vec<u8>>)>,
     pub fetches_old_blocks: bool,
@@ -46,6 +47,7 @@ impl TestHistory {
             balances,
             blocks: [].into(),
             proofs: [].into(),
+            pruned_headers: [].into(),
             epoch_proofs: Vec::new(),
             snapshot: None,
             fetches_old_blocks: false,
@@ -105,6 +107,8 @@ impl TestHistory {
     }
 
     pub fn prune_below(&mut self, height: u64) {
+        self.pruned_headers
+            .extend(self.proofs.range(..height).map(|(height, proof)| (*height, proof.headers[0].clone())));
         (self.blocks, self.proofs) = (self.blocks.split_off(&height), self.proofs.split_off(&height));
     }
 }
@@ -130,6 +134,10 @@ impl History for TestHistory {
 
     fn read_header(&self, height: u64) -> Option<BlockHeader> {
         Some(self.proofs.get(&height)?.headers[0].clone())
+    }
+
+    fn read_pruned_headers(&self, height: u64) -> Vec<BlockHeader> {
+        (height..height.saturating_add(100)).map_while(|height| self.pruned_headers.get(&height).cloned()).collect()
     }
 
     fn read_finality_proof(&self, height: u64) -> Option<FinalityProof> {

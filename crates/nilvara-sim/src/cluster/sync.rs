@@ -102,9 +102,9 @@ impl Cluster {
     }
 
     fn install_snapshot(&mut self, index: usize, snapshot: VerifiedSnapshot) {
-        let VerifiedSnapshot { metadata, proof, epoch_proofs, .. } = snapshot;
         let disk = &mut self.nodes[index].disk;
-        if metadata.block.height() > disk.get_stored_height() {
+        if disk.get_last_block().is_none_or(|block| snapshot.extends_block(block.hash())) {
+            let VerifiedSnapshot { metadata, proof, epoch_proofs, .. } = snapshot;
             disk.write_snapshot(ChainSnapshot { block: metadata.block.clone(), chain_state: metadata.chain_state });
             epoch_proofs.into_iter().for_each(|proof| disk.write_epoch_proof(proof));
             self.store_blocks(index, &[metadata.block], proof, None);

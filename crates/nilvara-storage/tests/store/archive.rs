@@ -145,3 +145,21 @@ fn a_full_disk_is_an_error_and_keeps_the_history_by_default() {
     assert!(store.prune_history().unwrap_err().is_out_of_space());
     fixture.assert_held(&store.create_reader(), 1..=30);
 }
+
+#[test]
+fn a_segment_that_starts_late_closes_a_gap_or_is_extended_later() {
+    let fixture = Fixture::new(40, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=25).and_then(|()| fixture.install_snapshot(&mut store, 40, 2)).unwrap();
+    let reader = store.create_reader();
+    for (first_height, expected_first_height) in [(30, 30), (24, 1)] {
+        assert_eq!(reader.take_missing_heights(), Some(21..=40));
+        let writer = ArchiveWriter::new(reader.clone(), first_height..=40).unwrap();
+        (first_height..=40)
+            .try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
+        assert_eq!(reader.get_first_contiguous_height(), expected_first_height);
+    }
+    assert_complete(&fixture, &reader, 40);
+    drop(store);
+    assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 40);
+}

@@ -161,6 +161,8 @@ fn pruning_keeps_two_snapshots_their_blocks_and_all_epoch_proofs() {
         assert_snapshot(&fixture, &reader, 45);
         assert_snapshot(&fixture, &reader, 55);
         assert_eq!(reader.read_block(first_height - 1).unwrap(), Lookup::NotHeld);
+        let expected = (1..first_height).map(|height| fixture.get_block(height).block.header().clone());
+        assert_eq!(reader.read_pruned_headers(1).unwrap(), Vec::from_iter(expected));
         assert_eq!(reader.read_block(61).unwrap(), Lookup::NotFinal);
         assert_eq!(reader.find_transaction(&LaneKey::new(&create_account(0), 0), first_height - 1).unwrap(), None);
         assert_eq!(reader.find_account_heights(&create_account(0), 0..=60, 1).unwrap(), [first_height]);

@@ -210,9 +210,83 @@ fn both_sides_of_a_fork_find_its_first_height_across_epochs() {
 fn a_fork_in_pruned_history_is_dated_to_the_start_of_its_epoch() {
     let mut sides = [build_history(20), build_history(0).with_blocks(22, Some(5))];
     sides.iter_mut().for_each(|side| side.prune_below(17));
+    sides.iter_mut().for_each(|side| side.pruned_headers.clear());
     let mut driver = Driver::new(sides[0].clone(), vec![create_honest_peer(&sides[1])], |_| ());
     assert!(driver.run_until(2, |driver| !driver.conflicts.is_empty()));
     assert_eq!(driver.conflicts[0].height, 4);
+}
+
+/// Returns a history of `last_height` blocks in epochs of 300, and one that has pruned the first 350 of its 400 blocks.
+fn build_pruned_pair(last_height: u64, fork_height: Option<u64>) -> (TestHistory, TestHistory) {
+    let empty = TestHistory::new(300, 16, 1);
+    let mut source = empty.clone().with_blocks(400, fork_height);
+    source.prune_below(351);
+    (empty.with_blocks(last_height, None), source)
+}
+
+#[test]
+fn a_node_replays_from_the_only_peer_that_holds_its_next_block_unless_that_stalls() {
+    let (own, pruned) = build_pruned_pair(20, None);
+    let complete = TestHistory::new(300, 16, 1).with_blocks(400, None);
+    for (served_height, expected_first_height) in [(400, 1), (60, 401)] {
+        let peer: Peer = Box::new(|request| {
+            let is_stalled = matches!(request.item, Item::Block { height } if height > served_height);
+            (if is_stalled { NEVER } else { ROUND_TRIP }, read_response(&complete, request))
+        });
+        let peers = vec![create_honest_peer(&pruned), create_honest_peer(&pruned), peer];
+        let mut driver = Driver::new(own.clone(), peers, |_| ());
+        driver.reach_height(400, 70);
+        assert_eq!(driver.history.get_first_height(), expected_first_height);
+    }
+}
+
+#[test]
+fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
+    let (_, source) = build_pruned_pair(0, None);
+    let empty = TestHistory { fetches_old_blocks: true, ..TestHistory::new(300, 16, 1) };
+    let block_request_count = std::cell::Cell::new(0);
+    let peer: Peer = Box::new(|request| {
+        block_request_count.update(|count| count + u32::from(matches!(request.item, Item::Block { .. })));
+        (ROUND_TRIP, read_response(&source, request))
+    });
+    let mut driver = Driver::new(empty, vec![peer], |_| ());
+    driver.run_until(60, |_| false);
+    assert_eq!((driver.history.get_first_height(), block_request_count.get()), (351, 50));
+}
+
+#[test]
+fn a_snapshot_of_another_history_is_a_conflict() {
+    for (last_height, fork_height) in [(20, 15), (20, 20), (320, 310)] {
+        let (own, rival) = build_pruned_pair(last_height, Some(fork_height));
+        // The second peer conceals the fork in its status.
+        for peer in [create_honest_peer(&rival), create_misleading_peer(&rival, 400, ROUND_TRIP)] {
+            let mut driver = Driver::new(own.clone(), vec![peer], |_| ());
+            driver.run_until(30, |_| false);
+            assert_eq!(driver.history.get_stored_height(), last_height);
+            assert!(driver.conflicts.first().is_some_and(|conflict| conflict.height <= fork_height));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_is_installed_only_if_headers_or_a_boundary_link_it_to_the_stored_block() {
+    for (last_height, has_headers, expected_height) in
+        [(20, true, 400), (320, true, 400), (300, false, 400), (20, false, 20), (320, false, 320)]
+    {
+        let (own, mut source) = build_pruned_pair(last_height, None);
+        source.pruned_headers.retain(|_, _| has_headers);
+        let mut driver = Driver::new(own, vec![create_honest_peer(&source)], |_| ());
+        driver.run_until(30, |_| false);
+        assert_eq!((driver.history.get_stored_height(), &*driver.penalized_peers), (expected_height, &[][..]));
+    }
+}
+
+#[test]
+fn a_different_boundary_is_a_conflict_although_the_peer_lacks_the_common_height() {
+    let (own, mut rival) = build_pruned_pair(320, Some(15));
+    rival.pruned_headers.clear();
+    let mut driver = Driver::new(own, vec![create_honest_peer(&rival)], |_| ());
+    assert!(driver.run_until(30, |driver| !driver.conflicts.is_empty()));
 }
 
 #[test]
