@@ -3,55 +3,19 @@
 import json
 import os
 import re
-import shutil
 import signal
 from base64 import b64encode
-from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from threading import Thread
 from typing import Any
 
-import pytest
 import urllib3
-from playwright.sync_api import Browser, Locator, Page, expect, sync_playwright
+from dashboard_support import create_transaction, submit_query, submit_transaction
+from playwright.sync_api import Browser, Page, expect
 
 from devnet import LARGE_AMOUNT, Devnet, create_address, run_command
-from nilvara._operations import NOOP_TAG
-from nilvara.transaction import Transaction, Transfer, sign_transaction
 
 MARKUP = "<img src=x onerror=alert(1)><b>&amp;</b>"
-
-expect.set_options(timeout=180_000)
-
-
-@pytest.fixture
-def browser() -> Iterator[Browser]:
-    browser_path = shutil.which(os.environ.get("NILVARA_BROWSER", "chromium"))
-    assert browser_path, "install chromium, or set NILVARA_BROWSER"
-    with sync_playwright() as playwright, playwright.chromium.launch(executable_path=browser_path) as browser:
-        yield browser
-
-
-@pytest.fixture
-def page(browser: Browser, devnet: Devnet) -> Iterator[Page]:
-    """Also fails the test on a script error, a policy violation or a request to another origin."""
-    errors, console_lines, urls = [], [], []
-    with browser.new_page() as page:
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda message: console_lines.append(message.text))
-        page.on("request", lambda request: urls.append(request.url))
-        page.goto(devnet.urls[0])
-        expect(page.locator("#state-title")).to_have_text("Finality is advancing")
-        yield page
-    assert errors == []
-    assert [line for line in console_lines if "Content Security Policy" in line] == []
-    assert [url for url in urls if not url.startswith(devnet.urls[0])] == []
-
-
-def submit_query(page: Page, query: str) -> Locator:
-    page.get_by_label("Transaction id or account address").fill(query)
-    page.get_by_role("button", name="Look up").click()
-    return page.locator("#lookup-result")
 
 
 def send_transfer(devnet: Devnet, recipient: str, *options: str) -> str:
@@ -78,27 +42,12 @@ def test_lookups_show_exact_amounts_and_literal_text_and_vanish_with_the_node(pa
     expect(result.locator(".badge")).to_have_text("final")
 
 
-def create_transaction(
-    devnet: Devnet, lane: int, sequence: int, amount: str | None, recipient: str = "", reference: str = "invoice 7"
-) -> Transaction:
-    """Returns a no-op if `amount` is None."""
-    genesis, recipient = devnet.client.genesis, recipient or create_address()
-    operation = Transfer(recipient, "USD", amount, reference).to_operation(genesis) if amount else NOOP_TAG
-    return sign_transaction(genesis, devnet.keys[2], lane, sequence, 1_000_000, [operation])
-
-
-def submit_transaction(devnet: Devnet, transaction: Transaction) -> str:
-    body = {"transaction": transaction.encoding.hex()}
-    assert urllib3.request("POST", f"{devnet.urls[0]}/v1/transactions", json=body).status == 200
-    return transaction.id
-
-
 def test_result_names_its_id_and_vanishes_when_another_is_pasted(page: Page, devnet: Devnet) -> None:
     transaction_id = submit_transaction(devnet, create_transaction(devnet, 1, 0, "1"))
     result = submit_query(page, transaction_id)
     expect(result).to_contain_text("The funds moved")
     shown_text = result.inner_text()
-    losing_id = create_transaction(devnet, 1, 0, "2").id
+    losing_id = submit_transaction(devnet, create_transaction(devnet, 1, 0, "2"))
     page.get_by_label("Transaction id or account address").fill(losing_id)
     assert (result.inner_text(), transaction_id in shown_text) == ("", True)
 

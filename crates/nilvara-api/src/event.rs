@@ -195,6 +195,9 @@ pub struct RecentEventsQuery {
     pub before: Option<Cursor>,
     /// Lists only the transfers with exactly this reference.
     pub reference: Option<String>,
+    /// Compares `reference` as `nilvara find` does, which ignores letter case, spacing and typographic variants.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub normalize: bool,
     /// The largest number of events to return. Default 1000, at most 4096.
     pub limit: Option<usize>,
 }

@@ -4,8 +4,9 @@
 
 use std::{collections::BTreeSet, str::FromStr};
 
+use nilvara_api::is_number;
+pub use nilvara_api::normalize_reference;
 use nilvara_types::{Domain, Guard, Hash, Lock, ParseError, PublicKey, Transfer};
-use unicode_normalization::UnicodeNormalization;
 
 use crate::{BULK_LANE_COUNT, FIRST_BULK_LANE};
 
@@ -87,51 +88,6 @@ fn select_lane(hash: &Hash) -> u16 {
 pub fn is_same_payment(left: &Transfer, right: &Transfer) -> bool {
     (&left.asset, left.amount) == (&right.asset, right.amount)
         && PaymentKey::from_transfer(left) == PaymentKey::from_transfer(right)
-}
-
-/// Removes the differences that editors and spreadsheets introduce: Unicode normalization form, invisible characters,
-/// typographic dashes and quotation marks, letter case, repeated whitespace, leading apostrophes and leading zeros.
-pub fn normalize_reference(reference: &str) -> String {
-    let visible = reference.chars().filter(|&character| !is_invisible(character));
-    let text: String = if reference.is_ascii() {
-        visible.collect()
-    } else {
-        visible.nfkc().map(replace_typographic_character).collect()
-    };
-    let words: Vec<_> = text.split_whitespace().collect();
-    let text = words.join(" ").trim_start_matches(['\'', ' ']).to_lowercase();
-    if is_number(&text) {
-        text.trim_start_matches('0').into()
-    } else if text.is_ascii() {
-        text
-    } else {
-        // Some letters have a composed form in lower case only.
-        text.nfkc().collect()
-    }
-}
-
-/// Matches Unicode's default ignorable code points, and the control characters that are not whitespace.
-fn is_invisible(character: char) -> bool {
-    matches!(
-        u32::from(character),
-        0xad | 0x34f | 0x61c | 0x115f..=0x1160 | 0x17b4..=0x17b5 | 0x180b..=0x180f | 0x200b..=0x200f | 0x202a..=0x202e
-            | 0x2060..=0x206f | 0x3164 | 0xfe00..=0xfe0f | 0xfeff | 0xffa0 | 0xfff0..=0xfff8 | 0x1bca0..=0x1bca3
-            | 0x1d173..=0x1d17a | 0xe0000..=0xe0fff
-    ) || (character.is_control() && !character.is_whitespace())
-}
-
-fn replace_typographic_character(character: char) -> char {
-    match character {
-        '\u{2010}'..='\u{2015}' | '\u{2212}' => '-',
-        '\u{2018}'..='\u{201b}' => '\'',
-        '\u{201c}'..='\u{201f}' => '"',
-        '\u{2800}' => ' ',
-        _ => character,
-    }
-}
-
-fn is_number(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
 #[cfg(test)]

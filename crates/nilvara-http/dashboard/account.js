@@ -16,7 +16,6 @@ import {
   formatAmount,
   formatCount,
   formatTime,
-  listOmissionNotes,
 } from "./common.js";
 
 const EVENT_COUNT = 20;
@@ -36,51 +35,67 @@ function formatAge(seconds) {
   return `${formatCount(seconds / length)} ${unit}`;
 }
 
-/** Returns the first page that has events, or the last one that was requested. */
+/** Joins pages until they have EVENT_COUNT events or MAX_ROW_COUNT transfers, or the history or the requests end. */
 async function fetchRecentPage(address, filter) {
-  const parameters = new URLSearchParams({ ...filter, limit: EVENT_COUNT });
+  const parameters = new URLSearchParams({ ...filter, normalize: true });
+  const events = [];
   for (let requestCount = 1; ; requestCount++) {
+    parameters.set("limit", EVENT_COUNT - events.length);
     const page = await fetchJson(`v1/accounts/${address}/recent?${parameters}`);
-    if (page.events.length > 0 || !page.has_more || requestCount === MAX_REQUEST_COUNT) return page;
+    events.push(...page.events);
+    const isFull = events.length >= EVENT_COUNT || events.flatMap((event) => event.transfers).length >= MAX_ROW_COUNT;
+    if (isFull || !page.has_more || requestCount === MAX_REQUEST_COUNT) return { ...page, events };
     parameters.set("before", page.next_cursor);
   }
 }
 
 function listPaymentRows(genesis, address, event) {
-  return event.transfers.map(({ sender, recipient, asset, amount, reference }) => [
+  const createRow = (direction, amount, counterparty, reference) => [
     createBadge(event.status === "final" ? "success" : "error", event.status),
-    sender !== address ? "in" : recipient === address ? "to itself" : "out",
-    formatAmount(genesis, asset, amount),
+    direction,
+    amount,
     formatTime(event.timestamp_ms),
-    createShortLink(sender === address ? recipient : sender),
-    createUserText(reference),
+    counterparty,
+    reference,
     createShortLink(event.id),
-  ]);
+  ];
+  if (event.transfers.length === 0) {
+    const description = event.nonce === "0" ? "A payment was cancelled" : "No payment";
+    const fee = formatAmount(genesis, genesis.currencies[0].code, event.fee);
+    return [createRow("fee only", fee, "", createElement("i", "", description))];
+  }
+  return event.transfers.map(({ sender, recipient, asset, amount, reference }) =>
+    createRow(
+      sender !== address ? "in" : recipient === address ? "to itself" : "out",
+      formatAmount(genesis, asset, amount),
+      createShortLink(sender === address ? recipient : sender),
+      createUserText(reference),
+    ),
+  );
 }
 
 function describePayments(genesis, address, filter, page) {
   const rows = page.events.flatMap((event) => listPaymentRows(genesis, address, event));
   const headings = ["Status", "Direction", "Amount", "Time", "Counterparty", "Reference", "Transaction"];
   const title = filter.reference
-    ? ["Payments with exactly the reference ", createUserText(filter.reference)]
+    ? ["Payments with the reference ", createUserText(filter.reference)]
     : "Recent payments";
-  const emptyText = page.has_more ? "None so far; older blocks have not been searched." : "There are none.";
+  const emptyText = page.has_more ? "None so far." : "The final blocks have none.";
   const olderLink = createLookupLink({ query: address, ...filter, before: page.next_cursor }, "Older payments");
   return [
     createElement("h2", "", title, filter.before ? " (continued)" : ""),
-    createElement(
-      "div",
-      "",
-      rows.length > 0 ? createTable(headings, rows.slice(0, MAX_ROW_COUNT)) : createNote(emptyText),
-    ),
-    ...listOmissionNotes(rows.length - MAX_ROW_COUNT, "Further transfers of these transactions"),
-    ...(page.has_more ? [createElement("p", "", olderLink)] : []),
+    createElement("div", "", rows.length > 0 ? createTable(headings, rows) : createNote(emptyText)),
+    ...(page.has_more ? [createElement("p", "", "Older blocks have not been searched. ", olderLink)] : []),
+    createNote("Pending payments are not searched. Look one up by its transaction id."),
   ];
 }
 
-/** Reading the history costs the node more than a balance, so `cache` keeps the result while it is likely current. */
+/**
+ * Reading the history costs the node more than a balance, so `cache` keeps the result while the balances are unchanged.
+ * The history is read after `account`, so it has every payment that the balances include.
+ */
 async function loadPayments(genesis, account, filter, cache) {
-  const balances = filter.reference ? "" : JSON.stringify(account.balances);
+  const balances = JSON.stringify(account.balances);
   if (cache.balances !== balances || performance.now() > cache.expiryTime) {
     try {
       cache.page = await fetchRecentPage(account.address, filter);

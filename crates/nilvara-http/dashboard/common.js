@@ -42,10 +42,12 @@ export const formatTime = (timestampMs) => `${new Date(timestampMs).toLocaleStri
 
 /** Formats a decimal string of minor units without converting it to a floating-point number. */
 export function formatAmount(genesis, code, minorUnits) {
-  const decimals = genesis.currencies.find((currency) => currency.code === code)?.decimals ?? ISSUED_DECIMALS;
+  const genesisCurrency = genesis.currencies.find((currency) => currency.code === code);
+  const decimals = genesisCurrency?.decimals ?? ISSUED_DECIMALS;
   const [amount, scale] = [BigInt(minorUnits), 10n ** BigInt(decimals)];
   const fraction = decimals > 0 ? `.${String(amount % scale).padStart(decimals, "0")}` : "";
-  return `${(amount / scale).toLocaleString("en-US")}${fraction} ${code}`;
+  // The qualifier precedes the code, because a narrow window cuts the issuer off.
+  return `${(amount / scale).toLocaleString("en-US")}${fraction} ${genesisCurrency ? "" : "privately issued "}${code}`;
 }
 
 export function createElement(tag, className, ...children) {
@@ -97,11 +99,26 @@ export const createQueryLink = (query, text = query) => createLookupLink({ query
 export const listOmissionNotes = (count, noun) =>
   count > 0 ? [createNote(`${noun} not shown: ${formatCount(count)}`)] : [];
 
-/** Leaves equal children in place, which preserves the user's text selection and focus. */
+/** Leaves equal nodes and their containers in place, which preserves text selection, focus and scroll positions. */
+function updateChildren(parent, newNodes) {
+  let oldNodes = [...parent.childNodes];
+  newNodes.forEach((newNode, index) => {
+    const [oldNode] = oldNodes;
+    const equalIndex = oldNodes.findIndex((node) => node.isEqualNode(newNode));
+    if (equalIndex >= 0) {
+      oldNodes.slice(0, equalIndex).forEach((node) => node.remove());
+      oldNodes = oldNodes.slice(equalIndex + 1);
+    } else if (!oldNode || newNodes.slice(index + 1).some((node) => node.isEqualNode(oldNode))) {
+      parent.insertBefore(newNode, oldNode ?? null);
+    } else {
+      if (oldNode.cloneNode().isEqualNode(newNode.cloneNode())) updateChildren(oldNode, [...newNode.childNodes]);
+      else oldNode.replaceWith(newNode);
+      oldNodes.shift();
+    }
+  });
+  oldNodes.forEach((node) => node.remove());
+}
+
 export function setContent(id, ...children) {
-  const element = getElement(id);
-  const newNodes = [...createElement("div", "", ...children).childNodes];
-  const oldNodes = [...element.childNodes];
-  if (oldNodes.length !== newNodes.length) element.replaceChildren(...newNodes);
-  else oldNodes.forEach((node, index) => node.isEqualNode(newNodes[index]) || node.replaceWith(newNodes[index]));
+  updateChildren(getElement(id), [...createElement("div", "", ...children).childNodes]);
 }

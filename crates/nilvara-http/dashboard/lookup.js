@@ -37,7 +37,7 @@ async function refreshResult() {
   current.isLoading = true;
   const answer = isAddress(query)
     ? describeAccount(genesis, query, filter, cache)
-    : describeTransaction(genesis, query);
+    : describeTransaction(genesis, query, filter.reference);
   const elements = await answer.catch((error) => describeError(error, query));
   current.isLoading = false;
   if (current === lookup) setContent("lookup-result", elements);

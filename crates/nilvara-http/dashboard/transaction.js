@@ -3,7 +3,9 @@
 import {
   ApiError,
   REASONS,
+  createBadge,
   createCode,
+  createElement,
   createFields,
   createQueryLink,
   createSummary,
@@ -13,10 +15,8 @@ import {
   formatCount,
   formatRisk,
   formatShare,
-  listOmissionNotes,
 } from "./common.js";
 
-const MAX_TRANSFER_COUNT = 50;
 const SEVERITIES = { final: "success", rejected: "error", pending: "warning", unknown: "" };
 const TRANSACTION_REASONS = {
   ...REASONS,
@@ -40,7 +40,9 @@ const RESEND_ADVICE =
 const NO_NEW_PAYMENT = "Do not make a new payment for it: both could settle.";
 const ADVICE = {
   halted: "Treat it as neither paid nor failed, and do not pay again. Tell the node's operator now.",
-  not_seen: `Check the id and the network's name above. ${RESEND_ADVICE} ${NO_NEW_PAYMENT}`,
+  not_seen:
+    `Check the id and the network's name above. ${RESEND_ADVICE} Until then, do not make a new payment for it. ` +
+    "An offer that nobody has accepted reads the same, withdrawn or not: its maker's “nilvara cancel” tells which.",
   history_unavailable: `Look it up on a node that stores the whole history. ${NO_NEW_PAYMENT}`,
   guard_conflict: "Search the sender's payments for the reference before you pay again: its client may have signed again.",
   conflict: "Open the transaction that won before you pay again: it may be the same payment.",
@@ -106,23 +108,41 @@ function describeState(reason, content) {
   return content.transfers.length > 0 ? "The funds moved." : "It contains no payment. Only the fee was paid.";
 }
 
-export async function describeTransaction(genesis, id) {
+/** Returns the advice for an id whose sequence number a transaction without payments has used, and otherwise null. */
+async function describeCancellation({ status, conflicting_id }) {
+  const winner = conflicting_id && (await fetchDetail(`v1/transactions/${conflicting_id}/content`));
+  if (!winner || winner.transfers.length > 0) return null;
+  return (
+    `${status === "rejected" ? "It" : "If the id is correct and of this network, it"} was cancelled: the transaction ` +
+    "that used its sequence number contains no payment. Search the sender's payments for the reference before you pay again."
+  );
+}
+
+function listReferenceWarnings(reference, content) {
+  if (!reference || content?.transfers.some((transfer) => transfer.reference === reference)) return [];
+  const text = content ? "This transaction has no transfer with exactly the reference " : "The node cannot compare the reference ";
+  return [createElement("p", "", createBadge("warning", "reference"), " ", text, createUserText(reference), ".")];
+}
+
+export async function describeTransaction(genesis, id, reference) {
   const answer = await fetchJson(`v1/transactions/${id}`);
   const { status, reason, position } = answer;
   const fetchContent = status === "final" ? fetchJson : fetchDetail;
   const content =
     status === "unknown" || reason === "conflict" ? null : await fetchContent(`v1/transactions/${id}/content`);
   const advice =
-    ADVICE[reason] ?? (position ? null : `${await describePendingAction(reason, content)} ${NO_NEW_PAYMENT}`);
+    (await describeCancellation(answer)) ??
+    ADVICE[reason] ??
+    (position ? null : `${await describePendingAction(reason, content)} ${NO_NEW_PAYMENT}`);
   const transfers = content?.transfers ?? [];
   return [
+    ...listReferenceWarnings(reference, content),
     createSummary(SEVERITIES[status], status, describeState(reason, content)),
     createFields([["Transaction", createCode(answer.id)], ...(advice ? [["What to do", advice]] : [])]),
     ...(answer.conflicting_id && !position
-      ? [createFields([["Unless mistyped, lost to", createQueryLink(answer.conflicting_id)]])]
+      ? [createFields([["If correct, lost to", createQueryLink(answer.conflicting_id)]])]
       : []),
-    ...transfers.slice(0, MAX_TRANSFER_COUNT).map((transfer) => createTransferFields(genesis, transfer)),
-    ...listOmissionNotes(transfers.length - MAX_TRANSFER_COUNT, "Further transfers"),
+    ...transfers.map((transfer) => createTransferFields(genesis, transfer)),
     ...(content ? [createFields(listContentFields(genesis, content))] : []),
     ...(position ? [createFields(listOutcomeFields(answer))] : []),
   ];

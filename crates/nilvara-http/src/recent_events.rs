@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilvara_api::{Cursor, EventPage, RecentEventsQuery};
+use nilvara_api::{Cursor, EventPage, RecentEventsQuery, normalize_reference};
 use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey};
 
 use crate::{
@@ -17,6 +17,25 @@ use crate::{
 const MAX_SCANNED_BLOCK_COUNT: usize = 256;
 const MAX_SCANNED_TRANSACTION_COUNT: usize = 1 << 18;
 
+#[derive(Clone)]
+enum ReferenceFilter {
+    Exact(String),
+    Normalized(String),
+}
+
+impl ReferenceFilter {
+    fn new(reference: String, is_normalized: bool) -> Self {
+        if is_normalized { Self::Normalized(normalize_reference(&reference)) } else { Self::Exact(reference) }
+    }
+
+    fn matches(&self, reference: &str) -> bool {
+        match self {
+            Self::Exact(expected) => reference == expected,
+            Self::Normalized(expected) => normalize_reference(reference) == *expected,
+        }
+    }
+}
+
 pub async fn read_recent_page(
     context: &Arc<Context>,
     account: PublicKey,
@@ -30,11 +49,12 @@ pub async fn read_recent_page(
     if newest_height > 0 {
         context.check_history(newest_height)?;
     }
+    let filter = query.reference.map(|reference| ReferenceFilter::new(reference, query.normalize));
     let (connection, mut transaction_count) = (CONNECTION.get(), 0);
     let _client_permit = connection.client.block_reader_permits.acquire().await;
     let _permit = context.block_reader_permits.acquire().await;
     for _ in 0..MAX_SCANNED_BLOCK_COUNT {
-        let (last_height, reference) = (get_last_height(page.cursor), query.reference.clone());
+        let (last_height, filter) = (get_last_height(page.cursor), filter.clone());
         let previous_first_height = context.backend.store().get_first_contiguous_height();
         let find_height = move |context: &Context| find_last_height(context, &account, last_height);
         let height = context.run_blocking(Pool::Scans, find_height).await?;
@@ -49,7 +69,7 @@ pub async fn read_recent_page(
         }
         let (executed, risk) = context.read_executed_block(height).await?;
         transaction_count += executed.payload.len();
-        let add_block = move |context: &Context| Ok(add_block(context, page, &executed, risk, reference.as_deref()));
+        let add_block = move |context: &Context| Ok(add_block(context, page, &executed, risk, filter.as_ref()));
         page = context.run_blocking(Pool::Scans, add_block).await?;
     }
     context.check_not_withdrawn(newest_height)?;
@@ -84,7 +104,7 @@ fn add_block(
     mut page: PageBuilder,
     executed: &ExecutedBlock,
     stored_risk: BlockRisk,
-    reference: Option<&str>,
+    filter: Option<&ReferenceFilter>,
 ) -> PageBuilder {
     let height = executed.block.height();
     let risk = context.compute_risk(height, stored_risk);
@@ -92,8 +112,8 @@ fn add_block(
     while page.cursor.index > 0 && !page.is_full() {
         page.cursor.index -= 1;
         let Some(mut event) = page.build_current_event(context, executed, &risk) else { continue };
-        event.transfers.retain(|transfer| reference.is_none_or(|reference| transfer.reference == reference));
-        if reference.is_none() || !event.transfers.is_empty() {
+        event.transfers.retain(|transfer| filter.is_none_or(|filter| filter.matches(&transfer.reference)));
+        if filter.is_none() || !event.transfers.is_empty() {
             page.add_event(event);
         }
     }
