@@ -44,3 +44,5 @@ That search presumed a conflict unless it found a near miss, so two wrong digits
 A lane of over 4,096 transactions is too long for a request, so its answer is `unknown` with the winner. Programs compute their ids,
 say so, and skip the search. What remains is the mistyped id of a transaction that the node does not hold, which only a checksum
 could reveal.
+
+The search no longer decides between `rejected` and `unknown`: see `bug-unseen-id-reads-rejected.md`.

@@ -183,5 +183,5 @@ def _probe_client_limit(network: Network, recorder: Recorder) -> None:
 
 
 def _fetch_answers(network: Network, node_index: int, ids: list[str]) -> list[list[object]]:
-    views = network.fetch_json(node_index, "transactions/lookup", {"ids": ids})["results"]
+    views = network.fetch_json(node_index, "transactions/lookup", {"ids": ids, "are_computed": True})["results"]
     return [[view["status"], view["reason"], view["position"]] for view in views]

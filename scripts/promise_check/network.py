@@ -91,8 +91,9 @@ class Network:
 
     def fetch_json(self, node_index: int, route: str, body: Json | None = None) -> Any:
         """Returns None unless the node answers with HTTP 200."""
+        url, headers = f"{self.urls[node_index]}/v1/{route}", {"nilvara-network-id": self.genesis.network_id.hex()}
         try:
-            response = HTTP_POOL.request("POST" if body else "GET", f"{self.urls[node_index]}/v1/{route}", json=body)
+            response = HTTP_POOL.request("POST" if body else "GET", url, json=body, headers=headers)
         except urllib3.exceptions.HTTPError:
             return None
         return response.json() if response.status == 200 else None

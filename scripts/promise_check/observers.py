@@ -39,7 +39,8 @@ def read_final_ledger(brokers: Brokers) -> None:
     """Records every node's outcomes and balances, and the brokers' transactions from a scan of all blocks."""
     network, recorder, addresses = brokers.network, brokers.recorder, set(brokers.addresses)
     for node_index in HONEST_NODES:
-        for view in network.fetch_json(node_index, "transactions/lookup", {"ids": brokers.transaction_ids})["results"]:
+        body = {"ids": brokers.transaction_ids, "are_computed": True}
+        for view in network.fetch_json(node_index, "transactions/lookup", body)["results"]:
             recorder.write_entry("lookup", node=node_index, id=view["id"], result=view["reason"] or view["status"])
     for height in range(1, min(network.get_heights("final_height")) + 1):
         from_index, has_more = 0, True

@@ -46,3 +46,5 @@ pub const MAX_WAIT: Duration = Duration::from_secs(120);
 pub const MIN_RISK: f64 = nilvara_risk::MIN_VOTE_RISK;
 /// The content type of bodies in the canonical encoding.
 pub const BINARY_CONTENT_TYPE: &str = "application/octet-stream";
+/// The header that names the network: the node's in a response, and that of the ids in a batch look-up.
+pub const NETWORK_ID_HEADER: &str = "nilvara-network-id";

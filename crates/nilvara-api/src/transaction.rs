@@ -116,7 +116,8 @@ pub struct TransactionStatus {
     pub reason: Option<Reason>,
     /// Set for an outcome. For a conflict, the position of the transaction that consumed the sequence number.
     pub position: Option<Position>,
-    /// The other transaction that consumed the sequence number. With `unknown`, `id` has either lost or is mistyped.
+    /// The other transaction that consumed the sequence number. With `unknown`, `id` has lost, is mistyped,
+    /// or belongs to another network.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub conflicting_id: Option<TransactionId>,
@@ -190,7 +191,8 @@ pub struct StatusList {
 pub struct LookupRequest {
     #[schema(value_type = Vec<String>)]
     pub ids: Vec<TransactionId>,
-    /// States that the client has computed each id from its transaction, so the node needs no search for mistyped ids.
+    /// States that the client has computed each id from a transaction of the network that the request's
+    /// `nilvara-network-id` header names. A node of that network then reports `conflict` for an id that it has not seen.
     #[serde(default)]
     pub are_computed: bool,
 }

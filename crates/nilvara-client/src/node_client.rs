@@ -7,9 +7,9 @@ use nilvara_api::{
     Account, AccountQuery, BINARY_CONTENT_TYPE, BLOCK_MESSAGE, Balances, BalancesQuery, BlockPageQuery, BlockView,
     CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, CurrencySupply, Cursor, EpochProofView,
     ErrorResponse, Event, EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery,
-    HeightRate, HeightView, HistoryQuery, HolderQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NetworkInfo,
-    NodeStatus, OUTCOME_MESSAGE, Prices, Progress, RecentEventsQuery, StatusList, TransactionContent, TransactionProof,
-    TransactionStatus, WaitQuery,
+    HeightRate, HeightView, HistoryQuery, HolderQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NETWORK_ID_HEADER,
+    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Prices, Progress, RecentEventsQuery, StatusList, TransactionContent,
+    TransactionProof, TransactionStatus, WaitQuery,
 };
 use nilvara_types::{EpochProof, ExecutedBlock, IssuedCurrency, NetworkId, PublicKey, Transaction, TransactionId};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
@@ -22,8 +22,6 @@ use crate::{RequestError, endpoint::create_http_client, error::describe_root_cau
 pub(crate) const DEFAULT_REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Three times the server's keep-alive interval.
 const STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-
-const NETWORK_ID_HEADER: &str = "nilvara-network-id";
 
 type Result<T> = std::result::Result<T, RequestError>;
 
@@ -68,7 +66,7 @@ impl NodeClient {
     }
 
     /// Refuses every response that names another network, as when the URL starts to serve a successor.
-    pub(crate) fn with_network_id(self, network_id: NetworkId) -> Self {
+    pub fn with_network_id(self, network_id: NetworkId) -> Self {
         Self { network_id: Some(network_id), ..self }
     }
 
@@ -132,20 +130,25 @@ impl NodeClient {
         self.check_subject(status, |status: &TransactionStatus| status.id == *id)
     }
 
-    /// Like [`Self::look_up_ids`], for ids that the caller has computed from their transactions.
+    /// Like [`Self::look_up_ids`], for ids that the caller has computed from transactions of the network of
+    /// [`Self::with_network_id`].
     pub async fn get_transactions(&self, ids: &[TransactionId], query: WaitQuery) -> Result<Vec<TransactionStatus>> {
         self.look_up_ids(ids, true, query).await
     }
 
     /// Returns the status of up to [`MAX_BATCH_LENGTH`](nilvara_api::MAX_BATCH_LENGTH) transactions. Unless
-    /// `are_computed`, the node checks for mistyped ids.
+    /// `are_computed` is set and the client has a network id, the node reports `conflict` only for ids that it has seen.
     pub async fn look_up_ids(
         &self,
         ids: &[TransactionId],
         are_computed: bool,
         query: WaitQuery,
     ) -> Result<Vec<TransactionStatus>> {
-        let request = self.build_post("transactions/lookup").json(&LookupRequest { ids: ids.to_vec(), are_computed });
+        let mut request =
+            self.build_post("transactions/lookup").json(&LookupRequest { ids: ids.to_vec(), are_computed });
+        if let Some(network_id) = self.network_id {
+            request = request.header(NETWORK_ID_HEADER, network_id.to_string());
+        }
         self.check_results(self.fetch_json(self.add_wait(request, query)).await?, ids.iter())
     }
 

@@ -70,8 +70,8 @@ pub enum SettlementFailure {
     #[error(transparent)]
     MistypedId(ApiError),
     #[error(
-        "another transaction has used its sequence number, so it has either lost that conflict or its id is mistyped; \
-         resend the signed transaction to get its outcome"
+        "another transaction has used its sequence number, so it has lost that conflict, or its id is mistyped or from \
+         another network; resend the signed transaction to get its outcome"
     )]
     UnverifiedId,
     /// Waiting lowers only `vote_risk`, and only to 1e-30.

@@ -13,7 +13,7 @@ use crate::{
     FinalityState,
     context::{Context, Pool},
     error::{HttpError, Result},
-    mistyped_id::{SLOT_BUDGET, SearchResult, create_mistyped_error, find_similar_id},
+    mistyped_id::{SLOT_BUDGET, create_mistyped_error, find_similar_id},
 };
 
 /// A larger request is searched for mistyped ids only among its conflicts. Its other mistyped ids are `not_seen`.
@@ -26,7 +26,7 @@ pub enum Record {
     Mistyped {
         similar_id: TransactionId,
     },
-    /// Another transaction has consumed the slot, but the id may be mistyped.
+    /// Another transaction has consumed the slot, but the id may be mistyped or belong to another network.
     Unverified {
         conflicting_id: TransactionId,
     },
@@ -45,6 +45,8 @@ pub struct Outcome {
     pub conflicting_id: Option<TransactionId>,
     /// Of the transaction that consumed the sequence number.
     pub witness_hash: Hash,
+    /// Whether the node has held the transaction, or verified it in an earlier request.
+    pub is_seen: bool,
 }
 
 impl Record {
@@ -98,12 +100,22 @@ impl Record {
 
     /// Replaces an outcome in a block that a halt has withdrawn, or that the node has not reported yet.
     fn hide_unreportable(self, context: &Context) -> Self {
-        let Self::Outcome(Outcome { block, conflicting_id, witness_hash, .. }) = self else { return self };
-        match conflicting_id {
+        let Self::Outcome(Outcome { block, is_seen, witness_hash, .. }) = self else { return self };
+        match is_seen {
             _ if context.is_withdrawn(block.height) => Self::Pending { reason: Reason::Halted, witness_hash },
             _ if block.height <= context.get_final_height() => self,
-            Some(_) => Self::Unknown(Reason::Syncing),
-            None => Self::Pending { reason: Reason::Syncing, witness_hash },
+            true => Self::Pending { reason: Reason::Syncing, witness_hash },
+            false => Self::Unknown(Reason::Syncing),
+        }
+    }
+
+    /// Replaces the conflict of an id for which the node knows no signed transaction.
+    pub fn hide_unseen_conflict(self) -> Self {
+        match self {
+            Self::Outcome(Outcome { conflicting_id: Some(conflicting_id), is_seen: false, .. }) => {
+                Self::Unverified { conflicting_id }
+            }
+            _ => self,
         }
     }
 
@@ -126,7 +138,8 @@ impl Record {
     }
 }
 
-/// Returns the record of each id. Reads the store only for consumed sequence numbers.
+/// Returns the record of each id, which must be that of a transaction of this network. Reads the store only for consumed
+/// sequence numbers.
 pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Result<Vec<Record>> {
     let (ledger, consensus) = (context.backend.ledger(), context.backend.get_consensus_status());
     let node_reason = context.get_withheld_reason().filter(|reason| matches!(reason, Reason::Syncing | Reason::Halted));
@@ -149,7 +162,8 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
     }
     let read_outcomes = move |context: &Context| {
         for (index, id) in consumed_ids {
-            records[index] = read_outcome(context, &id)?;
+            let was_pending = matches!(records[index], Record::Pending { .. });
+            records[index] = read_outcome(context, &id, was_pending || context.backend.ledger().is_dropped(&id))?;
         }
         Ok(records)
     };
@@ -163,14 +177,14 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
     Ok(records.into_iter().map(|record| record.hide_unreportable(context)).collect())
 }
 
-/// Like [`find_records`], for ids that a client has sent as text, and so may have mistyped.
+/// Like [`find_records`], for ids that may be mistyped or belong to another network.
 pub async fn find_typed_records(context: &Arc<Context>, ids: &[TransactionId]) -> Result<Vec<Record>> {
     let mut records = find_records(context, ids).await?;
     verify_ids(context, ids, &mut records, ids.len() <= MAX_SEARCHED_UNKNOWN_COUNT).await?;
     Ok(records)
 }
 
-/// Keeps a conflict only if a search shows that its id is not a mistyped copy of another.
+/// Keeps a conflict only for a transaction that the node has seen, and searches for the original of other ids.
 async fn verify_ids(
     context: &Arc<Context>,
     ids: &[TransactionId],
@@ -179,33 +193,36 @@ async fn verify_ids(
 ) -> Result<()> {
     let mut slot_budget = SLOT_BUDGET;
     for (record, &id) in records.iter_mut().zip(ids) {
-        let conflicting_id = match record {
-            Record::Outcome(Outcome { conflicting_id: Some(conflicting_id), .. }) => Some(*conflicting_id),
-            Record::Unknown(Reason::NotSeen) if includes_unknown => None,
-            _ => continue,
-        };
+        *record = record.hide_unseen_conflict();
+        let is_unknown = includes_unknown && matches!(record, Record::Unknown(Reason::NotSeen));
+        if slot_budget == 0 || !(is_unknown || matches!(record, Record::Unverified { .. })) {
+            continue;
+        }
         let search_id = move |context: &Context| Ok((find_similar_id(context, &id, &mut slot_budget)?, slot_budget));
-        let result;
-        (result, slot_budget) = context.run_blocking(Pool::Scans, search_id).await?;
-        match (result, conflicting_id) {
-            // The search finds `id` itself if that transaction has just arrived.
-            (SearchResult::Found(similar_id), _) if similar_id != id => *record = Record::Mistyped { similar_id },
-            (SearchResult::Inconclusive, Some(conflicting_id)) => *record = Record::Unverified { conflicting_id },
-            _ => {}
+        let similar_id;
+        (similar_id, slot_budget) = context.run_blocking(Pool::Scans, search_id).await?;
+        // The search finds `id` itself if that transaction has just arrived.
+        if let Some(similar_id) = similar_id.filter(|similar_id| *similar_id != id) {
+            *record = Record::Mistyped { similar_id };
         }
     }
     Ok(())
 }
 
-fn read_outcome(context: &Context, id: &TransactionId) -> Result<Record> {
+fn read_outcome(context: &Context, id: &TransactionId, was_held: bool) -> Result<Record> {
     let store = context.backend.store();
     let Some(found) = store.find_transaction(&id.lane_key, id.sequence)? else {
         let last_missing_height = store.get_first_contiguous_height() - 1;
-        return Ok(Record::Unknown(match last_missing_height {
+        let reason = match last_missing_height {
             height if context.is_withdrawn(height) => Reason::Halted,
             height if height > context.get_final_height() => Reason::Syncing,
-            _ => Reason::HistoryUnavailable,
-        }));
+            _ => return Ok(Record::Unknown(Reason::HistoryUnavailable)),
+        };
+        return Ok(if was_held {
+            Record::Pending { reason, witness_hash: Hash::ZERO }
+        } else {
+            Record::Unknown(reason)
+        });
     };
     let conflicting_id = Some(*found.transaction.id()).filter(|found_id| found_id != id);
     Ok(Record::Outcome(Outcome {
@@ -214,6 +231,7 @@ fn read_outcome(context: &Context, id: &TransactionId) -> Result<Record> {
         rejection: conflicting_id.map_or(found.rejection, |_| Some(RejectionReason::Conflict)),
         conflicting_id,
         witness_hash: found.transaction.witness_hash(),
+        is_seen: was_held || conflicting_id.is_none(),
     }))
 }
 

@@ -1,4 +1,4 @@
-//! Recognizes a mistyped transaction id, which would otherwise read as the loser of a conflict.
+//! Recognizes a mistyped copy of the id of a known transaction.
 //!
 //! An id ends in a hash of the whole body, so the digests of two real transactions are never similar. See
 //! `journal/transaction-ids.md`.
@@ -18,17 +18,12 @@ const VARIED_DIGIT_COUNT: u32 = 6;
 /// The number of slots that the searches of one request may read.
 pub const SLOT_BUDGET: usize = 1 << 14;
 
-pub enum SearchResult {
-    /// The id is a copy of this one, mistyped or not.
-    Found(TransactionId),
-    /// No final or pending transaction of the lane has a similar digest.
-    Absent,
-    /// The lane is too long, or the node lacks a part of it.
-    Inconclusive,
-}
-
 /// Searches the pending and stored transactions for the original of `id`, and deducts the reads from `slot_budget`.
-pub fn find_similar_id(context: &Context, id: &TransactionId, slot_budget: &mut usize) -> Result<SearchResult> {
+pub fn find_similar_id(
+    context: &Context,
+    id: &TransactionId,
+    slot_budget: &mut usize,
+) -> Result<Option<TransactionId>> {
     let (ledger, store, digest) = (context.backend.ledger(), context.backend.store(), id.digest.to_string());
     let next_sequence = ledger.get_next_sequence(&id.lane_key);
     // The mempool is read first, so a transaction that turns final between the two reads is in both.
@@ -39,7 +34,7 @@ pub fn find_similar_id(context: &Context, id: &TransactionId, slot_budget: &mut 
     let lane_length = (next_sequence..=MAX_SEARCHED_LANE_LENGTH).find(|sequence| !is_used(sequence));
     let sequences = list_sequence_variants(id.sequence).chain(0..lane_length.unwrap_or(0));
     let variants = std::iter::once(*id).chain(list_variants(id)).map(|variant| (variant.lane_key, variant.sequence));
-    let (mut visited_slots, mut is_complete) = (HashSet::default(), lane_length.is_some());
+    let mut visited_slots = HashSet::default();
     for (lane_key, sequence) in variants.chain(sequences.map(|sequence| (id.lane_key, sequence))) {
         if !visited_slots.insert((lane_key, sequence)) {
             continue;
@@ -47,22 +42,20 @@ pub fn find_similar_id(context: &Context, id: &TransactionId, slot_budget: &mut 
         let mut transactions = ledger.list_slot_candidates(lane_key, sequence);
         let is_final = sequence < ledger.get_next_sequence(&lane_key);
         if is_final || !transactions.is_empty() {
-            let Some(remainder) = slot_budget.checked_sub(1) else { return Ok(SearchResult::Inconclusive) };
+            let Some(remainder) = slot_budget.checked_sub(1) else { return Ok(None) };
             *slot_budget = remainder;
         }
         if is_final {
-            let found = store.find_transaction(&lane_key, sequence)?;
-            is_complete &= found.is_some();
-            transactions.extend(found.map(|found| found.transaction));
+            transactions.extend(store.find_transaction(&lane_key, sequence)?.map(|found| found.transaction));
         }
         let mut ids = transactions.iter().map(|transaction| *transaction.id());
         if let Some(similar_id) =
             ids.find(|other| strsim::levenshtein(&other.digest.to_string(), &digest) <= MAX_DIGEST_DISTANCE)
         {
-            return Ok(SearchResult::Found(similar_id));
+            return Ok(Some(similar_id));
         }
     }
-    Ok(if is_complete { SearchResult::Absent } else { SearchResult::Inconclusive })
+    Ok(None)
 }
 
 /// Yields the numbers that differ from `sequence` in at most two of its low hexadecimal digits.

@@ -124,7 +124,7 @@ impl Server {
             for (name, value) in DEFAULT_HEADERS {
                 response.headers_mut().entry(name).or_insert(HeaderValue::from_static(value));
             }
-            response.headers_mut().insert("nilvara-network-id", self.network_id.clone());
+            response.headers_mut().insert(nilvara_api::NETWORK_ID_HEADER, self.network_id.clone());
             Ok::<_, Infallible>(response)
         });
         let mut builder = http1::Builder::new();

@@ -124,7 +124,7 @@ impl Ledger {
                 .cloned()
                 .collect()
         };
-        self.remove_slots(&consumed);
+        self.update_mempool(&consumed, |mempool, transaction| mempool.remove_transaction(transaction.id()));
         Ok(())
     }
 
@@ -470,9 +470,7 @@ impl Ledger {
     }
 
     fn remove_slots(&self, transactions: &[Transaction]) {
-        self.update_mempool(transactions, |mempool, transaction| {
-            mempool.remove_entries(get_slot(transaction.id()), |_| true);
-        });
+        self.update_mempool(transactions, |mempool, transaction| mempool.remove_final_slot(transaction.id()));
     }
 
     /// Calls `update` for each transaction, and releases the lock between batches.

@@ -11,6 +11,7 @@ mod block_tree;
 mod capacity;
 mod cell;
 mod currency_table;
+mod dropped_ids;
 mod error;
 mod execution;
 mod guard;

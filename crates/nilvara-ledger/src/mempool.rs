@@ -14,6 +14,7 @@ use crate::{
     admission::{MAX_SLOT_CANDIDATES, SenderState, estimate_memory, is_admissible_signer, sum_native_payments},
     arrival_order::{Arrival, ArrivalOrder},
     block_tree::BlockTree,
+    dropped_ids::DroppedIds,
     hashed_slab::HashedSlab,
     pricing::compute_byte_reserve,
     selection::Candidates,
@@ -193,6 +194,7 @@ pub struct Mempool {
     pub limits: MempoolLimits,
     /// Local transactions that arrived at or after this time are no candidates.
     pub unsent_time: Option<Duration>,
+    pub dropped_ids: DroppedIds,
     /// By the hash of the slot.
     entries: HashedSlab<Entry>,
     hasher: RandomState,
@@ -372,11 +374,21 @@ impl Mempool {
     }
 
     pub fn remove_transaction(&mut self, id: &TransactionId) {
-        self.remove_entries(get_slot(id), |other| other == id);
+        self.remove_entries(get_slot(id), None, |other| other == id);
     }
 
-    /// Removes the transactions of `slot` whose id satisfies `predicate`.
-    pub fn remove_entries(&mut self, slot: Slot, predicate: impl Fn(&TransactionId) -> bool) {
+    /// Removes the final transaction `id` and its rivals.
+    pub fn remove_final_slot(&mut self, id: &TransactionId) {
+        self.remove_entries(get_slot(id), Some(id), |_| true);
+    }
+
+    /// Removes the transactions of `slot` whose id satisfies `predicate`. All but `final_id` count as dropped.
+    fn remove_entries(
+        &mut self,
+        slot: Slot,
+        final_id: Option<&TransactionId>,
+        predicate: impl Fn(&TransactionId) -> bool,
+    ) {
         let hash = self.hash_slot(slot);
         let indexes: SmallVec<[EntryIndex; MAX_SLOT_CANDIDATES]> =
             self.list_entries(slot).map(|(index, _)| index).collect();
@@ -386,6 +398,9 @@ impl Mempool {
                 continue;
             }
             let entry = self.entries.remove_value(hash, index);
+            if final_id != Some(entry.transaction.id()) {
+                self.dropped_ids.insert(*entry.transaction.id());
+            }
             remaining_count -= 1;
             self.indexes.remove_entry(&entry, remaining_count == 0);
             let sender = &self.indexes.senders[entry.sender];

@@ -143,6 +143,16 @@ impl LedgerReader {
         self.mempool.read().find_pending(id)
     }
 
+    /// Returns whether the node has recently held or verified the transaction `id`, and has dropped it.
+    pub fn is_dropped(&self, id: &TransactionId) -> bool {
+        self.mempool.read().dropped_ids.contains(id)
+    }
+
+    /// Records that the transaction `id` has valid signatures for this network, and that its slot is consumed.
+    pub fn record_dropped(&self, id: TransactionId) {
+        self.mempool.write().dropped_ids.insert(id);
+    }
+
     /// Returns the pending transactions of one slot, in no order.
     pub fn list_slot_candidates(&self, lane_key: LaneKey, sequence: u64) -> Vec<Transaction> {
         self.mempool.read().list_slot_candidates((lane_key, sequence))

@@ -75,7 +75,7 @@ async fn settle_payments(devnet: &Devnet) -> Result<Vec<TransactionStatus>> {
     for node_index in 0..MINER_COUNT {
         let client = devnet.create_client(node_index)?;
         for outcome in &outcomes {
-            let answer = client.get_transaction(&outcome.id, query).await?;
+            let answer = client.get_transactions(&[outcome.id], query).await?.remove(0);
             let is_same = (answer.status, answer.position) == (outcome.status, outcome.position);
             ensure!(is_same, "node {node_index} answers {answer:?}, expected {outcome:?}");
         }

@@ -36,7 +36,8 @@ pub fn format_fields(fields: &[(&str, String)]) -> String {
 
 pub fn list_status_fields(status: &TransactionStatus) -> Vec<(&'static str, String)> {
     let mut fields = vec![("Transaction", status.id.to_string()), ("Status", status.describe_state())];
-    let condition = if status.status.is_outcome() { "" } else { ", unless the id above is mistyped" };
+    let condition =
+        if status.status.is_outcome() { "" } else { ", unless the id above is mistyped or from another network" };
     fields.extend(status.conflicting_id.map(|id| ("Replaced by", format!("{id}{condition}"))));
     if let (Some(position), Some(risk)) = (&status.position, &status.risk) {
         let share = risk.assumptions.attacker_share;

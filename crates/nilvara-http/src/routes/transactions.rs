@@ -5,12 +5,12 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     Extension, Json,
     extract::State,
-    http::StatusCode,
+    http::{HeaderMap, StatusCode},
     response::{IntoResponse, Response},
 };
 use nilvara_api::{
-    ApiError, ErrorCode, ErrorResponse, LookupRequest, Reason, StatusList, SubmitRequest, TransactionContent,
-    TransactionStatus, WaitQuery,
+    ApiError, ErrorCode, ErrorResponse, LookupRequest, NETWORK_ID_HEADER, Reason, StatusList, SubmitRequest,
+    TransactionContent, TransactionStatus, WaitQuery,
 };
 use nilvara_ledger::AdmissionError;
 use nilvara_types::{Transaction, TransactionId, verify_transactions};
@@ -168,10 +168,13 @@ pub async fn get_transaction_content(
 pub async fn get_transactions(
     State(context): SharedContext,
     Query(query): Query<WaitQuery>,
+    headers: HeaderMap,
     body: RequestBody,
 ) -> Result<Json<StatusList>> {
     let LookupRequest { ids, are_computed } = body.parse_json()?;
     check_batch_length(ids.len(), "ids")?;
+    let network_id = headers.get(NETWORK_ID_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let are_computed = are_computed && network_id == Some(context.network_id);
     // A long wait must not hold the body budget that submissions need.
     let _permit = context.lookup_ids.acquire_permit(ids.len())?;
     drop(body);
@@ -216,7 +219,13 @@ impl Submission {
 
     fn into_status(self, context: &Context) -> TransactionStatus {
         let error = self.get_refusal().map(|error| convert_error(context, error));
-        TransactionStatus { error, ..self.record.to_status(context, *self.transaction.id()) }
+        let (id, mut record) = (*self.transaction.id(), self.record);
+        if error.is_some() {
+            record = record.hide_unseen_conflict();
+        } else if matches!(record, Record::Outcome(Outcome { is_seen: false, .. })) {
+            context.backend.ledger().record_dropped(id);
+        }
+        TransactionStatus { error, ..record.to_status(context, id) }
     }
 }
 

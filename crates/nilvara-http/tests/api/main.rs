@@ -16,7 +16,7 @@ use serde_json::Value;
 
 fn start_node() -> (TestNode, NodeClient) {
     let node = TestNode::start();
-    let client = NodeClient::new(&node.url()).unwrap();
+    let client = NodeClient::new(&node.url()).unwrap().with_network_id(node.genesis().compute_network_id());
     (node, client)
 }
 

@@ -1,6 +1,7 @@
 //! A mistyped id or a foreign cursor is an error.
 
 use nilvara_api::{ErrorCode, Reason, Status, WaitQuery};
+use nilvara_client::NodeClient;
 use nilvara_config::ApiConfig;
 use nilvara_http::test_node::*;
 use nilvara_types::{PendingReason, TransactionId};
@@ -67,12 +68,47 @@ async fn a_real_conflict_names_the_transaction_that_won() {
     let (node, client) = start_node();
     let transactions: Vec<_> = (1..100).map(|amount| node.sign_transfer(0, 0, create_transfer(1, amount))).collect();
     node.finalize_transactions(&transactions[..1]);
+    client.submit_transactions(&transactions).await.unwrap();
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
     let statuses = client.look_up_ids(&ids, false, WaitQuery::default()).await.unwrap();
     assert_eq!((statuses[0].reason, statuses[0].conflicting_id), (None, None));
     for status in &statuses[1..] {
         assert_eq!((status.reason, status.conflicting_id), (Some(Reason::Conflict), Some(ids[0])));
     }
+}
+
+#[tokio::test]
+async fn an_unseen_id_is_not_rejected() {
+    let ((node, client), other_node) = (start_node(), TestNode::start_with("predecessor", ApiConfig::default()));
+    let foreign = [other_node.sign_transfer(0, 0, create_transfer(1, 1))];
+    other_node.finalize_transactions(&foreign);
+    let [winner, held, unsent] = [2, 3, 4].map(|amount| [node.sign_transfer(0, 0, create_transfer(1, amount))]);
+    client.submit_transactions(&held).await.unwrap();
+    node.finalize_transactions(&winner);
+    let get_state = async |id: &TransactionId| {
+        let status = client.get_transaction(id, WaitQuery::default()).await.unwrap();
+        assert_eq!(status.conflicting_id, Some(*winner[0].id()));
+        assert_eq!(status.risk.is_some(), status.status.is_outcome());
+        status.describe_state()
+    };
+    assert_eq!(get_state(held[0].id()).await, "rejected (conflict)");
+    for id in [*foreign[0].id(), edit_id(held[0].id(), |digits| digits[60..].fill(b'0')), *unsent[0].id()] {
+        assert_eq!(get_state(&id).await, "unknown (not_seen)");
+    }
+
+    let result = client.submit_transactions(&foreign).await.unwrap().remove(0);
+    assert_eq!((result.status, result.error.unwrap().code), (Status::Unknown, ErrorCode::InvalidSignature));
+    assert_eq!(get_state(foreign[0].id()).await, "unknown (not_seen)");
+    let body = serde_json::json!({ "ids": [foreign[0].id()], "are_computed": true });
+    let request = crate::build_request(&node, reqwest::Method::POST, "/v1/transactions/lookup").json(&body);
+    let request = request.header("nilvara-network-id", other_node.genesis().compute_network_id().to_string());
+    assert_eq!(crate::send_request(request).await.1["results"][0]["status"], "unknown");
+    let unpinned_client = NodeClient::new(&node.url()).unwrap();
+    let statuses = unpinned_client.get_transactions(&[*foreign[0].id()], WaitQuery::default()).await.unwrap();
+    assert_eq!(statuses[0].status, Status::Unknown);
+
+    assert_eq!(client.submit_transactions(&unsent).await.unwrap()[0].reason, Some(Reason::Conflict));
+    assert_eq!(get_state(unsent[0].id()).await, "rejected (conflict)");
 }
 
 #[tokio::test]

@@ -138,3 +138,25 @@ async fn balances_and_history_give_their_height_their_age_and_the_withheld_reaso
         assert!((earliest_age..compute_age() + 1.0).contains(&body["age_seconds"].as_f64().unwrap()), "{body}");
     }
 }
+
+#[tokio::test]
+async fn an_accepted_transaction_stays_pending_until_the_block_that_displaces_it_is_reported() {
+    for installs_snapshot in [false, true] {
+        let ((source, _), (node, client)) = (start_node(), start_node());
+        let [winner, loser] = [1, 2].map(|amount| [node.sign_transfer(0, 0, create_transfer(1, amount))]);
+        let id = client.submit_transactions(&loser).await.unwrap()[0].id;
+        let get_state = async || client.get_transaction(&id, WaitQuery::default()).await.unwrap().describe_state();
+        node.suspend_reports();
+        node.update_consensus(|status| status.withheld_reason = Some(PendingReason::Syncing));
+        let blocks: Vec<_> = (0..EPOCH_LENGTH).map(|_| source.finalize_transactions(&winner)).collect();
+        if installs_snapshot {
+            node.install_snapshot(&source)
+        } else {
+            node.finalize_block(&blocks[0])
+        }
+        assert_eq!(get_state().await, "pending (syncing)");
+        node.resume_reports();
+        let expected = if installs_snapshot { "unknown (history_unavailable)" } else { "rejected (conflict)" };
+        assert_eq!(get_state().await, expected);
+    }
+}

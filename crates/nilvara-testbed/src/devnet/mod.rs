@@ -124,7 +124,8 @@ impl Devnet {
 
     pub fn create_client(&self, index: usize) -> Result<NodeClient> {
         let node = self.manifest.nodes.get(index).with_context(|| format!("node {index} does not exist"))?;
-        Ok(NodeClient::new(&node.api_url)?)
+        let network_id = nilvara_config::read_genesis(&self.manifest.genesis_file)?.compute_network_id();
+        Ok(NodeClient::new(&node.api_url)?.with_network_id(network_id))
     }
 
     pub fn apply_fault(&self, fault: &Fault) -> Result<NetworkState> {

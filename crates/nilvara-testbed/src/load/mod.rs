@@ -164,7 +164,9 @@ async fn start_run(
     tasks: &mut JoinSet<()>,
 ) -> Result<(Arc<Run>, Workload)> {
     let honest_nodes = manifest.nodes.iter().filter(|node| node.honest);
-    let clients: Vec<_> = honest_nodes.map(|node| NodeClient::new(&node.api_url)).collect::<Result<_, _>>()?;
+    let network_id = nilvara_config::read_genesis(&manifest.genesis_file)?.compute_network_id();
+    let create_client = |url| NodeClient::new(url).map(|client| client.with_network_id(network_id));
+    let clients: Vec<_> = honest_nodes.map(|node| create_client(&node.api_url)).collect::<Result<_, _>>()?;
     let mut statistics = Statistics::new(options.report_interval);
     if let Some(NodeSet(indexes)) = &options.report_nodes {
         let node_count = clients.len();

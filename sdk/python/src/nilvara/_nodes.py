@@ -84,7 +84,7 @@ class Node:
 
     def confirm_network(self, genesis: Genesis, timeout: float = REQUEST_TIMEOUT) -> "Node":
         """A transaction id does not name its network, so a node of another network could report a false conflict."""
-        self._expected_network_id = genesis.network_id.hex()
+        self._expected_network_id = self._headers[NETWORK_ID_HEADER] = genesis.network_id.hex()
         if self._network_id != self._expected_network_id:
             self._network_id = self.fetch_json("status", timeout=timeout)["network_id"]
         self._check_network(self._network_id)

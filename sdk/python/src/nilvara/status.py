@@ -55,7 +55,8 @@ class TransactionStatus(NamedTuple):
     reason: str | None
     position: Position | None = None
     risk: Risk | None = None
-    # The other transaction that consumed the sequence number. With `unknown`, `id` has either lost or is mistyped.
+    # The other transaction that consumed the sequence number. With `unknown`, `id` has lost, is mistyped, or belongs
+    # to another network.
     conflicting_id: str | None = None
 
     @classmethod
@@ -77,7 +78,7 @@ class TransactionStatus(NamedTuple):
         state = f"{self.status} ({self.reason})" if self.reason else self.status
         if self.conflicting_id:
             state += f", replaced by transaction {self.conflicting_id}"
-            state += "" if self.is_outcome else " unless its own id is mistyped"
+            state += "" if self.is_outcome else " unless its own id is mistyped or from another network"
         return f"{state} at height {self.position.height}, {self.risk}" if self.position else state
 
 
