@@ -148,7 +148,7 @@ async fn check_sequence_gap_and_resends(fixture: &Fixture<'_>) {
     let restarted_wallet = fixture.open_wallet(5).await;
     let send_transfer = async { restarted_wallet.send_transfer(transfers[0].clone(), options).await.unwrap() };
     assert_eq!(tokio::join!(send_transfer, resend_until_final).0.status, Status::Final);
-    assert_eq!(client.get_transaction(lost.id()).await.unwrap().reason, Some(Reason::Conflict));
+    assert_eq!(client.settle_transactions(&[lost], options, |_| {}).await.unwrap()[0].reason, Some(Reason::Conflict));
     assert_eq!(fixture.get_balance(recipient, "USD").await, 100);
 }
 
