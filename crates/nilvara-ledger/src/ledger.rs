@@ -64,6 +64,8 @@ pub struct Ledger {
     next_congestion_check_time: Duration,
     /// The oldest executable transaction at the last check, if the mempool was congested.
     oldest_executable: Option<Arrival>,
+    /// The result of the next [`Self::take_evicted`].
+    evicted: Vec<Transaction>,
 }
 
 impl Ledger {
@@ -101,6 +103,7 @@ impl Ledger {
             next_eviction_time: Duration::ZERO,
             next_congestion_check_time: Duration::ZERO,
             oldest_executable: None,
+            evicted: Vec::new(),
         }
     }
 
@@ -201,10 +204,14 @@ impl Ledger {
     /// they congest the mempool. Returns their number. May be called often.
     pub fn evict_stale(&mut self, now: Duration) -> usize {
         let timed_out = self.list_timed_out(now);
-        self.remove_transactions(&timed_out);
+        let timed_out_count = self.evict_transactions(timed_out);
         let congesting = self.list_congesting(now);
-        self.remove_transactions(&congesting);
-        timed_out.len() + congesting.len()
+        timed_out_count + self.evict_transactions(congesting)
+    }
+
+    /// Returns the transactions that were evicted since the last call. They may be admitted again.
+    pub fn take_evicted(&mut self) -> Vec<Transaction> {
+        std::mem::take(&mut self.evicted)
     }
 
     /// Scans at most four times per `stale_timeout`.
@@ -457,16 +464,20 @@ impl Ledger {
     }
 
     /// Keeps replaced keys from occupying the slots and the fee budget of `sender`.
-    fn evict_unauthorized(&self, sender: &PublicKey) {
+    fn evict_unauthorized(&mut self, sender: &PublicKey) {
         let tables = self.state.tables.read();
         let is_unauthorized = |transaction: &&Transaction| !is_admissible_signer(&tables, &self.state.tip, transaction);
         let evicted: Vec<_> =
             self.mempool.read().list_waiting_of_sender(sender).filter(is_unauthorized).cloned().collect();
-        self.remove_transactions(&evicted);
+        drop(tables);
+        self.evict_transactions(evicted);
     }
 
-    fn remove_transactions(&self, transactions: &[Transaction]) {
-        self.update_mempool(transactions, |mempool, transaction| mempool.remove_transaction(transaction.id()));
+    /// Returns the number of `transactions`.
+    fn evict_transactions(&mut self, transactions: Vec<Transaction>) -> usize {
+        self.update_mempool(&transactions, |mempool, transaction| mempool.remove_transaction(transaction.id()));
+        self.evicted.extend_from_slice(&transactions);
+        transactions.len()
     }
 
     fn remove_slots(&self, transactions: &[Transaction]) {

@@ -14,7 +14,10 @@ use tokio::sync::oneshot;
 
 use crate::{
     Action, ActionHook, Command, Event, POLL_INTERVAL, PeerInfo, Protocol, Rate, RequestError, RequestId, Statistics,
-    TokenBucket, peers::address_file::AddressFile, transport::Transport, utilization::Utilization,
+    TokenBucket,
+    peers::{address_file::AddressFile, bootstrap_resolver::BootstrapResolver},
+    transport::Transport,
+    utilization::Utilization,
 };
 
 /// More sent and received bytes indicate a large transfer, which could fill the socket's buffer during a sleep.
@@ -45,6 +48,7 @@ pub struct EventLoop<F> {
     pub protocol: Protocol,
     pub transport: Transport,
     pub address_file: Option<AddressFile>,
+    pub bootstrap_resolver: BootstrapResolver,
     pub instructions: Receiver<Instruction>,
     /// Dead once the last handle is dropped.
     pub status: Weak<Mutex<Status>>,
@@ -63,6 +67,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             let previous = self.transport.get_statistics();
             self.protocol.set_time(now);
             self.protocol.set_overloaded(status.lock().utilization.is_overloaded);
+            self.protocol.add_addresses(self.bootstrap_resolver.take_addresses());
             self.transport.read_sockets(now, &mut self.protocol);
             for instruction in self.instructions.try_iter().take(self.instructions.len()) {
                 match instruction {

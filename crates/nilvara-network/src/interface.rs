@@ -72,6 +72,7 @@ pub enum Command {
     PublishPayload { block: Arc<Block>, payload: Payload },
     PublishTransactions { transactions: Vec<Transaction>, source: Option<PeerId> },
     ReleaseTransactions(Payload),
+    ForgetTransactions(Vec<Transaction>),
     Prune { final_height: u64 },
     DiscardBlocks(Vec<Hash>),
     Respond { peer: PeerId, request_id: RequestId, body: Vec<u8> },

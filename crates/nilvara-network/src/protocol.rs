@@ -95,7 +95,7 @@ impl Protocol {
         self.context.now = now;
     }
 
-    /// Restores the result of [`Self::list_addresses`].
+    /// Adds addresses that no peer has named, such as the result of [`Self::list_addresses`].
     pub fn add_addresses(&mut self, addresses: Vec<(String, AddressScope)>) {
         for (address, scope) in addresses {
             self.peer_manager.book.add_address(&mut self.context.rng, address, scope);
@@ -148,6 +148,7 @@ impl Protocol {
                 }
             }
             Command::ReleaseTransactions(payload) => self.transactions.cache.mark_final(&payload),
+            Command::ForgetTransactions(transactions) => self.transactions.cache.mark_evicted(&transactions),
             Command::Prune { final_height } => {
                 let retained_height = final_height.saturating_sub(RETAINED_FINAL_HEIGHTS);
                 self.blocks.remove_blocks_below(retained_height);

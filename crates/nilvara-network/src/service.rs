@@ -13,7 +13,7 @@ use crate::{
     context::MAX_PEERS,
     event_loop::{EventLoop, Instruction, Status},
     is_valid_address,
-    peers::address_file::AddressFile,
+    peers::{address_file::AddressFile, bootstrap_resolver::BootstrapResolver},
     transport::{Identity, Transport},
 };
 
@@ -60,6 +60,7 @@ pub fn start(setup: NetworkSetup, handle_event: impl FnMut(Event) -> bool + Send
         protocol,
         transport,
         address_file,
+        bootstrap_resolver: BootstrapResolver::start(&config.bootstrap_addresses)?,
         instructions,
         status,
         handle_event,
@@ -137,6 +138,11 @@ impl Network {
     /// Lets the transactions of a final block expire from the cache.
     pub fn release_transactions(&self, payload: Payload) {
         self.submit_command(Command::ReleaseTransactions(payload));
+    }
+
+    /// Reports that the mempool has evicted `transactions`, so that their next announcement delivers them again.
+    pub fn forget_transactions(&self, transactions: Vec<Transaction>) {
+        self.submit_command(Command::ForgetTransactions(transactions));
     }
 
     /// Stops fetching payloads up to `final_height`, and evicts the blocks that lie several heights below it.

@@ -170,6 +170,17 @@ fn a_restarted_node_reconnects_from_its_address_file() {
 }
 
 #[test]
+fn the_ip_addresses_of_a_bootstrap_name_enter_the_address_book() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, other) = (directory.path().join("addresses"), Node::start(create_setup(&[])));
+    let mut setup = NetworkSetup { address_file: Some(path.clone()), ..create_setup(&[]) };
+    let address = other.network.get_listen_address();
+    setup.config.bootstrap_addresses = vec![format!("localhost:{}", address.port())];
+    let _node = Node::start(setup);
+    wait_until(|| std::fs::read_to_string(&path).is_ok_and(|text| text.contains(&address.to_string())));
+}
+
+#[test]
 fn a_dial_by_host_name_tells_the_advertised_address() {
     let (acceptor, advertised_socket) = (Node::start(create_setup(&[])), UdpSocket::bind("127.0.0.1:0").unwrap());
     let mut setup = create_setup(&[]);

@@ -123,6 +123,10 @@ impl LedgerWorker {
                     time_task("Admit", || batch.for_each(|submission| self.admit_submission(submission)));
                 }
             }
+            let evicted = self.ledger.take_evicted();
+            if !evicted.is_empty() {
+                self.network.forget_transactions(evicted);
+            }
         }
     }
 

@@ -262,5 +262,6 @@ fn transactions_that_lost_their_funds_do_not_keep_the_mempool_congested() {
     // Another node has accepted the transaction that takes the funds.
     chain.settle_all(&[create_transaction(0, 0, 0, &[create_transfer(1, NATIVE_ASSET, 1_000_000 - FEE)])]);
     assert_eq!(run_eviction(&mut chain, 5..8), 36);
+    assert_eq!([(); 2].map(|()| chain.ledger.take_evicted().len()), [36, 0]);
     assert_eq!(reader.precheck_transactions(&[payment]), [Ok(Admission::Admitted)]);
 }

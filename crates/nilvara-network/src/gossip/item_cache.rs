@@ -177,6 +177,16 @@ impl<T: Item> ItemCache<T> {
         }
     }
 
+    /// Returns the items to the state of ones that the node has refused.
+    pub fn mark_evicted(&mut self, items: &[T]) {
+        for item in items {
+            if let Some(entry) = self.get_mut(item.compute_item_id()) {
+                (entry.is_delivered, entry.is_published) = (false, false);
+                (entry.arrival, entry.holders) = (Arrival::Local, SlotSet::default());
+            }
+        }
+    }
+
     pub fn get_end_position(&self) -> u64 {
         self.first_position + self.entries.len() as u64
     }

@@ -68,6 +68,20 @@ fn a_republished_transaction_reaches_a_distant_node_that_refused_it() {
 }
 
 #[test]
+fn a_transaction_that_is_sent_again_after_its_eviction_reaches_every_node() {
+    let (mut simulation, transactions) =
+        (connect_nodes(NetworkConfig::default(), NETWORK_SIZE), create_transactions(0..1));
+    for _ in 0..2 {
+        submit_transactions(&mut simulation, 0, &transactions);
+        let trace = trace_run(&mut simulation, 5 * SECOND);
+        assert!((1..NETWORK_SIZE).all(|index| trace.count_transactions(index) == 1));
+        for node in &mut simulation.nodes {
+            node.protocol.handle_command(Command::ForgetTransactions(transactions.clone()));
+        }
+    }
+}
+
+#[test]
 fn a_change_of_parent_does_not_announce_the_backlog() {
     let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
     submit_transactions(&mut simulation, 0, &create_transactions(0..100));
