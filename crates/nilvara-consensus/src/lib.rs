@@ -26,4 +26,5 @@ pub use engine::*;
 pub use insecure_keyring::*;
 pub use leaders::{MAX_PAYLOAD_RANK, Round};
 pub use status::*;
+pub use timing::compute_withheld_timeout;
 pub use tree::*;

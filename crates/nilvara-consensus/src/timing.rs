@@ -42,6 +42,11 @@ pub(crate) struct Timing {
     pub poll_interval: Duration,
 }
 
+/// Returns how long a node may go without a new final block before it reports a `withheld_reason`.
+pub fn compute_withheld_timeout(parameters: &Parameters) -> Duration {
+    Timing::new(parameters).withheld_timeout
+}
+
 impl Timing {
     pub fn new(parameters: &Parameters) -> Self {
         let delay_bound = Duration::from_millis(parameters.delay_bound_ms);

@@ -26,8 +26,12 @@ pub trait Backend: Send + Sync + 'static {
     /// while the node is syncing. The server reports nothing that derives from a block above it.
     fn watch_finality(&self) -> watch::Receiver<FinalityState>;
 
-    /// Returns a recent status. Its `withheld_reason` is `Syncing` while the node is behind.
+    /// Returns the current status. Its `withheld_reason` is `Syncing` while the node is behind, or one of its threads is.
+    /// A change of its `conflict_height` notifies the receivers of [`Self::watch_finality`].
     fn get_consensus_status(&self) -> Arc<ConsensusStatus>;
+
+    /// Returns whether blocks below the store's first contiguous height may still arrive from peers.
+    fn is_fetching_history(&self) -> bool;
 
     /// Returns a validated block above the final block.
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>>;

@@ -7,10 +7,11 @@ use nilvara_types::{Amount, PublicKey};
 
 use crate::{context::Context, error::Result};
 
-/// Fails while the ledger is ahead of the reported final height.
+/// Fails while the ledger is ahead of the reported final height, and if a halt has withdrawn its last block.
 pub async fn read_reported_state(context: &Context, account: &PublicKey) -> Result<AccountState> {
     let state = context.backend.ledger().get_account(account);
     context.wait_until_reported(state.final_height).await?;
+    context.check_not_withdrawn(state.final_height)?;
     Ok(state)
 }
 

@@ -3,7 +3,7 @@
 use std::{num::NonZeroUsize, sync::Arc};
 
 use lru::LruCache;
-use nilvara_api::{ErrorCode, MAX_BODY_BYTES};
+use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
 use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
 use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId};
@@ -128,6 +128,13 @@ impl Context {
 
     pub fn create_history_error(&self, subject: &str) -> HttpError {
         let first_height = self.backend.store().get_first_contiguous_height();
+        if self.backend.is_fetching_history() || self.get_withheld_reason() == Some(Reason::Syncing) {
+            let message = format!(
+                "this node does not store {subject} yet; it is fetching the blocks below height {first_height}, so retry \
+                 later or ask another node"
+            );
+            return HttpError::new(ErrorCode::Syncing, message);
+        }
         let message = format!("this node does not store {subject}; its history starts at height {first_height}");
         HttpError::new(ErrorCode::HistoryUnavailable, message)
     }

@@ -3,15 +3,20 @@
 use std::sync::Arc;
 
 use nilvara_api::{Cursor, ErrorCode};
+use nilvara_consensus::compute_withheld_timeout;
 use nilvara_storage::StoreReader;
+use nilvara_types::Parameters;
 
 use crate::{
     context::{Context, Pool},
     error::{HttpError, Result},
 };
 
-/// A node that is further behind its network than this many heights withholds finality.
-const MAX_UNNOTICED_LAG: u64 = 64;
+/// Returns a number of heights beyond which a node that is behind its network withholds finality.
+fn compute_max_unnoticed_lag(parameters: &Parameters) -> u64 {
+    // The engine and the age of its status each take one timeout, and heights can be twice as fast as their target.
+    (4 * compute_withheld_timeout(parameters).as_millis() as u64 / parameters.block_interval_ms.max(1)).max(64)
+}
 
 /// Checks a client's `cursor`, and returns it with this network's tag and a height of at least 1. The default follows
 /// the final block, so a syncing or halted node has none.
@@ -36,13 +41,14 @@ pub async fn validate_cursor(context: &Arc<Context>, cursor: Option<Cursor>) -> 
         );
         return create_error(ErrorCode::InvalidCursor, cause);
     }
-    let final_height = context.get_final_height();
+    // The reason is read first, because the node may catch up between the two reads.
+    let (withheld_reason, final_height) = (context.get_withheld_reason(), context.get_final_height());
     // Another node may already have finalized this node's tentative blocks.
     let tip_height = context.backend.get_consensus_status().tip_height.max(final_height);
-    if height > tip_height + 1 + MAX_UNNOTICED_LAG {
+    if height > tip_height + 1 + compute_max_unnoticed_lag(&context.backend.genesis().parameters) {
         context.check_not_withdrawn(height)?;
         let cause = format!("is beyond this node's final height {final_height}; it may be from another network");
-        return match context.get_withheld_reason() {
+        return match withheld_reason {
             Some(reason) => create_error(ErrorCode::Syncing, format!("{cause}, or the node is behind ({reason})")),
             None => create_error(ErrorCode::InvalidCursor, cause),
         };

@@ -18,6 +18,11 @@ impl HttpError {
         Self(ApiError::new(code, message))
     }
 
+    /// For something that a later block may bring. Another node may have it already.
+    pub fn from_not_reached(message: impl ToString) -> Self {
+        Self(ApiError { retryable: true, ..ApiError::new(ErrorCode::NotFound, message) })
+    }
+
     /// Shortens `cause`, which may quote a large part of the request.
     pub fn from_malformed(cause: impl ToString) -> Self {
         Self::new(ErrorCode::MalformedRequest, format!("{:.400}", cause.to_string()))
@@ -38,14 +43,14 @@ impl From<StorageError> for HttpError {
 
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        build_error_response(self.0.code, ErrorResponse { error: self.0 })
+        build_error_response(&self.0, ErrorResponse { error: self.0.clone() })
     }
 }
 
-pub fn build_error_response(code: ErrorCode, body: impl serde::Serialize) -> Response {
-    let status = StatusCode::from_u16(code.to_http_status()).expect("every error code has a valid HTTP status");
+pub fn build_error_response(error: &ApiError, body: impl serde::Serialize) -> Response {
+    let status = StatusCode::from_u16(error.code.to_http_status()).expect("every error code has a valid HTTP status");
     let mut response = (status, Json(body)).into_response();
-    if code.is_retryable() {
+    if error.retryable {
         response.headers_mut().insert(RETRY_AFTER, HeaderValue::from_static("1"));
     }
     response

@@ -90,10 +90,12 @@ impl Record {
             }
             _ => {
                 let state = self.to_status(context, id).describe_state();
-                HttpError::new(
-                    ErrorCode::NotFound,
-                    format!("no final block contains the transaction, which is {state}"),
-                )
+                let message = format!("no final block contains the transaction, which is {state}");
+                if self.is_open() {
+                    context.create_not_final_error(message)
+                } else {
+                    HttpError::new(ErrorCode::NotFound, message)
+                }
             }
         })
     }
@@ -268,7 +270,9 @@ pub async fn wait_for_statuses(
         return Err(HttpError::from_malformed(format!("max_risk is {max_risk:e}, expected {MIN_RISK:e} to 1")));
     }
     let (deadline, mut finality) = (Instant::now() + wait, context.finality.clone());
-    let mut read_height = context.get_final_height();
+    let get_conflict_height = || context.backend.get_consensus_status().conflict_height;
+    let (mut read_height, first_conflict_height) = (context.get_final_height(), get_conflict_height());
+    let has_halted = || get_conflict_height() != first_conflict_height;
     let mut records =
         if are_computed { find_records(context, ids).await? } else { find_typed_records(context, ids).await? };
     let (mut is_expired, mut permit) = (wait.is_zero(), None);
@@ -284,7 +288,9 @@ pub async fn wait_for_statuses(
             permit = Some(context.waiters.acquire_permit(1)?);
         }
         is_expired = tokio::select! {
-            result = finality.wait_for(|state| state.height > read_height || is_complete(state)) => result.is_err(),
+            result = finality.wait_for(|state| state.height > read_height || is_complete(state) || has_halted()) => {
+                result.is_err() || has_halted()
+            }
             () = sleep_until(deadline) => true,
             () = context.shutdown.cancelled() => true,
         };

@@ -65,6 +65,7 @@ struct TestBackend {
     tentative_block: Mutex<Option<Arc<Block>>>,
     submit_hook: Mutex<SubmitHook>,
     is_congested: Mutex<bool>,
+    is_fetching_history: Mutex<bool>,
     _directory: TempDir,
 }
 
@@ -112,6 +113,7 @@ impl TestNode {
             tentative_block: Mutex::default(),
             submit_hook: Mutex::new(Box::new(|_| None)),
             is_congested: Mutex::default(),
+            is_fetching_history: Mutex::default(),
             _directory: directory,
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -175,12 +177,17 @@ impl TestNode {
         *self.backend.is_congested.lock() = true;
     }
 
+    pub fn set_fetching_history(&self, is_fetching: bool) {
+        *self.backend.is_fetching_history.lock() = is_fetching;
+    }
+
     pub fn update_consensus(&self, update: impl FnOnce(&mut ConsensusStatus)) {
         update(Arc::make_mut(&mut self.backend.consensus.lock()));
     }
 
     pub fn halt_finality(&self, conflict_height: u64) {
         self.update_consensus(|status| status.conflict_height = Some(conflict_height));
+        self.backend.finality.send_modify(|_| {});
     }
 
     /// Until [`Self::resume_reports`], finalized blocks reach only the store and the ledger, as during a sync.
@@ -376,6 +383,10 @@ impl Backend for TestBackend {
 
     fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
         self.consensus.lock().clone()
+    }
+
+    fn is_fetching_history(&self) -> bool {
+        *self.is_fetching_history.lock()
     }
 
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>> {

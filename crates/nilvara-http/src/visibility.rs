@@ -50,6 +50,16 @@ impl Context {
         Ok(())
     }
 
+    /// Checks that finality advances. Otherwise other nodes may have any number of final blocks that this one lacks.
+    pub fn check_advancing(&self) -> Result<()> {
+        self.get_withheld_reason().map_or(Ok(()), |_| Err(self.create_unavailable_error()))
+    }
+
+    /// Returns the retryable error for something that no final block of this node has.
+    pub fn create_not_final_error(&self, message: String) -> HttpError {
+        self.check_advancing().err().unwrap_or_else(|| HttpError::from_not_reached(message))
+    }
+
     pub fn check_not_withdrawn(&self, height: u64) -> Result<()> {
         if self.is_withdrawn(height) { Err(self.create_unavailable_error()) } else { Ok(()) }
     }
@@ -58,9 +68,8 @@ impl Context {
         self.check_not_withdrawn(height)?;
         let final_height = self.get_final_height();
         if height > final_height {
-            self.check_current()?;
             let message = format!("height {height} is not final on this node, whose final height is {final_height}");
-            return Err(HttpError::new(ErrorCode::NotFound, message));
+            return Err(self.create_not_final_error(message));
         }
         Ok(())
     }
@@ -80,8 +89,11 @@ impl Context {
     /// Returns the error `halted` if the node has halted, and otherwise `syncing`.
     pub fn create_unavailable_error(&self) -> HttpError {
         let Some(conflict_height) = self.get_conflict_height() else {
-            let message =
-                format!("the node is syncing and has reached height {}; retry later", self.get_final_height());
+            let state = match self.get_withheld_reason() {
+                None | Some(Reason::Syncing) => "is syncing".into(),
+                Some(reason) => format!("withholds finality ({reason}), so it may be behind,"),
+            };
+            let message = format!("the node {state} and has reached height {}; retry later", self.get_final_height());
             return HttpError::new(ErrorCode::Syncing, message);
         };
         let message = format!(

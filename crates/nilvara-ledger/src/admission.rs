@@ -88,6 +88,18 @@ pub enum AdmissionError {
 }
 
 impl AdmissionError {
+    /// Returns whether a node with other final blocks may admit the same transaction.
+    pub fn depends_on_state(&self) -> bool {
+        matches!(
+            self,
+            Self::SequenceConsumed { .. }
+                | Self::CannotPayFee { .. }
+                | Self::CannotCoverReserve { .. }
+                | Self::LaneCapacity(_)
+                | Self::Unauthorized
+        )
+    }
+
     /// Returns whether the same transaction is likely to be admitted once blocks have drained the mempool.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::SenderLimit | Self::Full)

@@ -1,6 +1,6 @@
 //! The node as the HTTP server sees it.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -59,7 +59,11 @@ impl Backend for NodeBackend {
     }
 
     fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
-        self.context.consensus_status.read().clone()
+        self.context.get_current_status()
+    }
+
+    fn is_fetching_history(&self) -> bool {
+        self.context.is_fetching_history.load(Ordering::Relaxed)
     }
 
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>> {

@@ -282,7 +282,12 @@ impl ConsensusWorker {
             self.core.engine().map_or_else(|| self.build_status_without_engine(), |engine| engine.get_status(now));
         self.extend_syncing(&mut status);
         let (reason, final_height) = (status.withheld_reason, status.final_height);
-        let previous = std::mem::replace(&mut *self.context.consensus_status.write(), Arc::new(status));
+        let (status, reported_height) = (Arc::new(status), self.context.finality.borrow().height);
+        let previous = std::mem::replace(&mut *self.context.consensus_status.write(), status.clone());
+        self.context.status_age.write().record_status(now.monotonic, &status, reported_height);
+        if status.conflict_height != previous.conflict_height {
+            self.context.finality.send_modify(|_| {});
+        }
         match reason {
             _ if reason == previous.withheld_reason => {}
             Some(reason) => tracing::warn!(?reason, final_height, "finality is withheld"),

@@ -1,14 +1,14 @@
 //! The state and the queues that the node's threads share.
 
 use std::{
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant, SystemTime},
 };
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use foldhash::HashMap;
 use nilvara_config::NodeConfig;
-use nilvara_consensus::{ConsensusStatus, Input, Now};
+use nilvara_consensus::{ConsensusStatus, Input, Now, compute_withheld_timeout};
 use nilvara_core::sync::SyncInput;
 use nilvara_http::FinalityState;
 use nilvara_ledger::{ExecutedPayload, LedgerReader};
@@ -18,8 +18,8 @@ use parking_lot::RwLock;
 use tokio::sync::watch;
 
 use crate::{
-    consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, storage_worker::StorageTask,
-    upgrade::ServedItems, verifier::VerifierQueue,
+    consensus_worker::ConsensusTask, ledger_worker::LedgerTask, metrics::Histograms, status_age::StatusAge,
+    storage_worker::StorageTask, upgrade::ServedItems, verifier::VerifierQueue,
 };
 
 /// Old certificates are dropped beyond this many queued sync inputs.
@@ -46,7 +46,11 @@ pub struct Context {
     pub store: StoreReader,
     pub ledger: LedgerReader,
     pub finality: watch::Sender<FinalityState>,
+    /// As last published. Clients and metrics get [`Self::get_current_status`].
     pub consensus_status: RwLock<Arc<ConsensusStatus>>,
+    pub status_age: RwLock<StatusAge>,
+    /// Whether sync may still lower the store's first contiguous height.
+    pub is_fetching_history: AtomicBool,
     /// The executed blocks above the stored block.
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
     pub histograms: Histograms,
@@ -88,6 +92,8 @@ impl Context {
             ledger,
             finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
             consensus_status: RwLock::default(),
+            status_age: RwLock::default(),
+            is_fetching_history: AtomicBool::new(true),
             tentative_blocks: RwLock::default(),
             histograms: Histograms::default(),
             upgrade_items: RwLock::default(),
@@ -105,6 +111,13 @@ impl Context {
     pub fn read_clocks(&self) -> Now {
         let wall_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Now { monotonic: read_uptime() - self.start_uptime, wall_ms: wall_time.as_millis() as u64 }
+    }
+
+    /// Returns the status for clients and metrics, which is `syncing` if a thread of the node has fallen behind.
+    pub fn get_current_status(&self) -> Arc<ConsensusStatus> {
+        // The age is written after the status, and stays locked here, so it is never newer than the status.
+        let (age, timeout) = (self.status_age.read(), compute_withheld_timeout(&self.genesis.parameters));
+        age.apply_timeout(self.consensus_status.read().clone(), self.read_clocks().monotonic, timeout)
     }
 
     pub fn insert_tentative_block(&self, block: &Arc<Block>, payload: &ExecutedPayload) {

@@ -13,6 +13,7 @@ mod recovery;
 mod regossip;
 mod runtime;
 mod snapshots;
+mod status_age;
 mod storage_worker;
 mod stored_history;
 mod successor;

@@ -53,7 +53,7 @@ impl Histograms {
 }
 
 pub fn encode_metrics(context: &Context, network: &Network) -> String {
-    let status = context.consensus_status.read().clone();
+    let status = context.get_current_status();
     let (signing, traffic, mempool) = (&status.signing, network.get_statistics(), context.ledger.get_mempool_usage());
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
     let rival_count = status.blocks.iter().filter(|block| !block.is_on_best_chain).count();

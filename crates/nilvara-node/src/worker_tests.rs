@@ -182,6 +182,20 @@ async fn syncing_lasts_until_clients_see_the_block_that_ended_it() {
 }
 
 #[test]
+fn a_status_that_has_timed_out_is_syncing() {
+    let node = Node::start();
+    node.publish_status(1, Some(PendingReason::Syncing));
+    node.publish_status(0, None);
+    // No ledger task reports this height.
+    assert_eq!(node.publish_status(2, None), None);
+    while node.context.get_current_status().withheld_reason.is_none() {
+        assert!(node.context.started_at.elapsed() < TIMEOUT, "the node stays current");
+        thread::sleep(Duration::from_millis(50));
+    }
+    assert_eq!(node.context.get_current_status().withheld_reason, Some(PendingReason::Syncing));
+}
+
+#[test]
 fn a_signature_does_not_wait_for_the_ledger() {
     let node = Node::start();
     node.validate_blocks(2);

@@ -20,6 +20,8 @@ pub struct Backfill {
     failure_count: usize,
     /// The heights of the last complete download.
     completed_heights: Option<RangeInclusive<u64>>,
+    /// Whether the last search has found no heights that the history lacks and a peer holds.
+    pub is_exhausted: bool,
 }
 
 impl Backfill {
@@ -29,6 +31,7 @@ impl Backfill {
             self.resume_time = now + RETRY_INTERVAL;
             let heights =
                 history.take_missing_heights().and_then(|heights| self.limit_heights(history, downloader, heights));
+            self.is_exhausted = heights.is_none();
             self.job =
                 heights.and_then(|heights| Some((heights.clone(), Replay::for_heights(setup, history, heights)?, now)));
         }

@@ -157,12 +157,19 @@ impl Synchronizer {
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
         }
-        if !is_syncing {
+        if is_syncing {
+            self.backfill.is_exhausted = false;
+        } else {
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
         }
         self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);
         self.backfill.get_resume_time().filter(|time| *time > now).unwrap_or(Duration::MAX).min(self.tick_time)
+    }
+
+    /// Returns whether older blocks may still arrive from the connected peers.
+    pub fn is_fetching_history(&self) -> bool {
+        !self.backfill.is_exhausted
     }
 
     /// Returns `None` unless the node has proof that it is behind.

@@ -1,13 +1,13 @@
 //! The final transactions of one lane, read by sequence number without scanning blocks.
 
 use axum::{Json, extract::State};
-use nilvara_api::{ErrorCode, ErrorResponse, Event, LanePage, LaneQuery, Position};
+use nilvara_api::{ErrorResponse, Event, LanePage, LaneQuery, Position};
 use nilvara_types::{LaneKey, PublicKey};
 
 use super::SharedContext;
 use crate::{
     context::{Context, Pool},
-    error::{HttpError, Result},
+    error::Result,
     extract::{Path, Query},
     history::AccountFilter,
 };
@@ -46,9 +46,8 @@ fn read_lane_events(context: &Context, lane_key: &LaneKey, query: LaneQuery) -> 
     let (before_sequence, next_sequence) =
         (query.before_sequence, context.backend.ledger().get_next_sequence(lane_key));
     if before_sequence > next_sequence {
-        context.check_current()?;
         let message = format!("before_sequence is {before_sequence}, but the lane is at {next_sequence} on this node");
-        return Err(HttpError::new(ErrorCode::NotFound, message));
+        return Err(context.create_not_final_error(message));
     }
     let (filter, mut events, mut operation_count, mut last_height) = (AccountFilter::default(), Vec::new(), 0, 0);
     for sequence in (query.from_sequence..before_sequence).rev() {

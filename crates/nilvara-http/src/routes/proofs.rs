@@ -1,16 +1,14 @@
 //! The proofs from which a client builds a receipt.
 
 use axum::{Json, extract::State};
-use nilvara_api::{
-    CheckpointQuery, CheckpointView, Encoded, EpochProofView, ErrorCode, ErrorResponse, TransactionProof,
-};
+use nilvara_api::{CheckpointQuery, CheckpointView, Encoded, EpochProofView, ErrorResponse, TransactionProof};
 use nilvara_storage::StoreReader;
 use nilvara_types::{Checkpoint, EpochProof, Transaction, TransactionId, merkle};
 
 use super::SharedContext;
 use crate::{
     context::{Context, Pool},
-    error::{HttpError, Result},
+    error::Result,
     extract::{Path, Query},
     lookup::find_typed_records,
 };
@@ -58,6 +56,9 @@ pub async fn get_checkpoint(
     State(context): SharedContext,
     Query(query): Query<CheckpointQuery>,
 ) -> Result<Json<CheckpointView>> {
+    if query.epoch.is_none() {
+        context.check_current()?;
+    }
     let build_checkpoint = move |context: &Context| {
         let mut checkpoint = Checkpoint::from_genesis(context.backend.genesis());
         checkpoint.epoch = query.epoch.unwrap_or(context.get_final_height() / checkpoint.epoch_length);
@@ -72,8 +73,8 @@ pub async fn get_checkpoint(
 
 fn read_epoch_proof(context: &Context, epoch: u64) -> Result<EpochProof> {
     let proof = context.backend.store().read_epoch_proof(epoch)?;
-    let proof = proof
-        .ok_or_else(|| HttpError::new(ErrorCode::NotFound, format!("epoch {epoch} has not ended on this node")))?;
+    let proof =
+        proof.ok_or_else(|| context.create_not_final_error(format!("epoch {epoch} has not ended on this node")))?;
     context.check_final(proof.finality.headers[0].height)?;
     Ok(proof)
 }

@@ -77,6 +77,10 @@ enum Source {
 }
 
 async fn open_stream(context: Arc<Context>, source: Source, cursor: Option<Cursor>) -> Result<Response> {
+    // A stream has no field for the node's lag, so a node that may be behind would deliver old outcomes as new ones.
+    if cursor.is_none() {
+        context.check_advancing()?;
+    }
     let cursor = validate_cursor(&context, cursor).await?;
     context.check_not_withdrawn(cursor.height)?;
     context.check_history(cursor.height)?;

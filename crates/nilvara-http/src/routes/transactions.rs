@@ -81,8 +81,8 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
 
     let refusal_count = results.iter().filter(|result| result.error.is_some()).count();
     let error = results[0].error.clone().filter(|_| refusal_count == results.len());
-    let response = match error.as_ref().map(|error| error.code) {
-        Some(code) => build_error_response(code, StatusList { results, error }),
+    let response = match error.clone() {
+        Some(cause) => build_error_response(&cause, StatusList { results, error }),
         None if refusal_count > 0 => (StatusCode::MULTI_STATUS, Json(StatusList { results, error })).into_response(),
         None => Json(StatusList { results, error }).into_response(),
     };
@@ -97,14 +97,15 @@ async fn admit_transactions(
     if context.get_conflict_height().is_some() {
         return vec![Err(SubmitError::Syncing); transactions.len()];
     }
+    let was_advancing = context.check_advancing().is_ok();
     let mut answers = context.backend.submit_transactions(transactions.to_vec()).await;
-    let is_refusal = |answer: &std::result::Result<_, _>| matches!(answer, Err(SubmitError::Admission(error)) if !error.is_retryable());
-    if answers.iter().any(is_refusal) {
+    let depends_on_state = |answer: &std::result::Result<_, _>| matches!(answer, Err(SubmitError::Admission(error)) if error.depends_on_state());
+    if answers.iter().any(depends_on_state) {
         let stored_height = context.backend.store().get_stored_height();
-        if context.wait_until_reported(stored_height).await.and(context.check_current()).is_err() {
+        if !was_advancing || context.wait_until_reported(stored_height).await.and(context.check_advancing()).is_err() {
             answers
                 .iter_mut()
-                .filter(|answer| is_refusal(answer))
+                .filter(|answer| depends_on_state(answer))
                 .for_each(|answer| *answer = Err(SubmitError::Syncing));
         }
     }

@@ -1,5 +1,6 @@
 //! The server, over real sockets.
 
+mod lag;
 mod limits;
 mod mistakes;
 mod reads;

@@ -84,8 +84,7 @@ async fn halt_withdraws_every_answer_from_the_conflict_height_on() {
     let (block, status) = (client.get_block(2).await.unwrap(), client.get_status().await.unwrap());
     assert_eq!((block.status, block.reason, block.risk), (Status::Pending, Some(Reason::Halted), None));
     assert_eq!((status.withheld_reason, status.conflict_height), (Some(Reason::Halted), Some(2)));
-    let account = client.get_stored_account(&derive_address(0)).await.unwrap();
-    assert_eq!(account.freshness.withheld_reason, Some(Reason::Halted));
+    assert_eq!(client.get_stored_account(&derive_address(0)).await.unwrap_err().get_code(), Some(ErrorCode::Halted));
 
     let query = EventsQuery { cursor: Some(Cursor::from_height(1)), ..EventsQuery::default() };
     let messages = client.stream_events(&query).await.unwrap().map_ok(|message| message.get_cursor());
@@ -111,7 +110,7 @@ async fn synced_blocks_are_invisible_until_the_node_reports_them() {
     }
     check_routes(&node, &transactions, Some("syncing")).await;
     assert_eq!(client.get_block(2).await.unwrap().status, Status::Pending);
-    assert_eq!(client.get_checkpoint(None).await.unwrap().epoch, 0);
+    assert_eq!(client.get_checkpoint(None).await.unwrap_err().get_code(), Some(ErrorCode::Syncing));
     assert_eq!(client.get_balances(&derive_address(0), 1).await.unwrap().balances["USD"], OPENING_BALANCE - 5);
     let query = EventsQuery { cursor: Some(Cursor::from_height(1)), ..EventsQuery::default() };
     let mut messages = client.stream_events(&query).await.unwrap().skip(2);
