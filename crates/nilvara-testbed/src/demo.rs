@@ -73,7 +73,7 @@ async fn settle_payments(devnet: &Devnet) -> Result<Vec<TransactionStatus>> {
 
     let query = WaitQuery { wait: Some(nilvara_api::MAX_WAIT), ..WaitQuery::default() };
     for node_index in 0..MINER_COUNT {
-        let client = devnet.create_client(node_index)?;
+        let client = devnet.create_client(node_index)?.with_network_id(genesis.compute_network_id());
         for outcome in &outcomes {
             let answer = client.get_transactions(&[outcome.id], query).await?.remove(0);
             let is_same = (answer.status, answer.position) == (outcome.status, outcome.position);

@@ -124,8 +124,7 @@ impl Devnet {
 
     pub fn create_client(&self, index: usize) -> Result<NodeClient> {
         let node = self.manifest.nodes.get(index).with_context(|| format!("node {index} does not exist"))?;
-        let network_id = nilvara_config::read_genesis(&self.manifest.genesis_file)?.compute_network_id();
-        Ok(NodeClient::new(&node.api_url)?.with_network_id(network_id))
+        Ok(NodeClient::new(&node.api_url)?)
     }
 
     pub fn apply_fault(&self, fault: &Fault) -> Result<NetworkState> {
