@@ -25,6 +25,11 @@ pub struct BaseDelay {
 }
 
 impl BaseDelay {
+    /// Returns zero before the first sample, and for a negative base.
+    pub fn get_base(&self) -> Duration {
+        Duration::from_micros(self.base_us.unwrap_or(0).max(0) as u64)
+    }
+
     /// Records a sample, and returns its excess over the base.
     pub fn compute_queueing_delay(&mut self, now: Duration, delay_us: i64) -> Duration {
         let base_us = self.base_us.get_or_insert(delay_us);

@@ -19,6 +19,7 @@ use crate::{
 const MAX_PULLS_PER_PEER: usize = 65_536;
 /// A pull that has waited this long for a peer with capacity ends.
 const MAX_WAIT_TIME: Duration = Duration::from_secs(15);
+/// All limits but [`MAX_REQUEST_LIMIT`] are multiplied by [`Context::get_path_factor`].
 const PAUSED_REQUEST_LIMIT: usize = 32;
 const INITIAL_REQUEST_LIMIT: usize = 256;
 pub const MAX_REQUEST_LIMIT: usize = 16_384;
@@ -170,8 +171,9 @@ impl Pulls {
         }
         if now >= self.expiry_time {
             self.expiry_time = now + MAX_WAIT_TIME / 4;
+            let max_wait_time = MAX_WAIT_TIME + 3 * context.get_path_excess();
             let is_expired =
-                |_: &_, pull: &mut Pull| pull.state == State::Ready && now >= pull.creation_time + MAX_WAIT_TIME;
+                |_: &_, pull: &mut Pull| pull.state == State::Ready && now >= pull.creation_time + max_wait_time;
             for (_, pull) in self.pulls.extract_if(is_expired) {
                 self.providers[pull.first_announcer].first_announcement_count -= 1;
             }
@@ -180,15 +182,18 @@ impl Pulls {
             Vec::from_iter(context.get_slots().iter().filter(|&slot| !self.providers[slot].ready_ids.is_empty()));
         slots.sort_by_key(|&slot| context.estimate_response_time(slot));
         let max_request_count = if is_paused { PAUSED_REQUEST_LIMIT } else { MAX_REQUEST_LIMIT };
-        let mut requests = Vec::new();
+        let (path_factor, mut requests) = (context.get_path_factor(), Vec::new());
         for slot in slots {
             let due_time = now + context.compute_timeout(slot, self.timeout_margin);
             let provider = &mut self.providers[slot];
             // A limit that was not in use says nothing about the peer's capacity.
-            provider.request_limit = provider
-                .request_limit
-                .min(INITIAL_REQUEST_LIMIT.max(provider.request_limit * 15 / 16).max(2 * provider.request_count));
-            while self.providers[slot].request_count < self.providers[slot].request_limit.min(max_request_count)
+            provider.request_limit = provider.request_limit.min(
+                INITIAL_REQUEST_LIMIT
+                    .max(provider.request_limit * 15 / 16)
+                    .max(2 * provider.request_count / path_factor),
+            );
+            let request_limit = (provider.request_limit.min(max_request_count) * path_factor).min(MAX_REQUEST_LIMIT);
+            while self.providers[slot].request_count < request_limit
                 && let Some(id) = self.providers[slot].ready_ids.pop_front()
             {
                 let Some(pull) = self.pulls.get_mut(&id).filter(|pull| pull.state == State::Ready) else { continue };

@@ -30,6 +30,8 @@ pub const USUAL_ROUND_TRIP_LIMIT: Duration = Duration::from_millis(400);
 const MAX_ROUND_TRIP_LIMIT: Duration = Duration::from_secs(5);
 /// The same for the queueing delay of one direction.
 const MAX_ASSUMED_QUEUEING_DELAY: Duration = Duration::from_millis(200);
+/// The round trip of a path without a queue is the lowest of this many pings.
+const PATH_SAMPLE_COUNT: usize = 3;
 /// An overloaded node multiplies the margins of its timeouts by this. Its items are then late and not lost, so each
 /// repair would only add load. See `journal/fault-suite.md`.
 const OVERLOAD_TIMEOUT_FACTOR: u32 = 10;
@@ -73,12 +75,25 @@ pub struct Link {
 pub struct Peer {
     pub link: Link,
     pub round_trip_time: Duration,
+    /// The latest round trips, newest first.
+    path_samples: Vec<Duration>,
     /// When the peer last gossiped a vote, an attestation or a heartbeat.
     pub last_gossip_time: Duration,
     pub limits: PeerLimits,
     pub send_window: SendWindow,
     pub mark_receiver: MarkReceiver,
     pub vote_codec: VoteCodec,
+}
+
+impl Peer {
+    fn get_path_round_trip(&self) -> Option<Duration> {
+        self.path_samples.iter().min().copied()
+    }
+}
+
+/// Returns by how much a window must exceed its usual size to carry the same rate over `round_trip`.
+pub fn compute_path_factor(round_trip: Duration) -> f64 {
+    round_trip.clamp(USUAL_ROUND_TRIP_LIMIT, MAX_ROUND_TRIP_LIMIT).div_duration_f64(USUAL_ROUND_TRIP_LIMIT)
 }
 
 pub struct Context {
@@ -93,6 +108,8 @@ pub struct Context {
     /// The median queueing delay of the data from all peers, which no minority of them can raise.
     downlink_delay: Duration,
     round_trip_limit: Duration,
+    /// The median over the peers, without queues.
+    path_round_trip: Duration,
 }
 
 impl Context {
@@ -108,6 +125,7 @@ impl Context {
             slots: SlotSet::default(),
             downlink_delay: Duration::ZERO,
             round_trip_limit: USUAL_ROUND_TRIP_LIMIT,
+            path_round_trip: Duration::ZERO,
         }
     }
 
@@ -117,6 +135,7 @@ impl Context {
         self.peers[slot] = Some(Peer {
             link,
             round_trip_time: USUAL_ROUND_TRIP_LIMIT,
+            path_samples: Vec::new(),
             last_gossip_time: Duration::ZERO,
             limits: PeerLimits::default(),
             send_window: SendWindow::default(),
@@ -156,9 +175,25 @@ impl Context {
     }
 
     pub fn record_round_trip(&mut self, slot: Slot, round_trip_time: Duration) {
-        self.get_peer_mut(slot).round_trip_time = round_trip_time;
+        let peer = self.get_peer_mut(slot);
+        peer.round_trip_time = round_trip_time;
+        peer.path_samples.insert(0, round_trip_time);
+        peer.path_samples.truncate(PATH_SAMPLE_COUNT);
+        peer.send_window.set_path_factor(peer.get_path_round_trip().map_or(1.0, compute_path_factor));
+        let round_trips = self.slots.iter().filter_map(|slot| self.get_peer(slot).get_path_round_trip());
+        self.path_round_trip = compute_median(round_trips.collect()).min(MAX_ROUND_TRIP_LIMIT);
         let median = compute_median(self.slots.iter().map(|slot| self.get_peer(slot).round_trip_time).collect());
         self.round_trip_limit = (median * 5 / 4).clamp(USUAL_ROUND_TRIP_LIMIT, MAX_ROUND_TRIP_LIMIT);
+    }
+
+    /// Returns [`compute_path_factor`] of most peers, rounded down.
+    pub fn get_path_factor(&self) -> usize {
+        compute_path_factor(self.path_round_trip) as usize
+    }
+
+    /// Returns by how much the round trip to most peers exceeds the usual one, for which fixed timeouts are sized.
+    pub fn get_path_excess(&self) -> Duration {
+        self.path_round_trip.saturating_sub(USUAL_ROUND_TRIP_LIMIT)
     }
 
     /// Returns the round-trip time that timeouts assume for the peer.

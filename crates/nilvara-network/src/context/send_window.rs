@@ -10,6 +10,7 @@ use crate::{
     wire::batch::{Acknowledgement, Mark},
 };
 
+/// These two grow with a long path.
 const INITIAL_WINDOW_BYTES: f64 = 128e3;
 const MIN_WINDOW_BYTES: f64 = 4e3;
 const MAX_WINDOW_BYTES: f64 = 6e6;
@@ -31,6 +32,8 @@ pub struct DelayEstimator {
     sample_time: Duration,
     previous_sample: Duration,
     base_delay: BaseDelay,
+    /// Samples include the difference of two uptimes, which wraps. So they count from the first one.
+    first_delay_ms: Option<i32>,
 }
 
 impl DelayEstimator {
@@ -40,6 +43,7 @@ impl DelayEstimator {
     }
 
     fn record_sample(&mut self, now: Duration, delay_ms: i32) {
+        let delay_ms = delay_ms.wrapping_sub(*self.first_delay_ms.get_or_insert(delay_ms));
         let sample = self.base_delay.compute_queueing_delay(now, i64::from(delay_ms) * 1000);
         self.sample_time = now;
         self.queueing_delay = sample.min(std::mem::replace(&mut self.previous_sample, sample));
@@ -51,6 +55,7 @@ pub struct SendWindow {
     /// Whether the peer's last acknowledgement said so.
     pub is_peer_lagging: bool,
     window_bytes: f64,
+    path_factor: f64,
     sent_bytes: u64,
     marked_bytes: u64,
     acknowledged_bytes: u64,
@@ -64,6 +69,7 @@ impl Default for SendWindow {
             delay,
             is_peer_lagging,
             window_bytes: INITIAL_WINDOW_BYTES,
+            path_factor: 1.0,
             sent_bytes,
             marked_bytes,
             acknowledged_bytes,
@@ -73,6 +79,12 @@ impl Default for SendWindow {
 }
 
 impl SendWindow {
+    /// Keeps the window's rate when the length of the path changes.
+    pub fn set_path_factor(&mut self, path_factor: f64) {
+        let ratio = path_factor / std::mem::replace(&mut self.path_factor, path_factor);
+        self.window_bytes = (self.window_bytes * ratio).clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
     /// While this is positive, an item of any size may be sent.
     pub fn get_free_bytes(&self) -> usize {
         (self.window_bytes as u64).saturating_sub(self.sent_bytes - self.acknowledged_bytes) as usize
@@ -109,12 +121,13 @@ impl SendWindow {
             [sent_bytes, self.sent_bytes].map(|total| (total - self.acknowledged_bytes) as f64);
         self.acknowledged_bytes = sent_bytes;
         self.delay.record_sample(now, delay_ms);
+        let initial_bytes = INITIAL_WINDOW_BYTES * self.path_factor;
         if std::mem::take(&mut self.delay.base_delay.has_jumped) {
-            self.window_bytes = self.window_bytes.max(INITIAL_WINDOW_BYTES);
+            self.window_bytes = self.window_bytes.max(initial_bytes);
         }
         let excess = self.delay.queueing_delay.saturating_sub(TOLERATED_DELAY);
         let window_bytes = if excess.is_zero() {
-            let max_bytes = (4.0 * in_flight_bytes).max(INITIAL_WINDOW_BYTES).max(self.window_bytes);
+            let max_bytes = (4.0 * in_flight_bytes).max(initial_bytes).max(self.window_bytes);
             let gain = 1.0 - self.delay.queueing_delay.div_duration_f64(TOLERATED_DELAY);
             (self.window_bytes + gain * new_bytes + QUEUED_BYTES * new_bytes / in_flight_bytes).min(max_bytes)
         } else {
@@ -124,7 +137,7 @@ impl SendWindow {
             self.window_bytes
                 + (target_bytes - self.window_bytes) * (new_bytes / in_flight_bytes).max(queued_share.powi(2))
         };
-        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES * self.path_factor, MAX_WINDOW_BYTES);
     }
 }
 
@@ -162,5 +175,19 @@ impl MarkReceiver {
                 (is_lagging, self.latest.sent_bytes, None);
             self.latest
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_offset_at_the_end_of_its_range_is_no_queue() {
+        let mut estimator = DelayEstimator::default();
+        for increase_ms in [0, 3, 0, 0] {
+            estimator.record_sample(Duration::ZERO, (i32::MAX - 1).wrapping_add(increase_ms));
+        }
+        assert_eq!(estimator.get_queueing_delay(Duration::ZERO), Duration::ZERO);
     }
 }

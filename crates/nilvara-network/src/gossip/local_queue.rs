@@ -115,8 +115,9 @@ impl LocalQueue {
         }
     }
 
-    pub fn pop_delegated_item(&mut self, now: Duration) -> Option<ItemId> {
-        Some(self.delegated_items.pop_front_if(|(time, _)| now >= *time + DELEGATION_TIMEOUT)?.1)
+    pub fn pop_delegated_item(&mut self, context: &Context) -> Option<ItemId> {
+        let timeout = DELEGATION_TIMEOUT + context.get_path_excess();
+        Some(self.delegated_items.pop_front_if(|(time, _)| context.now >= *time + timeout)?.1)
     }
 }
 

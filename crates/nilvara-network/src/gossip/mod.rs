@@ -137,7 +137,7 @@ impl<T: Item> Gossip<T> {
         if let Arrival::Pulled { slot } = entry.arrival
             && uses_trees
             && context.get_slots().contains(slot.into())
-            && self.trees.change_parent(context.now, entry.tree, slot.into())
+            && self.trees.change_parent(context, entry.tree, slot.into())
         {
             self.outbox.add_subscription(context, slot.into(), entry.tree, true);
             if let Some(former_parent) = former_parent.filter(|&parent| parent != Slot::from(slot)) {
@@ -213,7 +213,9 @@ impl<T: Item> Gossip<T> {
         if needs_delivery(context, entry) {
             entry.arrival = Arrival::Pushed { slot: slot as u8 };
             self.deliveries.push(create_delivery(context, slot, tree, entry));
-        } else if entry.get_idle_time(context.now) >= REDELIVERY_AGE && self.trees.get_parent(tree) == Some(slot) {
+        } else if entry.get_idle_time(context.now) >= REDELIVERY_AGE + 2 * context.get_path_excess()
+            && self.trees.get_parent(tree) == Some(slot)
+        {
             // A repeated announcement moves only down the tree, so that it ends at any delay.
             (entry.tree, entry.arrival, entry.holders) = (tree, Arrival::Repeated, SlotSet::from_iter([slot]));
             entry.mark_handled(context.now);
@@ -332,7 +334,7 @@ impl<T: Item> Gossip<T> {
             }
         }
         // The delegate may have withheld or refused the item.
-        while let Some(id) = self.local_queue.pop_delegated_item(context.now) {
+        while let Some(id) = self.local_queue.pop_delegated_item(context) {
             self.route_item(context, id);
         }
     }

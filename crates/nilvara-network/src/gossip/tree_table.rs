@@ -5,7 +5,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 
 use crate::{
-    context::{Slot, SlotSet},
+    context::{Context, Slot, SlotSet},
     wire::batch::TreeId,
 };
 
@@ -51,11 +51,12 @@ impl TreeTable {
     }
 
     /// Returns whether `slot` has become the parent, and needs a subscription.
-    pub fn change_parent(&mut self, now: Duration, id: TreeId, slot: Slot) -> bool {
+    pub fn change_parent(&mut self, context: &Context, id: TreeId, slot: Slot) -> bool {
+        let (now, interval) = (context.now, PARENT_CHANGE_INTERVAL + 2 * context.get_path_excess());
         let tree = self.get_or_insert(now, id);
         let is_allowed = id != 0 && (tree.parent.is_none() || now >= tree.next_change_time);
         if is_allowed {
-            (tree.parent, tree.next_change_time) = (Some(slot), now + PARENT_CHANGE_INTERVAL);
+            (tree.parent, tree.next_change_time) = (Some(slot), now + interval);
         }
         is_allowed
     }

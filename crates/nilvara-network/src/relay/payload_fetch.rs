@@ -231,9 +231,10 @@ impl PayloadFetch {
     fn request_chunks(&mut self, context: &mut Context, slot: Slot, request_count: &mut usize) {
         let (Some(assembly), Some(provider)) = (&self.assembly, self.providers.get_mut(&slot)) else { return };
         let (now, round_trip) = (context.now, context.get_round_trip(slot));
+        let lifetime = REQUEST_LIFETIME + 3 * context.get_path_excess();
         // The peer drops a request once this node's `Availability` covers it.
         provider.requests.retain(|&chunk_index, request| {
-            let is_open = now < request.send_time + REQUEST_LIFETIME && !assembly.is_verified(chunk_index);
+            let is_open = now < request.send_time + lifetime && !assembly.is_verified(chunk_index);
             if !is_open && request.overdue_time.is_some_and(|time| now >= time) {
                 (provider.window, provider.has_timed_out) = (MIN_WINDOW, true);
             }
@@ -247,12 +248,13 @@ impl PayloadFetch {
         }
         let is_slow = context.estimate_response_time(slot) > round_trip + SLOW_LINK_DELAY;
         let max_count = if is_slow { MAX_SLOW_LINK_TRANSACTIONS } else { usize::MAX };
-        let awaits_keys = now < self.manifest_time + context.compute_deferral(KEY_TIMEOUT);
+        let awaits_keys =
+            now < self.manifest_time + context.compute_deferral(KEY_TIMEOUT) + 2 * context.get_path_excess();
         for (chunk_index, times) in &mut self.chunks {
             let is_full = if is_small {
                 provider.requests.len() >= if provider.has_timed_out { MIN_WINDOW } else { MAX_SMALL_REQUESTS }
             } else {
-                *request_count >= provider.window
+                *request_count >= (provider.window * context.get_path_factor()).min(MAX_SMALL_REQUESTS)
             };
             if is_full {
                 break;
@@ -296,6 +298,6 @@ impl PayloadFetch {
             self.queried_slots = SlotSet::default();
             self.query_interval = (2 * self.query_interval).min(MAX_QUERY_INTERVAL);
         }
-        self.query_time = context.now + self.query_interval;
+        self.query_time = context.now + self.query_interval + context.get_path_excess() / 4;
     }
 }

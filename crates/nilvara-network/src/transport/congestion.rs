@@ -13,13 +13,16 @@ use quinn_proto::{
     congestion::{Controller, ControllerFactory},
 };
 
-use crate::base_delay::BaseDelay;
+use crate::{base_delay::BaseDelay, context::compute_path_factor};
 
-/// An uncongested connection always returns to this window, so a block needs no slow start.
+/// An uncongested connection always returns to this window, so a block needs no slow start. QUIC spreads a window over
+/// one round trip, so this and the minimum grow with a long path. Otherwise the pacer would be the link's bottleneck.
 const INITIAL_WINDOW_BYTES: u64 = 384 << 10;
 const MIN_WINDOW_BYTES: u64 = 12 << 10;
 const MAX_WINDOW_BYTES: u64 = 8 << 20;
 const MIN_ROUND_DURATION: Duration = Duration::from_millis(50);
+/// A longer round gives several delay samples, so that a longer path is recognized within seconds.
+const MAX_SAMPLE_DURATION: Duration = Duration::from_millis(300);
 /// A shorter delay may come from the poll intervals and from delayed acknowledgements.
 const LOW_QUEUEING_DELAY: Duration = Duration::from_millis(50);
 const HIGH_QUEUEING_DELAY: Duration = Duration::from_millis(120);
@@ -38,6 +41,7 @@ impl ControllerFactory for DelayControllerFactory {
             base_delay: BaseDelay::default(),
             round_start_time: now,
             round: Round::default(),
+            sample: None,
             slow_start_time: now,
         })
     }
@@ -48,7 +52,8 @@ impl ControllerFactory for DelayControllerFactory {
 struct Round {
     acknowledged_bytes: u64,
     lost_bytes: u64,
-    min_round_trip: Option<Duration>,
+    /// Of the round's earlier samples.
+    min_queueing_delay: Option<Duration>,
 }
 
 impl Round {
@@ -66,39 +71,59 @@ struct DelayController {
     base_delay: BaseDelay,
     round_start_time: Instant,
     round: Round,
+    /// The start time and the lowest round trip of the current sample.
+    sample: Option<(Instant, Duration)>,
     slow_start_time: Instant,
 }
 
 impl DelayController {
     fn finish_round(&mut self, now: Instant, queueing_delay: Duration) {
         let (window_bytes, acknowledged_bytes) = (self.window_bytes, self.round.acknowledged_bytes);
+        let path_factor = compute_path_factor(self.base_delay.get_base());
+        let [min_bytes, initial_bytes] =
+            [MIN_WINDOW_BYTES, INITIAL_WINDOW_BYTES].map(|byte_count| (byte_count as f64 * path_factor) as u64);
         let next_bytes = if std::mem::take(&mut self.base_delay.has_jumped) && self.round.lost_bytes == 0 {
-            window_bytes.max(INITIAL_WINDOW_BYTES)
+            window_bytes.max(initial_bytes)
         } else if self.round.is_congested(queueing_delay) {
             self.slow_start_time = now + CONGESTION_AVOIDANCE_TIME;
             window_bytes * 7 / 10
         } else if queueing_delay > LOW_QUEUEING_DELAY {
-            window_bytes + MIN_WINDOW_BYTES / 4
+            window_bytes + min_bytes / 4
         } else if now < self.slow_start_time {
-            window_bytes * 9 / 8 + MIN_WINDOW_BYTES / 4
+            window_bytes * 9 / 8 + min_bytes / 4
         } else {
             2 * window_bytes
         };
-        let max_bytes = (2 * acknowledged_bytes).clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
-        self.window_bytes = next_bytes.clamp(MIN_WINDOW_BYTES, max_bytes);
+        let max_bytes = (2 * acknowledged_bytes).clamp(initial_bytes, MAX_WINDOW_BYTES);
+        self.window_bytes = next_bytes.clamp(min_bytes, max_bytes);
         (self.round, self.round_start_time) = (Round::default(), now);
+    }
+
+    fn record_acknowledgement(&mut self, now: Instant, send_time: Instant, byte_count: u64) {
+        self.round.acknowledged_bytes += byte_count;
+        // A sample from before a pause would hide the longer path that has caused the pause.
+        self.sample.take_if(|(sample_time, _)| now >= *sample_time + 3 * MAX_SAMPLE_DURATION);
+        let (sample_time, round_trip) = self.sample.get_or_insert((now, now - send_time));
+        *round_trip = (now - send_time).min(*round_trip);
+        let ends_round = send_time >= self.round_start_time && now >= self.round_start_time + MIN_ROUND_DURATION;
+        if !ends_round && now < *sample_time + MAX_SAMPLE_DURATION {
+            return;
+        }
+        let is_first_sample = self.base_delay.get_base().is_zero();
+        let delay = self.base_delay.compute_queueing_delay(now - self.creation_time, round_trip.as_micros() as i64);
+        let delay = delay.min(self.round.min_queueing_delay.unwrap_or(delay));
+        (self.sample, self.round.min_queueing_delay) = (None, Some(delay));
+        // The first sample sets the path's length, as a jump does.
+        self.base_delay.has_jumped |= is_first_sample && compute_path_factor(self.base_delay.get_base()) > 1.0;
+        if ends_round || self.base_delay.has_jumped {
+            self.finish_round(now, delay);
+        }
     }
 }
 
 impl Controller for DelayController {
     fn on_ack(&mut self, now: Instant, send_time: Instant, byte_count: u64, _app_limited: bool, _: &RttEstimator) {
-        let round_trip = (now - send_time).min(self.round.min_round_trip.unwrap_or(Duration::MAX));
-        self.round.min_round_trip = Some(round_trip);
-        self.round.acknowledged_bytes += byte_count;
-        if send_time >= self.round_start_time && now >= self.round_start_time + MIN_ROUND_DURATION {
-            let delay = self.base_delay.compute_queueing_delay(now - self.creation_time, round_trip.as_micros() as i64);
-            self.finish_round(now, delay);
-        }
+        self.record_acknowledgement(now, send_time, byte_count);
     }
 
     fn on_congestion_event(&mut self, _now: Instant, _send_time: Instant, is_persistent: bool, lost_bytes: u64) {
@@ -132,6 +157,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_window_keeps_its_rate_within_seconds_of_a_longer_path() {
+        let start_time = Instant::now();
+        let mut controller =
+            Arc::new(DelayControllerFactory).build(start_time, 1200).into_any().downcast::<DelayController>().unwrap();
+        // The round trip rises from 20 ms to 3.6 s for the packets from the fifth second on.
+        for send_ms in (0..9_000).step_by(40) {
+            let send_time = start_time + Duration::from_millis(send_ms);
+            let round_trip = Duration::from_millis(if send_ms < 5_000 { 20 } else { 3_600 });
+            controller.record_acknowledgement(send_time + round_trip, send_time, 4_000);
+        }
+        assert_eq!(controller.window(), 9 * INITIAL_WINDOW_BYTES);
+    }
+
+    #[test]
     fn delay_and_heavy_loss_are_congestion_and_random_loss_is_not() {
         for (lost_bytes, delay_ms, expected) in [
             (0, 0, false),
@@ -141,7 +180,7 @@ mod tests {
             (10_000, 80, true),
             (0, 200, true),
         ] {
-            let round = Round { acknowledged_bytes: 100_000, lost_bytes, min_round_trip: None };
+            let round = Round { acknowledged_bytes: 100_000, lost_bytes, min_queueing_delay: None };
             assert_eq!(
                 round.is_congested(Duration::from_millis(delay_ms)),
                 expected,

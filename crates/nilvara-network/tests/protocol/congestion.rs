@@ -83,6 +83,22 @@ fn a_longer_path_is_not_taken_for_congestion() {
 }
 
 #[test]
+fn a_delay_within_the_bound_does_not_limit_the_rate() {
+    let config = NetworkConfig { outbound_peer_count: MESH_SIZE, ..NetworkConfig::default() };
+    let (mut simulation, mut counts) = (connect_nodes(config, MESH_SIZE), [0; MESH_SIZE]);
+    simulation.extra_delay = SECOND * 9 / 5;
+    trace_run(&mut simulation, 15 * SECOND);
+    for _ in 0..15 {
+        run_one_second(&mut simulation, 4, 2000, &mut counts);
+    }
+    // Only the last two seconds are still on their way.
+    assert!(counts[4..].iter().all(|count| *count >= 2000 * 12), "{counts:?}");
+    let transactions = create_transactions(0..20_000);
+    let trace = propagate_block(&mut simulation, &transactions, 20 * SECOND);
+    assert!((1..MESH_SIZE).all(|index| trace.has_payload(index, &transactions)));
+}
+
+#[test]
 fn only_a_node_with_a_full_link_reports_that_it_lags() {
     let (mut simulation, mut counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
     for _ in 0..3 {
