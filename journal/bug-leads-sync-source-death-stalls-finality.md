@@ -8,3 +8,7 @@ fell, and a syncing engine does not sign.
 although it has seen a higher certificate, as it did after a restart.
 
 Test: `syncing_ends_once_the_only_source_has_disconnected`.
+
+A review found that one faulty peer could keep that state, by claiming the height or by withholding the blocks of a certificate that it alone
+had assembled. A lag of up to 24 heights is left to the engine after 5 s without progress, if most peers are not ahead.
+Test: `a_minority_that_withholds_proven_blocks_does_not_keep_the_node_syncing`.

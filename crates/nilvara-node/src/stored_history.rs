@@ -45,6 +45,10 @@ impl History for StoredHistory<'_> {
         self.0.take_missing_heights()
     }
 
+    fn list_damaged_epochs(&self) -> Vec<u64> {
+        self.0.list_damaged_epochs()
+    }
+
     fn read_header(&self, height: u64) -> Option<BlockHeader> {
         log_failure(self.0.read_header(height))?.into_option()
     }

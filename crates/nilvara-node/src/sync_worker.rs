@@ -85,6 +85,10 @@ impl SyncWorker {
                     None => {}
                 }
             }
+            SyncEffect::RepairEpochProof(proof) => match context.store.repair_epoch_proof(&proof) {
+                Ok(()) => tracing::info!(epoch = proof.finality.certificate.statement.epoch, "replaced an epoch proof"),
+                Err(error) => tracing::warn!(%error, "cannot replace an epoch proof"),
+            },
             SyncEffect::Engine(input) => context.send_input(input),
         }
     }

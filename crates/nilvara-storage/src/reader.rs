@@ -1,6 +1,7 @@
 //! Reads of committed data.
 
 use std::{
+    collections::BTreeSet,
     ops::{Range, RangeInclusive},
     path::{Path, PathBuf},
     sync::Arc,
@@ -10,10 +11,15 @@ use itertools::Itertools;
 use nilvara_types::{
     Block, BlockHeader, BlockRisk, EpochProof, ExecutedBlock, FinalityProof, LaneKey, PublicKey, Transaction,
 };
+use parking_lot::Mutex;
 
 use crate::{
-    BlockSummary, FinalTransaction, Lookup, Result, Snapshot, StoreOptions, history::History, index::Index,
-    index_run::Entry, record::read_value_file, snapshot::SnapshotSet,
+    BlockSummary, FinalTransaction, Lookup, Result, Snapshot, StoreOptions,
+    history::History,
+    index::Index,
+    index_run::Entry,
+    record::{read_value_file, write_value_file},
+    snapshot::SnapshotSet,
 };
 
 /// A handle that reads only durable data, and never waits for the writer's I/O. Every read verifies checksums.
@@ -25,6 +31,7 @@ pub struct StoreReader {
     pub(crate) options: StoreOptions,
     pub(crate) snapshot_set: Arc<SnapshotSet>,
     pub(crate) epoch_directory: Arc<Path>,
+    pub(crate) damaged_epochs: Arc<Mutex<BTreeSet<u64>>>,
     pub(crate) header_directory: Arc<Path>,
     pub(crate) epoch_length: u64,
 }
@@ -95,9 +102,25 @@ impl StoreReader {
 
     /// Returns the proof that closes `epoch`, or `None` if its closing boundary is not final.
     pub fn read_epoch_proof(&self, epoch: u64) -> Result<Option<EpochProof>> {
-        (epoch < self.get_stored_height() / self.epoch_length)
-            .then(|| read_value_file(&self.get_epoch_path(epoch)))
-            .transpose()
+        let is_closed = epoch < self.get_stored_height() / self.epoch_length;
+        is_closed.then(|| read_value_file(&self.get_epoch_path(epoch))).transpose().inspect_err(|error| {
+            if error.is_damage() {
+                self.damaged_epochs.lock().insert(epoch);
+            }
+        })
+    }
+
+    /// Returns the epochs whose proof a read has found missing or damaged, and that are not repaired.
+    pub fn list_damaged_epochs(&self) -> Vec<u64> {
+        self.damaged_epochs.lock().iter().copied().collect()
+    }
+
+    /// Replaces the file of one of [`Self::list_damaged_epochs`] by the verified `proof`.
+    pub fn repair_epoch_proof(&self, proof: &EpochProof) -> Result<()> {
+        let epoch = proof.finality.certificate.statement.epoch;
+        write_value_file(&self.get_epoch_path(epoch), proof)?;
+        self.damaged_epochs.lock().remove(&epoch);
+        Ok(())
     }
 
     /// Returns the transaction that consumed the slot, if a held final block contains it.

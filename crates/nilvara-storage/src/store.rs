@@ -123,6 +123,7 @@ impl Store {
             options: options.clone(),
             snapshot_set: snapshot_set.clone(),
             epoch_directory: directory.path.join(EPOCH_DIRECTORY).into(),
+            damaged_epochs: Arc::default(),
             header_directory: directory.path.join(HEADER_DIRECTORY).into(),
             epoch_length: genesis.parameters.epoch_length,
         };

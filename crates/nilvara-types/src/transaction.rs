@@ -262,6 +262,11 @@ impl Transaction {
         if let Authorization::Approvals(approvals) = self.authorization() { Some(approvals) } else { None }
     }
 
+    /// Returns about the size of the decoded value with its entry in a cache.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        256 + self.encoded_length() + self.body().operations.len() * size_of::<Operation>()
+    }
+
     pub fn id(&self) -> &TransactionId {
         &self.0.id
     }

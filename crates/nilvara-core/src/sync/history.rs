@@ -30,6 +30,11 @@ pub trait History {
     fn take_missing_heights(&self) -> Option<RangeInclusive<u64>> {
         None
     }
+
+    /// Returns the closed epochs whose proof a read has found missing or damaged.
+    fn list_damaged_epochs(&self) -> Vec<u64> {
+        Vec::new()
+    }
 }
 
 /// Returns the checkpoint of `epoch`, if `history` has closed its predecessor.

@@ -6,6 +6,7 @@
 mod ancestry;
 mod backfill;
 mod downloader;
+mod epoch_repair;
 mod fork;
 mod history;
 mod probe;
@@ -25,7 +26,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 pub use history::{History, find_conflict, read_checkpoint};
 use nilvara_consensus::{Input, Keyring};
-use nilvara_types::{Certificate, CommittedBatch, Genesis, Hash, PeerId};
+use nilvara_types::{Certificate, CommittedBatch, EpochProof, Genesis, Hash, PeerId};
 pub use protocol::{Item, Piece, Request};
 pub use server::answer_request;
 pub use snapshot::VerifiedSnapshot;
@@ -98,6 +99,8 @@ pub enum SyncEffect {
         heights: RangeInclusive<u64>,
         batch: CommittedBatch,
     },
+    /// Replaces the proof of one of [`History::list_damaged_epochs`], like `ArchiveBatch` without an answer.
+    RepairEpochProof(Box<EpochProof>),
     /// An `Input::Syncing` or an `Input::Conflict`.
     Engine(Input),
 }

@@ -10,6 +10,7 @@ use anyhow::ensure;
 use nilvara_consensus::Conflict;
 use nilvara_types::{
     BlockHeader, BlockRisk, Checkpoint, CommittedBatch, ExecutedBlock, FinalityProof, Hash, PeerId, SignerTable,
+    Transaction,
 };
 
 use super::{
@@ -26,7 +27,9 @@ const MAX_RANGE_COUNT: usize = 2;
 const MAX_BACKFILL_FETCHES: usize = 4;
 /// These two bound the memory of the blocks that are fetched ahead.
 const MAX_PREFETCHED_BLOCKS: usize = 128;
-const MAX_PREFETCHED_TRANSACTIONS: u64 = 400_000;
+const MAX_PREFETCHED_BYTES: usize = 96 << 20;
+/// The memory of a decoded transaction that is assumed for a block in flight, unless the last block's were larger.
+const MIN_TRANSACTION_BYTES: usize = 400;
 
 /// Consecutive headers that a verified commit certificate commits.
 struct CertifiedRange {
@@ -66,7 +69,10 @@ pub struct Replay {
     is_exhausted: bool,
     ranges: VecDeque<CertifiedRange>,
     next_height: u64,
-    blocks: BTreeMap<u64, ExecutedBlock>,
+    /// Each with its size in memory.
+    blocks: BTreeMap<u64, (ExecutedBlock, usize)>,
+    /// The mean size in memory of the last transactions.
+    transaction_bytes: usize,
 }
 
 impl Replay {
@@ -83,6 +89,7 @@ impl Replay {
             ranges: VecDeque::new(),
             next_height: height + 1,
             blocks: BTreeMap::new(),
+            transaction_bytes: MIN_TRANSACTION_BYTES,
         })
     }
 
@@ -188,7 +195,8 @@ impl Replay {
 
     /// Fetches the next blocks, also beyond one that is late. Returns `false` if no peer delivers the block at `next_height`.
     fn poll_blocks(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> bool {
-        let (mut pending_count, mut transaction_count) = (0, 0);
+        let (mut pending_count, mut byte_count) = (0, 0);
+        let mut held_bytes: usize = self.blocks.values().map(|(_, byte_count)| byte_count).sum();
         let fetch_count = match (self.probed_peer, self.max_height) {
             (Some(_), _) => 1,
             (None, Some(_)) => MAX_BACKFILL_FETCHES,
@@ -199,19 +207,33 @@ impl Replay {
         });
         for header in headers.take(MAX_PREFETCHED_BLOCKS) {
             let height = header.height;
-            if pending_count == fetch_count || transaction_count >= MAX_PREFETCHED_TRANSACTIONS {
+            if pending_count == fetch_count || byte_count >= MAX_PREFETCHED_BYTES {
                 break;
             }
-            transaction_count += u64::from(header.payload.transaction_count);
-            if self.blocks.contains_key(&height) {
+            if let Some((_, block_bytes)) = self.blocks.get(&height) {
+                byte_count += block_bytes;
                 continue;
+            }
+            // Blocks above a late one may have turned out larger than expected.
+            if held_bytes >= MAX_PREFETCHED_BYTES && height > self.next_height {
+                break;
             }
             let get_priority = |source: &Source| self.has_block(source, height).then_some(());
             let item = Item::Block { height };
             match downloader.poll_item(item, get_priority, |bytes, _| verify_block(&*setup.keyring, header, bytes)) {
-                Poll::Ready(Some(block)) => drop(self.blocks.insert(height, block)),
+                Poll::Ready(Some(block)) => {
+                    let block_bytes = block.payload.iter().map(Transaction::estimate_memory_bytes).sum();
+                    if let Some(mean_bytes) = usize::checked_div(block_bytes, block.payload.len()) {
+                        self.transaction_bytes = mean_bytes.max(MIN_TRANSACTION_BYTES);
+                    }
+                    (byte_count, held_bytes) = (byte_count + block_bytes, held_bytes + block_bytes);
+                    self.blocks.insert(height, (block, block_bytes));
+                }
                 Poll::Ready(None) => return height > self.next_height,
-                Poll::Pending => pending_count += 1,
+                Poll::Pending => {
+                    pending_count += 1;
+                    byte_count += header.payload.transaction_count as usize * self.transaction_bytes;
+                }
             }
         }
         true
@@ -220,7 +242,7 @@ impl Replay {
     fn take_batch(&mut self) -> CommittedBatch {
         let (range, mut blocks) = (&self.ranges[0], Vec::new());
         while self.next_height <= range.last_height
-            && let Some(block) = self.blocks.remove(&self.next_height)
+            && let Some((block, _)) = self.blocks.remove(&self.next_height)
         {
             blocks.push((block, BlockRisk { vote_risk: None, signer_risk: range.signer_risk }));
             self.next_height += 1;

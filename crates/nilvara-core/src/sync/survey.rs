@@ -14,7 +14,7 @@ use super::{
 };
 
 /// The engine fetches blocks up to 32 heights behind a peer's tip, which is several heights above its stored height.
-const MAX_ENGINE_LAG: u64 = 24;
+pub const MAX_ENGINE_LAG: u64 = 24;
 /// How long the engine may stay below a peer's stored height without a commit. While it advances, sync would only download
 /// the same transactions a second time.
 const ENGINE_TIMEOUT: Duration = Duration::from_secs(3);

@@ -13,13 +13,14 @@ use super::{
     ancestry::{Ancestry, AncestryCheck},
     backfill::Backfill,
     downloader::Downloader,
+    epoch_repair::EpochRepair,
     fork::check_old_certificate,
     history::{History, read_checkpoint},
     probe::ReplayProbe,
     protocol::PeerStatus,
     replay::{Replay, ReplayOutput},
     snapshot::{SnapshotDownload, SnapshotSelection},
-    survey::Survey,
+    survey::{MAX_ENGINE_LAG, Survey},
 };
 
 /// The interval between two status queries, and between two checks of the timers.
@@ -30,6 +31,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_FAILED_REPLAYS: u32 = 5;
 /// Two batches overlap the download with the write and the execution.
 const MAX_UNAPPLIED_COUNT: usize = 2;
+/// How long a few peers that prove a small lag and deliver no block keep the node `syncing`.
+const MINORITY_LAG_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_OLD_CERTIFICATES: usize = 16;
 
 enum Job {
@@ -48,6 +51,7 @@ pub struct Synchronizer {
     job: Job,
     probe: ReplayProbe,
     backfill: Backfill,
+    epoch_repair: EpochRepair,
     tick_time: Duration,
     retry_time: Duration,
     old_certificates: Vec<Certificate>,
@@ -59,6 +63,8 @@ pub struct Synchronizer {
     own_height: u64,
     /// The highest height whose commit certificate sync has verified. It falls to `own_height` once no peer is ahead.
     proven_height: u64,
+    /// When `own_height` last advanced, or was not below `proven_height`.
+    progress_time: Duration,
     /// The jobs that have ended since `own_height` last advanced.
     failed_job_count: u32,
     /// The result of [`Self::prefers_snapshot`] when the job started.
@@ -78,6 +84,7 @@ impl Synchronizer {
             job: Job::Idle,
             probe: ReplayProbe::default(),
             backfill: Backfill::default(),
+            epoch_repair: EpochRepair::default(),
             tick_time: Duration::ZERO,
             retry_time: Duration::ZERO,
             old_certificates: Vec::new(),
@@ -85,6 +92,7 @@ impl Synchronizer {
             unsearched_epoch: 0,
             own_height: 0,
             proven_height: 0,
+            progress_time: Duration::ZERO,
             failed_job_count: 0,
             preferred_snapshot: false,
             has_switched_job: false,
@@ -120,6 +128,9 @@ impl Synchronizer {
         self.downloader.now = now;
         let stored_height = history.get_stored_height();
         let own_height = stored_height.max(committed_height);
+        if own_height > self.own_height || own_height >= self.proven_height {
+            self.progress_time = now;
+        }
         if own_height > std::mem::replace(&mut self.own_height, own_height) {
             (self.failed_job_count, self.has_switched_job, self.has_unproven_ancestry) = (0, false, false);
         }
@@ -153,7 +164,8 @@ impl Synchronizer {
             self.proven_height = self.proven_height.min(own_height);
         }
 
-        let is_syncing = self.checkpoint_height.is_none() || own_height < self.proven_height;
+        let is_syncing =
+            self.checkpoint_height.is_none() || own_height < self.proven_height && !self.is_lag_left_to_engine();
         if is_syncing != std::mem::replace(&mut self.is_syncing, is_syncing) {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
         }
@@ -162,6 +174,7 @@ impl Synchronizer {
         } else {
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
         }
+        self.epoch_repair.poll_proof(&self.setup, history, &mut self.downloader);
         self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);
         self.backfill.get_resume_time().filter(|time| *time > now).unwrap_or(Duration::MAX).min(self.tick_time)
@@ -170,6 +183,16 @@ impl Synchronizer {
     /// Returns whether older blocks may still arrive from the connected peers.
     pub fn is_fetching_history(&self) -> bool {
         !self.backfill.is_exhausted
+    }
+
+    /// Returns whether the engine must sign despite `proven_height`. A faulty peer can withhold the blocks of a certificate that it
+    /// alone has assembled, or claim those of a peer that has left. Most peers are then level, and wait for this node.
+    fn is_lag_left_to_engine(&self) -> bool {
+        let heights = self.downloader.sources.values().map(|source| source.status.stored_height);
+        let ahead_count = heights.clone().filter(|height| *height > self.own_height).count();
+        self.downloader.now >= self.progress_time + MINORITY_LAG_TIMEOUT
+            && self.proven_height <= self.own_height + MAX_ENGINE_LAG
+            && 2 * ahead_count < heights.filter(|height| *height > 0).count()
     }
 
     /// Returns `None` unless the node has proof that it is behind.

@@ -27,6 +27,9 @@ pub struct TestHistory {
     pub epoch_proofs: Vec<EpochProof>,
     pub snapshot: Option<(SnapshotMetadata, Vec<Vec<u8>>)>,
     pub fetches_old_blocks: bool,
+    pub damaged_epochs: Vec<u64>,
+    /// The number of transactions of each block, and of their no-ops.
+    pub block_shape: (u64, usize),
 }
 
 impl TestHistory {
@@ -51,20 +54,26 @@ impl TestHistory {
             epoch_proofs: Vec::new(),
             snapshot: None,
             fetches_old_blocks: false,
+            damaged_epochs: Vec::new(),
+            block_shape: (1, 1),
         }
     }
 
-    /// Fills an empty history up to `last_height`, with one transaction per block. From `fork_height` on, the blocks differ
+    /// Fills an empty history up to `last_height`, with blocks of `block_shape`. From `fork_height` on, the blocks differ
     /// from those of a history without a fork.
     pub fn with_blocks(mut self, last_height: u64, fork_height: Option<u64>) -> Self {
         let (key, genesis) = (create_key(), self.genesis.clone());
         let mut ledger = Ledger::from_genesis(genesis.clone(), &self.balances, MempoolLimits::default()).unwrap();
         let (sender, table, mut boundary) = (key.public_key(), genesis.build_signer_table(), ledger.final_hash());
         for height in 1..=last_height {
-            let (sequence, operations) = (height - 1, vec![Operation::Noop]);
-            let body =
-                TransactionBody { sender, lane: 0, sequence, expiry_height: 2, fee: 1_000, operations, nonce: None };
-            let transactions = [body.sign(&genesis.compute_network_id(), &key).unwrap()];
+            let (transaction_count, operation_count) = self.block_shape;
+            let transactions =
+                Vec::from_iter(((height - 1) * transaction_count..height * transaction_count).map(|sequence| {
+                    let (operations, fee) = (vec![Operation::Noop; operation_count], 1_000 * operation_count as u64);
+                    let body =
+                        TransactionBody { sender, lane: 0, sequence, expiry_height: 2, fee, operations, nonce: None };
+                    body.sign(&genesis.compute_network_id(), &key).unwrap()
+                }));
             let built =
                 ledger.build_payload(ledger.final_hash(), height, &[], Selection::Given(&transactions)).unwrap();
             let header = BlockHeader {
@@ -145,7 +154,11 @@ impl History for TestHistory {
     }
 
     fn read_epoch_proof(&self, epoch: u64) -> Option<EpochProof> {
-        self.epoch_proofs.get(epoch as usize).cloned()
+        self.epoch_proofs.get(epoch as usize).filter(|_| !self.damaged_epochs.contains(&epoch)).cloned()
+    }
+
+    fn list_damaged_epochs(&self) -> Vec<u64> {
+        self.damaged_epochs.clone()
     }
 
     fn read_block(&self, height: u64, range: Range<u64>) -> Option<Piece> {

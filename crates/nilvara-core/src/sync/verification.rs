@@ -1,12 +1,18 @@
 //! Checks downloaded items against commit certificates.
 
+use std::sync::Arc;
+
 use anyhow::{Result, ensure};
+use borsh::BorshDeserialize;
 use nilvara_consensus::Keyring;
 use nilvara_ledger::SnapshotImporter;
 use nilvara_types::{
     Block, BlockHeader, Certificate, CertificateError, Checkpoint, Domain, EpochProof, ExecutedBlock, FinalityProof,
-    Hash, SnapshotMetadata, compute_transactions_root,
+    Hash, Rejections, SnapshotMetadata, Transaction, merkle,
 };
+
+/// Transactions that take more than this multiple of their block's length in memory are kept only once it is verified.
+const MAX_UNVERIFIED_EXPANSION: usize = 5;
 
 pub fn verify_certificate(keyring: &dyn Keyring, checkpoint: &Checkpoint, certificate: &Certificate) -> Result<()> {
     ensure!(keyring.verify_claims(&certificate.list_claims(&checkpoint.table)?), CertificateError::InvalidSignature);
@@ -41,12 +47,27 @@ fn matches_header(keyring: &dyn Keyring, block: &Block, header: &BlockHeader) ->
 
 /// Checks every byte against the committed `header`. The signers have verified the transactions' signatures.
 pub fn verify_block(keyring: &dyn Keyring, header: &BlockHeader, bytes: &[u8]) -> Result<ExecutedBlock> {
-    let executed: ExecutedBlock = borsh::from_slice(bytes)?;
-    let is_valid = matches_header(keyring, &executed.block, header)
-        && executed.rejections.compute_hash() == header.payload.rejections_hash
-        && compute_transactions_root(&executed.payload) == header.payload.transactions_root;
-    ensure!(is_valid, "the block at height {} does not match its certified header", header.height);
-    Ok(executed)
+    let (describe_mismatch, input) =
+        (|| format!("the block at height {} does not match its certified header", header.height), &mut &*bytes);
+    let (block, transaction_count) = <(Arc<Block>, u32)>::deserialize(input)?;
+    ensure!(matches_header(keyring, &block, header), describe_mismatch());
+    let (mut transactions, mut hashes, mut memory_bytes) = (Vec::new(), Vec::new(), 0);
+    for _ in 0..transaction_count {
+        let transaction = Transaction::deserialize(input)?;
+        hashes.push(transaction.witness_hash());
+        memory_bytes += transaction.estimate_memory_bytes();
+        if memory_bytes <= MAX_UNVERIFIED_EXPANSION * bytes.len() {
+            transactions.push(transaction);
+        }
+    }
+    let rejections = Rejections::try_from_slice(input)?;
+    let is_valid = rejections.compute_hash() == header.payload.rejections_hash
+        && merkle::compute_root(hashes) == header.payload.transactions_root;
+    ensure!(is_valid, describe_mismatch());
+    if transactions.len() < transaction_count as usize {
+        return Ok(borsh::from_slice(bytes)?);
+    }
+    Ok(ExecutedBlock { block, payload: transactions.into(), rejections })
 }
 
 /// Returns the metadata of the snapshot at the committed `header`, and an importer without chunks.

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_config::GossipStrategy;
-use nilvara_types::{Operation, Transaction};
+use nilvara_types::Transaction;
 
 /// The lower half of an item's fingerprint.
 pub type ItemId = u64;
@@ -57,7 +57,7 @@ impl Item for Transaction {
     }
 
     fn estimate_bytes(&self) -> usize {
-        256 + self.encoded_length() + self.body().operations.len() * size_of::<Operation>()
+        self.estimate_memory_bytes()
     }
 
     fn get_wire_bytes(&self) -> usize {

@@ -69,7 +69,9 @@ impl Cluster {
 
     pub(super) fn apply_sync_effect(&mut self, index: usize, effect: SyncEffect) {
         match effect {
-            SyncEffect::ArchiveBatch { .. } => unreachable!("a simulated disk reports no missing heights"),
+            SyncEffect::ArchiveBatch { .. } | SyncEffect::RepairEpochProof(_) => {
+                unreachable!("a simulated disk reports no missing or damaged data")
+            }
             SyncEffect::Request { id, peer, body, timeout } => self.send_sync_request(index, id, peer, body, timeout),
             SyncEffect::Penalize { peer, reason } => self.execute_command(index, Command::Penalize { peer, reason }),
             SyncEffect::Engine(input) => self.handle_input(index, input),

@@ -29,6 +29,8 @@ pub struct Driver<'a> {
     pub bytes_per_second: f64,
     pub now: Duration,
     pub received_bytes: usize,
+    /// Whether writes stay unanswered.
+    pub is_disk_blocked: bool,
     pub penalized_peers: Vec<PeerId>,
     pub syncing_changes: Vec<bool>,
     pub conflicts: Vec<Conflict>,
@@ -52,6 +54,7 @@ impl<'a> Driver<'a> {
             bytes_per_second: f64::INFINITY,
             now,
             received_bytes: 0,
+            is_disk_blocked: false,
             penalized_peers: Vec::new(),
             syncing_changes: Vec::new(),
             conflicts: Vec::new(),
@@ -116,12 +119,19 @@ impl<'a> Driver<'a> {
                 history
                     .epoch_proofs
                     .extend(batch.next_table.map(|next_table| EpochProof { finality: batch.proof, next_table }));
-                self.synchronizer.handle_input(self.now, SyncInput::Applied);
+                if !self.is_disk_blocked {
+                    self.synchronizer.handle_input(self.now, SyncInput::Applied);
+                }
             }
             SyncEffect::ArchiveBatch { batch, .. } => {
                 history
                     .blocks
                     .extend(batch.blocks.into_iter().map(|(executed, _)| (executed.block.height(), executed)));
+            }
+            SyncEffect::RepairEpochProof(proof) => {
+                let epoch = proof.finality.certificate.statement.epoch;
+                history.damaged_epochs.retain(|other| *other != epoch);
+                history.epoch_proofs[epoch as usize] = *proof;
             }
             SyncEffect::InstallSnapshot(snapshot) => {
                 let height = snapshot.metadata.block.height();

@@ -160,6 +160,45 @@ fn syncing_ends_once_the_only_source_has_disconnected() {
 }
 
 #[test]
+fn a_minority_that_withholds_proven_blocks_does_not_keep_the_node_syncing() {
+    let (own, source) = (build_history(4), build_history(6));
+    let peer: Peer = Box::new(|request| {
+        (if matches!(request.item, Item::Block { .. }) { NEVER } else { ROUND_TRIP }, read_response(&source, request))
+    });
+    let mut driver = Driver::new(own.clone(), vec![peer, create_honest_peer(&own), create_honest_peer(&own)], |_| ());
+    driver.run_until(120, |_| false);
+    assert_eq!(driver.syncing_changes, [true, false]);
+}
+
+#[test]
+fn damaged_epoch_proofs_are_fetched_before_the_node_catches_up() {
+    let source = build_history(40);
+    let own = TestHistory { damaged_epochs: vec![2, 1], ..build_history(10) };
+    let mut driver = Driver::new(own, vec![create_honest_peer(&source)], |_| ());
+    driver.reach_height(40, 10);
+    assert_eq!((&driver.history.epoch_proofs, &*driver.history.damaged_epochs), (&source.epoch_proofs, &[][..]));
+}
+
+#[test]
+fn the_download_waits_for_a_blocked_disk_once_its_blocks_fill_the_memory_limit() {
+    // A block takes about 3 MB in memory.
+    let empty = TestHistory { block_shape: (200, 256), ..TestHistory::new(1_000, 1_000, 1) };
+    let (source, max_height) = (empty.clone().with_blocks(100, None), std::cell::Cell::new(0));
+    let peer: Peer = Box::new(|request| {
+        if let Item::Block { height } = request.item {
+            max_height.set(height.max(max_height.get()));
+        }
+        (ROUND_TRIP, read_response(&source, request))
+    });
+    let mut driver = Driver::new(empty, vec![peer], |_| ());
+    driver.is_disk_blocked = true;
+    driver.run_until(20, |_| false);
+    let stored_height = driver.history.get_stored_height();
+    assert!(stored_height > 0 && max_height.get() < stored_height + 40, "{max_height:?} above {stored_height}");
+    assert_eq!(driver.history.blocks[&1], source.blocks[&1]);
+}
+
+#[test]
 fn a_snapshot_of_26_mb_arrives_at_the_rate_of_any_link() {
     let empty = TestHistory::new(3, 1, 542_000);
     let source = empty.clone().with_blocks(2, None);
