@@ -23,6 +23,8 @@ const MIN_REFERENCE_AGE: Duration = Duration::from_secs(1);
 /// How many of the newest cached messages are searched for a signature that the node has not verified yet. This bounds the
 /// work per certificate, because peers can fill the cache. A certificate that needs an older one is requested in full.
 const MAX_SEARCHED_MESSAGES: usize = 4096;
+/// A compact block refers to at most this many votes and signatures, which is more than the frame of a whole block holds.
+const MAX_BLOCK_ITEMS: usize = 1 << 17;
 
 /// The signers that have made two valid signatures on one statement. A reference cannot tell those apart.
 #[derive(Default)]
@@ -108,8 +110,12 @@ impl<'a> GossipView<'a> {
         }
     }
 
-    /// Returns `None` if a reference is missing, or the body does not match the header.
+    /// Returns `None` if a reference is missing, there are too many, or the body does not match the header.
     pub fn resolve_block(self, compact: &CompactBlock) -> Option<Block> {
+        let signature_counts = compact.certificates.iter().map(|compact| compact.referenced_signers.count_ones());
+        if compact.votes.len() + compact.late_votes.len() + signature_counts.sum::<usize>() > MAX_BLOCK_ITEMS {
+            return None;
+        }
         let expand_vote = |vote: &CompactVote| match *vote {
             CompactVote::Reference(id) => match self.messages.cache.get(id)?.item {
                 SmallMessage::Vote { parent, solution } => Some(solution.to_vote(parent)),
@@ -154,5 +160,64 @@ impl<'a> GossipView<'a> {
         signatures.sort_unstable_by_key(|&(signer, _)| signer);
         let certificate = Certificate { statement, signatures: Arc::new(signatures) };
         (compute_certificate_hash(&certificate) == compact.hash).then_some(certificate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Attestation, BLOCK_VERSION, BlockHeader, Phase, PublicKey, Signature};
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::context::Context;
+
+    fn create_gossip() -> Gossip<SmallMessage> {
+        let mut context = Context::new(StdRng::seed_from_u64(0));
+        Gossip::new(&mut context, GossipStrategy::Flood, usize::MAX, Context::send_messages)
+    }
+
+    fn cache_vote(messages: &mut Gossip<SmallMessage>, nonce: u64) -> Vote {
+        let vote = Vote::new(Hash::ZERO, PublicKey([0; 32]), 0, nonce);
+        let message = SmallMessage::Vote { parent: Hash::ZERO, solution: Solution::from_vote(&vote) };
+        messages.cache.get_or_insert(Duration::ZERO, &message).0.is_published = true;
+        vote
+    }
+
+    #[test]
+    fn a_certificate_searches_only_the_newest_messages() {
+        let statement =
+            Statement { epoch: 0, boundary: Hash::ZERO, height: 1, block: Hash::ZERO, phase: Phase::Prepare };
+        let (mut messages, tables, signature) = (create_gossip(), Tables::default(), Signature([1; 64]));
+        let attestation = SmallMessage::Attestation(Attestation { statement, signer_index: 0, signature });
+        messages.cache.get_or_insert(Duration::ZERO, &attestation);
+        let (certificate, mut held_signers) =
+            (Certificate { statement, signatures: Arc::new(vec![(0, signature)]) }, Bitmap::default());
+        held_signers.insert(0);
+        let compact = AmbiguousSigners::default().compress_certificate(
+            &certificate,
+            compute_certificate_hash(&certificate),
+            &held_signers,
+        );
+        for (nonces, expected) in [(0..4000, Some(certificate)), (4000..5000, None)] {
+            for nonce in nonces {
+                cache_vote(&mut messages, nonce);
+            }
+            let gossip = GossipView { now: Duration::ZERO, messages: &messages, tables: &tables };
+            assert_eq!(gossip.resolve_certificate(&compact), expected);
+        }
+    }
+
+    #[test]
+    fn a_compact_block_expands_to_no_more_than_a_whole_one() {
+        let (mut messages, tables) = (create_gossip(), Tables::default());
+        let vote = cache_vote(&mut messages, 0);
+        let gossip = GossipView { now: Duration::ZERO, messages: &messages, tables: &tables };
+        for (vote_count, expected) in [(1000, true), (200_000, false)] {
+            let body = BlockBody { votes: vec![vote; vote_count], ..BlockBody::default() };
+            let header =
+                BlockHeader { version: BLOCK_VERSION, body_hash: body.compute_hash(), ..BlockHeader::default() };
+            let block = Block::new(header, body, Signature([0; 64])).unwrap();
+            assert_eq!(gossip.resolve_block(&gossip.compress_votes(&block)).is_some(), expected);
+        }
     }
 }

@@ -224,6 +224,9 @@ impl PayloadRelay {
                     state.manifest_holders.insert(slot);
                 }
             }
+            (PayloadFrame::GetChunk(request), _) if request.offsets.is_empty() => {
+                context.penalize_peer(slot, "a chunk request has no offsets");
+            }
             (PayloadFrame::GetChunk(request), Some(state)) => {
                 if state.requests.iter().filter(|(requester, _)| *requester == slot).count() < MAX_SMALL_REQUESTS {
                     state.requests.push((slot, request));

@@ -21,7 +21,12 @@ use crate::{Command, ControlFrame, Frame, Link, Protocol, is_valid_address, wire
 /// QUIC's pacer releases at least this much at once. After a smaller write it holds nothing back.
 const MIN_PACED_BYTES: usize = 10_000;
 
-pub fn create_transport_config() -> Arc<TransportConfig> {
+/// The limit on the bytes that QUIC holds for one link, such as those above a missing packet.
+pub const RECEIVE_WINDOW_BYTES: u32 = 8 << 20;
+/// The same before the dialer's `Hello`.
+pub const HELLO_WINDOW_BYTES: u32 = 16 << 10;
+
+pub fn create_transport_config(receive_window_bytes: u32) -> Arc<TransportConfig> {
     // Most acknowledgements then share a packet with the next flush.
     let mut ack_frequency = AckFrequencyConfig::default();
     ack_frequency.ack_eliciting_threshold(VarInt::from_u32(7)).max_ack_delay(Some(Duration::from_millis(40)));
@@ -36,7 +41,7 @@ pub fn create_transport_config() -> Arc<TransportConfig> {
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(1024))
         .stream_receive_window(VarInt::from_u32(4 << 20))
-        .receive_window(VarInt::from_u32(16 << 20))
+        .receive_window(VarInt::from_u32(receive_window_bytes))
         .send_window(16 << 20)
         .send_fairness(false)
         .datagram_receive_buffer_size(None);
@@ -138,6 +143,7 @@ impl Connection {
         let node_key = get_remote_key(&self.quic).ok_or_else(|| create_data_error("the peer has no link key"))?;
         let (ip_address, is_outbound) = (self.quic.remote_address().ip().to_canonical(), self.dialed_address.is_some());
         protocol.handle_link(Link { peer: self.peer, node_key, ip_address, address, is_outbound });
+        self.quic.set_receive_window(VarInt::from_u32(RECEIVE_WINDOW_BYTES));
         // The first frame can take as long as the handshake did.
         (self.phase, self.last_read_time) = (Phase::Linked, now + (now - self.creation_time));
         Ok(())
@@ -155,6 +161,10 @@ impl Connection {
         let may_be_paced = byte_count >= MIN_PACED_BYTES || self.pacing_time.is_some_and(|time| time > instant);
         (self.is_active, self.timeout) = (false, self.quic.poll_timeout());
         self.pacing_time = self.timeout.filter(|_| may_be_paced);
+    }
+
+    pub fn count_incomplete_bytes(&self) -> usize {
+        self.reader.incomplete_bytes
     }
 
     pub fn has_expired_timer(&self, instant: Instant) -> bool {

@@ -16,7 +16,7 @@ use std::{
 };
 
 pub use congestion::DelayControllerFactory;
-use connection::{Connection, Phase, create_transport_config};
+use connection::{Connection, HELLO_WINDOW_BYTES, Phase, RECEIVE_WINDOW_BYTES, create_transport_config};
 pub use identity::Identity;
 use nilvara_types::PeerId;
 use quinn_proto::{ClientConfig, ConnectionHandle, DatagramEvent, Endpoint, Incoming, ServerConfig, Transmit};
@@ -45,6 +45,8 @@ const MAX_LOOKUPS: usize = 32;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(200);
 /// Above this total of queued bytes, the connection with the longest queue is closed.
 const MAX_QUEUED_BYTES: usize = 192 << 20;
+/// The same for the bytes of incomplete received frames.
+const MAX_TOTAL_INCOMPLETE_BYTES: usize = 128 << 20;
 
 pub struct Transport {
     pub sockets: Sockets,
@@ -78,9 +80,9 @@ impl Transport {
     pub fn bind(address: SocketAddr, identity: Identity, advertised_address: Option<String>) -> io::Result<Self> {
         let sockets = Sockets::bind(address)?;
         let mut server_config = ServerConfig::with_crypto(identity.server_config);
-        server_config.transport_config(create_transport_config());
+        server_config.transport_config(create_transport_config(HELLO_WINDOW_BYTES));
         let mut client_config = ClientConfig::new(identity.client_config);
-        client_config.transport_config(create_transport_config());
+        client_config.transport_config(create_transport_config(RECEIVE_WINDOW_BYTES));
         Ok(Self {
             endpoint: Endpoint::new(Arc::default(), Some(Arc::new(server_config)), !sockets.may_fragment(), None),
             sockets,
@@ -291,11 +293,28 @@ impl Transport {
                 connection.report_failure(instant, protocol, "idle timeout");
             }
         }
-        if self.connections.values().map(|connection| connection.writer.count_queued_bytes()).sum::<usize>()
-            > MAX_QUEUED_BYTES
-        {
-            let longest = self.connections.values_mut().max_by_key(|connection| connection.writer.count_queued_bytes());
-            longest.expect("the sum is positive").report_failure(instant, protocol, "the send queues are full");
+        self.limit_total_bytes(instant, protocol, MAX_QUEUED_BYTES, |connection| {
+            connection.writer.count_queued_bytes()
+        });
+        self.limit_total_bytes(instant, protocol, MAX_TOTAL_INCOMPLETE_BYTES, Connection::count_incomplete_bytes);
+    }
+
+    /// Closes the connections with the most bytes until the rest have at most `max_bytes`.
+    fn limit_total_bytes(
+        &mut self,
+        instant: Instant,
+        protocol: &mut Protocol,
+        max_bytes: usize,
+        count_bytes: impl Fn(&Connection) -> usize,
+    ) {
+        let mut connections = Vec::from_iter(self.connections.values_mut());
+        connections.sort_by_key(|connection| count_bytes(connection));
+        let mut byte_count = 0;
+        for connection in connections {
+            byte_count += count_bytes(connection);
+            if byte_count > max_bytes {
+                connection.report_failure(instant, protocol, format!("all connections buffer over {max_bytes} bytes"));
+            }
         }
     }
 }
@@ -379,6 +398,73 @@ mod tests {
         }
         let received_bytes = nodes[0].0.get_statistics().received_bytes;
         assert!(received_bytes < 2 << 20, "received_bytes is {received_bytes}");
+    }
+
+    /// Runs both nodes for a second of their clock, and returns its end.
+    fn exchange_datagrams(nodes: &mut [(Transport, Protocol); 2], mut now: Duration) -> Duration {
+        for _ in 0..1000 {
+            now += Duration::from_millis(1);
+            for (transport, protocol) in nodes.iter_mut() {
+                transport.read_sockets(now, protocol);
+                transport.write_sockets(now, protocol);
+            }
+        }
+        now
+    }
+
+    #[test]
+    fn a_dialer_gets_a_small_receive_window_until_its_hello() {
+        for (sends_hello, expected) in [(false, HELLO_WINDOW_BYTES as usize), (true, 100_000)] {
+            let mut nodes = dial_loopback_node();
+            if !sends_hello {
+                nodes[1].0.connections.values_mut().for_each(|dialer| dialer.writer = Default::default());
+            }
+            exchange_datagrams(&mut nodes, Duration::ZERO);
+            let quic = &mut nodes[1].0.connections.values_mut().next().unwrap().quic;
+            let id = quic.streams().open(quinn_proto::Dir::Uni).unwrap();
+            assert_eq!(quic.send_stream(id).write(&[0; 100_000]), Ok(expected));
+        }
+    }
+
+    #[test]
+    fn incomplete_frames_above_the_total_limit_end_a_link() {
+        let mut nodes = dial_loopback_node();
+        let now = exchange_datagrams(&mut nodes, Duration::ZERO);
+        let dialer = nodes[1].0.connections.values_mut().next().unwrap();
+        let id = dialer.quic.streams().open(quinn_proto::Dir::Uni).unwrap();
+        dialer.quic.send_stream(id).write(&[200, 0, 0, 0, 2, 0]).unwrap();
+        dialer.is_active = true;
+        exchange_datagrams(&mut nodes, now);
+        let (acceptor, protocol) = &mut nodes[0];
+        for (max_bytes, expected_count) in [(6, 1), (5, 0)] {
+            acceptor.limit_total_bytes(Instant::now(), protocol, max_bytes, Connection::count_incomplete_bytes);
+            assert_eq!(protocol.list_peers().len(), expected_count);
+        }
+    }
+
+    #[test]
+    fn one_read_decodes_a_bounded_number_of_operations() {
+        use nilvara_types::{Operation, PublicKey, Signature, Transaction, TransactionBody};
+        let mut nodes = dial_loopback_node();
+        let mut now = exchange_datagrams(&mut nodes, Duration::ZERO);
+        let (sender, operations) = (PublicKey([1; 32]), vec![Operation::Noop; 256]);
+        let body = TransactionBody { sender, lane: 0, sequence: 0, expiry_height: 1, fee: 1, operations, nonce: None };
+        let items = vec![(0, Transaction::new(body, Signature([0; 64])).unwrap()); 500];
+        let frame = Frame::Transactions(crate::wire::batch::Batch { items, ..Default::default() });
+        // Each frame is compressed to about 1 kB, and takes 7 MB in memory.
+        let dialer = nodes[1].0.connections.values_mut().next().unwrap();
+        dialer.is_active = (0..8).all(|_| dialer.writer.push_frame(&frame, &mut Vec::new()));
+        let mut counts = vec![0];
+        while counts.last() != Some(&4000) {
+            now += Duration::from_millis(1);
+            assert!(now < Duration::from_secs(60), "the counts are {counts:?}");
+            for (transport, protocol) in &mut nodes {
+                transport.read_sockets(now, protocol);
+                transport.write_sockets(now, protocol);
+            }
+            counts.push(nodes[0].1.get_statistics().received_transaction_count);
+        }
+        assert!(counts.windows(2).all(|pair| pair[1] - pair[0] <= 500), "the counts are {counts:?}");
     }
 
     #[test]

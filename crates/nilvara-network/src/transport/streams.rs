@@ -34,6 +34,10 @@ const MIN_ALLOCATION_BYTES: usize = 1024;
 pub const MAX_INCOMPLETE_BYTES: usize = 32 << 20;
 /// The same before the dialer's `Hello`, which is the only frame that it sends until the link is accepted.
 pub const MAX_HELLO_BYTES: usize = 1024;
+/// One read of a connection ends once its frames take this much memory, so that the protocol can drop them in between.
+const MAX_DECODED_BYTES: usize = 4 << 20;
+/// A frame counts against the byte rate with at least its transactions' memory divided by this. Only no-ops exceed it.
+const MAX_FREE_EXPANSION: usize = 4;
 
 #[derive(Default)]
 struct Queue {
@@ -139,7 +143,7 @@ impl FrameWriter {
 pub struct FrameReader {
     pub readable_streams: BTreeSet<StreamId>,
     incomplete_frames: HashMap<StreamId, Vec<u8>>,
-    incomplete_bytes: usize,
+    pub incomplete_bytes: usize,
     /// By channel.
     byte_budgets: [TokenBucket; 2],
 }
@@ -159,8 +163,8 @@ impl FrameReader {
         buffers: &mut ReadBuffers,
         max_incomplete_bytes: usize,
     ) -> io::Result<Vec<io::Result<Frame>>> {
-        let mut frames = Vec::new();
-        while !self.readable_streams.is_empty() && !self.is_throttled(now) {
+        let (mut frames, mut decoded_bytes) = (Vec::new(), 0);
+        while !self.readable_streams.is_empty() && decoded_bytes < MAX_DECODED_BYTES && !self.is_throttled(now) {
             let id = self.readable_streams.pop_first().expect("the set is not empty");
             let mut incomplete = self.incomplete_frames.remove(&id);
             buffers.stream_bytes.clear();
@@ -169,18 +173,26 @@ impl FrameReader {
             let is_finished = read_stream(connection, id, buffer)?;
             let mut rest = &buffer[..];
             while let Some(RawFrame { stream, bytes, is_compressed }) = split_frame(&mut rest)? {
-                // This bounds what one read can expand to.
-                if is_compressed && !rest.is_empty() {
-                    return Err(create_data_error("a compressed frame is not the last of its stream"));
-                }
                 let encoding = if is_compressed {
                     decompress_frame(bytes, stream.max_frame_bytes, &mut buffers.encoding)?
                 } else {
                     bytes
                 };
-                let rate = get_byte_rate(stream.channel);
-                self.byte_budgets[stream.channel as usize].charge_tokens(now, rate, LENGTH_BYTES + encoding.len());
-                frames.push(borsh::from_slice(encoding));
+                let frame = borsh::from_slice(encoding);
+                // This bounds what one read can expand to.
+                if (is_compressed || frame.as_ref().is_ok_and(|frame: &Frame| !frame.is_ordered())) && !rest.is_empty()
+                {
+                    return Err(create_data_error("a compressed or unordered frame is not the last of its stream"));
+                }
+                let memory_bytes = frame.as_ref().map_or(0, Frame::estimate_transaction_bytes);
+                let charged_bytes = LENGTH_BYTES + encoding.len().max(memory_bytes / MAX_FREE_EXPANSION);
+                self.byte_budgets[stream.channel as usize].charge_tokens(
+                    now,
+                    get_byte_rate(stream.channel),
+                    charged_bytes,
+                );
+                decoded_bytes += memory_bytes.max(encoding.len());
+                frames.push(frame);
             }
             if !rest.is_empty() {
                 self.incomplete_bytes += rest.len();

@@ -151,6 +151,17 @@ impl Frame {
         !matches!(self, Self::Transactions(_) | Self::Payload(_, PayloadFrame::Chunk { .. }))
     }
 
+    /// Returns the memory that the frame's decoded transactions take.
+    pub(crate) fn estimate_transaction_bytes(&self) -> usize {
+        match self {
+            Self::Transactions(batch) => batch.items.iter().map(|(_, item)| item.estimate_memory_bytes()).sum(),
+            Self::Payload(_, PayloadFrame::Chunk { transactions, .. }) => {
+                transactions.iter().map(Transaction::estimate_memory_bytes).sum()
+            }
+            _ => 0,
+        }
+    }
+
     /// Returns the rate limit tokens that the frame takes. A token stands for about a microsecond of work.
     pub(crate) fn compute_cost(&self) -> usize {
         10 + match self {

@@ -58,6 +58,17 @@ fn a_block_is_not_relayed_to_any_peer_that_has_sent_it() {
 }
 
 #[test]
+fn a_chunk_request_without_offsets_is_penalized() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+    let block = publish_payload(&mut simulation, 0, &create_transactions(0..1));
+    let protocol = &mut simulation.nodes[0].protocol;
+    // The variant `GetChunk`, its `first_index`, and the length of its offsets.
+    let request = borsh::from_slice(&[5, 0, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+    protocol.handle_frame(protocol.list_peers()[0].id, Frame::Payload(block.hash(), request));
+    assert_eq!(protocol.get_statistics().penalty_count, 1);
+}
+
+#[test]
 fn a_forged_signature_does_not_hide_a_block() {
     let mut simulation = connect_nodes(NetworkConfig::default(), 3);
     simulation.nodes.iter_mut().for_each(|node| node.is_silent = true);
