@@ -12,7 +12,8 @@ use serde::Serialize;
 
 use crate::{
     encoding_damage::DamageIndex,
-    reference::{ReferenceFormat, check_reference},
+    reference::{ReferenceFormat, check_idempotency_key, check_reference, create_matching_key, unquote_cell},
+    row_locks::is_reference_unstable,
 };
 
 const MAX_PAYMENT_COUNT: usize = 2_000_000;
@@ -65,13 +66,15 @@ pub struct Payment {
     pub(crate) lane: u16,
     /// Of the row's idempotency key.
     pub(crate) nonce: Option<u64>,
+    /// Whether another copy of the file, or another release, may spell the reference so that it selects another lane.
+    pub(crate) has_unstable_reference: bool,
 }
 
 /// Valid payments with distinct identities, in the order of their file.
 #[derive(Default)]
 pub struct PaymentFile {
     pub(crate) payments: Vec<Payment>,
-    /// One payment per asset.
+    /// By their matching key, one payment per asset.
     pub(crate) indexes: HashMap<PaymentKey, Vec<usize>>,
     pub(crate) key_indexes: HashMap<IdempotencyKey, usize>,
     pub(crate) damage_index: DamageIndex,
@@ -121,7 +124,8 @@ impl PaymentFile {
     }
 
     fn add_row(&mut self, row: &TableRow, genesis: &Genesis) -> Result<(), String> {
-        let reference = row.get_text("reference");
+        let cell = row.get_text("reference");
+        let reference = &*unquote_cell(cell);
         let transfer = match (self.parse_recipient(row), parse_funds(row, genesis), check_reference(reference)) {
             (Ok(recipient), Ok((asset, amount)), Ok(())) => {
                 Transfer { recipient, asset, amount, reference: reference.into() }
@@ -131,7 +135,7 @@ impl PaymentFile {
                 return Err(causes.into_iter().flatten().collect::<Vec<_>>().join("; "));
             }
         };
-        let (key, index) = (PaymentKey::from_transfer(&transfer), self.payments.len());
+        let (key, index) = (create_matching_key(transfer.recipient, reference), self.payments.len());
         let mut same_reference = self.indexes.get(&key).into_iter().flatten().map(|&index| &self.payments[index]);
         if let Some(earlier) = same_reference.find(|payment| payment.transfer.asset == transfer.asset) {
             return Err(format!(
@@ -144,9 +148,12 @@ impl PaymentFile {
             return Err(format!("row {row_number} differs only in the text encoding of reference {reference:?}"));
         }
         let (lane, nonce) = if row.get_text("idempotency_key").is_empty() {
-            (key.compute_lane(), None)
+            (PaymentKey::from_transfer(&transfer).compute_lane(), None)
         } else {
-            let idempotency_key: IdempotencyKey = row.parse_cell("idempotency_key")?;
+            let text = row.get_text("idempotency_key");
+            check_idempotency_key(text)?;
+            let idempotency_key: IdempotencyKey =
+                unquote_cell(text).parse().map_err(|error| format!("idempotency_key is {text:?}: {error}"))?;
             if let Some(earlier) = self.payments.get(*self.key_indexes.entry(idempotency_key).or_insert(index)) {
                 return Err(format!("row {} has the same idempotency_key", earlier.row_number));
             }
@@ -154,7 +161,9 @@ impl PaymentFile {
         };
         self.indexes.entry(key).or_default().push(index);
         self.damage_index.insert_payment(&transfer, index);
-        self.payments.push(Payment { row_number: row.number, transfer, result: PaymentResult::UNPAID, lane, nonce });
+        let (row_number, result) = (row.number, PaymentResult::UNPAID);
+        let has_unstable_reference = is_reference_unstable(cell);
+        self.payments.push(Payment { row_number, transfer, result, lane, nonce, has_unstable_reference });
         Ok(())
     }
 

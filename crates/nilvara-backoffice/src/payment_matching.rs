@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 use nilvara_api::Event;
-use nilvara_client::{IdempotencyKey, PaymentKey, is_same_payment};
+use nilvara_client::{IdempotencyKey, PaymentKey};
 use nilvara_types::{Asset, ISSUED_DECIMALS, LaneKey, Transfer};
 
-use crate::{PaymentFile, PaymentResult, PaymentStatus, PredecessorHistory, sent_history::SettledTransaction};
+use crate::{
+    PaymentFile, PaymentResult, PaymentStatus, PredecessorHistory, reference::create_matching_key,
+    sent_history::SettledTransaction,
+};
 
 /// By row number, the payments that resemble a settled transfer without being equal to it.
 pub(crate) type RowErrors = BTreeMap<usize, String>;
@@ -72,10 +75,10 @@ impl PaymentFile {
 
     /// Reports the row with `key`, unless `transaction`, which has settled with that key, is its payment.
     pub(crate) fn check_key(&self, key: IdempotencyKey, transaction: &SettledTransaction, errors: &mut RowErrors) {
-        if let Some(payment) = self.key_indexes.get(&key).map(|&index| &self.payments[index])
-            && !transaction.transfers.iter().any(|transfer| is_same_payment(transfer, &payment.transfer))
+        if let Some(&index) = self.key_indexes.get(&key)
+            && !transaction.transfers.iter().any(|transfer| self.list_matches(transfer).contains(&(index, None)))
         {
-            errors.insert(payment.row_number, nilvara_client::Error::KeyReuse(transaction.id).to_string());
+            errors.insert(self.payments[index].row_number, nilvara_client::Error::KeyReuse(transaction.id).to_string());
         }
     }
 
@@ -84,7 +87,7 @@ impl PaymentFile {
         let list_payments = |key: &PaymentKey| {
             self.indexes.get(key).into_iter().flatten().map(|&index| (index, &self.payments[index].transfer))
         };
-        let (key, mut matches) = (PaymentKey::from_transfer(transfer), Vec::new());
+        let (key, mut matches) = (create_matching_key(transfer.recipient, &transfer.reference), Vec::new());
         if let Some((index, row)) = list_payments(&key).find(|(_, row)| row.asset == transfer.asset) {
             matches.push((index, (row.amount != transfer.amount).then_some("with another amount; restore the row")));
         } else {

@@ -188,10 +188,10 @@ impl PaymentRun {
             indexes.retain(|&index| self.file.payments[index].nonce == nonce);
             indexes.truncate(MAX_OPERATIONS);
             let sequence = self.next_sequences.get(&lane).copied().unwrap_or_default();
-            let transfers = indexes.iter().map(|&index| &self.file.payments[index].transfer);
-            let locks = list_row_locks(transfers.clone(), self.scope.includes_other_lanes);
+            let rows = indexes.iter().map(|&index| &self.file.payments[index]);
+            let locks = list_row_locks(rows.clone(), self.scope.includes_other_lanes);
             let guard = Operation::Guard(Guard { read_height, owner, locks, link: Link::Unlinked });
-            let operations = transfers.cloned().map(Operation::Transfer).chain([guard]).collect();
+            let operations = rows.map(|row| Operation::Transfer(row.transfer.clone())).chain([guard]).collect();
             let fee = self.client.genesis().operation_fee.saturating_mul(indexes.len() as u64);
             let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce };
             transactions.push(body.sign(self.client.network_id(), &self.key)?);

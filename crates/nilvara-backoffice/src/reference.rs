@@ -2,12 +2,54 @@
 
 use std::borrow::Cow;
 
-use nilvara_client::normalize_reference;
-use nilvara_types::MAX_REFERENCE_BYTES;
+use nilvara_client::{PaymentKey, normalize_reference};
+use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey};
 
 use crate::encoding_damage::is_encoding_damaged;
 
 const MONTH_NAMES: &str = "january february march april may june july august september october november december";
+const FORMULA_ERRORS: [&str; 7] = ["#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
+
+/// Returns the text that a spreadsheet shows for `cell`, if that is a text formula such as `="00123"`, or has quotation
+/// marks that a CSV parser keeps because a space precedes them.
+pub(crate) fn unquote_cell(cell: &str) -> Cow<'_, str> {
+    let quoted = cell.strip_prefix('=').unwrap_or(cell).trim_start();
+    match quoted.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
+        // Each level doubles the quotation marks, so the depth is logarithmic in the length.
+        Some(text) if !text.replace("\"\"", "").contains('"') => {
+            unquote_cell(text.replace("\"\"", "\"").trim()).into_owned().into()
+        }
+        _ => cell.into(),
+    }
+}
+
+/// Returns the key under which rows and settled transfers are compared. Earlier releases paid a quoted reference with
+/// its quotation marks, and so does a program that passes the cell to an SDK.
+pub(crate) fn create_matching_key(recipient: PublicKey, reference: &str) -> PaymentKey {
+    if reference.is_ascii() && !reference.contains('"') {
+        return PaymentKey::new(recipient, reference);
+    }
+    PaymentKey::new(recipient, &unquote_cell(&normalize_reference(reference)))
+}
+
+/// Refuses the forms that a spreadsheet produces from an idempotency key, since the row would get another key.
+pub(crate) fn check_idempotency_key(key: &str) -> Result<(), String> {
+    let is_scientific = is_decimal(key) && key.contains("E+");
+    let is_formatted_date =
+        is_date(key) && key.contains(|character: char| character == '/' || character.is_alphabetic());
+    if is_scientific || is_formatted_date || (is_formula(key) && unquote_cell(key) == key) {
+        return Err(format!(
+            "idempotency_key {key:?} reads as a number, date or formula that a spreadsheet has rewritten; restore it, \
+             or write it as =\"KEY\" if it is intact"
+        ));
+    }
+    Ok(())
+}
+
+/// Matches a formula with text in it, and the value of a formula that has failed.
+fn is_formula(text: &str) -> bool {
+    (text.starts_with('=') && text.contains('"')) || FORMULA_ERRORS.contains(&text)
+}
 
 /// Refuses a reference that cannot identify a payment once a spreadsheet has saved it.
 pub(crate) fn check_reference(reference: &str) -> Result<(), String> {
@@ -19,6 +61,10 @@ pub(crate) fn check_reference(reference: &str) -> Result<(), String> {
         "contains a line break or another control character".into()
     } else if is_encoding_damaged(reference) {
         "has a question mark or other signs of a wrong text encoding; restore it and save the file as UTF-8".into()
+    } else if is_formula(reference) {
+        "is a formula, which a spreadsheet replaces with its value; write the value, or add a leading apostrophe".into()
+    } else if reference.starts_with('"') && reference.matches('"').count() % 2 == 1 {
+        "has an unclosed quotation mark; remove the space before a quoted cell".into()
     } else if is_decimal(reference) && reference.contains(['e', 'E']) {
         "is in scientific notation; restore the original digits and format the column as text".into()
     } else if !is_digits(reference) && (is_decimal(reference) || is_date(reference)) {

@@ -28,7 +28,7 @@ pub(crate) async fn estimate_reserve(
         new_lanes.remove(&view.lane);
     }
     // No route lists the cells of locks, so each counts as new.
-    let lock_count = list_row_locks(rows.iter().map(|row| &row.transfer), locks_references).len();
+    let lock_count = list_row_locks(rows.iter().copied(), locks_references).len();
     let (mut recipients, mut new_currencies) = (HashMap::<PublicKey, HashSet<&Asset>>::default(), HashSet::default());
     for Payment { transfer, .. } in rows {
         recipients.entry(transfer.recipient).or_default().insert(&transfer.asset);

@@ -5,21 +5,28 @@ use std::collections::BTreeSet;
 use nilvara_client::{BULK_LANE_COUNT, PaymentKey};
 use nilvara_types::{Domain, Hash, Lock, Transfer};
 
+use crate::Payment;
+
 /// These follow the buckets of references.
 const AMOUNT_BUCKET_COUNT: u64 = 64;
 
-/// A row and its copy with encoding damage differ in their lanes and references. They share the recipient, the asset
-/// and the amount, and at least one of them is not ASCII, so that one takes this lock exclusively.
-fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transfer) -> Lock {
-    let bucket = Hash::compute(Domain::BulkPaymentLane, &(recipient, asset, amount)).get_prefix() % AMOUNT_BUCKET_COUNT;
-    Lock::new(BULK_LANE_COUNT + bucket as u16, !reference.is_ascii())
+/// Holds for at least one of a row and its copy with encoding damage or without quotation marks.
+pub(crate) fn is_reference_unstable(cell: &str) -> bool {
+    !cell.is_ascii() || cell.contains('"')
 }
 
-pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Transfer>, locks_references: bool) -> Vec<Lock> {
+/// Two copies of a row can differ in their lanes and references. They share the recipient, the asset and the amount, so
+/// the one with an unstable reference takes this lock exclusively.
+fn compute_amount_lock(Transfer { recipient, asset, amount, .. }: &Transfer, is_exclusive: bool) -> Lock {
+    let bucket = Hash::compute(Domain::BulkPaymentLane, &(recipient, asset, amount)).get_prefix() % AMOUNT_BUCKET_COUNT;
+    Lock::new(BULK_LANE_COUNT + bucket as u16, is_exclusive)
+}
+
+pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_references: bool) -> Vec<Lock> {
     let mut locks = BTreeSet::new();
     for row in rows {
-        locks.insert(compute_amount_lock(row));
-        locks.extend(locks_references.then(|| PaymentKey::from_transfer(row).compute_lock(true)));
+        locks.insert(compute_amount_lock(&row.transfer, row.has_unstable_reference));
+        locks.extend(locks_references.then(|| PaymentKey::from_transfer(&row.transfer).compute_lock(true)));
     }
     locks.into_iter().collect()
 }

@@ -29,6 +29,11 @@ impl Cancellation {
 pub enum CancellationError {
     #[error("the id is mistyped, or the transaction's sender is not {0}")]
     ForeignTransaction(PublicKey),
+    #[error(
+        "no node holds transaction {0}, and it may have settled on the network that this one has replaced; if it was \
+         signed for this network, repeat with --ignore-predecessor (`Client::ignore_predecessor`)"
+    )]
+    ReplacedNetwork(TransactionId),
     #[error("{0} earlier sequence numbers of the lane are missing, the limit is {MAX_BATCH_LENGTH}; check the id")]
     GapTooLong(u64),
     #[error(
@@ -41,10 +46,23 @@ pub enum CancellationError {
 }
 
 impl Client {
+    /// States that the ids to cancel were signed for this network, and not for one that it has replaced.
+    pub fn ignore_predecessor(mut self) -> Self {
+        self.ignores_predecessor = true;
+        self
+    }
+
     /// Prepares the transaction that competes with `id` for its slot. If it settles, `id` never does.
+    ///
+    /// An id does not name its network. On a successor, it must therefore be pending or in a block, unless
+    /// [`Self::ignore_predecessor`] applies.
     pub async fn prepare_cancellation(&self, sender: PublicKey, id: &TransactionId) -> Result<Draft, Error> {
         // Fails for a mistyped id, which could name the slot of another payment.
-        self.get_transaction(id).await?;
+        let target = self.get_transaction(id).await?;
+        let is_on_this_network = target.status != Status::Unknown && target.conflicting_id.is_none();
+        if !(is_on_this_network || self.ignores_predecessor || self.genesis().find_predecessor_hash().is_none()) {
+            return Err(CancellationError::ReplacedNetwork(*id).into());
+        }
         let lane = (0..=u16::MAX).find(|&lane| LaneKey::new(&sender, lane) == id.lane_key);
         let body = TransactionBody::create_cancellation(
             sender,

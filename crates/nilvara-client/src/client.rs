@@ -42,6 +42,7 @@ type Result<T> = std::result::Result<T, RequestError>;
 pub struct Client {
     shared: Arc<Shared>,
     pub(crate) failover_timeout: Duration,
+    pub(crate) ignores_predecessor: bool,
 }
 
 #[derive(Debug)]
@@ -90,7 +91,7 @@ impl Client {
         };
         let nodes = nodes.into_iter().map(create_state).collect();
         let shared = Shared { network_id, genesis, nodes, current_index: current_index.into() };
-        Self { shared: Arc::new(shared), failover_timeout: DEFAULT_FAILOVER_TIMEOUT }
+        Self { shared: Arc::new(shared), failover_timeout: DEFAULT_FAILOVER_TIMEOUT, ignores_predecessor: false }
     }
 
     /// Sets how long a node may answer without making progress before the client tries the next. Default 20 s.

@@ -51,7 +51,7 @@ pub enum Error {
     AlreadyPaid(Box<TransactionStatus>),
     #[error(
         "this network has replaced another, on which the payment may have been made; check that, and set from_height \
-         to 1 to ignore the replaced network"
+         to 1 to ignore the replaced network, or discard a transaction that was stored for it"
     )]
     ReplacedNetwork,
     #[error(

@@ -103,6 +103,10 @@ impl Wallet {
                 return Err(Error::ReplacedNetwork);
             }
         }
+        // Resuming would sign the stored transaction again, for this network.
+        if transaction.as_ref().is_some_and(|stored| self.client.may_be_of_predecessor(stored)) {
+            return Err(Error::ReplacedNetwork);
+        }
         if let Some(entry) = &mut entry {
             entry.journal.clone().claim_entry(entry, self.client.network_id(), &self.address(), &transfer)?;
             transaction = entry.transaction.clone();

@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use nilvara_api::{
     ApiError, ErrorCode, MAX_BATCH_LENGTH, MAX_BODY_BYTES, MIN_RISK, Reason, Status, TransactionStatus, WaitQuery,
 };
-use nilvara_types::{Transaction, TransactionId};
+use nilvara_types::{Transaction, TransactionId, verify_transactions};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Client, NodeClient, RequestError, node_client::DEFAULT_REQUEST_TIMEOUT};
@@ -74,6 +74,8 @@ pub enum SettlementFailure {
          another network; resend the signed transaction to get its outcome"
     )]
     UnverifiedId,
+    #[error("its signature is not valid on this network, so it may have settled on the one that this has replaced")]
+    ReplacedNetwork,
     /// Waiting lowers only `vote_risk`, and only to 1e-30.
     #[error("max_risk is {max_risk:e}, expected {smallest_risk:e} to 1")]
     UnreachableRisk { max_risk: f64, smallest_risk: f64 },
@@ -89,6 +91,12 @@ impl fmt::Display for SettlementError {
 type Statuses = Result<Vec<TransactionStatus>, SettlementError>;
 
 impl Client {
+    /// Returns whether this network is a successor, for which `transaction` was not signed.
+    pub(crate) fn may_be_of_predecessor(&self, transaction: &Transaction) -> bool {
+        self.genesis().find_predecessor_hash().is_some()
+            && !verify_transactions(self.network_id(), std::slice::from_ref(transaction))
+    }
+
     /// Returns once a node holds each transaction. That is not durable: only an outcome is.
     pub async fn submit_transactions(&self, transactions: &[Transaction], timeout: Duration) -> Statuses {
         Settlement::new(self, transactions.iter().map(Entry::from_transaction), Goal::Accepted)
@@ -217,6 +225,12 @@ impl<'a> Settlement<'a> {
         &mut self,
         mut report_progress: impl FnMut(SettlementProgress),
     ) -> Option<(usize, SettlementFailure)> {
+        // A successor reuses the sequence numbers, so its nodes could report a conflict for such a transaction.
+        let is_foreign =
+            |entry: &Entry| entry.transaction.iter().any(|signed| self.client.may_be_of_predecessor(signed));
+        if let Some(index) = self.entries.iter().position(is_foreign) {
+            return Some((index, SettlementFailure::ReplacedNetwork));
+        }
         let (mut backoff, mut progress_time) = (MIN_BACKOFF, Instant::now());
         while !self.open_indexes.is_empty() {
             if let Some(failure) =

@@ -163,7 +163,8 @@ impl Wallet {
     /// restart may be unknown to every node, so later signatures also skip their sequence numbers.
     pub(crate) fn register_sequences(&self, transactions: &[Transaction]) -> Arc<[u64]> {
         let lane_key = LaneKey::new(&self.address(), self.lane);
-        let ids = transactions.iter().map(Transaction::id).filter(|id| id.lane_key == lane_key);
+        let transactions = transactions.iter().filter(|transaction| !self.client.may_be_of_predecessor(transaction));
+        let ids = transactions.map(Transaction::id).filter(|id| id.lane_key == lane_key);
         let registration: Arc<[u64]> = ids.map(|id| id.sequence).collect();
         let mut next_sequence = self.next_sequence.lock();
         *next_sequence = registration.iter().max().map_or(0, |sequence| sequence.saturating_add(1)).max(*next_sequence);

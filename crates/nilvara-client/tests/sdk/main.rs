@@ -4,6 +4,7 @@ mod exchange;
 mod follower;
 mod idempotency;
 mod receipt;
+mod successor;
 mod wallet;
 mod wrong_answers;
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use nilvara_client::Cancellation;
+use nilvara_client::{Cancellation, Client};
 use nilvara_config::read_key_file;
 use nilvara_types::TransactionId;
 
@@ -17,6 +17,20 @@ pub const EXIT_CODES_HELP: &str =
     "Exit codes: 0 it never moves funds, 1 it has settled, 3 not known (repeat the command).";
 
 #[derive(clap::Args)]
+pub struct PredecessorArguments {
+    /// On a successor network: states that the transaction was signed for this network. Off because one that no node
+    /// holds may have settled on the replaced network.
+    #[arg(long)]
+    ignore_predecessor: bool,
+}
+
+impl PredecessorArguments {
+    pub fn configure_client(&self, client: Client) -> Client {
+        if self.ignore_predecessor { client.ignore_predecessor() } else { client }
+    }
+}
+
+#[derive(clap::Args)]
 #[command(after_help = EXIT_CODES_HELP)]
 pub struct Arguments {
     /// The id of the transaction to cancel.
@@ -24,6 +38,8 @@ pub struct Arguments {
     /// The sender's key file.
     #[arg(long = "key", value_name = "FILE")]
     key_file: PathBuf,
+    #[command(flatten)]
+    predecessor: PredecessorArguments,
     #[command(flatten)]
     wait: WaitArguments,
     #[command(flatten)]
@@ -33,10 +49,11 @@ pub struct Arguments {
 }
 
 #[tokio::main(flavor = "current_thread")]
-pub async fn run(Arguments { id, key_file, wait, nodes, output }: Arguments) -> Result<()> {
+pub async fn run(Arguments { id, key_file, predecessor, wait, nodes, output }: Arguments) -> Result<()> {
     let cancel_transaction = async {
         let key = read_key_file(&key_file)?;
-        Ok(nodes.connect_client().await?.cancel_transaction(&key, &id, wait.to_options()).await?)
+        let client = predecessor.configure_client(nodes.connect_client().await?);
+        Ok(client.cancel_transaction(&key, &id, wait.to_options()).await?)
     };
     report_cancellation(output, cancel_transaction.await)
 }

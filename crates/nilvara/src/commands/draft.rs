@@ -10,6 +10,7 @@ use nilvara_types::{Operation, PublicKey, SigningPolicy, TransactionId, Transfer
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
+    commands::cancel::PredecessorArguments,
     commands::exchange::TermsArguments,
     draft_output::print_draft,
     files::{create_temporary_file, create_versioned_file, read_versioned_file},
@@ -114,6 +115,8 @@ enum PrepareCommand {
         #[arg(long, value_name = "ADDRESS")]
         account: PublicKey,
         #[command(flatten)]
+        predecessor: PredecessorArguments,
+        #[command(flatten)]
         common: PrepareArguments,
     },
     /// Prepares an offer of an exchange.
@@ -182,7 +185,9 @@ impl PrepareCommand {
                 let operation = Operation::SetPolicy(SigningPolicy::new(*threshold, signers.clone())?);
                 client.prepare_draft(*account, vec![operation], expiry.expires_in).await
             }
-            Self::Cancel { id, account, .. } => client.prepare_cancellation(*account, id).await,
+            Self::Cancel { id, account, predecessor, .. } => {
+                predecessor.configure_client(client.clone()).prepare_cancellation(*account, id).await
+            }
             Self::Offer { account, terms, .. } => {
                 client.prepare_offer(*account, terms.to_request(client.genesis())?).await
             }

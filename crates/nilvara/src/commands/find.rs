@@ -19,9 +19,9 @@ pub struct Arguments {
     /// The payment reference. Letter case, spacing and invisible characters make no difference.
     #[arg(long)]
     reference: String,
-    /// Ignores the history below this height.
-    #[arg(long, value_name = "HEIGHT", default_value_t = 1)]
-    from_height: u64,
+    /// Ignores the history below this height, and that of any replaced network.
+    #[arg(long, value_name = "HEIGHT")]
+    from_height: Option<u64>,
     #[command(flatten)]
     nodes: NodeArguments,
     #[command(flatten)]
@@ -33,7 +33,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let reference = &arguments.reference;
     let read_matches = async {
         let (address, client) = (arguments.account.read_address()?, arguments.nodes.connect_client().await?);
-        anyhow::Ok((client.find_transfers(&address, reference, arguments.from_height).await?, client))
+        anyhow::Ok((client.find_transfers(&address, reference, arguments.from_height.unwrap_or(1)).await?, client))
     };
     let (matches, client) = read_matches.await.map_err(UnresolvedOutcome)?;
     let mut fields = list_freshness_fields(&matches.freshness);
@@ -52,8 +52,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
     }
     arguments.output.print_result(&matches, &format_fields(&fields)).map_err(UnresolvedOutcome)?;
+    let is_any_final = matches.events.iter().any(|event| event.status == Status::Final);
+    ensure!(
+        is_any_final || arguments.from_height.is_some() || client.genesis().find_predecessor_hash().is_none(),
+        UnresolvedOutcome(anyhow!(
+            "the transfer may have settled on the network that this one has replaced; --from-height 1 ignores that"
+        ))
+    );
     if let Some(reason) = matches.freshness.withheld_reason {
-        let is_any_final = matches.events.iter().any(|event| event.status == Status::Final);
         ensure!(
             is_any_final,
             UnresolvedOutcome(anyhow!("finality is withheld ({reason}), so the nodes may lack the transfer"))

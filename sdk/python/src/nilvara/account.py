@@ -45,9 +45,14 @@ class Cancellation(NamedTuple):
 
 
 class Account:
-    """Needs no key, so it also serves an account whose keys are offline or several. Validities are in seconds."""
+    """Needs no key, so it also serves an account whose keys are offline or several. Validities are in seconds.
 
-    def __init__(self, client: Client, address: str) -> None:
+    `ignore_predecessor` states that the ids to cancel were signed for this network, and not for one that it has
+    replaced.
+    """
+
+    def __init__(self, client: Client, address: str, *, ignore_predecessor: bool = False) -> None:
+        self._needs_predecessor = client.genesis.is_successor and not ignore_predecessor
         self._client, self._pool, self._genesis = client, client.pool, client.genesis
         self._sender, self.address = parse_address(address), address.lower()
 
@@ -74,7 +79,15 @@ class Account:
     def prepare_cancellation(self, transaction_id: str) -> Draft:
         """Prepares the transaction that competes for the slot of `transaction_id`. At most one of the two settles."""
         # Fails for a mistyped id, which could name the slot of another payment.
-        slot = bytes.fromhex(self._client.get_transaction(transaction_id).id)
+        target = self._client.get_transaction(transaction_id)
+        # An id does not name its network.
+        if self._needs_predecessor and (target.status == "unknown" or target.conflicting_id):
+            message = (
+                f"no node holds transaction {target.id}, and it may have settled on the network that this one has "
+                "replaced; if it was signed for this network, repeat with Account(..., ignore_predecessor=True)"
+            )
+            raise UnresolvedError(message, [TransactionStatus(target.id, "unknown", "not_seen")], [])
+        slot = bytes.fromhex(target.id)
         lane = next((lane for lane in range(1 << 16) if slot.startswith(compute_lane_key(self._sender, lane))), None)
         if lane is None:
             raise InvalidInputError(f"the id is mistyped, or the transaction's sender is not {self.address}")

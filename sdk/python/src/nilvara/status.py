@@ -63,7 +63,7 @@ class TransactionStatus(NamedTuple):
     def from_json(cls, view: Json) -> Self:
         fields = (view["id"], view["status"], view["reason"])
         if view["position"] is None:
-            return cls(*fields)
+            return cls(*fields, conflicting_id=view.get("conflicting_id"))
         return cls(*fields, Position.from_json(view["position"]), Risk.from_json(view), view.get("conflicting_id"))
 
     @property

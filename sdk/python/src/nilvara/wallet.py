@@ -2,7 +2,6 @@
 
 import math
 import os
-import re
 import secrets
 import threading
 import time
@@ -75,7 +74,7 @@ class Wallet:
         self._expiry_height, self._expiry_time, self._gap_check_time = 0, -math.inf, -math.inf
         self._journal = PaymentJournal(state_directory, self._genesis)
         self._lane_index = LaneIndex(self._pool, self.address, from_height or 1)
-        self._needs_predecessor = from_height is None and re.search(r" after [0-9a-f]{64}\Z", self._genesis.name)
+        self._needs_predecessor = from_height is None and self._genesis.is_successor
 
     def _reset_lock(self) -> None:
         self._lock = threading.Lock()

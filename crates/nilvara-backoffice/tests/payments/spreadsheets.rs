@@ -1,0 +1,50 @@
+//! Cells that a spreadsheet rewrites when it saves a payment file.
+
+use super::*;
+
+const QUOTED_CELLS: [&str; 4] = [r#"="00123""#, r#" "00123" "#, r#""=""00123""""#, r#" " 00123 ""#];
+
+#[tokio::test]
+async fn quoted_reference_and_its_saved_value_are_one_payment() {
+    let recipient = derive_address(FIRST_RECIPIENT);
+    for cell in QUOTED_CELLS {
+        let node = TestNode::start();
+        let [quoted, saved] = [cell, "123"].map(|reference| format!("{recipient},USD,1,{reference}\n"));
+        assert_eq!(pay_rows(&node, &quoted).await, [1, 0, 0]);
+        assert_eq!(pay_rows(&node, &saved).await, [0, 1, 0], "{cell}");
+    }
+    for (cell, cause) in
+        [(r#"="A"&B2"#, "formula"), ("#REF!", "formula"), (r#" "a"#, "unclosed"), (r#"="1/5""#, "date")]
+    {
+        assert!(get_error(&TestNode::start(), &format!("{recipient},USD,1,{cell}\n")).await.contains(cause), "{cell}");
+    }
+}
+
+/// Earlier releases paid the cell as it is.
+#[tokio::test]
+async fn reference_that_was_paid_with_its_quotation_marks_is_recognized() {
+    for reference in [r#"="00123""#, r#""00123""#] {
+        let node = TestNode::start();
+        let transfer = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+        node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
+        for cell in QUOTED_CELLS.into_iter().chain(["123"]) {
+            let rows = format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT));
+            assert_eq!(pay_rows(&node, &rows).await, [0, 1, 0], "{reference} {cell}");
+        }
+    }
+}
+
+#[test]
+fn idempotency_key_that_a_spreadsheet_has_rewritten_is_refused() {
+    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+    let read_keys = |keys: &[&str]| {
+        let format_row = |(index, key)| format!("{},USD,1,INV-{index},{key}\n", derive_address(1));
+        let rows: String = keys.iter().enumerate().map(format_row).collect();
+        std::fs::write(&file, format!("recipient,asset,amount,reference,idempotency_key\n{rows}")).unwrap();
+        PaymentFile::read(file.path(), Default::default(), node.genesis()).map(drop)
+    };
+    read_keys(&["order-7", "00123", "12345e67", "12-1", r#"="1/5""#]).unwrap();
+    for keys in [&["1.23457E+19"][..], &["1-Dec"], &["1/5/2027"], &["#VALUE!"], &["7", r#"="7""#]] {
+        assert!(read_keys(keys).is_err(), "{keys:?}");
+    }
+}

@@ -1,0 +1,41 @@
+//! A successor reuses the addresses and sequence numbers of the network that it has replaced, but has none of its history.
+
+use nilvara_client::{CancellationError, Deduplication, Error, SettlementFailure, types::Transaction};
+use nilvara_http::test_node::*;
+
+use crate::{WAIT, create_client, open_wallet};
+
+/// Returns a transaction that is final on the predecessor, and the successor.
+fn replace_network() -> (Transaction, TestNode) {
+    let node = TestNode::start();
+    let transaction = node.sign_transfer(0, 0, create_transfer(1, 5));
+    let last_hash = node.finalize_transactions(std::slice::from_ref(&transaction)).block.hash();
+    (transaction, TestNode::start_with(&node.genesis().format_successor_name(&last_hash), Default::default()))
+}
+
+#[tokio::test]
+async fn cancellation_needs_evidence_that_its_target_is_of_this_network() {
+    let ((settled, successor), key) = (replace_network(), derive_account_key(0));
+    let client = create_client(&[&successor]);
+    let pending = successor.sign_transfer(0, 0, create_transfer(1, 6));
+    for _ in ["free slot", "consumed slot"] {
+        let result = successor.finalize_until(client.cancel_transaction(&key, settled.id(), WAIT)).await;
+        assert!(matches!(result, Err(Error::Cancellation(CancellationError::ReplacedNetwork(_)))), "{result:?}");
+        client.submit_transactions(std::slice::from_ref(&pending), WAIT.timeout).await.unwrap();
+        client.prepare_cancellation(key.address(), pending.id()).await.unwrap();
+        successor.finalize_mempool();
+    }
+    let (unsent, client) = (successor.sign_transfer(0, 1, create_transfer(1, 7)), client.ignore_predecessor());
+    assert!(successor.finalize_until(client.cancel_transaction(&key, unsent.id(), WAIT)).await.unwrap().is_cancelled);
+}
+
+#[tokio::test]
+async fn stored_transaction_of_the_predecessor_is_neither_rejected_nor_signed_again() {
+    let (settled, successor) = replace_network();
+    successor.finalize_transactions(&[successor.sign_transfer(0, 0, create_transfer(2, 1))]);
+    let wallet = open_wallet(&create_client(&[&successor])).await;
+    let error = wallet.settle_transactions(std::slice::from_ref(&settled), WAIT, |_| {}).await.unwrap_err();
+    assert_eq!(error.cause, SettlementFailure::ReplacedNetwork);
+    let result = wallet.begin_payment(create_transfer(1, 5), Deduplication::Stored(Some(settled)));
+    assert!(matches!(result, Err(Error::ReplacedNetwork)));
+}
