@@ -14,7 +14,7 @@ mod statement;
 
 pub use payment_file::*;
 pub use payment_run::*;
-pub use pending_transfers::PendingTransferError;
+pub use pending_transfers::{PendingTransferError, wait_for_pending_transactions};
 pub use predecessor::*;
 pub use reference::ReferenceFormat;
 pub use statement::*;

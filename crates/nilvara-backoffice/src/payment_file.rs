@@ -1,6 +1,6 @@
 //! The CSV file of payments, and the CSV file of their results.
 
-use std::{collections::BTreeMap, io::Write, path::Path};
+use std::{collections::BTreeMap, io::Write, path::Path, time::UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
@@ -34,7 +34,7 @@ pub enum PaymentStatus {
     /// Settled on a replaced network, to which the height and the transaction id refer.
     PaidOnPredecessor,
     Rejected,
-    /// The sender has cancelled a transaction of its lane during this run.
+    /// The sender has cancelled a transaction of its lane during this run, or since the file was saved.
     Cancelled,
 }
 
@@ -82,6 +82,8 @@ pub struct PaymentFile {
     recipients: HashMap<String, PublicKey>,
     /// Indexed by asset.
     pub(crate) decimals: Vec<u8>,
+    /// When the file was last saved, in milliseconds since 1970.
+    pub(crate) modification_time_ms: u64,
 }
 
 #[derive(Serialize)]
@@ -111,7 +113,9 @@ impl PaymentFile {
             encoding,
         };
         let decimals = genesis.currencies.iter().map(|currency| currency.decimals).collect();
-        let mut file = Self { decimals, ..Self::default() };
+        let modification_time = path.metadata().and_then(|metadata| metadata.modified()).unwrap_or(UNIX_EPOCH);
+        let modification_time_ms = modification_time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let mut file = Self { decimals, modification_time_ms, ..Self::default() };
         let rows = format.read_file(path, |row| {
             if file.payments.len() == MAX_PAYMENT_COUNT { Ok(()) } else { file.add_row(row, genesis) }
         })?;
@@ -219,6 +223,12 @@ fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), Str
     let (asset, amount) =
         parse_written_amount(genesis, row.get_text("asset"), text).map_err(|error| error.to_string())?;
     let decimals = usize::from(genesis.get_currency(&asset).decimals);
+    row.check_joined_amount(|joined| {
+        // A longer number in the next cell would read as decimals whenever it ends in zeros.
+        let digit_count =
+            joined.rsplit(',').next().unwrap_or_default().chars().take_while(char::is_ascii_digit).count();
+        digit_count <= decimals && parse_written_amount(genesis, row.get_text("asset"), joined).is_ok()
+    });
     let has_all_decimals =
         text.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| decimals > 0 && fraction.len() >= decimals);
     if row.may_be_truncated("amount") && !has_all_decimals {

@@ -5,19 +5,25 @@
 //! number, so each transaction is a compare-and-swap on its lane. Its guard covers the other lanes. See
 //! `journal/bulk-payments.md` and `journal/payment-guards.md`.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
-use nilvara_types::{Asset, Guard, Link, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody};
+use nilvara_types::{Asset, Guard, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody};
 use tokio::time::Instant;
 
 use crate::{
-    Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors, payment_matching::RowErrors,
-    pending_transfers::AccountPoller, reserve_estimate::estimate_reserve, row_locks::list_row_locks,
+    Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors,
+    payment_matching::RowErrors,
+    pending_transfers::AccountPoller,
+    reserve_estimate::estimate_reserve,
+    row_locks::{list_row_locks, list_settled_locks},
     sent_history::scan_settled_transactions,
 };
 
@@ -69,6 +75,8 @@ pub struct PaymentRun {
     next_sequences: HashMap<u16, u64>,
     /// The final height that `next_sequences` covers.
     read_height: u64,
+    /// The locks of the settled rows without an idempotency key.
+    used_locks: BTreeSet<Lock>,
 }
 
 impl PaymentRun {
@@ -86,16 +94,24 @@ impl PaymentRun {
         let mut account = client.get_account(&key.address()).await?;
         let (from_height, next_height) = (scope.from_height, account.height + 1);
         ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
-        let mut run = Self { client, key, file, scope, next_sequences: HashMap::default(), read_height: 0 };
+        let mut run = Self {
+            client,
+            key,
+            file,
+            scope,
+            next_sequences: HashMap::default(),
+            read_height: 0,
+            used_locks: BTreeSet::new(),
+        };
         let mut errors = RowErrors::new();
         predecessors.histories.iter().for_each(|history| run.file.record_predecessor(history, &mut errors));
-        run.read_history(&account, errors).await?;
+        let mut cancellation_times = run.read_history(&account, errors).await?;
         if scope.includes_other_lanes && run.file.count_payments(PaymentStatus::Unpaid) > 0 {
             let mut poller = AccountPoller::new(&run.client, account.address, account.height, scope.pending_timeout);
             if scope.awaits_propagation {
                 poller.wait_for_propagation().await?;
             }
-            account = poller.wait_for_pending_transfers().await?;
+            account = poller.wait_for_pending_transfers(..FIRST_EXCHANGE_LANE).await?;
             run.read_new_history(&account).await?;
         }
         if run.file.count_payments(PaymentStatus::Unpaid) > 0 {
@@ -106,6 +122,9 @@ impl PaymentRun {
                     .await?;
                 run.read_new_history(&account).await?;
             }
+            // Saving the file after a cancellation confirms its remaining rows.
+            cancellation_times.retain(|_, &mut time_ms| time_ms >= run.file.modification_time_ms);
+            run.mark_cancelled_rows(&cancellation_times);
             run.check_balances(&account)?;
             run.check_reserves(&account).await?;
         }
@@ -199,28 +218,34 @@ impl PaymentRun {
         Ok((transactions, batches.into_values().collect()))
     }
 
-    /// Reads what has become final during the run. A cancellation does not name its rows, and its target may be from an
-    /// earlier run, so it applies to every unpaid row of its lane.
+    /// Reads what has become final during the run.
     async fn read_new_history(&mut self, account: &Account) -> Result<()> {
-        let cancelled_lanes = self.read_history(account, RowErrors::new()).await?;
+        let cancellation_times = self.read_history(account, RowErrors::new()).await?;
+        self.mark_cancelled_rows(&cancellation_times);
+        Ok(())
+    }
+
+    /// A cancellation does not name its rows, and its target may be from an earlier run, so it applies to every unpaid
+    /// row of its lane.
+    fn mark_cancelled_rows(&mut self, cancellation_times: &HashMap<u16, u64>) {
         for Payment { lane, result, .. } in &mut self.file.payments {
-            if matches!(result.status, PaymentStatus::Unpaid | PaymentStatus::Pending) && cancelled_lanes.contains(lane)
+            if matches!(result.status, PaymentStatus::Unpaid | PaymentStatus::Pending)
+                && cancellation_times.contains_key(lane)
             {
                 result.status = PaymentStatus::Cancelled;
             }
         }
-        Ok(())
     }
 
-    /// Reads the unread transactions of each lane in scope, and returns the lanes of the cancellations. Fails if any
-    /// of `errors` remains.
+    /// Reads the unread transactions of each lane in scope, and returns the timestamp of each lane's last cancellation.
+    /// Fails if any of `errors` remains.
     ///
     /// Every bulk lane is in scope: a damaged reference selects another lane, and so did a reference with invisible
     /// characters or in a decomposed form before those were normalized.
-    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<HashSet<u16>> {
+    async fn read_history(&mut self, account: &Account, mut errors: RowErrors) -> Result<HashMap<u16, u64>> {
         let (client, scope, mut ranges) = (self.client.clone(), self.scope, Vec::new());
         let lanes = if scope.includes_other_lanes { 0..=u16::MAX } else { FIRST_BULK_LANE..=FIRST_EXCHANGE_LANE - 1 };
-        let mut cancelled_lanes = HashSet::default();
+        let mut cancellation_times = HashMap::default();
         for view in account.lanes.iter().filter(|view| lanes.contains(&view.lane)) {
             let first_sequence = self.next_sequences.get(&view.lane).copied().unwrap_or_default();
             ranges.push((view.lane, first_sequence..view.next_sequence.max(first_sequence)));
@@ -232,7 +257,13 @@ impl PaymentRun {
             scope.from_height,
             |transaction, event| {
                 self.file.record_transaction(&transaction, Some(event), &mut errors);
-                cancelled_lanes.extend(event.transfers.is_empty().then_some(event.lane));
+                if event.transfers.is_empty() {
+                    // A lane is read newest first.
+                    cancellation_times.entry(event.lane).or_insert(event.timestamp_ms);
+                }
+                if event.nonce.is_none() && (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&event.lane) {
+                    self.used_locks.extend(list_settled_locks(&transaction.transfers, event.lane));
+                }
                 if let Some(nonce) = event.nonce {
                     self.file.check_key(IdempotencyKey { lane: event.lane, nonce }, &transaction, &mut errors);
                 }
@@ -244,7 +275,7 @@ impl PaymentRun {
         let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
         let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
         ensure!(errors.is_empty(), ContradictionError { row_count: errors.len(), lines });
-        Ok(cancelled_lanes)
+        Ok(cancellation_times)
     }
 
     fn check_balances(&self, account: &Account) -> Result<()> {
@@ -276,8 +307,12 @@ impl PaymentRun {
             + i128::from(genesis.operation_fee) * rows.len() as i128
             + i128::from(account.reserve);
         let available = (i128::from(balance) - committed).max(0);
-        let reserve =
-            estimate_reserve(&self.client, account, &rows, self.scope.includes_other_lanes, available).await?;
+        let locks_references = self.scope.includes_other_lanes;
+        let paid_rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::AlreadyPaid);
+        let paid_locks = list_row_locks(paid_rows, locks_references);
+        let mut new_locks = list_row_locks(rows.iter().copied(), locks_references);
+        new_locks.retain(|lock| !self.used_locks.contains(lock) && paid_locks.binary_search(lock).is_err());
+        let reserve = estimate_reserve(&self.client, account, &rows, new_locks.len(), available).await?;
         ensure!(
             reserve <= available,
             "insufficient funds: the unpaid rows, fees and reserves need up to {} {}, but the balance is {}",

@@ -1,9 +1,9 @@
 //! Waits for the transactions of an account's payment lanes that a node lacks or holds pending. Any may pay a row.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, ops::RangeBounds, time::Duration};
 
 use nilvara_api::Account;
-use nilvara_client::{Client, FIRST_EXCHANGE_LANE};
+use nilvara_client::Client;
 use nilvara_types::PublicKey;
 use tokio::time::{Instant, sleep};
 
@@ -13,7 +13,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Debug, thiserror::Error)]
 pub enum PendingTransferError {
     #[error(
-        "the timeout has passed, and sequence number {sequence} of the sender's lane {lane}, which may pay a row, has \
+        "the timeout has passed, and sequence number {sequence} of the sender's lane {lane}, which may be such a payment, has \
          no outcome yet; if a gap blocks that lane, the next transfer in it fills the gap"
     )]
     NoOutcome { lane: u16, sequence: u64 },
@@ -22,6 +22,15 @@ pub enum PendingTransferError {
          transfer that has paid a row; check `nilvara status`"
     )]
     StalledNodes { min_height: u64 },
+}
+
+/// Waits until each transaction of `sender` that a reachable node holds now has an outcome.
+pub async fn wait_for_pending_transactions(
+    client: &Client,
+    sender: PublicKey,
+    timeout: Duration,
+) -> Result<(), PendingTransferError> {
+    AccountPoller::new(client, sender, 0, timeout).wait_for_pending_transfers(..).await.map(drop)
 }
 
 /// Polls the sender's account on all nodes. Its waits share one timeout.
@@ -64,12 +73,15 @@ impl<'a> AccountPoller<'a> {
         Ok(())
     }
 
-    /// Returns the account at a height at which every payment that a reachable node holds now has an
+    /// Returns the account at a height at which every transaction of `lanes` that a reachable node holds now has an
     /// outcome. Later transactions do not extend the wait.
-    pub async fn wait_for_pending_transfers(&self) -> Result<Account, PendingTransferError> {
+    pub async fn wait_for_pending_transfers(
+        &self,
+        lanes: impl RangeBounds<u16>,
+    ) -> Result<Account, PendingTransferError> {
         let mut accounts = self.poll_current_views().await?;
         let mut last_sequences = BTreeMap::<u16, u64>::new();
-        for view in accounts.iter().flat_map(|account| &account.lanes).filter(|view| view.lane < FIRST_EXCHANGE_LANE) {
+        for view in accounts.iter().flat_map(|account| &account.lanes).filter(|view| lanes.contains(&view.lane)) {
             if let Some(range) = view.pending_sequences.last() {
                 let last_sequence = last_sequences.entry(view.lane).or_default();
                 *last_sequence = range.last.max(*last_sequence);

@@ -156,3 +156,20 @@ impl Predecessors {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_http::test_node::{create_unsigned_transfers, derive_address};
+
+    use super::*;
+
+    #[test]
+    fn history_of_version_1_is_read() {
+        let id = *create_unsigned_transfers(1)[0].id();
+        let transactions = vec![SettledTransaction { id, height: 7, transfers: Vec::new() }];
+        let content = (derive_address(0), Hash::default(), None::<Hash>, transactions);
+        let encoding = encode(&(&content, Hash::compute(Domain::FileChecksum, &content)));
+        let history = PredecessorHistory::decode_file(&[b"nilvara predecessor history 1\n", &encoding[..]].concat());
+        assert!(history.is_ok_and(|history| history.transactions[0].id == id && history.nonces.is_none()));
+    }
+}

@@ -1,24 +1,28 @@
-//! An upper bound on what the rows of a payment file add to their sender's reserve, at the current prices.
+//! Estimates what the rows of a payment file add to their sender's reserve. No route lists an account's cells.
 
 use anyhow::Result;
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use nilvara_api::{Account, PoolUsage};
 use nilvara_client::Client;
-use nilvara_types::{Asset, PublicKey};
+use nilvara_types::{Asset, PublicKey, encode};
 
-use crate::{Payment, row_locks::list_row_locks};
+use crate::Payment;
 
 const CONCURRENT_REQUEST_COUNT: usize = 8;
-/// Bounds the price of the bytes of one row and its locks, in operation fees.
-const BYTE_FEE_COUNT: i128 = 2;
+/// The prices and allowances of `docs/ledger.md`.
+const BYTES_PER_FEE: usize = 96;
+const BASE_CELL_FEE_COUNT: i128 = 100;
+const PREPAID_CELL_COUNT: usize = 8;
+/// The operation's tag, and two locks.
+const ROW_OVERHEAD_BYTES: usize = 5;
 
-/// Returns the bound in minor units. Looks up the recipients only if the bound would otherwise exceed `available`.
+/// Returns minor units. Looks up the recipients only if the result would otherwise exceed `available`.
 pub(crate) async fn estimate_reserve(
     client: &Client,
     sender: &Account,
     rows: &[&Payment],
-    locks_references: bool,
+    new_lock_count: usize,
     available: i128,
 ) -> Result<i128> {
     let prices = client.call_with_retries(|node| async move { node.get_prices().await }).await?;
@@ -27,8 +31,8 @@ pub(crate) async fn estimate_reserve(
     for view in sender.lanes.iter().filter(|view| view.next_sequence > 0) {
         new_lanes.remove(&view.lane);
     }
-    // No route lists the cells of locks, so each counts as new.
-    let lock_count = list_row_locks(rows.iter().copied(), locks_references).len();
+    let count_byte_fees =
+        |row: &&Payment| (encode(&row.transfer).len() + ROW_OVERHEAD_BYTES).div_ceil(BYTES_PER_FEE) - 1;
     let (mut recipients, mut new_currencies) = (HashMap::<PublicKey, HashSet<&Asset>>::default(), HashSet::default());
     for Payment { transfer, .. } in rows {
         recipients.entry(transfer.recipient).or_default().insert(&transfer.asset);
@@ -39,9 +43,11 @@ pub(crate) async fn estimate_reserve(
             new_currencies.insert(currency);
         }
     }
-    let sender_reserve = compute_price(prices.sender_cells, new_lanes.len() + lock_count)
-        + i128::from(prices.currency_reserve) * new_currencies.len() as i128
-        + i128::from(prices.operation_fee) * BYTE_FEE_COUNT * rows.len() as i128;
+    // The first 512 accounts pay the base price in a crowded ledger too, and an account does not know its index.
+    let sender_reserve =
+        i128::from(prices.operation_fee) * BASE_CELL_FEE_COUNT * (new_lanes.len() + new_lock_count) as i128
+            + i128::from(prices.currency_reserve) * new_currencies.len() as i128
+            + i128::from(prices.operation_fee) * rows.iter().map(count_byte_fees).sum::<usize>() as i128;
     let bound = sender_reserve
         + compute_price(prices.accounts, recipients.len())
         + compute_price(prices.balances, recipients.values().map(HashSet::len).sum());
@@ -50,13 +56,14 @@ pub(crate) async fn estimate_reserve(
     }
     let requests = stream::iter(recipients.keys()).map(|address| client.get_account(address));
     let (mut accounts, mut reserve) = (requests.buffer_unordered(CONCURRENT_REQUEST_COUNT).boxed(), sender_reserve);
-    while let Some(Account { address, mut balances, .. }) = accounts.try_next().await? {
+    while let Some(Account { address, mut balances, lanes, .. }) = accounts.try_next().await? {
         balances.retain(|_, balance| *balance > 0);
-        let new_assets = recipients[&address]
-            .iter()
-            .filter(|asset| !balances.contains_key(&client.genesis().get_currency(asset).code));
-        reserve += compute_price(prices.accounts, balances.is_empty().into())
-            + compute_price(prices.balances, new_assets.count());
+        let new_assets = recipients[&address].iter().filter(|asset| {
+            ***asset != Asset::NATIVE && !balances.contains_key(&client.genesis().get_currency(asset).code)
+        });
+        let prepaid_count = PREPAID_CELL_COUNT.saturating_sub(balances.len() + lanes.len());
+        reserve += compute_price(prices.accounts, (balances.is_empty() && lanes.is_empty()).into())
+            + compute_price(prices.balances, new_assets.count().saturating_sub(prepaid_count));
     }
     Ok(reserve)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use nilvara_client::{BULK_LANE_COUNT, PaymentKey};
+use nilvara_client::{BULK_LANE_COUNT, FIRST_BULK_LANE, PaymentKey};
 use nilvara_types::{Domain, Hash, Lock, Transfer};
 
 use crate::Payment;
@@ -29,4 +29,10 @@ pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_
         locks.extend(locks_references.then(|| PaymentKey::from_transfer(&row.transfer).compute_lock(true)));
     }
     locks.into_iter().collect()
+}
+
+/// Returns the locks that a run with the default scope has taken for `rows`, which have no idempotency key, in `lane`.
+pub(crate) fn list_settled_locks(rows: &[Transfer], lane: u16) -> impl Iterator<Item = Lock> {
+    let reference_lock = (!rows.is_empty()).then(|| Lock::new(lane - FIRST_BULK_LANE, true));
+    rows.iter().map(|row| compute_amount_lock(row, is_reference_unstable(&row.reference))).chain(reference_lock)
 }

@@ -10,6 +10,9 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::{Client, RequestError, StreamMessage};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// How long every node must refuse before a follower fails, unless the failover timeout is shorter. A proxy that is being
+/// reloaded, or a node that has just resumed, refuses only briefly.
+const REFUSAL_DURATION: Duration = Duration::from_secs(10);
 /// Each final block brings a message. The timeout doubles until one arrives, so that slow blocks cause few reconnections.
 const MIN_MESSAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -22,6 +25,8 @@ pub struct EventFollower {
     message_timeout: Duration,
     /// Of the next message. It outlasts a cancelled call.
     deadline: Option<Instant>,
+    /// Of consecutive permanent refusals. It outlasts a cancelled call.
+    refusal_count: usize,
     stream: Option<BoxStream<'static, Result<StreamMessage, RequestError>>>,
 }
 
@@ -42,6 +47,7 @@ impl Client {
             node_index,
             message_timeout: MIN_MESSAGE_TIMEOUT,
             deadline: None,
+            refusal_count: 0,
             stream: None,
         }
     }
@@ -65,10 +71,11 @@ impl EventFollower {
     }
 
     /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if the
-    /// cursor is of another network, or if every node refuses permanently, as when none stores the history at the
-    /// cursor or accepts the password. Cancelling the call loses no event.
+    /// cursor is of another network, or if every node refuses permanently for 10 s, as when none stores the history at
+    /// the cursor or accepts the password. Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
-        let mut refusal_count = 0;
+        let attempt_count = REFUSAL_DURATION.min(self.client.failover_timeout).div_duration_f64(RECONNECT_DELAY);
+        let max_refusal_count = self.client.count_nodes().max(attempt_count as usize);
         loop {
             self.message_timeout = self.message_timeout.min(self.client.failover_timeout);
             let deadline = *self.deadline.get_or_insert(Instant::now() + self.message_timeout);
@@ -79,22 +86,23 @@ impl EventFollower {
                     if message.get_cursor().height > self.cursor.height {
                         self.message_timeout = MIN_MESSAGE_TIMEOUT;
                     }
-                    (self.cursor, refusal_count) = (message.get_cursor(), 0);
+                    (self.cursor, self.refusal_count) = (message.get_cursor(), 0);
                     match message {
                         StreamMessage::Outcome(event) => return Ok(*event),
                         StreamMessage::Progress(_) => continue,
                     }
                 }
                 Ok(Err(error)) if !error.is_retryable() => {
-                    refusal_count += 1;
+                    self.refusal_count += 1;
                     let is_foreign = error.get_code() == Some(ErrorCode::InvalidCursor)
                         && self.cursor != self.cursor.with_network(self.client.network_id());
-                    if refusal_count == self.client.count_nodes() || is_foreign {
+                    if self.refusal_count >= max_refusal_count || is_foreign {
+                        (self.refusal_count, self.stream) = (0, None);
                         return Err(error);
                     }
                 }
-                Ok(_) => refusal_count = 0,
-                Err(_) => (refusal_count, self.message_timeout) = (0, self.message_timeout * 2),
+                Ok(_) => self.refusal_count = 0,
+                Err(_) => (self.refusal_count, self.message_timeout) = (0, self.message_timeout * 2),
             }
             (self.node_index, self.stream) = ((self.node_index + 1) % self.client.count_nodes(), None);
             sleep(RECONNECT_DELAY).await;

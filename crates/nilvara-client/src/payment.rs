@@ -75,8 +75,8 @@ impl Wallet {
         let is_retry = matches!(deduplication, Deduplication::Retry);
         match deduplication {
             Deduplication::Journal | Deduplication::Retry => {
-                let entry =
-                    self.journal.register_call(&self.address(), &PaymentKey::from_transfer(&transfer), is_retry)?;
+                let (key, amount) = (PaymentKey::from_transfer(&transfer), transfer.amount.to_string());
+                let entry = self.journal.register_call(&self.address(), &key, is_retry.then_some(&amount))?;
                 self.begin_registered_payment(transfer, entry)
             }
             Deduplication::Key(key) => self.create_payment(transfer, Some(LaneCursor::from_key(key)), None, None),
@@ -170,7 +170,11 @@ impl Payment<'_> {
     ) -> Result<TransactionStatus, Error> {
         let result = async {
             let (client, sender) = (&self.wallet.client, self.wallet.address());
-            let start_height = if self.is_ambiguous { client.get_account(&sender).await?.height } else { 0 };
+            let start_height = match &self.entry {
+                Some(entry) if self.is_ambiguous && entry.is_reported => u64::MAX,
+                _ if self.is_ambiguous => client.get_account(&sender).await?.height,
+                _ => 0,
+            };
             let status = self.run_attempts(options, before_sending, report_progress).await?;
             if status.status == Status::Final && status.position.is_some_and(|position| position.height <= start_height)
             {

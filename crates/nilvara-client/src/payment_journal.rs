@@ -1,24 +1,24 @@
 //! Keeps each signed payment on disk until a caller has received its outcome. The Python SDK shares the files.
 //!
 //! A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
-//! An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known. A
-//! `retry` file requests a copy of such a call's transaction.
+//! An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 
 use std::{
     env,
     fs::{self, File, TryLockError},
     io::{self, Read, Seek, Write},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use nilvara_api::Encoded;
 use nilvara_types::{Asset, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, Transfer, verify_transactions};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, PaymentKey, VersionedFile, is_same_payment};
-
-/// The number of hexadecimal digits that end the stem of an entry's name.
-const CALL_ID_LENGTH: usize = 16;
+use crate::{
+    Error, PaymentKey, VersionedFile, is_same_payment,
+    journal_markers::{Markers, get_call_id, list_paths},
+};
 
 /// One signed transaction.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +70,8 @@ pub struct JournalEntry {
     /// What an earlier call or this one has saved.
     pub(crate) transaction: Option<Transaction>,
     pub(crate) is_retry: bool,
+    /// Whether another call has reported the outcome of `transaction`.
+    pub(crate) is_reported: bool,
     /// The entries that existed when a retry began. They stay readable after their calls have removed them.
     earlier_files: Vec<File>,
 }
@@ -78,7 +80,7 @@ impl Drop for JournalEntry {
     fn drop(&mut self) {
         if self.transaction.is_none() {
             // A later retry removes an empty entry that remains.
-            let _ = self.journal.lock_directory().and_then(|_lock| self.journal.remove_call_files(&self.path));
+            let _ = self.journal.lock_directory().and_then(|_lock| remove_call_files(&self.path));
         }
     }
 }
@@ -97,17 +99,25 @@ impl PaymentJournal {
         Self { directory: state_directory.join("payments-v1") }
     }
 
-    /// Returns whether a payment of `sender` with `key` is running or was abandoned, on any network.
-    pub fn has_entry(&self, sender: &PublicKey, key: &PaymentKey) -> bool {
-        self.list_paths(&format_prefix(sender, key), &[".json"]).is_ok_and(|paths| !paths.is_empty())
+    /// Returns whether a payment of `sender` with `key` was abandoned, on any network.
+    pub fn has_abandoned_entry(&self, sender: &PublicKey, key: &PaymentKey) -> bool {
+        let _directory_lock = self.lock_directory();
+        self.list_unresolved_paths(sender, key).iter().any(|path| !matches!(try_lock_file(path), Ok(None)))
     }
 
-    /// Like [`Self::has_entry`], for the networks other than `network_id`.
+    /// Returns whether a payment of `sender` with `key` is running or was abandoned on another network.
     pub(crate) fn has_foreign_entry(&self, network_id: &NetworkId, sender: &PublicKey, key: &PaymentKey) -> bool {
-        let prefix = format_prefix(sender, key);
-        let own_prefix = format!("{prefix}-{:.16}-", network_id.to_string());
-        self.list_paths(&prefix, &[".json"])
-            .is_ok_and(|paths| paths.iter().any(|path| !path.to_string_lossy().contains(&own_prefix)))
+        let own_prefix = format!("{}-{:.16}-", format_prefix(sender, key), network_id.to_string());
+        self.list_unresolved_paths(sender, key).iter().any(|path| !path.to_string_lossy().contains(&own_prefix))
+    }
+
+    fn list_unresolved_paths(&self, sender: &PublicKey, key: &PaymentKey) -> Vec<PathBuf> {
+        let mut paths = self.list_paths(&format_prefix(sender, key), &[".json"]).unwrap_or_default();
+        paths.retain(|path| {
+            let saved = File::open(path).and_then(|mut file| read_transaction(&mut file));
+            !saved.and_then(|saved| is_resolved(path, saved.as_ref())).unwrap_or(false)
+        });
+        paths
     }
 
     /// Opens the file whose lock lets this machine's processes take turns in `lane` of `sender`.
@@ -116,17 +126,50 @@ impl PaymentJournal {
         fs::create_dir_all(&self.directory).and_then(|()| File::create(path)).map_err(|cause| self.convert_error(cause))
     }
 
-    /// Makes a call visible to its retries. It needs no genesis, so it can precede the first request.
-    pub fn register_call(&self, sender: &PublicKey, key: &PaymentKey, is_retry: bool) -> Result<JournalEntry, Error> {
-        let prefix = format_prefix(sender, key);
+    /// Returns what [`Self::write_last_sequence`] has stored, and its age.
+    pub fn read_last_sequence(&self, sender: &PublicKey, lane: u16) -> Option<(u64, Duration)> {
+        let path = self.format_sequence_path(sender, lane);
+        let age = path.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_default();
+        Some((fs::read_to_string(path).ok()?.parse().ok()?, age))
+    }
+
+    /// Stores the last sequence number of `lane` that a node has accepted. The caller holds the lane's lock.
+    pub fn write_last_sequence(&self, sender: &PublicKey, lane: u16, sequence: u64) -> io::Result<()> {
+        fs::create_dir_all(&self.directory)?;
+        fs::write(self.format_sequence_path(sender, lane), sequence.to_string())
+    }
+
+    fn format_sequence_path(&self, sender: &PublicKey, lane: u16) -> PathBuf {
+        self.directory.join(format!("{sender}-{lane}.sequence"))
+    }
+
+    /// Makes a call visible to its retries. It needs no genesis, so it can precede the first request. A retry passes its
+    /// amount in any notation, and the running calls with that amount then keep their entries for it.
+    pub fn register_call(
+        &self,
+        sender: &PublicKey,
+        key: &PaymentKey,
+        retried_amount: Option<&str>,
+    ) -> Result<JournalEntry, Error> {
+        let (prefix, is_retry) = (format_prefix(sender, key), retried_amount.is_some());
         let create_entry = || {
             let _directory_lock = self.lock_directory()?;
-            let earlier_paths = if is_retry { self.list_paths(&prefix, &[".json", ".call"])? } else { Vec::new() };
-            let earlier_files = earlier_paths.iter().map(File::open).collect::<io::Result<_>>()?;
-            let path = self.directory.join(format!("{prefix}-{}.call", generate_call_id()));
-            let file = LockedFile(File::create_new(&path)?);
+            let path = self.directory.join(format!("{prefix}-{:016x}.call", rand::random::<u64>()));
+            let mut earlier_files = Vec::new();
+            if let Some(amount) = retried_amount {
+                for earlier_path in self.list_paths(&prefix, &[".json", ".call"])? {
+                    let mut file = File::open(&earlier_path)?;
+                    if try_lock_file(&earlier_path)?.is_none() {
+                        Markers::from_entry(&earlier_path).add_retry(amount, &path)?;
+                    } else if is_resolved(&earlier_path, read_transaction(&mut file)?.as_ref())? {
+                        continue;
+                    }
+                    earlier_files.push(file);
+                }
+            }
+            let (journal, file) = (self.clone(), LockedFile(File::create_new(&path)?));
             file.0.lock()?;
-            Ok(JournalEntry { journal: self.clone(), path, file, transaction: None, is_retry, earlier_files })
+            Ok(JournalEntry { journal, path, file, transaction: None, is_retry, is_reported: false, earlier_files })
         };
         create_entry().map_err(|cause| self.convert_error(cause))
     }
@@ -158,50 +201,69 @@ impl PaymentJournal {
             let mut paths = self.list_paths(if transfer.reference.is_ascii() { &prefix } else { "" }, &[".json"])?;
             paths.retain(|path| path.to_string_lossy().contains(&infix));
             paths.extend(self.list_paths(&key_prefix, &[".call"])?.into_iter().filter(|path| *path != entry.path));
-            let (mut unsigned_paths, mut crashed_path) = (Vec::new(), None);
+            let (mut abandoned, mut awaited_paths, mut crashed_path, mut has_unsigned_call) =
+                (Vec::new(), Vec::new(), None, false);
             for path in paths {
                 let mut reader = File::open(&path)?;
                 match (try_lock_file(&path)?, read_transaction(&mut reader)?) {
+                    (Some(_), saved) if is_resolved(&path, saved.as_ref())? => remove_call_files(&path)?,
                     (Some(file), Some(saved)) if is_identical(&saved) => {
-                        self.remove_call_files(&entry.path)?;
-                        (entry.path, entry.file, entry.transaction) = (path, file, Some(saved));
-                        return Ok(Ok(()));
+                        let is_reported = Markers::from_entry(&path).is_reported()?;
+                        awaited_paths.extend(is_reported.then(|| path.clone()));
+                        abandoned.push((is_reported, path, file, saved));
                     }
-                    (None, Some(_)) if entry.is_retry => entry.earlier_files.push(reader),
+                    (None, Some(saved)) if entry.is_retry && is_identical(&saved) => {
+                        entry.earlier_files.push(reader);
+                        awaited_paths.push(path);
+                    }
                     (lock, None) if entry.is_retry && path.to_string_lossy().contains(&key_prefix) => match lock {
                         Some(_) => crashed_path = Some(path),
-                        None => unsigned_paths.push(path),
+                        None => {
+                            has_unsigned_call = true;
+                            awaited_paths.push(path);
+                        }
                     },
                     _ => {}
                 }
             }
+            if entry.is_retry {
+                Markers::from_entry(&entry.path).withdraw_retry()?;
+                for path in awaited_paths {
+                    Markers::from_entry(&path).add_retry(&transfer.amount.to_string(), &entry.path)?;
+                }
+            }
+            let own_path = self.directory.join(format!("{prefix}{}.json", get_call_id(&entry.path)));
             let mut joined = None;
+            match abandoned.into_iter().min_by_key(|(is_reported, ..)| *is_reported) {
+                Some((true, .., saved)) if crashed_path.is_some() => joined = Some(saved),
+                Some((is_reported, path, file, saved)) => {
+                    // The entry keeps this call's id, which later retries have marked.
+                    fs::rename(&path, &own_path)?;
+                    let empty_path = std::mem::replace(&mut entry.path, own_path);
+                    (entry.file, entry.transaction, entry.is_reported) = (file, Some(saved), is_reported);
+                    Markers::from_entry(&path).remove_all()?;
+                    return fs::remove_file(empty_path).map(Ok);
+                }
+                None => {}
+            }
             for mut file in entry.earlier_files.drain(..) {
                 joined = joined.or(read_transaction(&mut file)?.filter(is_identical));
             }
-            if joined.is_none() && !unsigned_paths.is_empty() {
-                for path in unsigned_paths {
-                    File::create(self.directory.join(format!(
-                        "{prefix}{}.{}.retry",
-                        get_call_id(&path),
-                        transfer.amount
-                    )))?;
-                }
+            if joined.is_none() && has_unsigned_call {
                 return Ok(Err(Error::UnresolvedPayment(Error::RunningPayment.into())));
             }
-            let path = self.directory.join(format!("{prefix}{}.json", get_call_id(&entry.path)));
-            fs::rename(&entry.path, &path)?;
-            entry.path = path;
+            if let Some(path) = crashed_path {
+                remove_call_files(&path)?;
+                if let Some(transaction) = joined {
+                    return Ok(Err(Error::AmbiguousRetry(*transaction.id())));
+                }
+            }
+            fs::rename(&entry.path, &own_path)?;
+            entry.path = own_path;
             if let Some(transaction) = &joined {
                 self.write_durably(&entry.file.0, transaction)?;
             }
             entry.transaction = joined;
-            if let Some(path) = crashed_path {
-                self.remove_call_files(&path)?;
-                if let Some(transaction) = &entry.transaction {
-                    return Ok(Err(Error::AmbiguousRetry(*transaction.id())));
-                }
-            }
             Ok(Ok(()))
         };
         claim_entry().map_err(|cause| self.convert_error(cause))?
@@ -217,20 +279,9 @@ impl PaymentJournal {
             return Ok(());
         }
         let file = entry.file.0.try_clone().map_err(|cause| self.convert_error(cause))?;
-        let (journal, path, saved) = (self.clone(), entry.path.clone(), transaction.clone());
-        let write_files = move || {
-            journal.write_durably(&file, &saved)?;
-            let amount = get_sole_transfer(&saved).map_or(0, |transfer| transfer.amount);
-            let (_directory_lock, request_path) =
-                (journal.lock_directory()?, path.with_extension(format!("{amount}.retry")));
-            if request_path.try_exists()? {
-                let name = path.file_name().unwrap_or_default().to_string_lossy();
-                let copy_path = path.with_file_name(name.replace(get_call_id(&path), &generate_call_id()));
-                journal.write_durably(&File::create_new(copy_path)?, &saved)?;
-            }
-            Ok(())
-        };
-        let result = tokio::task::spawn_blocking(write_files).await.map_err(io::Error::other).flatten();
+        let (journal, saved) = (self.clone(), transaction.clone());
+        let write_file = move || journal.write_durably(&file, &saved);
+        let result = tokio::task::spawn_blocking(write_file).await.map_err(io::Error::other).flatten();
         result.map_err(|cause| self.convert_error(cause))?;
         entry.transaction = Some(transaction.clone());
         Ok(())
@@ -242,35 +293,40 @@ impl PaymentJournal {
         if cfg!(unix) { File::open(&self.directory)?.sync_all() } else { Ok(()) }
     }
 
-    /// A resumed payment can have an abandoned entry for each of its calls, and its report resolves them all.
+    /// Records that the payment of `entry` is reported. That also resolves the entries of its other calls, but `entry`
+    /// itself stays for a retry that has started later.
     pub(crate) fn remove_entry(&self, entry: JournalEntry, is_resumed: bool) -> Result<(), Error> {
         let remove_files = || {
-            if is_resumed && let Some(transaction) = &entry.transaction {
-                self.remove_resolved_entries(|saved| saved.id() == transaction.id())?;
+            let (_directory_lock, markers) = (self.lock_directory()?, Markers::from_entry(&entry.path));
+            let Some(transaction) = &entry.transaction else { return remove_call_files(&entry.path) };
+            let paths = if is_resumed { self.list_paths("", &[".json"])? } else { Vec::new() };
+            for path in paths.iter().filter(|path| **path != entry.path) {
+                if read_transaction(&mut File::open(path)?)?.is_some_and(|saved| saved.id() == transaction.id()) {
+                    if try_lock_file(path)?.is_some() {
+                        remove_call_files(path)?;
+                    } else {
+                        Markers::from_entry(path).remove_all()?;
+                        Markers::from_entry(path).mark_reported()?;
+                    }
+                }
             }
-            self.lock_directory().and_then(|_lock| self.remove_call_files(&entry.path))
+            markers.withdraw_retry()?;
+            if markers.has_retry(transaction)? { markers.mark_reported() } else { remove_call_files(&entry.path) }
         };
         remove_files().map_err(|cause| self.convert_error(cause))
     }
 
-    /// Removes the entry at `path` and the requests for its transaction. Needs the directory's lock.
-    fn remove_call_files(&self, path: &Path) -> io::Result<()> {
-        let requests = self.list_paths("", &[".retry"])?;
-        requests.iter().filter(|request| get_call_id(request) == get_call_id(path)).try_for_each(fs::remove_file)?;
-        fs::remove_file(path)
-    }
-
     /// Removes the abandoned entries whose outcome a caller has received in another way.
-    pub(crate) fn remove_resolved_entries(&self, is_resolved: impl Fn(&Transaction) -> bool) -> io::Result<()> {
+    pub(crate) fn remove_resolved_entries(&self, has_outcome: impl Fn(&Transaction) -> bool) -> io::Result<()> {
         if self.list_paths("", &[".json"])?.is_empty() {
             return Ok(());
         }
         let _directory_lock = self.lock_directory()?;
         for path in self.list_paths("", &[".json"])? {
             if let Some(mut file) = try_lock_file(&path)?
-                && read_transaction(&mut file.0)?.is_some_and(|transaction| is_resolved(&transaction))
+                && read_transaction(&mut file.0)?.is_some_and(|transaction| has_outcome(&transaction))
             {
-                fs::remove_file(path)?;
+                remove_call_files(&path)?;
             }
         }
         Ok(())
@@ -284,14 +340,7 @@ impl PaymentJournal {
     }
 
     fn list_paths(&self, prefix: &str, suffixes: &[&str]) -> io::Result<Vec<PathBuf>> {
-        let mut entries = fs::read_dir(&self.directory)?.collect::<io::Result<Vec<_>>>()?;
-        entries.retain(|entry| {
-            entry
-                .file_name()
-                .to_str()
-                .is_some_and(|name| name.starts_with(prefix) && suffixes.iter().any(|suffix| name.ends_with(suffix)))
-        });
-        Ok(entries.iter().map(fs::DirEntry::path).collect())
+        list_paths(&self.directory, prefix, suffixes)
     }
 
     fn convert_error(&self, cause: io::Error) -> Error {
@@ -303,12 +352,16 @@ fn format_prefix(sender: &PublicKey, key: &PaymentKey) -> String {
     format!("{:.32}", Hash::compute(Domain::PaymentJournal, &(sender, key)).to_string())
 }
 
-fn generate_call_id() -> String {
-    format!("{:0CALL_ID_LENGTH$x}", rand::random::<u64>())
+/// Returns whether the entry at `path`, which holds `saved`, is reported, and no retry awaits it.
+fn is_resolved(path: &Path, saved: Option<&Transaction>) -> io::Result<bool> {
+    let (markers, Some(saved)) = (Markers::from_entry(path), saved) else { return Ok(false) };
+    Ok(markers.is_reported()? && !markers.has_retry(saved)?)
 }
 
-fn get_call_id(path: &Path) -> &str {
-    path.file_prefix().and_then(|stem| stem.to_str()?.rsplit('-').next()).unwrap_or_default()
+/// Removes the entry at `path` and its markers. Needs the directory's lock.
+fn remove_call_files(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)?;
+    Markers::from_entry(path).remove_all()
 }
 
 fn try_lock_file(path: &Path) -> io::Result<Option<LockedFile>> {

@@ -39,7 +39,7 @@ pub(crate) struct LaneCursor {
     pub min_height: u64,
     /// The transactions that this call has signed.
     signed_ids: Vec<TransactionId>,
-    /// The guard's `read_height` in the first of them.
+    /// The guard's `read_height` in the first transaction that this call has signed or resent.
     signed_read_height: Option<u64>,
 }
 
@@ -106,8 +106,16 @@ impl LaneCursor {
         self.min_height = head.final_height;
         let pending: Vec<_> = head.pending_transactions.iter().map(|encoded| &encoded.0).collect();
         let own = pending.iter().find(|transaction| transaction.body().nonce == Some(self.nonce));
+        let find_row = async |read_height, to_height| {
+            wallet.client.find_concurrent_row(&wallet.address(), transfer, read_height, to_height).await
+        };
         match self.find_decision(wallet, transfer, previous, head.next_sequence).await? {
-            Some((step, is_paid)) if is_paid || !self.has_key() => return Ok(Some(step)),
+            Some((step, true)) => return Ok(Some(step)),
+            // The row that has rejected the first transaction may have made the payment.
+            Some((step, false)) if !self.has_key() => {
+                let row_id = find_row(self.first_read_height.unwrap_or_default(), head.final_height).await?;
+                return Ok(Some(row_id.map_or(step, NextStep::ReportOutcome)));
+            }
             // A later call may have paid the key after this rejection or cancellation.
             Some((step, _)) if own.is_none() => {
                 return Ok(wallet.is_lane_current(self.lane, head.next_sequence).await?.then_some(step));
@@ -115,6 +123,8 @@ impl LaneCursor {
             _ => {}
         }
         if let Some(&own) = own {
+            self.signed_read_height =
+                self.signed_read_height.or(own.body().find_guard().map(|guard| guard.read_height));
             let is_same = get_sole_transfer(own).is_some_and(|other| is_same_payment(other, transfer));
             return if is_same { Ok(Some(NextStep::Resend(own.clone()))) } else { Err(Error::KeyReuse(*own.id())) };
         }
@@ -127,17 +137,19 @@ impl LaneCursor {
         };
         let mut read_height = head.final_height;
         if let Some(first_read_height) = self.first_read_height {
-            if let Some(id) = wallet.find_concurrent_row(transfer, first_read_height, read_height).await? {
+            if let Some(id) = find_row(first_read_height, read_height).await? {
                 return Ok(Some(NextStep::ReportOutcome(id)));
             }
         } else if !transfer.reference.is_empty() {
             read_height = read_height.min(wallet.check_rows(transfer).await?);
             // A row with another idempotency key is in that key's lane, so only its lock locates it.
             let conflict_key = IndexKey::GuardConflict(self.nonce);
-            if wallet.find_settled_event(self.lane, conflict_key, head.next_sequence).await?.is_some() {
+            if self.signed_read_height.is_some()
+                || wallet.find_settled_event(self.lane, conflict_key, head.next_sequence).await?.is_some()
+            {
                 let checked_height =
                     self.signed_read_height.unwrap_or(wallet.from_height.unwrap_or(1).saturating_sub(1));
-                if let Some(id) = wallet.find_concurrent_row(transfer, checked_height, read_height).await? {
+                if let Some(id) = find_row(checked_height, read_height).await? {
                     return Err(Error::ReferenceReuse(id));
                 }
             }
@@ -174,9 +186,7 @@ impl LaneCursor {
         let previous_slot = previous.map(|transaction| (transaction.body().lane, transaction.body().sequence));
         for event in events.iter().rev() {
             let is_paid = event.status == Status::Final;
-            // The rejection of another call's transaction may precede this call, so a key then gets a new attempt.
-            let is_decisive = is_paid || !self.has_key() || self.signed_ids.contains(&event.id);
-            if is_decisive && event.nonce == Some(self.nonce) && event.reason != Some(Reason::GuardConflict) {
+            if event.nonce == Some(self.nonce) && event.reason != Some(Reason::GuardConflict) {
                 if client.list_transfers(event).any(|other| is_same_payment(&other, transfer)) {
                     return Ok(Some((NextStep::ReportOutcome(event.id), is_paid)));
                 } else if is_paid {
@@ -225,29 +235,6 @@ impl Wallet {
         Ok(pending.len() < MAX_HEAD_LENGTH
             && get_link(pending[0]) == expected_link
             && pending.windows(2).all(|pair| get_link(pair[1]) == Link::from_predecessor(pair[0].id())))
-    }
-
-    /// Returns the transaction of a bulk payment that has paid `transfer` above `read_height`.
-    async fn find_concurrent_row(
-        &self,
-        transfer: &Transfer,
-        read_height: u64,
-        to_height: u64,
-    ) -> Result<Option<TransactionId>, Error> {
-        let (key, mut found_id) = (PaymentKey::from_transfer(transfer), None);
-        let inspect_event = |event: Event| {
-            for row in self.client.list_transfers(&event).filter(|_| event.status == Status::Final) {
-                if is_same_payment(&row, transfer) {
-                    found_id = Some(event.id);
-                } else if row.asset == transfer.asset && PaymentKey::from_transfer(&row) == key {
-                    return Err(Error::ReferenceReuse(event.id));
-                }
-            }
-            Ok(())
-        };
-        let lock = Some(key.compute_lock(true));
-        self.client.scan_filtered_history(&self.address(), read_height + 1, to_height, lock, inspect_event).await?;
-        Ok(found_id)
     }
 
     /// Fails if a row without an idempotency key has paid the reference of `transfer`. Returns the height of that check.

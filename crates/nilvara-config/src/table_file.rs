@@ -1,6 +1,6 @@
 //! CSV files with named columns, as people and spreadsheets save them.
 
-use std::{fmt::Display, fs::File, io::Read, path::Path, str::FromStr};
+use std::{cell::Cell, fmt::Display, fs::File, io::Read, path::Path, str::FromStr};
 
 use csv::StringRecord;
 use encoding_rs::Encoding;
@@ -51,6 +51,9 @@ pub struct TableRow<'a> {
     pub number: usize,
     reader: &'a RowReader<'a>,
     header: &'a Header<'a>,
+    /// The amount and the next cell, joined by their comma, if that can be a part of the amount.
+    joined_amount: Option<String>,
+    is_amount_split: Cell<bool>,
 }
 
 struct Header<'a> {
@@ -89,6 +92,12 @@ impl TableRow<'_> {
     /// Returns whether the file ends in the cell of `column`, without a closing quotation mark or a line break.
     pub fn may_be_truncated(&self, column: &str) -> bool {
         self.reader.is_unterminated() && self.header.find_index(column) == Some(self.reader.record.len() - 1)
+    }
+
+    /// Reports the amount as ambiguous if it and the next cell also read as one amount, as `is_amount` decides. The table
+    /// finds the forms that are amounts in every currency itself.
+    pub fn check_joined_amount(&self, is_amount: impl FnOnce(&str) -> bool) {
+        self.is_amount_split.set(self.joined_amount.as_deref().is_some_and(is_amount));
     }
 
     /// Yields the name and the cell of each column that the format does not list.
@@ -147,7 +156,9 @@ impl<'a> TableFormat<'a> {
         // These are errors unless the column after the amount has a number in every row, and an unambiguous one in some.
         let (mut split_amounts, mut number_count) = (RowErrors::default(), 0);
         while reader.read_row()? {
-            let row = TableRow { number: reader.number, reader: &reader, header };
+            let is_amount_split = Cell::new(false);
+            let mut row =
+                TableRow { number: reader.number, reader: &reader, header, joined_amount: None, is_amount_split };
             let mut read_row = || {
                 let are_quoted = reader.check_quotes(min_cell_count)?;
                 if row.number <= header.number {
@@ -159,25 +170,26 @@ impl<'a> TableFormat<'a> {
                     };
                 }
                 reader.check_cell_count(&header.record)?;
+                let Some(index) = amount_index else { return parse_row(&row).map(|value| values.push(value)) };
+                let next_cell = reader.record.get(index + 1).unwrap_or_default();
+                let cells = format!("{},{next_cell}", reader.record.get(index).unwrap_or_default().trim());
                 // A split amount moves the cell of a required next column to the right, so a later cell has text.
-                let may_be_shifted = |index: &usize| {
+                let may_be_shifted =
                     !self.required_columns.iter().any(|column| header.find_index(column) == Some(index + 1))
-                        || reader.record.iter().skip(index + 2).any(|cell| !cell.trim().is_empty())
-                };
-                if let Some(index) = amount_index {
-                    let next_cell = reader.record.get(index + 1).unwrap_or_default();
-                    if may_be_shifted(&index) && reader.is_split_number(index, &are_quoted) {
-                        let cells = format!("{},{next_cell}", reader.record[index].trim());
-                        let cause = format!("{cells} may be one amount or two cells; quote the amount");
-                        if !header.is_ignored(index + 1) {
-                            return Err(cause);
-                        }
-                        split_amounts.add_error(row.number, cause);
-                    } else {
-                        number_count += usize::from(next_cell.parse::<f64>().is_ok());
+                        || reader.record.iter().skip(index + 2).any(|cell| !cell.trim().is_empty());
+                let is_joinable = header.is_ignored(index + 1) && reader.is_unquoted_comma(index, &are_quoted);
+                row.joined_amount = is_joinable.then(|| cells.clone());
+                let result = parse_row(&row);
+                if row.is_amount_split.get() || (may_be_shifted && reader.is_split_number(index, &are_quoted)) {
+                    let cause = format!("{cells} may be one amount or two cells; quote the amount");
+                    if !header.is_ignored(index + 1) {
+                        return Err(cause);
                     }
+                    split_amounts.add_error(row.number, cause);
+                } else {
+                    number_count += usize::from(next_cell.parse::<f64>().is_ok());
                 }
-                parse_row(&row).map(|value| values.push(value))
+                result.map(|value| values.push(value))
             };
             read_row().unwrap_or_else(|cause| errors.add_error(reader.number, cause));
         }

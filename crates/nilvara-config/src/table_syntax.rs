@@ -79,6 +79,11 @@ impl<'a> RowReader<'a> {
         Ok(())
     }
 
+    /// Returns whether a comma separates the cell at `index` from a next one, and neither is quoted.
+    pub fn is_unquoted_comma(&self, index: usize, are_quoted: &[bool]) -> bool {
+        self.separator == ',' && are_quoted.get(index..index + 2) == Some(&[false, false])
+    }
+
     /// Returns whether the cells at `index` and after it also read as one number with a comma, such as `1,250.00`.
     pub fn is_split_number(&self, index: usize, are_quoted: &[bool]) -> bool {
         let is_digits = |text: &str| !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit());
@@ -88,10 +93,7 @@ impl<'a> RowReader<'a> {
         let (group, fraction) = right.split_once('.').unwrap_or((right, "0"));
         let has_thousands = is_digits(left) && left.len() <= 3 && group.len() == 3 && is_digits(fraction);
         let has_decimal_comma = right.len() <= 2 && left.split('.').skip(1).all(|group| group.len() == 3);
-        self.separator == ','
-            && !(are_quoted[index] || are_quoted[index + 1])
-            && is_digits(group)
-            && (has_thousands || has_decimal_comma)
+        self.is_unquoted_comma(index, are_quoted) && is_digits(group) && (has_thousands || has_decimal_comma)
     }
 }
 

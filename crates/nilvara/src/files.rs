@@ -1,19 +1,15 @@
 //! Reads and writes the files that commands take as arguments.
 
 use std::{
-    fs::{File, Permissions, TryLockError},
+    fs::{File, Permissions},
     io::{Read, Write},
     os::unix::fs::PermissionsExt,
     path::Path,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use nilvara_client::{PaymentJournal, VersionedFile};
-use nilvara_types::PublicKey;
+use nilvara_client::VersionedFile;
 use tempfile::NamedTempFile;
-
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub fn read_versioned_file<T: VersionedFile>(path: &Path) -> Result<T> {
     let read_file = || -> Result<T> {
@@ -52,25 +48,4 @@ pub fn create_temporary_file(path: &Path) -> Result<NamedTempFile> {
     let directory = std::path::absolute(path)?.with_file_name("");
     ensure!(directory.is_dir(), "the directory {} does not exist", directory.display());
     Ok(tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?)
-}
-
-/// Waits for the lock that `transfer` holds from choosing a sequence number of `lane` until a node has its transaction.
-/// Lane 0 locks the key file itself, and so needs no writable directory.
-pub async fn lock_lane(key_file: &Path, sender: &PublicKey, lane: u16) -> Result<File> {
-    let file =
-        if lane == 0 { File::open(key_file)? } else { PaymentJournal::default().open_lane_lock(sender, lane)? };
-    let mut is_waiting = false;
-    loop {
-        match file.try_lock() {
-            Ok(()) => return Ok(file),
-            Err(TryLockError::WouldBlock) => {}
-            Err(TryLockError::Error(error)) => {
-                return Err(error).context(format!("cannot lock lane {lane} of {}", key_file.display()));
-            }
-        }
-        if !std::mem::replace(&mut is_waiting, true) {
-            eprintln!("Waiting for another command that is sending a transfer with {}", key_file.display());
-        }
-        tokio::time::sleep(LOCK_POLL_INTERVAL).await;
-    }
 }

@@ -31,6 +31,7 @@ mod commands {
 mod csv_output;
 mod draft_output;
 mod files;
+mod lane_lock;
 mod outcome;
 mod output;
 mod shutdown;

@@ -37,14 +37,23 @@ pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-/// Prints the last known status. Fails if the transaction was rejected or refused, or if the wait failed.
+/// Returns whether the write has succeeded. The exit code must reflect the payment even if standard output is closed.
+pub fn print_status(output: Output, status: &TransactionStatus) -> bool {
+    output.print_result(status, &format_fields(&list_status_fields(status))).is_ok()
+}
+
+/// Prints the last known status, and returns [`check_outcome`].
 pub fn report_outcome(output: Output, result: Result<Vec<TransactionStatus>, SettlementError>) -> Result<()> {
     if let Err(SettlementError { cause: SettlementFailure::MistypedId(error), .. }) = result {
         bail!(UnresolvedOutcome(error.into()));
     }
+    print_status(output, &result.as_ref().unwrap_or_else(|error| &error.statuses)[0]);
+    check_outcome(result)
+}
+
+/// Fails if the transaction was rejected or refused, or if the wait failed.
+pub fn check_outcome(result: Result<Vec<TransactionStatus>, SettlementError>) -> Result<()> {
     let status = result.as_ref().unwrap_or_else(|error| &error.statuses)[0].clone();
-    // The exit code must reflect the payment even if standard output is closed.
-    let _ = output.print_result(&status, &format_fields(&list_status_fields(&status)));
     // After a failed wait, another transaction may have made the payment, or the rejection's risk is too high.
     if status.status == Status::Rejected && result.is_ok() {
         let consequence = match status.reason {

@@ -34,8 +34,8 @@ async fn reference_that_was_paid_with_its_quotation_marks_is_recognized() {
     }
 }
 
-#[test]
-fn idempotency_key_that_a_spreadsheet_has_rewritten_is_refused() {
+#[tokio::test]
+async fn idempotency_key_that_a_spreadsheet_has_rewritten_is_refused() {
     let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
     let read_keys = |keys: &[&str]| {
         let format_row = |(index, key)| format!("{},USD,1,INV-{index},{key}\n", derive_address(1));

@@ -2,8 +2,12 @@ use std::time::Duration;
 
 use nilvara_client::api::{Cursor, ErrorCode};
 use nilvara_http::test_node::*;
+use tokio::time::timeout;
 
-use crate::create_client;
+use crate::{
+    WAIT, create_client,
+    proxy::{Proxy, ProxyMode},
+};
 
 #[tokio::test]
 async fn payments_arrive_once_across_a_crashed_and_a_stalled_node() {
@@ -38,4 +42,33 @@ async fn missing_history_fails_only_if_no_node_has_it() {
     };
     assert_eq!(receive_first(&[&joined]).await.unwrap_err().get_code(), Some(ErrorCode::HistoryUnavailable));
     assert_eq!(receive_first(&[&joined, &full]).await.unwrap().position.height, 1);
+}
+
+#[tokio::test]
+async fn lasting_refusal_of_a_proxy_is_an_error() {
+    let node = TestNode::start();
+    let proxy = Proxy::start(&node).await;
+    let client = proxy.client.clone().with_failover_timeout(Duration::from_secs(1));
+    for status in [401, 403, 414] {
+        proxy.set_mode(ProxyMode::Respond(status, "<html>".into()));
+        let result = timeout(WAIT.timeout, client.follow_events(&[], Cursor::from_height(1)).receive_event()).await;
+        assert!(result.expect("the follower waits silently").unwrap_err().to_string().contains(&status.to_string()));
+    }
+}
+
+#[tokio::test]
+async fn brief_refusal_does_not_end_a_follower() {
+    let format_refusal = |code| format!(r#"{{"error":{{"code":"{code}","message":"","retryable":false}}}}"#);
+    let refusals =
+        [(400, format_refusal("invalid_cursor")), (410, format_refusal("history_unavailable")), (404, "<html>".into())];
+    for (status, body) in refusals {
+        let node = TestNode::start();
+        let (proxy, block) = (Proxy::start(&node).await, node.finalize_transactions(&create_unsigned_transfers(1)));
+        let mut follower = proxy.client.follow_events(&[], node.create_cursor(1, 0));
+        proxy.set_mode(ProxyMode::Respond(status, body));
+        let result = timeout(Duration::from_secs(1), follower.receive_event()).await;
+        assert!(result.is_err(), "{result:?}");
+        proxy.set_mode(ProxyMode::Forward(node.url()));
+        assert_eq!(&follower.receive_event().await.unwrap().id, block.payload[0].id());
+    }
 }

@@ -12,16 +12,16 @@ use nilvara_http::test_node::*;
 
 use crate::{TestWallet, WAIT, create_client, get_balance_change, open_wallet};
 
-const NO_WAIT: WaitOptions = WaitOptions { timeout: Duration::ZERO, ..WAIT };
+pub const NO_WAIT: WaitOptions = WaitOptions { timeout: Duration::ZERO, ..WAIT };
 
 /// Returns the transaction of a call whose timeout has passed.
-fn get_unresolved<T: std::fmt::Debug>(result: Result<T, Error>) -> Transaction {
+pub fn get_unresolved<T: std::fmt::Debug>(result: Result<T, Error>) -> Transaction {
     let Err(Error::Settlement(mut error)) = result else { panic!("expected a timeout: {result:?}") };
     error.transactions.remove(0)
 }
 
 /// Signs `operation` for the slot of `transaction`, without a nonce.
-fn sign_rival(node: &TestNode, transaction: &Transaction, operation: Operation) -> Transaction {
+pub fn sign_rival(node: &TestNode, transaction: &Transaction, operation: Operation) -> Transaction {
     let body = TransactionBody { operations: vec![operation], nonce: None, ..transaction.body().clone() };
     body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
 }
@@ -243,7 +243,7 @@ async fn key_whose_predecessor_is_lost_pays_once() {
 }
 
 /// Finalizes a row of `pay` that has the lock of `create_transfer(1, _)`, outside that lock's lane.
-fn finalize_row(node: &TestNode, row: Transfer) {
+pub fn finalize_row(node: &TestNode, row: Transfer) {
     let locks = vec![PaymentKey::from_transfer(&create_transfer(1, 1)).compute_lock(true)];
     let mut body = TransactionBody { lane: 9, ..node.sign_transfer(0, 0, row).body().clone() };
     body.operations.push(Operation::Guard(Guard { locks, ..Guard::default() }));

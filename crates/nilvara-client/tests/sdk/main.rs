@@ -3,7 +3,9 @@
 mod exchange;
 mod follower;
 mod idempotency;
+mod proxy;
 mod receipt;
+mod repetitions;
 mod successor;
 mod wallet;
 mod wrong_answers;

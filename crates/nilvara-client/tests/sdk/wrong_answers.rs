@@ -7,7 +7,10 @@ use nilvara_client::{
 };
 use nilvara_http::test_node::*;
 
-use crate::{WAIT, create_client, open_wallet};
+use crate::{
+    WAIT, create_client, open_wallet,
+    proxy::{Proxy, ProxyMode},
+};
 
 #[tokio::test]
 async fn unspendable_and_unprotected_recipients_are_refused() {
@@ -61,4 +64,25 @@ async fn cursor_of_another_network_is_an_error() {
         let error = create_client(&[&node]).follow_events(&[], cursor).receive_event().await.unwrap_err();
         assert_eq!(error.get_code(), Some(ErrorCode::InvalidCursor));
     }
+}
+
+#[tokio::test]
+async fn url_that_starts_to_serve_another_network_is_refused() {
+    let (node, other_node) = (TestNode::start(), TestNode::start_with("other", Default::default()));
+    let (proxy, block) = (Proxy::start(&node).await, node.finalize_transactions(&create_unsigned_transfers(1)));
+    assert_eq!(proxy.client.get_transaction(block.payload[0].id()).await.unwrap().status, Status::Final);
+    other_node.finalize_transactions(&[other_node.sign_transfer(0, 0, create_transfer(2, 1))]);
+    proxy.set_mode(ProxyMode::Forward(other_node.url()));
+    let error = proxy.client.get_transaction(block.payload[0].id()).await.unwrap_err();
+    assert!(error.to_string().contains("serves network"), "{error}");
+}
+
+#[tokio::test]
+async fn response_to_another_request_is_refused() {
+    let node = TestNode::start();
+    let proxy = Proxy::start(&node).await;
+    let account = proxy.client.get_account(&derive_address(0)).await.unwrap();
+    proxy.set_mode(ProxyMode::Respond(200, serde_json::to_string(&account).unwrap()));
+    let error = proxy.client.get_account(&derive_address(1)).await.unwrap_err();
+    assert!(error.to_string().contains("does not match"), "{error}");
 }

@@ -14,8 +14,8 @@ use crate::{
     commands::exchange::TermsArguments,
     draft_output::print_draft,
     files::{create_temporary_file, create_versioned_file, read_versioned_file},
-    outcome::mark_unresolved,
-    output::{Output, format_fields, list_status_fields},
+    outcome::{mark_unresolved, print_status},
+    output::Output,
 };
 
 #[derive(clap::Args)]
@@ -243,12 +243,16 @@ async fn submit_draft(output: Output, draft: &Draft, wait: &WaitArguments, nodes
         let (actual, expected) = (*client.network_id(), draft.genesis().compute_network_id());
         ensure!(actual == expected, "the node serves network {actual}, but the draft is for {expected}");
         eprintln!("Sending transaction {}", transaction.id());
-        Ok(client.settle_transactions(&[transaction], wait.to_options(), |_| {}).await?.remove(0))
+        let status =
+            client.settle_transactions(std::slice::from_ref(&transaction), wait.to_options(), |_| {}).await?.remove(0);
+        Ok((client.find_paying_row(&transaction, &status).await?, status))
     };
     // Anyone with a copy of the draft may have submitted it too.
-    let status = settle_transaction.await.map_err(mark_unresolved)?;
-    // The exit code must reflect the outcome even if standard output is closed.
-    let _ = output.print_result(&status, &format_fields(&list_status_fields(&status)));
+    let (row_id, status) = settle_transaction.await.map_err(mark_unresolved)?;
+    print_status(output, &status);
+    if let Some(id) = row_id {
+        return Err(mark_unresolved(nilvara_client::Error::ReferenceReuse(id).into()));
+    }
     ensure!(status.status == Status::Final, "the draft's transaction is {}", status.describe_state());
     Ok(())
 }

@@ -1,8 +1,10 @@
 //! `nilvara find`.
 
+use std::time::Duration;
+
 use anyhow::{Result, anyhow, ensure};
-use nilvara_api::Status;
-use nilvara_backoffice::format_timestamp;
+use nilvara_api::{Event, Status};
+use nilvara_backoffice::{format_timestamp, wait_for_pending_transactions};
 
 use crate::{
     client_arguments::{AccountArguments, NodeArguments},
@@ -10,9 +12,12 @@ use crate::{
     output::{Output, format_amount, format_fields, list_freshness_fields},
 };
 
+const PENDING_TIMEOUT: Duration = Duration::from_secs(20);
+
 #[derive(clap::Args)]
-#[command(after_help = "Lists final and rejected transfers, but no pending ones. \
-    Exit codes: 0 found, 1 none is final or rejected, 3 not known, because no node with a current history answered.")]
+#[command(after_help = "Lists final and rejected transfers. If none is final, first waits up to 20 s for the \
+    account's own pending transactions. \
+    Exit codes: 0 found, 1 none is final or rejected, 3 not known, as while a transaction is pending or finality is withheld.")]
 pub struct Arguments {
     #[command(flatten)]
     account: AccountArguments,
@@ -33,9 +38,15 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let reference = &arguments.reference;
     let read_matches = async {
         let (address, client) = (arguments.account.read_address()?, arguments.nodes.connect_client().await?);
-        anyhow::Ok((client.find_transfers(&address, reference, arguments.from_height.unwrap_or(1)).await?, client))
+        let find_transfers = || client.find_transfers(&address, reference, arguments.from_height.unwrap_or(1));
+        let (mut matches, mut wait_result) = (find_transfers().await?, Ok(()));
+        if !has_final_event(&matches.events) && matches.freshness.withheld_reason.is_none() {
+            wait_result = wait_for_pending_transactions(&client, address, PENDING_TIMEOUT).await;
+            matches = find_transfers().await?;
+        }
+        anyhow::Ok((matches, wait_result, client))
     };
-    let (matches, client) = read_matches.await.map_err(UnresolvedOutcome)?;
+    let (matches, wait_result, client) = read_matches.await.map_err(UnresolvedOutcome)?;
     let mut fields = list_freshness_fields(&matches.freshness);
     for event in &matches.events {
         let reason = event.reason.map(|reason| format!(" ({reason})")).unwrap_or_default();
@@ -52,7 +63,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
     }
     arguments.output.print_result(&matches, &format_fields(&fields)).map_err(UnresolvedOutcome)?;
-    let is_any_final = matches.events.iter().any(|event| event.status == Status::Final);
+    let is_any_final = has_final_event(&matches.events);
+    if !is_any_final {
+        wait_result.map_err(|error| UnresolvedOutcome(error.into()))?;
+    }
     ensure!(
         is_any_final || arguments.from_height.is_some() || client.genesis().find_predecessor_hash().is_none(),
         UnresolvedOutcome(anyhow!(
@@ -65,6 +79,13 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             UnresolvedOutcome(anyhow!("finality is withheld ({reason}), so the nodes may lack the transfer"))
         );
     }
-    ensure!(!matches.events.is_empty(), "no transfer with reference {reference:?} has an outcome; one may be pending");
+    ensure!(
+        !matches.events.is_empty(),
+        "no transfer with reference {reference:?} has an outcome; an incoming one may be pending"
+    );
     Ok(())
+}
+
+fn has_final_event(events: &[Event]) -> bool {
+    events.iter().any(|event| event.status == Status::Final)
 }

@@ -129,7 +129,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let cancelled_count = file.count_payments(PaymentStatus::Cancelled);
     ensure!(
         cancelled_count == 0,
-        "{cancelled_count} rows were cancelled; remove those that must stay unpaid, because the next run pays them"
+        "{cancelled_count} rows were cancelled; once the file is saved again, a run pays those that remain in it"
     );
     let reasons: BTreeSet<_> =
         file.payments().iter().filter_map(|payment| payment.result.reason).map(|reason| reason.to_string()).collect();

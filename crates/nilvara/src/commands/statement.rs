@@ -64,14 +64,19 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             "--from-date {date} is before {genesis_time}, when this network replaced another; omit it, and take the \
              earlier rows from a node of the replaced network"
         );
-        from_height = find_height_before(&client, start_time).await?.height + 1;
+        let view = find_height_before(&client, start_time).await?;
+        from_height = view.height + 1;
+        if !view.is_closed {
+            // The blocks that a lagging node finalizes next may still precede the date.
+            (to_height, is_period_over) = (to_height.min(view.height), false);
+        }
     }
     if let Some(date) = arguments.to_date {
         let end_time = date.tomorrow()?.to_zoned(arguments.time_zone.clone())?.timestamp();
         ensure!(end_time > genesis_time, "--to-date {date} is before this network's start at {genesis_time}");
         let view = find_height_before(&client, end_time).await?;
-        to_height = view.height;
-        is_period_over = view.is_closed;
+        to_height = to_height.min(view.height);
+        is_period_over &= view.is_closed;
     }
     let mut statement = Statement::read(&client, address, from_height..=to_height).await?;
     statement.is_closed &= is_period_over;

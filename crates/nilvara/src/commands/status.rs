@@ -1,11 +1,11 @@
 //! `nilvara status`.
 
-use anyhow::Result;
+use anyhow::{Result, anyhow, bail};
 use nilvara_types::TransactionId;
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments},
-    outcome::{UnresolvedOutcome, report_outcome},
+    outcome::{UnresolvedOutcome, print_status, report_outcome},
     output::{Output, format_fields, list_status_fields},
 };
 
@@ -14,7 +14,8 @@ use crate::{
 pub struct Arguments {
     /// A transaction id. Without one, prints the status of the node.
     id: Option<TransactionId>,
-    /// Waits for the outcome, and exits with 0 if it is final, 1 if rejected, and 3 if unknown.
+    /// Waits for the outcome, and exits with 0 if it is final, 1 if rejected, and 3 if unknown or if another
+    /// transaction may make the same payment.
     #[arg(long, requires = "id")]
     wait: bool,
     #[command(flatten)]
@@ -31,7 +32,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (client, output) = (arguments.nodes.connect_client().await.map_err(convert_error)?, arguments.output);
     match arguments.id {
         Some(id) if arguments.wait => {
-            report_outcome(output, client.wait_for_outcomes(&[id], arguments.wait_arguments.to_options()).await)
+            let result = client.wait_for_outcomes(&[id], arguments.wait_arguments.to_options()).await;
+            if let Ok([status]) = result.as_deref()
+                && client.may_have_other_id(status).await.map_err(|error| UnresolvedOutcome(error.into()))?
+            {
+                print_status(output, status);
+                bail!(UnresolvedOutcome(anyhow!(
+                    "the transaction moved no funds, but its payment can be made under another id; repeat the command \
+                     that signed it, or use `nilvara find`"
+                )));
+            }
+            report_outcome(output, result)
         }
         Some(id) => {
             let status = client.get_transaction(&id).await?;

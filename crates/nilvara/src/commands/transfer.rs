@@ -1,6 +1,7 @@
 //! `nilvara transfer`.
 
 use std::{
+    cell::Cell,
     fs, io,
     path::{Path, PathBuf},
     time::{Duration, Instant},
@@ -16,8 +17,9 @@ use nilvara_types::{PublicKey, Transaction, Transfer, verify_transactions};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
-    files::{create_versioned_file, lock_lane, read_versioned_file},
-    outcome::{AmbiguousPayment, UnresolvedOutcome, mark_unresolved, report_outcome},
+    files::{create_versioned_file, read_versioned_file},
+    lane_lock::LaneLock,
+    outcome::{AmbiguousPayment, UnresolvedOutcome, check_outcome, mark_unresolved, print_status, report_outcome},
     output::Output,
     shutdown::listen_for_shutdown,
 };
@@ -96,7 +98,7 @@ fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> boo
     }
     let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
     let has_journal_entry = read_key_file(&arguments.key_file)
-        .is_ok_and(|key| PaymentJournal::default().has_entry(&key.address(), &payment_key));
+        .is_ok_and(|key| PaymentJournal::default().has_abandoned_entry(&key.address(), &payment_key));
     let is_input_valid = error.is::<RequestError>()
         || matches!(
             error.downcast_ref(),
@@ -111,14 +113,17 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     let (sender, options, start_time) = (key.address(), arguments.wait.to_options(), Instant::now());
     let has_key = arguments.idempotency_key.is_some();
     let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
-    let register_call = || PaymentJournal::default().register_call(&sender, &payment_key, arguments.retry);
+    let register_call =
+        || PaymentJournal::default().register_call(&sender, &payment_key, arguments.retry.then_some(&arguments.amount));
     let entry = (!has_key && arguments.transaction_file.is_none()).then(register_call).transpose()?;
     let is_journal_retry = arguments.retry && entry.is_some();
     let open_wallet = async {
         let client = arguments.nodes.connect_client().await?;
-        // Concurrent commands in one lane would otherwise sign the same sequence number.
-        let lane_lock =
-            if has_key { None } else { Some(lock_lane(&arguments.key_file, &sender, arguments.lane).await?) };
+        let lane_lock = if has_key {
+            None
+        } else {
+            Some(LaneLock::acquire(&client, &arguments.key_file, sender, arguments.lane).await?)
+        };
         anyhow::Ok((Wallet::open(client.clone(), key, arguments.lane).await?, client, lane_lock))
     };
     let opened = tokio::time::timeout(options.timeout.max(MIN_PREPARATION_TIMEOUT), open_wallet).await;
@@ -129,18 +134,22 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     }
     let (asset, amount) = parse_written_amount(client.genesis(), &arguments.asset, &arguments.amount)?;
     let transfer = Transfer { recipient: arguments.recipient, asset, amount, reference: arguments.reference.clone() };
-    let mut payment = match (entry, arguments.idempotency_key, &arguments.transaction_file) {
+    let payment = match (entry, arguments.idempotency_key, &arguments.transaction_file) {
         (Some(entry), ..) => wallet.begin_registered_payment(transfer.clone(), entry),
         (_, Some(key), _) => wallet.begin_payment(transfer.clone(), Deduplication::Key(key)),
         (.., path) => {
             let stored = path.as_ref().map(|path| read_transaction(path, &client, sender, &transfer)).transpose()?;
             wallet.begin_payment(transfer.clone(), Deduplication::Stored(stored.flatten()))
         }
+    };
+    if let Err(error @ Error::AmbiguousRetry(id)) = &payment {
+        drop(lane_lock);
+        if let Ok(status) = client.get_transaction(id).await {
+            print_status(arguments.output, &status);
+        }
+        bail!(AmbiguousPayment(error.to_string()));
     }
-    .map_err(|error| match error {
-        Error::AmbiguousRetry(_) => anyhow!(AmbiguousPayment(error.to_string())),
-        _ => error.into(),
-    })?;
+    let mut payment = payment?;
     if is_journal_retry
         && !payment.is_resumed()
         && let Some(path) = find_legacy_file(&arguments.key_file, &client, sender, &transfer)
@@ -157,6 +166,12 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     }
 
     let mut new_file = arguments.transaction_file.as_ref().filter(|_| !payment.is_resumed());
+    let sent_transaction = Cell::new(None);
+    let mut release_lane = || {
+        if let Some((lock, transaction)) = lane_lock.take().zip(sent_transaction.take()) {
+            lock.release(&transaction);
+        }
+    };
     let announce_transaction = |transaction: &Transaction| {
         if let Some(path) = new_file.take() {
             create_versioned_file(path, &TransactionFile::new(transaction)).map_err(io::Error::other)?;
@@ -164,14 +179,19 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
         // The nodes may lack an earlier payment of the idempotency key.
         *is_first_attempt = Some(!has_key);
         eprintln!("Sending transaction {}", transaction.id());
+        sent_transaction.set(Some(transaction.clone()));
         Ok(())
     };
     let shutdown = listen_for_shutdown()?;
     let options = WaitOptions { timeout: options.timeout.saturating_sub(start_time.elapsed()), ..options };
     let result = tokio::select! {
-        result = payment.settle(options, announce_transaction, |_| drop(lane_lock.take())) => Some(result),
+        result = payment.settle(options, announce_transaction, |_| release_lane()) => Some(result),
         () = shutdown => None,
     };
+    // `--no-wait` reports no progress.
+    if matches!(result, Some(Ok(_))) {
+        release_lane();
+    }
     drop(lane_lock);
     if let Some(Err(error @ Error::AlreadyPaid(status))) = &result {
         report_outcome(arguments.output, Ok(vec![*status.clone()]))?;
@@ -191,7 +211,9 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
         eprintln!("An earlier run has signed this payment. This run resumed it, and made no new payment.");
     }
     let report = match result {
-        Some(Ok(status)) => report_outcome(arguments.output, Ok(vec![status])),
+        // A retry must find the payment if this run's caller has crashed, and so cannot read the outcome.
+        Some(Ok(status)) if !print_status(arguments.output, &status) => return check_outcome(Ok(vec![status])),
+        Some(Ok(status)) => check_outcome(Ok(vec![status])),
         Some(Err(Error::Settlement(error))) => report_outcome(arguments.output, Err(error)),
         Some(Err(error @ Error::UnresolvedPayment(_))) => Err(UnresolvedOutcome(error.into()).into()),
         Some(Err(error)) => Err(error.into()),

@@ -5,6 +5,7 @@ mod accounts;
 mod back_office;
 mod broker;
 mod https;
+mod interruptions;
 mod offline;
 #[path = "../support/process.rs"]
 mod process;
@@ -14,6 +15,7 @@ mod simulate;
 #[path = "../support/store.rs"]
 mod store;
 mod successor;
+mod unknown_outcomes;
 
 use std::path::Path;
 

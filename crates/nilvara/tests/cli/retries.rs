@@ -23,16 +23,16 @@ pub async fn run_on_node(directory: &TempDir, node: &TestNode, arguments: &str) 
     run_command(directory.path(), &format!("{arguments} --node {} --json", node.url())).await
 }
 
-async fn run_with_blocks(directory: &TempDir, node: &TestNode, arguments: &str) -> CommandOutput {
+pub async fn run_with_blocks(directory: &TempDir, node: &TestNode, arguments: &str) -> CommandOutput {
     node.finalize_until(run_on_node(directory, node, arguments)).await
 }
 
-fn format_transfer_arguments() -> String {
+pub fn format_transfer_arguments() -> String {
     format!("transfer --key 0.key --to {} --amount 1 --asset USD --reference INV-1", derive_address(10))
 }
 
 /// Writes `rows.csv` with the payment of [`format_transfer_arguments`].
-fn write_payment_file(directory: &TempDir) {
+pub fn write_payment_file(directory: &TempDir) {
     let content = format!("recipient,asset,amount,reference\n{},USD,1,INV-1\n", derive_address(10));
     fs::write(directory.path().join("rows.csv"), content).unwrap();
 }
@@ -136,7 +136,7 @@ async fn interrupted_transfer_resumes_and_its_receipt_can_be_fetched_twice() {
     run_on_node(&directory, &node, &format!("{arguments} --expires-in 0s")).await.assert_failure("positive duration");
 }
 
-async fn get_recipient_balance(directory: &TempDir, node: &TestNode) -> serde_json::Value {
+pub async fn get_recipient_balance(directory: &TempDir, node: &TestNode) -> serde_json::Value {
     run_on_node(directory, node, &format!("balance {}", derive_address(10))).await.parse_json(0)["balances"]["USD"]
         .take()
 }

@@ -1,8 +1,7 @@
 """Keeps each signed payment on disk until a caller has received its outcome. The Rust SDK shares the files.
 
 A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
-An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known. A `retry`
-file requests a copy of such a call's transaction.
+An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 """
 
 import os
@@ -11,13 +10,14 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import BinaryIO
 
 from ._attempt import PaymentTerms, decode_attempt
 from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, format_json, parse_versioned_json
 from ._fork import register_fork_handler
+from ._journal_markers import Markers
 from .errors import AmbiguousRetryError, InvalidInputError, UnresolvedError
 from .genesis import Genesis
 from .transaction import Transaction
@@ -62,8 +62,10 @@ def _format_prefix(sender_key: bytes, terms: PaymentTerms) -> str:
     return compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.key)[:16].hex()
 
 
-def _get_call_id(path: Path) -> str:
-    return path.name.partition(".")[0].rpartition("-")[2]
+def _remove_call_files(path: Path) -> None:
+    """Removes the entry at `path` and its markers. Needs the directory's lock."""
+    path.unlink(missing_ok=True)
+    Markers(path).remove_all()
 
 
 @dataclass
@@ -78,6 +80,8 @@ class JournalEntry:
     is_resumed: bool
     # In minor units.
     amount: int
+    # Whether another call has reported the outcome of `transaction`.
+    is_reported: bool = False
 
 
 class PaymentJournal:
@@ -89,7 +93,8 @@ class PaymentJournal:
     def has_foreign_entry(self, sender_key: bytes, terms: PaymentTerms) -> bool:
         """Returns whether a payment with this recipient and reference is unresolved on another network."""
         paths = self._directory.glob(f"{_format_prefix(sender_key, terms)}-*.json")
-        return any(path.name.split("-")[1] != self._genesis.network_id[:8].hex() for path in paths)
+        foreign_paths = (path for path in paths if path.name.split("-")[1] != self._genesis.network_id[:8].hex())
+        return any(not Markers(path).is_resolved(terms.amount) for path in foreign_paths)
 
     @contextmanager
     def claim_entry(
@@ -120,11 +125,6 @@ class PaymentJournal:
             return
         with self._convert_errors():
             self._write_durably(entry.file, transaction)
-            with self._lock_directory():
-                if entry.path.with_suffix(f".{entry.amount}.retry").exists():
-                    name = entry.path.name.replace(_get_call_id(entry.path), secrets.token_hex(8))
-                    with open(self._directory / name, "xb", buffering=0) as copy:
-                        self._write_durably(copy, transaction)
         entry.transaction = transaction
 
     def _write_durably(self, file: BinaryIO, transaction: Transaction) -> None:
@@ -140,19 +140,28 @@ class PaymentJournal:
                 os.close(descriptor)
 
     def remove_entry(self, entry: JournalEntry) -> None:
-        """A resumed payment can have an abandoned entry for each of its calls, and its report resolves them all."""
-        if entry.is_resumed and (transaction := entry.transaction):
-            self.remove_resolved_entries(lambda saved: saved.id == transaction.id)
-        with self._lock_directory():
-            entry.lock.close()
-            self._remove_call_files(entry.path)
+        """Records that the payment of `entry` is reported.
 
-    def _remove_call_files(self, path: Path) -> None:
-        """Removes the entry at `path` and the requests for its transaction. Needs the directory's lock."""
-        for name in os.listdir(self._directory):
-            if name.endswith(".retry") and _get_call_id(Path(name)) == _get_call_id(path):
-                (self._directory / name).unlink()
-        path.unlink(missing_ok=True)
+        That also resolves the entries of its other calls, but `entry` itself stays for a retry that has started later.
+        """
+        markers, transaction = Markers(entry.path), entry.transaction
+        with self._lock_directory():
+            for path in set(self._directory.glob("*.json")) - {entry.path} if entry.is_resumed else []:
+                is_abandoned, attempt = self._inspect_entry(path)
+                if not (attempt and transaction and attempt[0].id == transaction.id):
+                    continue
+                if is_abandoned:
+                    _remove_call_files(path)
+                else:
+                    Markers(path).remove_all()
+                    Markers(path).mark_reported()
+            entry.lock.close()
+            if transaction:
+                markers.withdraw_retry()
+            if transaction and markers.has_retry(entry.amount):
+                markers.mark_reported()
+            else:
+                _remove_call_files(entry.path)
 
     def remove_resolved_entries(self, is_resolved: Callable[[Transaction], bool]) -> None:
         """Removes the abandoned entries whose outcome a caller has received in another way."""
@@ -163,7 +172,7 @@ class PaymentJournal:
                 with _lock_file(path, is_blocking=False) as file:
                     attempt = self._read_attempt(file) if file else None
                 if attempt and is_resolved(attempt[0]):
-                    path.unlink()
+                    _remove_call_files(path)
 
     def _list_candidates(self, key_prefix: str, infix: str, reference: str) -> Iterator[Path]:
         # An earlier release derived the prefix of a non-ASCII reference from its runtime's Unicode version.
@@ -181,36 +190,57 @@ class PaymentJournal:
             assert file
             return JournalEntry(path, file, lock, transaction, transaction is not None, terms.amount)
 
-        key_prefix, joined, crashed_path, unsigned_paths = _format_prefix(sender_key, terms), None, None, []
+        key_prefix, joined, crashed_path, has_unsigned_call = _format_prefix(sender_key, terms), None, None, False
+        abandoned: list[tuple[bool, Path, Transaction]] = []
+        awaited_paths = []
         for path in self._list_candidates(key_prefix, infix, reference):
-            with _lock_file(path, is_blocking=False) as file:
-                is_abandoned = file is not None
-            if not (is_abandoned or is_retry):
-                continue
-            with path.open("rb") as reader:
-                attempt = self._read_attempt(reader)
+            is_abandoned, attempt = self._inspect_entry(path, includes_running=is_retry)
             if attempt and (attempt[0].sender_key, attempt[1]) == (sender_key, [terms]):
-                if is_abandoned:
-                    return lock_entry(path, attempt[0])
-                joined = attempt[0]
+                if not is_abandoned:
+                    joined = attempt[0]
+                    awaited_paths.append(path)
+                elif Markers(path).is_resolved(terms.amount):
+                    _remove_call_files(path)
+                else:
+                    abandoned.append((Markers(path).is_reported(), path, attempt[0]))
             elif not attempt and is_retry and path.name.startswith(key_prefix):
                 if is_abandoned:
                     crashed_path = path
                 else:
-                    unsigned_paths.append(path)
-        if unsigned_paths and not joined:
-            for path in unsigned_paths:
-                (self._directory / f"{key_prefix}{infix}{_get_call_id(path)}.{terms.amount}.retry").touch()
+                    has_unsigned_call = True
+                    awaited_paths.append(path)
+        own_path = self._directory / f"{key_prefix}{infix}{secrets.token_hex(8)}.json"
+        for path in awaited_paths:
+            Markers(path).add_retry(terms.amount, own_path)
+        if abandoned:
+            is_reported, path, joined = min(abandoned, key=lambda candidate: candidate[0])
+            if not (is_reported and crashed_path):
+                path.rename(own_path)
+                Markers(path).remove_all()
+                return replace(lock_entry(own_path, joined), is_reported=is_reported)
+        if has_unsigned_call and not joined:
             cause = "a running call with this recipient, asset and reference is about to sign; wait for its result"
             raise UnresolvedError(f"the outcome of the payment is unknown: {cause}", [], [])
-        entry = lock_entry(self._directory / f"{key_prefix}{infix}{secrets.token_hex(8)}.json", joined)
-        if joined:
-            self._write_durably(entry.file, joined)
         if crashed_path:
-            self._remove_call_files(crashed_path)
+            _remove_call_files(crashed_path)
             if joined:
                 raise AmbiguousRetryError(joined.id)
+        entry = lock_entry(own_path, joined)
+        if joined:
+            self._write_durably(entry.file, joined)
         return entry
+
+    def _inspect_entry(
+        self, path: Path, includes_running: bool = True
+    ) -> tuple[bool, tuple[Transaction, list[PaymentTerms]] | None]:
+        """Returns whether the entry is abandoned, and its content. Needs the directory's lock."""
+        with _lock_file(path, is_blocking=False) as file:
+            is_abandoned = file is not None
+        if is_abandoned or includes_running:
+            # Windows refuses to read a locked file.
+            with suppress(PermissionError), path.open("rb") as reader:
+                return is_abandoned, self._read_attempt(reader)
+        return is_abandoned, None
 
     def _read_attempt(self, file: BinaryIO) -> tuple[Transaction, list[PaymentTerms]] | None:
         content = file.read()

@@ -62,6 +62,20 @@ def read_link(transaction: Transaction, genesis: Genesis) -> bytes:
     return guard.link if guard else NO_LINK
 
 
+def find_concurrent_row(
+    pool: NodePool, sender: str, transfer: Transfer, read_height: int, to_height: int
+) -> str | None:
+    """Returns the transaction of a bulk payment that has paid `transfer` above `read_height`."""
+    terms, lock = PaymentTerms.from_transfer(transfer, pool.genesis), compute_lock(transfer, is_exclusive=True)
+    for event in scan_history(pool, sender, read_height + 1, to_height, lock):
+        for row in list_terms(event["transfers"]) if event["status"] == "final" else []:
+            if row == terms:
+                return str(event["id"])
+            if (row.key, row.asset) == (terms.key, terms.asset):
+                raise ReferenceReuseError(event["id"])
+    return None
+
+
 @dataclass
 class LaneCursor:
     """How far one payment has read its lane."""
@@ -75,7 +89,7 @@ class LaneCursor:
     next_sequence: int | None = None
     # A node below this final height lacks the outcome of the payment's last transaction.
     min_height: int = 0
-    # The transactions that this call has signed, and the guard's `read_height` in the first of them.
+    # The transactions that this call has signed, and the guard's `read_height` in the first one that it has sent.
     signed_ids: set[str] = field(default_factory=set)
     signed_read_height: int | None = None
 
@@ -112,12 +126,17 @@ class LaneCursor:
             return None
         self.min_height = read_height = head.final_height
         decisive_id, is_paid = self._find_decision(previous, head.next_sequence)
-        if decisive_id and (is_paid or not self.has_key):
+        if is_paid:
             return decisive_id
+        if decisive_id and self.first_read_height is not None:
+            # The row that has rejected the first transaction may have made the payment.
+            return self._find_concurrent_row(self.first_read_height, read_height) or decisive_id
         pending = []
         for transaction, terms in (decode_attempt(text, self._pool.genesis) for text in head.pending_encodings):
             if transaction.nonce == self.nonce:
                 self._check_terms(terms, transaction.id)
+                if self.signed_read_height is None and (guard := transaction.read_guard(self._pool.genesis)):
+                    self.signed_read_height = guard.read_height
                 return transaction
             pending.append(transaction)
         if decisive_id:
@@ -135,7 +154,7 @@ class LaneCursor:
         elif self.transfer.reference:
             read_height = min(read_height, self._check_rows())
             # A row with another idempotency key is in that key's lane, so only its lock locates it.
-            if (self.lane, self.nonce) in self.lane_index.guard_conflicts:
+            if self.signed_read_height is not None or (self.lane, self.nonce) in self.lane_index.guard_conflicts:
                 checked_height = self.signed_read_height or self.lane_index.from_height - 1
                 if transaction_id := self._find_concurrent_row(checked_height, read_height):
                     raise ReferenceReuseError(transaction_id)
@@ -163,8 +182,7 @@ class LaneCursor:
                 if event["status"] == "final":
                     self._check_terms(terms, event["id"])
                     return str(event["id"]), True
-                # The rejection of another call's transaction may precede this call, so a key then gets a new attempt.
-                if self._terms in terms and (not is_keyed or event["id"] in self.signed_ids):
+                if self._terms in terms:
                     return str(event["id"]), False
             # A cancellation ends the payment. Without a key, an earlier call may have signed any of these slots.
             slot = (self.lane, event["sequence"])
@@ -184,15 +202,7 @@ class LaneCursor:
         return links == expected_links and len(pending) < MAX_HEAD_LENGTH
 
     def _find_concurrent_row(self, read_height: int, to_height: int) -> str | None:
-        """Returns the transaction of a bulk payment that has paid the transfer above `read_height`."""
-        lock = compute_lock(self.transfer, is_exclusive=True)
-        for event in scan_history(self._pool, self._address, read_height + 1, to_height, lock):
-            for row in list_terms(event["transfers"]) if event["status"] == "final" else []:
-                if row == self._terms:
-                    return str(event["id"])
-                if (row.key, row.asset) == (self._terms.key, self._terms.asset):
-                    raise ReferenceReuseError(event["id"])
-        return None
+        return find_concurrent_row(self._pool, self._address, self.transfer, read_height, to_height)
 
     def _check_rows(self) -> int:
         """Fails if a row without an idempotency key has paid the reference. Returns the height of that check."""

@@ -19,9 +19,10 @@ from ._lanes import (
 from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
 from ._payment_key import SHARED_LANES, list_guard_operations
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
+from ._shared_lane import ReferenceReuseError, find_concurrent_row
 from .client import Client
 from .draft import Draft, DraftKind
-from .errors import InvalidInputError, RejectedError, UnresolvedError, verify_condition
+from .errors import InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
 from .exchange import Offer
 from .genesis import Amount
 from .keys import SecretKey
@@ -122,9 +123,24 @@ class Account:
         """Returns once `draft` is final, or raises `RejectedError` or `UnresolvedError`. It is safe to repeat."""
         self._genesis.verify_network_id(draft.genesis.network_id.hex())
         outcome = self._settle_transactions([draft.to_transaction()], timeout, max_risk)[0]
+        if outcome.reason == "guard_conflict":
+            self._check_rows(draft, outcome)
         if not outcome.is_final:
             raise RejectedError(outcome)
         return outcome
+
+    def _check_rows(self, draft: Draft, outcome: TransactionStatus) -> None:
+        """Raises `UnresolvedError` unless the guard of `draft` has failed because of unrelated rows."""
+        guard, position = draft.to_transaction().read_guard(self._genesis), outcome.position
+        assert guard and position
+        try:
+            for leg in draft.transfers:
+                transfer = Transfer(leg.recipient, leg.asset, leg.amount, leg.reference)
+                if row_id := find_concurrent_row(self._pool, leg.sender, transfer, guard.read_height, position.height):
+                    raise ReferenceReuseError(row_id)
+        except (ReferenceReuseError, RequestError) as error:
+            message = f"transaction {outcome.id} is {outcome}, but its payment may have been made: {error}"
+            raise UnresolvedError(message, [outcome], []) from error
 
     def cancel_transaction(
         self, transaction_id: str, key: SecretKey, *, timeout: float = DEFAULT_TIMEOUT

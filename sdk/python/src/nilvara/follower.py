@@ -13,6 +13,9 @@ from .errors import InvalidInputError, RequestError
 from .status import Event
 
 RECONNECT_DELAY = 0.2
+# How long every node must refuse before a follower fails, unless the failover timeout is shorter. A proxy that is being
+# reloaded, or a node that has just resumed, refuses only briefly.
+REFUSAL_DURATION = 10.0
 # Each final block brings a message. The timeout doubles until one arrives, so that slow blocks cause few reconnections.
 MIN_MESSAGE_TIMEOUT = 2.0
 
@@ -36,6 +39,8 @@ class EventFollower:
         # Seconds spent waiting since the cursor last advanced, summed over calls.
         self._stall_duration = 0.0
         self._message_timeout = MIN_MESSAGE_TIMEOUT
+        # The node of each consecutive permanent refusal, summed over calls.
+        self._refusing_nodes: list[Node] = []
         self._inherited_streams: list[object] = []
         register_fork_handler(self, EventFollower._detach_stream)
 
@@ -50,27 +55,24 @@ class EventFollower:
     def receive_event(self, timeout: float = math.inf) -> Event:
         """Raises `TimeoutError` at the first message or connection failure after `timeout` seconds, losing no event.
 
-        Raises `RequestError` only if the cursor is of another network, or if every node refuses permanently, as when
-        none stores the history at the cursor or accepts the password. After any exception, such as that of a signal
-        handler, the next call continues before the event that this one has not returned.
+        Raises `RequestError` only if the cursor is of another network, or if every node refuses permanently for 10 s,
+        as when none stores the history at the cursor or accepts the password. After any exception, such as that of a
+        signal handler, the next call continues before the event that this one has not returned.
         """
-        deadline, refusing_nodes = time.monotonic() + timeout, set[Node]()
+        deadline = time.monotonic() + timeout
         last_error: RequestError | None = None
         while True:
             cursor = self.cursor
             try:
                 if event := self._receive_message():
                     return event
-                refusing_nodes.clear()
                 last_error = None
             except RequestError as error:
                 self.close()
-                if not error.is_retryable:
-                    refusing_nodes.add(self._node)
-                else:
-                    refusing_nodes.discard(self._node)
+                self._refusing_nodes = [] if error.is_retryable else [*self._refusing_nodes, self._node]
                 has_own_tag = self.cursor.endswith(f"-{self._pool.genesis.network_id[:4].hex()}")
-                if len(refusing_nodes) == len(self._pool.nodes) or (error.code == "invalid_cursor" and not has_own_tag):
+                if self._do_all_nodes_refuse() or (error.code == "invalid_cursor" and not has_own_tag):
+                    self._refusing_nodes = []
                     raise
                 self._message_timeout = min(2 * self._message_timeout, REQUEST_TIMEOUT)
                 self._pool.switch_node(self._node)
@@ -92,6 +94,10 @@ class EventFollower:
             self._stream.close()
         self._stream, self._stall_duration = None, 0.0
 
+    def _do_all_nodes_refuse(self) -> bool:
+        attempt_count = min(REFUSAL_DURATION, self._pool.failover_timeout) / RECONNECT_DELAY
+        return len(self._refusing_nodes) >= attempt_count and set(self._refusing_nodes) == set(self._pool.nodes)
+
     def _receive_message(self) -> Event | None:
         if not self._stream:
             self._node = self._pool.current_node
@@ -101,6 +107,7 @@ class EventFollower:
         # An exception such as KeyboardInterrupt ends the generator, so it is kept only after a successful read.
         stream, self._stream, start_time = self._stream, None, time.monotonic()
         message, self._stream = next(stream), stream
+        self._refusing_nodes = []
         if message is None:
             self._stall_duration += time.monotonic() - start_time
             if self._stall_duration > self._pool.failover_timeout:

@@ -112,7 +112,9 @@ class Wallet:
         else:
             with self._journal.claim_entry(self._key.account_key, terms, transfer.reference, is_retry) as entry:
                 start_height, transaction = 0, entry.transaction
-                if entry.transaction and not is_retry:
+                if entry.is_reported and not is_retry:
+                    start_height = MAX_U64
+                elif entry.transaction and not is_retry:
                     with _mark_unresolved(entry.transaction):
                         start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
                 try:

@@ -1,0 +1,90 @@
+//! What a run checks before it sends, and what it reports when it cannot finish.
+
+use nilvara_client::{PaymentKey, Wallet};
+use nilvara_types::{Asset, PendingReason};
+
+use super::*;
+
+/// Leaves account 0 with its reserve and `amount` of the native asset.
+async fn drain_native_balance(node: &TestNode, amount: u64) {
+    // The first transfer opens lane 0.
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 1))]);
+    let account = create_client(&[node]).get_account(&derive_address(0)).await.unwrap();
+    let amount = account.balances["NIL"] - account.reserve - node.genesis().operation_fee - amount;
+    let transfer = Transfer { asset: Asset::NATIVE, ..create_transfer(1, amount) };
+    assert!(node.finalize_transactions(&[node.sign_transfer(0, 1, transfer)]).rejections.0.is_empty());
+}
+
+#[tokio::test]
+async fn file_whose_reserves_exceed_the_balance_is_refused() {
+    let node = TestNode::start();
+    drain_native_balance(&node, 20_000).await;
+    assert!(get_error(&node, &format_rows(0..10)).await.contains("reserves need"));
+    assert_eq!(pay_rows(&node, &format_rows(0..2)).await, [2, 0, 0]);
+}
+
+#[tokio::test]
+async fn row_that_creates_no_state_needs_no_free_balance() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    // Both references select one lane.
+    let [first, second] = [1, 2].map(|digit| format!("{recipient},USD,1,1234567890123450{digit}\n"));
+    assert_eq!(pay_rows(&node, &first).await, [1, 0, 0]);
+    drain_native_balance(&node, 0).await;
+    assert_eq!(pay_rows(&node, &second).await, [1, 0, 0]);
+}
+
+#[tokio::test]
+async fn row_whose_conflict_is_unexplained_at_the_timeout_stays_pending() {
+    let node = TestNode::start();
+    let mut run = prepare_run(&[&node], &format_rows(0..2)).await.unwrap();
+    assert_eq!(pay_rows(&node, &format_rows(0..1)).await, [1, 0, 0]);
+    let options = WaitOptions { timeout: Duration::from_secs(2), max_risk: None };
+    run.settle_payments(options, |_, _| {}).await.unwrap_err();
+    assert_eq!(run.file().count_payments(PaymentStatus::Pending), 2);
+}
+
+#[tokio::test]
+async fn dry_run_does_not_report_the_state_of_a_partitioned_node() {
+    let node = TestNode::start();
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    let scope = HistoryScope { pending_timeout: Duration::from_millis(300), ..create_scope() };
+    let error = prepare_scoped_run(&[&node], &format_rows(0..1), scope).await.err().expect("the node is stale");
+    assert!(error.is::<nilvara_backoffice::PendingTransferError>(), "{error}");
+}
+
+async fn prepare_file(node: &TestNode, path: &std::path::Path, predecessors: &Predecessors) -> Result<PaymentRun> {
+    let file = PaymentFile::read(path, Default::default(), node.genesis())?;
+    PaymentRun::prepare(create_client(&[node]), derive_account_key(0), file, create_scope(), predecessors).await
+}
+
+#[tokio::test]
+async fn cancelled_row_stays_unpaid_until_its_file_is_saved_again() {
+    let (node, key, file) = (TestNode::start(), derive_account_key(0), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&file, format!("recipient,asset,amount,reference\n{}", format_rows(0..2))).unwrap();
+    let lane = PaymentKey::new(derive_address(FIRST_RECIPIENT), "INV-0").compute_lane();
+    let body = TransactionBody::create_cancellation(key.address(), lane, 0, node.genesis().operation_fee);
+    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
+    // The cancellation's block is from second 1.
+    for (second, expected, cancelled_count) in [(0, [1, 0, 0], 1), (2, [1, 1, 0], 0)] {
+        file.as_file().set_modified(std::time::UNIX_EPOCH + Duration::from_secs(second)).unwrap();
+        let mut run = prepare_file(&node, file.path(), &Predecessors::default()).await.unwrap();
+        assert_eq!(settle_run(&node, &mut run).await, expected);
+        assert_eq!(run.file().count_payments(PaymentStatus::Cancelled), cancelled_count);
+    }
+}
+
+#[tokio::test]
+async fn key_that_has_paid_something_else_on_the_predecessor_is_refused() {
+    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+    let wallet = Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
+    let options = WaitOptions { timeout: Duration::ZERO, max_risk: None };
+    let result = wallet.send_transfer_once(create_transfer(FIRST_RECIPIENT, 100), "order-7", options).await;
+    let Err(nilvara_client::Error::Settlement(error)) = result else { panic!("expected a timeout: {result:?}") };
+    node.finalize_transactions(&error.transactions);
+    let (read_history, successor) = replace_network(&node, &node).await;
+    let row = format_rows(0..1).replace('\n', ",order-7\n");
+    std::fs::write(&file, format!("recipient,asset,amount,reference,idempotency_key\n{row}")).unwrap();
+    let predecessors = Predecessors { histories: vec![read_history()], allows_missing_history: false };
+    let error = prepare_file(&successor, file.path(), &predecessors).await.err().expect("the key has paid");
+    assert!(error.to_string().contains("different payment"), "{error}");
+}

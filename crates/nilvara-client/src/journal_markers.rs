@@ -1,0 +1,84 @@
+//! Empty files beside the entries of the payment journal. The Python SDK shares them. All need the directory's lock.
+//!
+//! `CALL.DIGITS.RETRY.retry` states that the retry with the id `RETRY` has started while call `CALL` ran, and has not
+//! reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `DIGITS`
+//! are the significant digits of the amount, which a retry knows before it has the genesis.
+//!
+//! `CALL.reported` states that some call has reported the payment. Once the entry is unlocked, it counts only while it
+//! has a `retry` marker.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+};
+
+use nilvara_types::Transaction;
+
+use crate::get_sole_transfer;
+
+/// The markers that concern one journal entry.
+pub(crate) struct Markers<'a> {
+    directory: &'a Path,
+    call_id: &'a str,
+}
+
+impl<'a> Markers<'a> {
+    pub fn from_entry(path: &'a Path) -> Self {
+        Self { directory: path.parent().unwrap_or(path), call_id: get_call_id(path) }
+    }
+
+    /// `amount` is in major or minor units, and in any notation.
+    pub fn add_retry(&self, amount: &str, retry_path: &Path) -> io::Result<()> {
+        let name = format!("{}.{}.{}.retry", self.call_id, list_significant_digits(amount), get_call_id(retry_path));
+        File::create(self.directory.join(name)).map(drop)
+    }
+
+    /// Returns whether a retry awaits the entry, which holds `transaction`.
+    pub fn has_retry(&self, transaction: &Transaction) -> io::Result<bool> {
+        let amount = get_sole_transfer(transaction).map_or(0, |transfer| transfer.amount);
+        let prefix = format!("{}.{}.", self.call_id, list_significant_digits(&amount.to_string()));
+        Ok(!list_paths(self.directory, &prefix, &[".retry"])?.is_empty())
+    }
+
+    /// Removes the markers that this call, as a retry, has added to other entries.
+    pub fn withdraw_retry(&self) -> io::Result<()> {
+        list_paths(self.directory, "", &[&format!(".{}.retry", self.call_id)])?.iter().try_for_each(fs::remove_file)
+    }
+
+    pub fn mark_reported(&self) -> io::Result<()> {
+        File::create(self.format_report_path()).map(drop)
+    }
+
+    pub fn is_reported(&self) -> io::Result<bool> {
+        self.format_report_path().try_exists()
+    }
+
+    pub fn remove_all(&self) -> io::Result<()> {
+        list_paths(self.directory, self.call_id, &[".retry", ".reported"])?.iter().try_for_each(fs::remove_file)
+    }
+
+    fn format_report_path(&self) -> PathBuf {
+        self.directory.join(format!("{}.reported", self.call_id))
+    }
+}
+
+fn list_significant_digits(amount: &str) -> String {
+    amount.chars().filter(char::is_ascii_digit).collect::<String>().trim_matches('0').into()
+}
+
+/// Returns the random digits that end the stem of an entry's name.
+pub(crate) fn get_call_id(path: &Path) -> &str {
+    path.file_prefix().and_then(|stem| stem.to_str()?.rsplit('-').next()).unwrap_or_default()
+}
+
+pub(crate) fn list_paths(directory: &Path, prefix: &str, suffixes: &[&str]) -> io::Result<Vec<PathBuf>> {
+    let mut entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+    entries.retain(|entry| {
+        entry
+            .file_name()
+            .to_str()
+            .is_some_and(|name| name.starts_with(prefix) && suffixes.iter().any(|suffix| name.ends_with(suffix)))
+    });
+    Ok(entries.iter().map(fs::DirEntry::path).collect())
+}

@@ -1,0 +1,144 @@
+//! Repeated payments beside other calls, rows of `pay` and stale nodes.
+
+use futures::future::join_all;
+use nilvara_client::{
+    BULK_LANE_COUNT, Deduplication, Error, FIRST_BULK_LANE,
+    api::Status,
+    types::{Operation, Transaction, TransactionBody},
+};
+use nilvara_http::test_node::*;
+
+use crate::{
+    WAIT, create_client, get_balance_change,
+    idempotency::{NO_WAIT, finalize_row, get_unresolved, sign_rival},
+    open_wallet,
+    proxy::{Proxy, ProxyMode},
+};
+
+#[tokio::test]
+async fn report_resolves_the_entries_of_all_joined_retries() {
+    let node = TestNode::start();
+    let (client, transfer) = (create_client(&[&node]), create_transfer(1, 5));
+    let wallet = open_wallet(&client).await;
+    let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+    let signed = get_unresolved(running.settle(NO_WAIT, |_| Ok(()), |_| {}).await);
+    get_unresolved(wallet.retry_transfer(transfer.clone(), NO_WAIT).await);
+    drop(running);
+    node.finalize_transactions(&[signed]);
+    wallet.retry_transfer(transfer.clone(), WAIT).await.unwrap();
+    node.finalize_until(wallet.send_transfer(transfer, WAIT)).await.unwrap();
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 10);
+}
+
+#[tokio::test]
+async fn rejection_that_a_stale_node_held_as_pending_does_not_decide_a_key() {
+    let [node, stale_node] = [(); 2].map(|()| TestNode::start());
+    let (stale_client, transfer) = (create_client(&[&stale_node]), create_transfer(1, OPENING_BALANCE + 1));
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let unfunded = [get_unresolved(wallet.send_transfer_once(transfer.clone(), "a", NO_WAIT).await)];
+    stale_client.submit_transactions(&unfunded, WAIT.timeout).await.unwrap();
+    let mut blocks = vec![node.finalize_transactions(&unfunded)];
+    blocks.push(node.finalize_transactions(&[node.sign_transfer(2, 0, create_transfer(0, 1))]));
+    let funded = [get_unresolved(wallet.send_transfer_once(transfer.clone(), "a", NO_WAIT).await)];
+    blocks.push(node.finalize_transactions(&funded));
+
+    let stale_wallet = open_wallet(&stale_client).await;
+    let deliver_blocks = |_: &Transaction| {
+        blocks.drain(..).for_each(|block| stale_node.finalize_block(&block));
+        Ok(())
+    };
+    let mut payment = stale_wallet.begin_payment(transfer, Deduplication::Key("a".parse().unwrap())).unwrap();
+    let outcome = payment.settle(WAIT, deliver_blocks, |_| {}).await.unwrap();
+    assert_eq!((outcome.status, &outcome.id), (Status::Final, funded[0].id()));
+}
+
+#[tokio::test]
+async fn keyed_payment_does_not_repeat_a_concurrent_row_of_another_lane() {
+    for loses_slot in [false, true] {
+        let node = TestNode::start();
+        let client = create_client(&[&node]);
+        let (wallet, mut row) = (open_wallet(&client).await, Some(create_transfer(1, 5)));
+        let settle_row = |transaction: &Transaction| {
+            if let Some(row) = row.take() {
+                finalize_row(&node, row);
+                let rival = sign_rival(&node, transaction, Operation::Transfer(create_transfer(2, 1)));
+                node.finalize_transactions(loses_slot.then_some(rival).as_slice());
+            }
+            Ok(())
+        };
+        let mut payment =
+            wallet.begin_payment(create_transfer(1, 5), Deduplication::Key("a".parse().unwrap())).unwrap();
+        let result = node.finalize_until(payment.settle(WAIT, settle_row, |_| {})).await;
+        assert!(matches!(result, Err(Error::ReferenceReuse(_))), "{result:?}");
+        assert_eq!(get_balance_change(&client, 1, "USD").await, 5);
+    }
+}
+
+#[tokio::test]
+async fn cancellation_in_the_next_lane_does_not_hide_the_row_that_has_paid() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let client = create_client(&[&node]);
+    let wallet = open_wallet(&client).await;
+    let stored = wallet.sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap().remove(0);
+    finalize_row(&node, create_transfer(1, 5));
+    let lane = FIRST_BULK_LANE + (stored.body().nonce.unwrap() % u64::from(BULK_LANE_COUNT)) as u16;
+    let cancellation = TransactionBody::create_cancellation(key.address(), lane, 0, node.genesis().operation_fee);
+    node.finalize_transactions(&[cancellation.sign(client.network_id(), &key).unwrap()]);
+    let mut payment = wallet.begin_payment(create_transfer(1, 5), Deduplication::Stored(Some(stored))).unwrap();
+    let outcome = node.finalize_until(payment.settle(WAIT, |_| Ok(()), |_| {})).await.unwrap();
+    assert_eq!((outcome.status, get_balance_change(&client, 1, "USD").await), (Status::Final, 5));
+}
+
+#[tokio::test]
+async fn calls_that_wait_for_a_stalled_node_end_with_their_timeout() {
+    let node = TestNode::start();
+    let proxy = Proxy::start(&node).await;
+    let wallet = open_wallet(&proxy.client).await;
+    proxy.set_mode(ProxyMode::Stall);
+    for result in join_all((1..4).map(|amount| wallet.send_transfer(create_transfer(1, amount), NO_WAIT))).await {
+        let error = result.unwrap_err().to_string();
+        assert!(error.starts_with("the timeout has passed while the call waited"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn call_that_ends_after_a_joined_retry_has_reported_leaves_no_entry() {
+    let node = TestNode::start();
+    let (client, transfer) = (create_client(&[&node]), create_transfer(1, 5));
+    let wallet = open_wallet(&client).await;
+    let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+    get_unresolved(running.settle(NO_WAIT, |_| Ok(()), |_| {}).await);
+    node.finalize_until(wallet.retry_transfer(transfer.clone(), WAIT)).await.unwrap();
+    drop(running);
+    node.finalize_until(wallet.send_transfer(transfer, WAIT)).await.unwrap();
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 10);
+}
+
+#[tokio::test]
+async fn report_of_an_earlier_retry_keeps_the_payment_for_a_later_one() {
+    let node = TestNode::start();
+    let (client, transfer) = (create_client(&[&node]), create_transfer(1, 5));
+    let wallet = open_wallet(&client).await;
+    let signed = get_unresolved(wallet.send_transfer(transfer.clone(), NO_WAIT).await);
+    let mut earlier = wallet.begin_payment(transfer.clone(), Deduplication::Retry).unwrap();
+    get_unresolved(wallet.retry_transfer(transfer.clone(), NO_WAIT).await);
+    node.finalize_until(earlier.settle(WAIT, |_| Ok(()), |_| {})).await.unwrap();
+    assert_eq!(&node.finalize_until(wallet.retry_transfer(transfer, WAIT)).await.unwrap().id, signed.id());
+}
+
+#[tokio::test]
+async fn call_that_has_joined_a_keyed_payment_reports_its_rejection() {
+    let node = TestNode::start();
+    let (client, transfer) = (create_client(&[&node]), create_transfer(1, OPENING_BALANCE + 1));
+    let wallet = open_wallet(&client).await;
+    let unfunded = [get_unresolved(wallet.send_transfer_once(transfer.clone(), "a", NO_WAIT).await)];
+    client.submit_transactions(&unfunded, WAIT.timeout).await.unwrap();
+    let reject_and_fund = |_: &Transaction| {
+        node.finalize_transactions(&unfunded);
+        node.finalize_transactions(&[node.sign_transfer(2, 0, create_transfer(0, 1))]);
+        Ok(())
+    };
+    let mut payment = wallet.begin_payment(transfer, Deduplication::Key("a".parse().unwrap())).unwrap();
+    let outcome = node.finalize_until(payment.settle(WAIT, reject_and_fund, |_| {})).await.unwrap();
+    assert_eq!((outcome.status, &outcome.id), (Status::Rejected, unfunded[0].id()));
+}

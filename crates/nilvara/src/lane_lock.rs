@@ -1,0 +1,107 @@
+//! Lets the `transfer` commands of one machine take turns in a lane, so that no two sign one sequence number.
+
+use std::{
+    fs::{File, TryLockError},
+    path::Path,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use nilvara_api::Lane;
+use nilvara_client::{Client, PaymentJournal};
+use nilvara_types::{PublicKey, Transaction};
+use tokio::time::{sleep, timeout};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const PROPAGATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Held from choosing a sequence number until a node has its transaction.
+pub struct LaneLock {
+    _file: File,
+    sender: PublicKey,
+    lane: u16,
+}
+
+impl LaneLock {
+    /// Waits for the lock, and then until the nodes have the transaction of the previous command, which may have used
+    /// other nodes. One that is missing after twice the delay bound counts as lost.
+    pub async fn acquire(client: &Client, key_file: &Path, sender: PublicKey, lane: u16) -> Result<Self> {
+        let journal = PaymentJournal::default();
+        // Lane 0 prefers the key file, which earlier releases lock. Either may be unusable: the state directory may be
+        // read-only, and NFS locks only files that are open for writing.
+        let mut files =
+            [File::open(key_file).map_err(Into::into), journal.open_lane_lock(&sender, lane).map_err(Into::into)];
+        if lane != 0 {
+            files.reverse();
+        }
+        let file = lock_either_file(files, key_file).await?;
+        let max_age = Duration::from_millis(client.genesis().parameters.delay_bound_ms) * 2;
+        if let Some((sequence, age)) = journal.read_last_sequence(&sender, lane).filter(|(_, age)| *age < max_age) {
+            let _ = timeout(max_age - age, wait_for_sequence(client, &sender, lane, sequence)).await;
+        }
+        Ok(Self { _file: file, sender, lane })
+    }
+
+    /// Tells the next command about `accepted`, which a node holds.
+    pub fn release(self, accepted: &Transaction) {
+        if accepted.body().lane == self.lane {
+            // Without the record, the next command can lose a conflict, which it reports.
+            let _ = PaymentJournal::default().write_last_sequence(&self.sender, self.lane, accepted.body().sequence);
+        }
+    }
+}
+
+/// Also returns if no node answers.
+async fn wait_for_sequence(client: &Client, sender: &PublicKey, lane: u16, sequence: u64) {
+    let has_sequence = |view: &Lane| {
+        view.lane == lane
+            && (view.next_sequence > sequence || view.pending_sequences.iter().any(|range| range.last >= sequence))
+    };
+    while let Ok(accounts) = client.list_account_views(sender).await
+        && !accounts.iter().flat_map(|account| &account.lanes).any(has_sequence)
+    {
+        sleep(PROPAGATION_POLL_INTERVAL).await;
+    }
+}
+
+async fn lock_either_file([preferred, fallback]: [Result<File>; 2], key_file: &Path) -> Result<File> {
+    if let Ok(file) = preferred
+        && wait_for_lock(&file, key_file).await.is_ok()
+    {
+        return Ok(file);
+    }
+    let file = fallback?;
+    wait_for_lock(&file, key_file).await.with_context(|| format!("cannot lock the lane of {}", key_file.display()))?;
+    Ok(file)
+}
+
+async fn wait_for_lock(file: &File, key_file: &Path) -> std::io::Result<()> {
+    let mut is_waiting = false;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(()),
+            Err(TryLockError::WouldBlock) => {}
+            Err(TryLockError::Error(error)) => return Err(error),
+        }
+        if !std::mem::replace(&mut is_waiting, true) {
+            eprintln!("Waiting for another command that is sending a transfer with {}", key_file.display());
+        }
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use rustix::fs::{Mode, OFlags};
+
+    use super::*;
+
+    /// `flock` fails with `EBADF` for `O_PATH`, as it does for a read-only descriptor on NFS.
+    #[tokio::test]
+    async fn key_file_that_cannot_be_locked_is_replaced_with_the_fallback() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let unlockable = File::from(rustix::fs::open(file.path(), OFlags::PATH, Mode::empty()).unwrap());
+        let _lock = lock_either_file([Ok(unlockable), Ok(file.reopen().unwrap())], file.path()).await.unwrap();
+        assert!(matches!(file.as_file().try_lock(), Err(TryLockError::WouldBlock)));
+    }
+}

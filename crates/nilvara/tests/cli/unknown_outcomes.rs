@@ -1,0 +1,103 @@
+//! Exit code 1 needs proof that the payment was not made.
+
+use nilvara_http::{
+    SubmitError,
+    test_node::{TestNode, create_transfer, derive_address},
+};
+use nilvara_types::PendingReason;
+
+use crate::{
+    retries::{create_key_directory, format_transfer_arguments, run_on_node, run_with_blocks, write_payment_file},
+    run_command,
+};
+
+#[tokio::test]
+async fn refusal_of_a_keyed_transfer_is_an_unknown_outcome() {
+    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+    node.set_submit_hook(|_| Some(Err(SubmitError::InvalidSignature)));
+    assert_eq!(run_on_node(&directory, &node, &arguments).await.exit_code, 1);
+    assert_eq!(run_on_node(&directory, &node, &format!("{arguments} --idempotency-key a")).await.exit_code, 3);
+}
+
+#[tokio::test]
+async fn transaction_that_a_row_has_replaced_does_not_read_as_unpaid() {
+    for (amount, reference, exit_code) in [(1, "INV-1".to_owned(), 3), (2, find_colliding_reference(), 1)] {
+        let (directory, node) = (create_key_directory(), TestNode::start());
+        let (sender, recipient) = (derive_address(0), derive_address(10));
+        let options = format!("--to {recipient} --amount {amount} --asset USD --reference {reference} --output 1.json");
+        run_on_node(&directory, &node, &format!("draft transfer --account {sender} {options}")).await.parse_json(0);
+        assert_eq!(run_command(directory.path(), "draft sign 1.json --key 0.key").await.exit_code, 0);
+        write_payment_file(&directory);
+        run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0);
+        let status = run_with_blocks(&directory, &node, "draft submit 1.json").await.parse_json(exit_code);
+        assert_eq!(status["reason"], "guard_conflict");
+        run_on_node(&directory, &node, &format!("status --wait {}", status["id"].as_str().unwrap()))
+            .await
+            .parse_json(3);
+    }
+}
+
+/// Returns another reference with the lock of `INV-1`.
+fn find_colliding_reference() -> String {
+    let compute_lane = |reference: &str| nilvara_client::PaymentKey::new(derive_address(10), reference).compute_lane();
+    (1..)
+        .map(|index: u32| index.to_string())
+        .find(|reference| compute_lane(reference) == compute_lane("INV-1"))
+        .unwrap()
+}
+
+#[tokio::test]
+async fn keyed_transfer_that_has_lost_to_its_repetition_does_not_read_as_unpaid() {
+    let (directory, nodes) = (create_key_directory(), [TestNode::start(), TestNode::start()]);
+    let arguments = format!("{} --idempotency-key a", format_transfer_arguments());
+    let loser =
+        run_on_node(&directory, &nodes[0], &format!("{arguments} --no-wait --expires-in 1m")).await.parse_json(0);
+    run_on_node(&directory, &nodes[1], &format!("{arguments} --no-wait")).await.parse_json(0);
+    nodes[0].finalize_block(&nodes[1].finalize_mempool());
+    for options in ["", " --max-risk 1e-20"] {
+        let arguments = format!("status --wait {}{options}", loser["id"].as_str().unwrap());
+        assert_eq!(run_on_node(&directory, &nodes[0], &arguments).await.parse_json(3)["reason"], "conflict");
+    }
+}
+
+#[tokio::test]
+async fn find_denies_a_payment_only_with_a_current_history_and_nothing_pending() {
+    let (directory, node, find) = (create_key_directory(), TestNode::start(), "find --key 0.key --reference INV-1");
+    assert_eq!(run_on_node(&directory, &node, find).await.exit_code, 1);
+    node.stop_server();
+    assert_eq!(run_on_node(&directory, &node, find).await.exit_code, 3);
+    node.start_server();
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    assert_eq!(run_on_node(&directory, &node, find).await.exit_code, 3);
+    node.update_consensus(|status| status.withheld_reason = None);
+    run_on_node(&directory, &node, &format!("{} --no-wait", format_transfer_arguments())).await.parse_json(0);
+    assert_eq!(run_on_node(&directory, &node, find).await.exit_code, 3);
+    assert_eq!(run_with_blocks(&directory, &node, find).await.exit_code, 0);
+}
+
+#[tokio::test]
+async fn successor_denies_no_payment_of_its_predecessor() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    let block = node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
+    let successor =
+        TestNode::start_with(&node.genesis().format_successor_name(&block.block.hash()), Default::default());
+    for (arguments, waiver, exit_code) in [
+        (format!("cancel {} --key 0.key", block.payload[0].id()), "--ignore-predecessor", 0),
+        ("find --key 0.key --reference INV-1".into(), "--from-height 1", 1),
+    ] {
+        assert_eq!(run_with_blocks(&directory, &successor, &arguments).await.exit_code, 3, "{arguments}");
+        assert_eq!(
+            run_with_blocks(&directory, &successor, &format!("{arguments} {waiver}")).await.exit_code,
+            exit_code
+        );
+    }
+}
+
+#[tokio::test]
+async fn statement_is_open_while_no_final_block_has_reached_its_first_date() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    node.finalize_mempool();
+    let arguments = format!("statement --key 0.key --from-date 1970-01-02 --to-height 1 --node {}", node.url());
+    let output = run_command(directory.path(), &arguments).await;
+    assert!(output.stderr.contains("none (open"), "{}", output.stderr);
+}

@@ -1,0 +1,55 @@
+"""Empty files beside the entries of the payment journal. The Rust SDK shares them. All need the directory's lock.
+
+`CALL.DIGITS.RETRY.retry` states that the retry with the id `RETRY` has started while call `CALL` ran, and has not
+reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `DIGITS` are
+the significant digits of the amount, which a retry knows before it has the genesis.
+
+`CALL.reported` states that some call has reported the payment. Once the entry is unlocked, it counts only while it has
+a `retry` marker.
+"""
+
+import os
+from pathlib import Path
+
+
+def _get_call_id(path: Path) -> str:
+    return path.name.partition(".")[0].rpartition("-")[2]
+
+
+class Markers:
+    """The markers that concern the entry at `path`. Amounts are in minor units."""
+
+    def __init__(self, path: Path) -> None:
+        self._directory, self._call_id = path.parent, _get_call_id(path)
+        self._report_path = self._directory / f"{self._call_id}.reported"
+
+    def add_retry(self, amount: int, retry_path: Path) -> None:
+        (self._directory / f"{self._format_prefix(amount)}{_get_call_id(retry_path)}.retry").touch()
+
+    def has_retry(self, amount: int) -> bool:
+        return bool(self._list_paths(self._format_prefix(amount), ".retry"))
+
+    def withdraw_retry(self) -> None:
+        """Removes the markers that this call, as a retry, has added to other entries."""
+        for path in self._list_paths("", f".{self._call_id}.retry"):
+            path.unlink()
+
+    def mark_reported(self) -> None:
+        self._report_path.touch()
+
+    def is_reported(self) -> bool:
+        return self._report_path.exists()
+
+    def is_resolved(self, amount: int) -> bool:
+        return self.is_reported() and not self.has_retry(amount)
+
+    def remove_all(self) -> None:
+        for path in self._list_paths(self._call_id, ".retry", ".reported"):
+            path.unlink()
+
+    def _format_prefix(self, amount: int) -> str:
+        return f"{self._call_id}.{str(amount).strip('0')}."
+
+    def _list_paths(self, prefix: str, *suffixes: str) -> list[Path]:
+        names = os.listdir(self._directory)
+        return [self._directory / name for name in names if name.startswith(prefix) and name.endswith(suffixes)]

@@ -1,0 +1,89 @@
+"""Clients in forked processes, in threads, and behind a URL whose answers change."""
+
+import subprocess
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+
+from devnet import Devnet, create_address
+from nilvara import Client, RequestError, Transfer, Wallet
+from nilvara._history import scan_lane
+from nilvara._nodes import Node
+
+# Prints the local port of a request in the child, and then in the parent.
+FORK_SCRIPT = """
+import os, sys
+from nilvara import Client
+client = Client(sys.argv[1])
+if os.fork():
+    os.wait()
+response = client.pool.nodes[0]._send_request("status", None)
+print(response.connection.sock.getsockname()[1])
+"""
+WORKER_SCRIPT = """
+import sys, threading
+from nilvara import Client
+def read_balances():
+    threading.main_thread().join()
+    print(Client(sys.argv[2:]).get_balances(sys.argv[1])["USD"] > 0)
+threading.Thread(target=read_balances).start()
+"""
+
+
+def run_script(script: str, *arguments: str) -> str:
+    return subprocess.run([sys.executable, "-c", script, *arguments], stdout=subprocess.PIPE, text=True).stdout
+
+
+def test_forked_process_opens_its_own_connection(devnet: Devnet) -> None:
+    child_port, parent_port = run_script(FORK_SCRIPT, devnet.urls[0]).split()
+    assert child_port != parent_port
+
+
+def test_worker_thread_outlives_the_main_thread(devnet: Devnet) -> None:
+    assert run_script(WORKER_SCRIPT, devnet.keys[0].address, *devnet.urls) == "True\n"
+
+
+def test_response_to_another_request_is_refused(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
+    client, address, other_address = Client(devnet.urls[0]), devnet.keys[1].address, create_address()
+    Wallet(client, devnet.keys[1], 121).send_transfer(Transfer(other_address, "USD", 1))
+    send_request = Node._send_request
+
+    def misroute_request(node: Node, path: str, *arguments: Any, **options: Any) -> Any:
+        return send_request(node, path.replace(other_address, address), *arguments, **options)
+
+    monkeypatch.setattr(Node, "_send_request", misroute_request)
+    with pytest.raises(RequestError, match="does not match"):
+        client.get_balances(other_address)
+    with pytest.raises(RequestError, match="incomplete"):
+        list(scan_lane(client.pool, other_address, 121, range(1), 1))
+
+
+def test_url_that_starts_to_serve_another_network_is_refused(devnet: Devnet, monkeypatch: pytest.MonkeyPatch) -> None:
+    client, send_request = Client(devnet.urls[0]), Node._send_request
+    client.get_balances(devnet.keys[0].address)
+
+    def replace_network_id(*arguments: Any, **options: Any) -> Any:
+        response = send_request(*arguments, **options)
+        response.headers["nilvara-network-id"] = "0" * 64
+        return response
+
+    monkeypatch.setattr(Node, "_send_request", replace_network_id)
+    with pytest.raises(RequestError, match="serves network"):
+        client.get_balances(devnet.keys[0].address)
+
+
+def test_calls_wait_together_and_sign_nothing_after_their_timeout(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wallet, barrier = Wallet(devnet.client, devnet.keys[1], 122), threading.Barrier(3, timeout=60)
+    monkeypatch.setattr("nilvara.wallet.compute_expiry_height", lambda *_: barrier.wait())
+    monkeypatch.setattr("nilvara.wallet.MIN_PREPARATION_TIMEOUT", 0, raising=False)
+    with ThreadPoolExecutor(3) as executor:
+        transfers = [Transfer(create_address(), "USD", 1) for _ in range(3)]
+        calls = [executor.submit(wallet.send_transfer, transfer, timeout=0) for transfer in transfers]
+    for call in calls:
+        with pytest.raises(RequestError, match="timeout has passed"):
+            call.result()

@@ -1,0 +1,211 @@
+"""Repeated payments beside other calls, rows of `pay`, stale nodes and a replaced network."""
+
+import os
+import socket
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from devnet import Devnet, create_address, run_command, start_command
+from nilvara import (
+    Account,
+    Client,
+    Genesis,
+    InvalidInputError,
+    NilvaraError,
+    RejectedError,
+    SecretKey,
+    SigningPolicy,
+    Transaction,
+    Transfer,
+    UnresolvedError,
+    Wallet,
+    _shared_lane,
+)
+from nilvara._operations import NOOP_TAG
+from nilvara._payment_key import SHARED_LANES
+from nilvara.transaction import sign_transaction
+
+
+@pytest.fixture
+def client(devnet: Devnet) -> Client:
+    """One node, so that each read follows the earlier outcomes."""
+    return Client(devnet.urls[0])
+
+
+def create_funded_key(devnet: Devnet, client: Client) -> SecretKey:
+    key = SecretKey(os.urandom(32))
+    Wallet(client, devnet.keys[1], 130).send_transfer(Transfer(key.address, "NIL", "0.1"))
+    return key
+
+
+def intercept_first_submission(wallet: Wallet, callback: Callable[[Transaction], object]) -> None:
+    settle_transactions = wallet._settle_with_gap_filling
+
+    def run_callback(transactions: list[Transaction], *arguments: Any) -> Any:
+        del wallet._settle_with_gap_filling
+        callback(transactions[0])
+        return settle_transactions(transactions, *arguments)
+
+    wallet._settle_with_gap_filling = run_callback  # type: ignore[method-assign]
+
+
+def pay_row(devnet: Devnet, directory: Path, transfer: Transfer, idempotency_key: str = "") -> None:
+    row = ",".join(map(str, [*transfer, idempotency_key]))
+    (directory / "rows.csv").write_text(f"recipient,asset,amount,reference,idempotency_key\n{row}\n")
+    run_command("pay", directory / "rows.csv", "--key", devnet.key_files[1], "--node", devnet.urls[0])
+
+
+def test_report_resolves_the_entries_of_all_joined_retries(devnet: Devnet, client: Client) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 131), Transfer(create_address(), "USD", 1)
+    intercept_first_submission(wallet, lambda _: wallet.send_transfer(transfer, is_retry=True, timeout=0))
+    with pytest.raises(UnresolvedError):
+        wallet.send_transfer(transfer)
+    for is_retry in (True, False):
+        wallet.send_transfer(transfer, is_retry=is_retry)
+    assert client.get_balances(transfer.recipient)["USD"] == 2
+
+
+def test_retry_finds_a_call_that_had_not_signed_even_after_its_end(
+    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 132), Transfer(create_address(), "USD", 1)
+
+    def retry_before_signing() -> int:
+        with pytest.raises(UnresolvedError, match="about to sign"):
+            wallet.send_transfer(transfer, is_retry=True)
+        return 1 << 60
+
+    with monkeypatch.context() as patch:
+        patch.setattr(wallet, "_get_expiry_height", retry_before_signing)
+        outcome = wallet.send_transfer(transfer)
+    assert wallet.send_transfer(transfer, is_retry=True).id == outcome.id
+
+
+def test_retry_after_a_crash_before_signing_does_not_claim_a_running_payment(devnet: Devnet, client: Client) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 133), Transfer(create_address(), "USD", 1)
+    arguments = ["transfer", "--key", devnet.key_files[1], "--to", transfer.recipient, "--asset", "USD", "--amount", 1]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        url = f"http://127.0.0.1:{server.getsockname()[1]}"
+        with start_command(*arguments, "--node", url) as process, server.accept()[0]:
+            process.kill()
+            process.wait()
+
+    def retry_payment(_: Transaction) -> None:
+        with pytest.raises(NilvaraError, match="crashed before it signed"):
+            wallet.send_transfer(transfer, is_retry=True)
+        Wallet(client, devnet.keys[1], 137).send_transfer(transfer)
+
+    intercept_first_submission(wallet, retry_payment)
+    wallet.send_transfer(transfer)
+    assert client.get_balances(transfer.recipient)["USD"] == 2
+
+
+def test_call_that_ends_after_a_joined_retry_has_reported_leaves_no_entry(devnet: Devnet, client: Client) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 138), Transfer(create_address(), "USD", 1)
+
+    def retry_and_interrupt(_: Transaction) -> None:
+        wallet.send_transfer(transfer, is_retry=True)
+        raise KeyboardInterrupt
+
+    intercept_first_submission(wallet, retry_and_interrupt)
+    with pytest.raises(KeyboardInterrupt):
+        wallet.send_transfer(transfer)
+    wallet.send_transfer(transfer)
+    assert client.get_balances(transfer.recipient)["USD"] == 2
+
+
+def test_command_that_reaches_no_node_keeps_the_entry_of_a_running_call(devnet: Devnet, client: Client) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 139), Transfer(create_address(), "USD", "1.50")
+    arguments = ["transfer", "--key", devnet.key_files[1], "--to", transfer.recipient, "--asset", "USD", "--retry"]
+    with socket.socket() as closed_port:
+        closed_port.bind(("127.0.0.1", 0))
+        arguments += ["--amount", "1,5", "--node", f"http://127.0.0.1:{closed_port.getsockname()[1]}"]
+        intercept_first_submission(wallet, lambda _: run_command(*arguments, expected_exit_code=3))
+        outcome = wallet.send_transfer(transfer)
+    assert wallet.send_transfer(transfer, is_retry=True).id == outcome.id
+
+
+def test_rejection_of_a_joined_attempt_decides_a_key_unless_a_later_one_has_paid(
+    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key, transfer, attempts = create_funded_key(devnet, client), Transfer(create_address(), "USD", 1), []
+    wallet = Wallet(client, key)
+    intercept_first_submission(wallet, attempts.append)
+    with pytest.raises(RejectedError, match="insufficient_funds"):
+        wallet.send_transfer(transfer, idempotency_key="a")
+    Wallet(client, devnet.keys[1], 130).send_transfer(Transfer(key.address, "USD", 1))
+    stale_head, fetch_lane_head = _shared_lane.LaneHead(1, 0, {attempts[0].to_hex()}), _shared_lane.fetch_lane_head
+    heads = [stale_head]
+    monkeypatch.setattr(_shared_lane, "fetch_lane_head", lambda *slot: heads.pop() if heads else fetch_lane_head(*slot))
+    # A call that has joined the attempt makes no further one.
+    with pytest.raises(RejectedError, match="insufficient_funds"):
+        Wallet(client, key).send_transfer(transfer, idempotency_key="a")
+    outcome = wallet.send_transfer(transfer, idempotency_key="a")
+    heads.append(stale_head)
+    assert Wallet(client, key).send_transfer(transfer, idempotency_key="a").id == outcome.id
+
+
+@pytest.mark.parametrize("loses_slot", [False, True])
+def test_keyed_payment_does_not_repeat_a_concurrent_keyed_row(
+    devnet: Devnet, client: Client, tmp_path: Path, loses_slot: bool
+) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1]), Transfer(create_address(), "USD", 1, "INV-1")
+
+    def settle_rivals(signed: Transaction) -> None:
+        pay_row(devnet, tmp_path, transfer, f"row-{loses_slot}")
+        operations = [Transfer(create_address(), "USD", 1).to_operation(client.genesis)]
+        rival = sign_transaction(client.genesis, devnet.keys[1], signed.lane, signed.sequence, 1 << 60, operations)
+        wallet.settle_transactions([rival] * loses_slot)
+
+    intercept_first_submission(wallet, settle_rivals)
+    with pytest.raises(InvalidInputError, match="a row of"):
+        wallet.send_transfer(transfer, idempotency_key=f"transfer-{loses_slot}")
+
+
+def test_cancellation_in_the_next_lane_does_not_hide_the_row_that_has_paid(
+    devnet: Devnet, client: Client, tmp_path: Path
+) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 134), Transfer(create_address(), "USD", 1, "INV-1")
+
+    def pay_and_cancel(transaction: Transaction) -> None:
+        pay_row(devnet, tmp_path, transfer)
+        lane = SHARED_LANES[(transaction.nonce or 0) % len(SHARED_LANES)]
+        sequence = _shared_lane.fetch_lane_head(client.pool, wallet.address, lane).next_sequence
+        noop = sign_transaction(client.genesis, devnet.keys[1], lane, sequence, 1 << 60, [NOOP_TAG], 0)
+        Wallet(client, devnet.keys[1], 135).settle_transactions([noop])
+
+    intercept_first_submission(wallet, pay_and_cancel)
+    wallet.send_transfer(transfer)
+    assert client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_draft_that_a_row_has_replaced_is_not_reported_unpaid(devnet: Devnet, client: Client, tmp_path: Path) -> None:
+    account, transfer = Account(client, devnet.keys[1].address), Transfer(create_address(), "USD", 1, "INV-1")
+    draft = account.prepare_transfers([transfer]).add_signature(devnet.keys[1])
+    pay_row(devnet, tmp_path, transfer)
+    with pytest.raises(UnresolvedError, match="a row of"):
+        account.submit_draft(draft)
+
+
+def test_one_of_two_policy_changes_from_one_state_settles(devnet: Devnet, client: Client) -> None:
+    key = create_funded_key(devnet, client)
+    account = Account(client, key.address)
+    policies = [SigningPolicy(1, [key.address, create_address()]) for _ in range(2)]
+    drafts = [account.prepare_policy(policy).add_signature(key) for policy in policies]
+    account.submit_draft(drafts[0])
+    with pytest.raises(RejectedError, match="conflict"):
+        account.submit_draft(drafts[1])
+
+
+def test_successor_denies_no_transaction_of_its_predecessor(devnet: Devnet, client: Client, genesis: Genesis) -> None:
+    assert Genesis(genesis.document | {"name": f"a after {'0' * 64}"}).is_successor and not genesis.is_successor
+    client.genesis.is_successor, key = True, devnet.keys[1]
+    foreign = sign_transaction(genesis, key, 136, 0, 1 << 60, [NOOP_TAG], 7)
+    with pytest.raises(UnresolvedError, match="has replaced"):
+        Account(client, key.address).cancel_transaction(foreign.id, key)
+    assert Account(client, key.address, ignore_predecessor=True).cancel_transaction(foreign.id, key)
+    with pytest.raises(UnresolvedError, match="has replaced"):
+        Wallet(client, key, 136).settle_transactions([foreign])
