@@ -4,15 +4,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
+use nilvara_config::FileError;
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::{AdmissionError, LedgerReader};
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, BlockRisk, Genesis, Hash, PublicKey, Transaction};
+use nilvara_types::{Block, BlockRisk, Genesis, Hash, OpeningBalance, PublicKey, Transaction};
 use tokio::sync::watch;
 
-/// No method may block: the server calls them on its runtime threads.
+/// No method but [`Self::read_opening_balances`] may block: the server calls them on its runtime threads.
 pub trait Backend: Send + Sync + 'static {
     fn genesis(&self) -> &Genesis;
+
+    fn read_opening_balances(&self) -> Result<Vec<OpeningBalance>, FileError>;
 
     /// The node's mining key.
     fn miner(&self) -> PublicKey;

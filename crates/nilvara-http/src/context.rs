@@ -1,6 +1,6 @@
 //! The state that all requests share, and the limits on their resources.
 
-use std::{num::NonZeroUsize, sync::Arc};
+use std::{num::NonZeroUsize, ops::RangeInclusive, sync::Arc};
 
 use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
@@ -15,7 +15,7 @@ use crate::{
     Backend, FinalityState,
     error::{HttpError, Result},
     limits::{CONNECTION, Limit, Permit},
-    past_balances::RecentSamples,
+    past_balances::{OpeningState, RecentSamples},
     risk::EpochFiguresCache,
     worker_pool::WorkerPool,
 };
@@ -57,6 +57,7 @@ pub struct Context {
     pub streams: Limit,
     pub epoch_figures: EpochFiguresCache,
     pub recent_samples: Mutex<RecentSamples>,
+    pub opening_state: OpeningState,
     pools: [WorkerPool; 2],
     blocks: Mutex<LruCache<u64, Arc<OnceCell<StoredBlock>>>>,
 }
@@ -78,6 +79,7 @@ impl Context {
             streams: Limit::new(connection_count / 4, "streams"),
             epoch_figures: EpochFiguresCache::default(),
             recent_samples: Mutex::default(),
+            opening_state: OpeningState::default(),
             pools: ["api-reads", "api-scans"].map(|name| WorkerPool::start(name, connection_count)),
             blocks: Mutex::new(LruCache::new(CACHED_BLOCK_COUNT)),
         }
@@ -118,12 +120,29 @@ impl Context {
         lookup.into_option().ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
     }
 
-    /// Checks that the store holds every final block from `first_height` on.
-    pub fn check_history(&self, first_height: u64) -> Result<()> {
-        if first_height < self.backend.store().get_first_contiguous_height() {
-            return Err(self.create_history_error(&format!("every block from height {first_height} on")));
+    /// Unlike [`Self::read_executed_block`], also returns a block that is not reported yet.
+    pub fn read_stored_block(&self, height: u64) -> Result<ExecutedBlock> {
+        let found = self.backend.store().read_executed_block(height)?.into_option();
+        Ok(found.ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))?.0)
+    }
+
+    /// Returns the maximal range around `height` in which the store holds every final block. Reads the store if `height` is
+    /// below a gap.
+    pub fn find_held_range(&self, height: u64) -> Result<RangeInclusive<u64>> {
+        let (store, first_height) = (self.backend.store(), self.backend.store().get_first_contiguous_height());
+        if height >= first_height {
+            return Ok(first_height..=u64::MAX);
         }
-        Ok(())
+        let range = store.list_held_ranges().into_iter().find(|range| range.contains(&height));
+        range.ok_or_else(|| self.create_history_error(&format!("the block at height {height}")))
+    }
+
+    /// Checks that the store holds every final block of `heights`.
+    pub fn check_history(&self, heights: RangeInclusive<u64>) -> Result<()> {
+        match *self.find_held_range(*heights.start())?.end() {
+            end if end < *heights.end() => Err(self.create_history_error(&format!("the block at height {}", end + 1))),
+            _ => Ok(()),
+        }
     }
 
     pub fn create_history_error(&self, subject: &str) -> HttpError {

@@ -130,16 +130,15 @@ fn find_heights(
 ) -> Result<(Vec<u64>, u64)> {
     let store = context.backend.store();
     let last_height = last_height.min(first_height + MAX_PROBES_PER_PAGE / filter.accounts.len().max(1) as u64);
-    let mut heights = Vec::new();
+    let (mut heights, last_height) = (Vec::new(), last_height.min(*context.find_held_range(first_height)?.end()));
     if filter.accounts.is_empty() {
         heights.extend((first_height..=last_height).take(MAX_BLOCKS_PER_PAGE));
     }
-    context.check_history(first_height)?;
     for account in filter.accounts.iter() {
         heights.extend(store.find_account_heights(account, first_height..=last_height, MAX_BLOCKS_PER_PAGE)?);
     }
     // Checked before and after the index reads, because the history can grow downward or be pruned meanwhile.
-    context.check_history(first_height)?;
+    context.check_history(first_height..=last_height)?;
     heights.sort_unstable();
     heights.dedup();
     heights.truncate(MAX_BLOCKS_PER_PAGE);

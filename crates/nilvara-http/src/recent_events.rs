@@ -46,20 +46,27 @@ pub async fn read_recent_page(
     let newest_height = get_last_height(cursor);
     context.check_final(newest_height)?;
     let mut page = PageBuilder::new(AccountFilter::new([account]), cursor, query.limit)?;
-    if newest_height > 0 {
-        context.check_history(newest_height)?;
-    }
     let filter = query.reference.map(|reference| ReferenceFilter::new(reference, query.normalize));
     let (connection, mut transaction_count) = (CONNECTION.get(), 0);
     let _client_permit = connection.client.block_reader_permits.acquire().await;
     let _permit = context.block_reader_permits.acquire().await;
     for _ in 0..MAX_SCANNED_BLOCK_COUNT {
         let (last_height, filter) = (get_last_height(page.cursor), filter.clone());
-        let previous_first_height = context.backend.store().get_first_contiguous_height();
-        let find_height = move |context: &Context| find_last_height(context, &account, last_height);
-        let height = context.run_blocking(Pool::Scans, find_height).await?;
-        // Pruning and fetching old blocks change the index concurrently, so it was complete only above both heights.
-        let first_height = context.backend.store().get_first_contiguous_height().max(previous_first_height);
+        let find_height = move |context: &Context| {
+            let find_first_height = || context.find_held_range(last_height).map(|range| *range.start());
+            let (previous_first_height, height) =
+                (find_first_height()?, find_last_height(context, &account, last_height)?);
+            // Pruning and fetching old blocks change the index concurrently, so it was complete only above both heights.
+            Ok((height, find_first_height()?.max(previous_first_height)))
+        };
+        if last_height == 0 {
+            break;
+        }
+        let (height, first_height) = match context.run_blocking(Pool::Scans, find_height).await {
+            // The next page reports the missing block.
+            Err(_) if page.cursor < Cursor::new(cursor.height, cursor.index) => break,
+            result => result?,
+        };
         let Some(height) = height.filter(|&height| height >= first_height) else {
             page.cursor = page.cursor.min(Cursor::from_height(first_height));
             break;

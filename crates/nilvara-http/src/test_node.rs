@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::{Cursor, PeerView};
-use nilvara_config::ApiConfig;
+use nilvara_config::{ApiConfig, FileError};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::{Admission, Ledger, LedgerReader, MempoolLimits, Origin, Selection, SnapshotImporter};
 use nilvara_storage::{SnapshotMetadata, Store, StoreOptions, StoreReader};
@@ -37,7 +37,7 @@ fn derive_signer_key(epoch: u64) -> SecretKey {
     SecretKey::derive_insecure("test-signer", epoch)
 }
 
-fn build_signer_table(epoch: u64) -> SignerTable {
+pub fn build_signer_table(epoch: u64) -> SignerTable {
     let signers = vec![Signer { key: derive_signer_key(epoch).public_key(), weight: 1 }];
     SignerTable { signers, signer_risk: BLOCK_RISK.signer_risk }
 }
@@ -56,6 +56,7 @@ type SubmitHook = Box<dyn FnMut(&Transaction) -> Option<Result<(), SubmitError>>
 
 struct TestBackend {
     genesis: Arc<Genesis>,
+    opening_balances: Vec<OpeningBalance>,
     network_id: NetworkId,
     writers: Mutex<(Ledger, Store)>,
     ledger: LedgerReader,
@@ -91,9 +92,20 @@ impl TestNode {
 
     /// Each later epoch has one signer. The certificates of epoch 0 are invalid for any other `founders` than the default.
     pub fn start_with_founders(network_name: &str, config: ApiConfig, founders: Vec<Signer>) -> Self {
+        Self::start_with_balances(network_name, config, founders, &[])
+    }
+
+    /// `further_balances` follow those of accounts 0 to 3.
+    pub fn start_with_balances(
+        network_name: &str,
+        config: ApiConfig,
+        founders: Vec<Signer>,
+        further_balances: &[OpeningBalance],
+    ) -> Self {
         let list_balances =
             |account| (0..3).map(move |asset| OpeningBalance { account, asset, amount: OPENING_BALANCE });
-        let balances: Vec<_> = (0..4).map(derive_address).flat_map(list_balances).collect();
+        let balances: Vec<_> =
+            (0..4).map(derive_address).flat_map(list_balances).chain(further_balances.iter().copied()).collect();
         let parameters =
             Parameters { epoch_length: EPOCH_LENGTH, snapshot_interval: EPOCH_LENGTH, ..Profile::Fast.to_parameters() };
         let currencies = ["USD", "EUR"].map(|code| Currency { code: code.into(), decimals: 2 });
@@ -105,6 +117,7 @@ impl TestNode {
         let backend = Arc::new(TestBackend {
             network_id: genesis.compute_network_id(),
             genesis,
+            opening_balances: balances,
             ledger: ledger.reader(),
             store: store.create_reader(),
             finality: watch::Sender::new(FinalityState::new(0, ledger.final_hash())),
@@ -363,6 +376,10 @@ impl TestBackend {
 impl Backend for TestBackend {
     fn genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    fn read_opening_balances(&self) -> Result<Vec<OpeningBalance>, FileError> {
+        Ok(self.opening_balances.clone())
     }
 
     fn miner(&self) -> PublicKey {

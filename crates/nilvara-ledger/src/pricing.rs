@@ -56,6 +56,8 @@ pub struct PoolUsage {
     pub capacity: u64,
     /// What one more row adds to its sender's reserve, in minor units of the native asset. `None` if the pool is full.
     pub price: Option<Amount>,
+    /// Whether rewards and guards create no rows in the pool.
+    pub is_nearly_full: bool,
 }
 
 /// The prices in the children of the final block.
@@ -118,6 +120,7 @@ impl PriceSchedule {
                 row_count: self.counts.pools[pool].into(),
                 capacity: self.capacity.get_limit(pool),
                 price: self.compute_row_price(pool),
+                is_nearly_full: self.capacity.is_nearly_full(pool, self.counts.pools),
             });
         StatePrices { accounts, sender_cells, balances, currency: self.compute_currency_price() }
     }

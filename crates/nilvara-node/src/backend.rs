@@ -4,12 +4,13 @@ use std::sync::{Arc, atomic::Ordering};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
+use nilvara_config::{FileError, read_opening_balances};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_http::{Backend, FinalityState, SubmitError};
 use nilvara_ledger::{Admission, LedgerReader};
 use nilvara_network::Network;
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, Genesis, Hash, PendingReason, PublicKey, Transaction};
+use nilvara_types::{Block, Genesis, Hash, OpeningBalance, PendingReason, PublicKey, Transaction};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
@@ -40,6 +41,10 @@ impl NodeBackend {
 impl Backend for NodeBackend {
     fn genesis(&self) -> &Genesis {
         &self.context.genesis
+    }
+
+    fn read_opening_balances(&self) -> Result<Vec<OpeningBalance>, FileError> {
+        read_opening_balances(&self.context.config.genesis_file, self.genesis())
     }
 
     fn miner(&self) -> PublicKey {

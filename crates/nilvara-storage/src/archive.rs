@@ -56,9 +56,12 @@ impl StoreReader {
     fn publish_archived_segment(&self, segment: SegmentId) -> Result<()> {
         let (history, first_height) = (&self.history, segment.first_height);
         let _guard = self.archive_index.coverage_lock.lock();
+        history.view.write().unindexed_segment = Some(segment);
         history.view.write().archived_segments.insert(first_height, segment);
         let result = self.archive_index.add_heights(history, first_height..=segment.number, &self.options);
-        let segments = &mut history.view.write().archived_segments;
+        let mut view = history.view.write();
+        view.unindexed_segment = None;
+        let segments = &mut view.archived_segments;
         match result {
             // A contained segment would hide the blocks that replace its damaged ones.
             Ok(()) => segments.retain(|first, other| *first <= first_height || other.number > segment.number),

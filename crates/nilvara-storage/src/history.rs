@@ -22,6 +22,8 @@ pub struct HistoryView {
     pub active_entries: Vec<HeightEntry>,
     /// The archive's segments by their first height. The `number` of each is its last height.
     pub archived_segments: BTreeMap<u64, SegmentId>,
+    /// The archived segment that the index does not cover yet.
+    pub unindexed_segment: Option<SegmentId>,
     /// From this height on, every block is held with its payload and indexed.
     pub first_contiguous_height: u64,
 }
@@ -142,6 +144,11 @@ impl History {
         self.log_files.read_entry(segment, height)
     }
 
+    pub fn has_logged_payload(&self, height: u64) -> bool {
+        let entry = self.find_log_entry(height);
+        entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.to_summary().encoded_length.is_some()))
+    }
+
     /// Returns the heights from `first_height` on that the log has, without the gaps of installed snapshots.
     pub fn list_log_heights(&self, first_height: u64) -> impl Iterator<Item = u64> {
         let find_next_height = |height: u64| {
@@ -159,9 +166,7 @@ impl History {
     pub fn extend_contiguous_heights(&self) {
         loop {
             let height = self.view.read().first_contiguous_height - 1;
-            let entry = self.find_log_entry(height);
-            let is_logged =
-                entry.is_ok_and(|entry| entry.is_some_and(|entry| entry.to_summary().encoded_length.is_some()));
+            let is_logged = self.has_logged_payload(height);
             let mut view = self.view.write();
             let first_height = match (view.find_archived_segment(height), view.find_log_segment(height)) {
                 _ if view.first_contiguous_height != height + 1 => return,

@@ -12,6 +12,7 @@ mod compaction;
 mod directory;
 mod error;
 mod first_start;
+mod held_ranges;
 mod history;
 mod identity;
 mod index;

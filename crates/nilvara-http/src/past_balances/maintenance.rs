@@ -45,7 +45,7 @@ impl Progress {
             self.counted_height =
                 skipped_height.max(if first_height < self.first_height { 0 } else { self.counted_height });
             self.first_height = first_height;
-            store.remove_span_values_below(first_height)?;
+            store.remove_span_values_below(*store.list_held_ranges()[0].start())?;
         }
         // Counting one missing span per call spreads the backlog after a sync or an upgrade.
         while self.counted_height + SPAN_LENGTH <= final_height {

@@ -1,8 +1,11 @@
-//! An account's balances at a past height: those of a later sample, less the changes in between.
+//! An account's balances at a past height: those of a later sample, less the changes in between. Below a gap in
+//! the stored blocks, the opening balances plus the changes since.
 //!
 //! See `journal/past-balances.md`.
 
 mod maintenance;
+mod opening_state;
+mod rewards;
 mod samples;
 mod vote_counts;
 
@@ -11,12 +14,14 @@ use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 pub use maintenance::maintain_caches;
 use nilvara_api::list_legs;
 use nilvara_types::{Amount, Asset, PublicKey};
+pub use opening_state::OpeningState;
+use opening_state::read_opening_account;
+use rewards::{check_rewards_create_accounts, sum_rewards};
 pub use samples::RecentSamples;
 use samples::{Sample, find_sample};
-use vote_counts::{SPAN_LENGTHS, count_votes, split_heights};
 
 use crate::{
-    balances::list_zero_balances,
+    balances::{list_zero_balances, name_balances},
     context::{Context, Pool},
     error::{HttpError, Result},
 };
@@ -37,17 +42,21 @@ pub async fn compute_past_balances(
     height: u64,
 ) -> Result<BTreeMap<String, Amount>> {
     context.check_final(height)?;
-    context.check_history(height + 1)?;
-    let sample = find_next_sample(context, account, height).await?;
-    let changes = sum_changes(context, account, height + 1..=sample.height).await?;
-    // Concurrent pruning would remove index entries silently.
-    context.check_history(height + 1)?;
+    let (mut balances, changes) = match find_next_sample(context, account, height).await? {
+        Some(sample) => {
+            let changes = sum_changes(context, account, height + 1..=sample.height).await?;
+            (
+                BTreeMap::from_iter(sample.balances),
+                changes.into_iter().map(|(asset, change)| (asset, -change)).collect(),
+            )
+        }
+        None => read_changes_since_genesis(context, account, height).await?,
+    };
     context.check_not_withdrawn(height)?;
 
-    let mut balances = BTreeMap::from_iter(sample.balances);
     for (asset, change) in changes {
         let balance = balances.entry(context.backend.genesis().get_currency(&asset).into_owned().code).or_default();
-        let amount = i128::from(*balance) - change;
+        let amount = i128::from(*balance) + change;
         // In a large state, a miner earns nothing until its account exists. Its balance until then was 0.
         let amount = if asset == Asset::NATIVE { amount.max(0) } else { amount };
         *balance = amount.try_into().map_err(HttpError::from_internal)?;
@@ -56,38 +65,56 @@ pub async fn compute_past_balances(
 }
 
 /// Returns a sample at or above `height`: the first in the spans with transactions of `account`, or else a new one.
-async fn find_next_sample(context: &Arc<Context>, account: PublicKey, height: u64) -> Result<Sample> {
-    let mut next_height = Some(height);
-    while let Some(span_height) = next_height {
+/// Returns `None` if the store lacks a block in between.
+async fn find_next_sample(context: &Arc<Context>, account: PublicKey, height: u64) -> Result<Option<Sample>> {
+    let find_range = move |context: &Context| Ok(context.find_held_range(height + 1).ok());
+    let Some(held_range) = context.run_blocking(Pool::Scans, find_range).await? else { return Ok(None) };
+    let (mut next_height, last_height, mut sample) = (Some(height), *held_range.end(), None);
+    while let Some(span_height) = next_height.filter(|_| sample.is_none()) {
         let search_span = move |context: &Context| {
-            let later_heights = get_span(span_height, SPAN_LENGTH).end() + 1..=u64::MAX;
+            let later_heights = get_span(span_height, SPAN_LENGTH).end() + 1..=last_height;
             let next_height = context.backend.store().find_account_heights(&account, later_heights, 1)?.pop();
             Ok((find_sample(context, &account, span_height, height), next_height))
         };
-        match context.run_blocking(Pool::Scans, search_span).await? {
-            (Some(sample), _) => return Ok(sample),
-            (None, height) => next_height = height,
-        }
+        (sample, next_height) = context.run_blocking(Pool::Scans, search_span).await?;
     }
-    Ok(Sample::read_ledger(context, account))
+    Ok(Some(sample.unwrap_or_else(|| Sample::read_ledger(context, account)))
+        .filter(|sample| sample.height <= last_height))
 }
 
 type Changes = BTreeMap<Asset, i128>;
 
-async fn sum_changes(context: &Arc<Context>, account: PublicKey, mut heights: RangeInclusive<u64>) -> Result<Changes> {
-    let mut vote_count = 0;
-    for part in split_heights(heights.clone(), SPAN_LENGTHS[0]) {
-        vote_count += context.run_blocking(Pool::Scans, move |context| count_votes(context, &account, part)).await?;
+/// Returns the opening balances of `account`, and their changes up to `height`.
+async fn read_changes_since_genesis(
+    context: &Arc<Context>,
+    account: PublicKey,
+    height: u64,
+) -> Result<(BTreeMap<String, Amount>, Changes)> {
+    let changes = sum_changes(context, account, 1..=height).await?;
+    let state = context.run_blocking(Pool::Scans, move |context| read_opening_account(context, &account)).await?;
+    if state.balances.is_empty() && sum_rewards(context, account, 1..=height).await? > 0 {
+        check_rewards_create_accounts(context)?;
     }
-    let vote_rewards = i128::from(vote_count) * i128::from(context.backend.genesis().vote_reward);
-    let mut changes = Changes::from([(Asset::NATIVE, vote_rewards)]);
-    while !heights.is_empty() {
+    Ok((name_balances(context, &state), changes))
+}
+
+async fn sum_changes(context: &Arc<Context>, account: PublicKey, heights: RangeInclusive<u64>) -> Result<Changes> {
+    if heights.is_empty() {
+        return Ok(Changes::new());
+    }
+    let check_history = |heights| context.run_blocking(Pool::Scans, |context| context.check_history(heights));
+    check_history(heights.clone()).await?;
+    let mut changes = Changes::from([(Asset::NATIVE, sum_rewards(context, account, heights.clone()).await?)]);
+    let mut remaining_heights = heights.clone();
+    while !remaining_heights.is_empty() {
         let add_block = move |context: &Context| {
-            let height = add_next_block(context, &account, &heights, &mut changes)?;
-            Ok((height + 1..=*heights.end(), changes))
+            let height = add_next_block(context, &account, &remaining_heights, &mut changes)?;
+            Ok((height + 1..=*remaining_heights.end(), changes))
         };
-        (heights, changes) = context.run_blocking(Pool::Scans, add_block).await?;
+        (remaining_heights, changes) = context.run_blocking(Pool::Scans, add_block).await?;
     }
+    // Concurrent pruning would remove index entries silently.
+    check_history(heights).await?;
     Ok(changes)
 }
 
@@ -102,8 +129,7 @@ fn add_next_block(
     let Some(height) = store.find_account_heights(account, heights.clone(), 1)?.pop() else {
         return Ok(*heights.end());
     };
-    let found = store.read_executed_block(height)?.into_option();
-    let (executed, _) = found.ok_or_else(|| context.create_history_error(&format!("the block at height {height}")))?;
+    let executed = context.read_stored_block(height)?;
     for (index, body) in (0..).zip(executed.payload.iter().map(|transaction| transaction.body())) {
         if body.sender == *account {
             *changes.entry(Asset::NATIVE).or_default() -= i128::from(body.fee);

@@ -13,8 +13,8 @@ use crate::{balances::name_balances, context::Context, error::Result};
 const VALUE_KIND: &str = "balances-1";
 const BYTES_PER_SAMPLED_TRANSACTION: u64 = 64 << 10;
 const MAX_SAMPLED_TRANSACTION_COUNT: u64 = 16;
-/// An account with more currencies is not sampled, which bounds the size of a span's samples.
-const MAX_BALANCE_COUNT: usize = 32;
+/// An account with `n` times as many currencies is sampled at every `n`th height, which bounds the size of the samples.
+const BALANCE_COUNT_PER_HEIGHT: usize = 32;
 
 /// The positive balances of `account` after the block at `height`.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -56,7 +56,9 @@ pub fn sample_block(context: &Context, height: u64) -> Result<()> {
         accounts.extend(leg.into_iter().flat_map(|leg| [leg.sender, leg.recipient]).chain([transaction.body().sender]));
     }
     let samples = accounts.into_iter().map(|account| Sample::read_ledger(context, account));
-    let samples: Vec<_> = samples.filter(|sample| sample.balances.len() <= MAX_BALANCE_COUNT).collect();
+    let is_due =
+        |sample: &Sample| height.is_multiple_of(sample.balances.len().div_ceil(BALANCE_COUNT_PER_HEIGHT).max(1) as u64);
+    let samples: Vec<_> = samples.filter(is_due).collect();
 
     let last_height = *get_span(height, SPAN_LENGTH).end();
     let mut recent = context.recent_samples.lock();
@@ -87,8 +89,27 @@ pub fn find_sample(context: &Context, account: &PublicKey, span_height: u64, min
 
 #[cfg(test)]
 mod tests {
+    use nilvara_types::{Asset, IssuedCurrency, Transfer};
+
     use super::*;
-    use crate::test_node::{TestNode, create_unsigned_transfers, derive_address};
+    use crate::test_node::{TestNode, create_transfer, create_unsigned_transfers, derive_address};
+
+    #[tokio::test]
+    async fn an_account_with_many_currencies_is_sampled_less_often() {
+        let node = TestNode::start();
+        let (context, account) = (node.create_context(), derive_address(1));
+        let sign_issue = |sequence| {
+            let currency = IssuedCurrency::new(&format!("C{sequence}"), derive_address(2)).unwrap();
+            node.sign_transfer(2, sequence, Transfer { asset: Asset::Issued(currency.into()), ..create_transfer(1, 1) })
+        };
+        node.finalize_transactions(&Vec::from_iter((0..40).map(sign_issue)));
+        for transaction in create_unsigned_transfers(5) {
+            sample_block(&context, node.finalize_transactions(&[transaction]).block.height()).unwrap();
+        }
+        let samples = (2..=6).filter_map(|height| find_sample(&context, &account, height, height));
+        let samples: Vec<_> = samples.map(|sample| (sample.height, sample.balances.len())).collect();
+        assert_eq!(samples, [2, 4, 4, 6, 6].map(|height| (height, 43)));
+    }
 
     #[tokio::test]
     async fn samples_of_a_completed_span_survive_a_restart() {

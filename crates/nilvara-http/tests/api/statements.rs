@@ -1,8 +1,9 @@
 //! Past balances, heights by time, and the newest events.
 
-use nilvara_api::{ErrorCode, RecentEventsQuery};
+use nilvara_api::{ErrorCode, HistoryQuery, RecentEventsQuery};
+use nilvara_client::NodeClient;
 use nilvara_http::test_node::*;
-use nilvara_types::Transfer;
+use nilvara_types::{NATIVE_ASSET, OpeningBalance, Signature, Transaction, TransactionBody, Transfer};
 
 use crate::start_node;
 
@@ -60,7 +61,7 @@ async fn a_time_maps_to_the_last_block_before_it() {
     for timestamp_ms in (0..14_000_u64).step_by(500) {
         let view = client.find_height(timestamp_ms).await.unwrap();
         let expected_height = 12.min(timestamp_ms.saturating_sub(1) / 1_000);
-        assert_eq!((view.height, view.is_closed), (expected_height, expected_height < 12), "{timestamp_ms}");
+        assert_eq!((view.height, view.is_closed), (expected_height, expected_height < 10), "{timestamp_ms}");
     }
 }
 
@@ -89,5 +90,58 @@ async fn recent_pages_of_any_length_list_each_matching_event_once() {
             }
         }
         assert_eq!(sequences, (0..30).rev().step_by(step).collect::<Vec<_>>(), "limit {limit}");
+    }
+}
+
+#[tokio::test]
+async fn the_history_below_a_gap_stays_readable() {
+    let ((source, source_client), (node, client)) = (start_node(), start_node());
+    let blocks =
+        create_unsigned_transfers(EPOCH_LENGTH).into_iter().map(|transfer| source.finalize_transactions(&[transfer]));
+    Vec::from_iter(blocks)[..2].iter().for_each(|block| node.finalize_block(block));
+    node.install_snapshot(&source);
+    node.finalize_block(&source.finalize_mempool());
+    let (address, miner) = (derive_address(1), node.genesis().founders[0].key);
+    for (address, height) in
+        [address, miner].into_iter().flat_map(|address| [0, 1, 2, 4].map(|height| (address, height)))
+    {
+        let expected = source_client.get_balances(&address, height).await.unwrap().balances;
+        assert_eq!(client.get_balances(&address, height).await.unwrap().balances, expected);
+    }
+    let page = client.get_history(&address, HistoryQuery::default()).await.unwrap();
+    assert_eq!((page.events.len(), page.next_cursor, page.has_more), (2, node.create_cursor(3, 0), true));
+    let query = RecentEventsQuery { before: Some(page.next_cursor), ..RecentEventsQuery::default() };
+    let recent_page = client.get_recent_events(&address, &query).await.unwrap();
+    assert_eq!((recent_page.events.len(), recent_page.has_more), (2, false));
+    assert_eq!(client.get_block_transactions(2, Default::default()).await.unwrap().events.len(), 1);
+    assert_eq!(client.find_height(1_000).await.unwrap().height, 0);
+    let errors = [
+        client.get_balances(&address, 3).await.unwrap_err(),
+        client
+            .get_history(&address, HistoryQuery { cursor: Some(page.next_cursor), ..Default::default() })
+            .await
+            .unwrap_err(),
+        client.find_height(4_000).await.unwrap_err(),
+    ];
+    assert_eq!(errors.map(|error| error.get_code()), [Some(ErrorCode::HistoryUnavailable); 3]);
+}
+
+#[tokio::test]
+async fn past_balances_count_only_the_rewards_that_the_supply_allowed() {
+    let vote_reward = TestNode::start().genesis().vote_reward;
+    let amount = u64::MAX - 4 * OPENING_BALANCE - 3 * vote_reward;
+    let balances = [OpeningBalance { account: derive_address(4), asset: NATIVE_ASSET, amount }];
+    let node = TestNode::start_with_balances("test", Default::default(), build_signer_table(0).signers, &balances);
+    let (client, miner) = (NodeClient::new(&node.url()).unwrap(), node.genesis().founders[0].key);
+    let mut expected_accounts = Vec::new();
+    for height in 1..=12 {
+        expected_accounts.push(client.get_account(&miner).await.unwrap());
+        // This fee makes room for two further rewards.
+        let body = TransactionBody { fee: 2 * vote_reward, ..create_unsigned_transfers(1)[0].body().clone() };
+        node.finalize_transactions(Transaction::new(body, Signature([0; 64])).ok().filter(|_| height == 6).as_slice());
+    }
+    assert_eq!(expected_accounts[11].balances["NIL"], 5 * vote_reward);
+    for expected in expected_accounts {
+        assert_eq!(client.get_balances(&miner, expected.height).await.unwrap().balances, expected.balances);
     }
 }

@@ -73,7 +73,8 @@ fn no_operation_or_reward_exceeds_the_capacity_at_any_fee() {
         assert_eq!(chain.admit_one(&noop), Err(AdmissionError::LaneCapacity(5_000)));
         chain.append_final(&[derive_key(CAPACITY)], WHOLE_MEMPOOL);
         let StatePrices { accounts, balances, sender_cells, .. } = chain.ledger.reader().get_state_prices();
-        let create_full_pool = |capacity| PoolUsage { row_count: capacity, capacity, price: None };
+        let create_full_pool =
+            |capacity| PoolUsage { row_count: capacity, capacity, price: None, is_nearly_full: true };
         assert_eq!([accounts, balances, sender_cells], [960, 1_920, 3_840].map(create_full_pool));
     }
 }
@@ -148,7 +149,8 @@ fn first_block_of_version_3_raises_the_capacity_of_a_larger_state_once() {
     let payment = create_next_transaction(&chain, 1, 0, &[create_transfer(1_200, USD, 1)]);
     assert_eq!(chain.propose_block(Selection::Given(&[payment])).1.rejections.0, []);
     chain.finalize_block(&rival);
-    let expected = PoolUsage { row_count: 1_201, capacity: expected_capacity, price: Some(ACCOUNT_PRICE) };
+    let expected =
+        PoolUsage { row_count: 1_201, capacity: expected_capacity, price: Some(ACCOUNT_PRICE), is_nearly_full: false };
     assert_eq!(chain.ledger.reader().get_state_prices().accounts, expected);
     chain.restart_from_snapshot(&setup);
     assert_eq!(pay_accounts(&mut chain, 1_200..1_799, USD), None);

@@ -39,6 +39,23 @@ fn flip_bit(path: &Path) {
 }
 
 #[test]
+fn the_held_ranges_exclude_exactly_the_gaps() {
+    let fixture = Fixture::new(110, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=25).unwrap();
+    fixture.install_snapshot(&mut store, 50, 2).and_then(|()| fixture.commit_heights(&mut store, 51..=85)).unwrap();
+    assert_eq!(fetch_missing_range(&fixture, &store.create_reader()), Some(41..=60));
+    fixture.install_snapshot(&mut store, 105, 5).unwrap();
+    let expected = [1..=25, 41..=85, 106..=u64::MAX];
+    assert_eq!(store.create_reader().list_held_ranges(), expected);
+    drop(store);
+    let reader = fixture.open_store().unwrap().0.create_reader();
+    assert_eq!(reader.list_held_ranges(), expected);
+    let heights = reader.find_account_heights(&create_account(0), 0..=u64::MAX, 1_000).unwrap();
+    assert_eq!(heights, Vec::from_iter((1..=25).chain(41..=85)));
+}
+
+#[test]
 fn the_gaps_of_installed_snapshots_are_filled_from_the_top() {
     let fixture = Fixture::new(110, 6, SMALL_FILES);
     let (mut store, _) = fixture.open_store().unwrap();

@@ -1,0 +1,72 @@
+//! Sums a miner's rewards. A vote earns none if the native supply would overflow.
+
+use std::{ops::RangeInclusive, sync::Arc};
+
+use nilvara_api::ErrorCode;
+use nilvara_types::{Amount, PublicKey};
+
+use super::{
+    SPAN_LENGTH,
+    opening_state::read_opening_supply,
+    vote_counts::{SPAN_LENGTHS, count_votes, split_heights},
+};
+use crate::{
+    context::{Context, Pool},
+    error::{HttpError, Result},
+};
+
+/// Assumes that `miner` had an account, or that the ledger could create one.
+pub async fn sum_rewards(context: &Arc<Context>, miner: PublicKey, heights: RangeInclusive<u64>) -> Result<i128> {
+    let (genesis, mut vote_count) = (context.backend.genesis(), 0);
+    for part in split_heights(heights.clone(), SPAN_LENGTHS[0]) {
+        vote_count += context.run_blocking(Pool::Scans, move |context| count_votes(context, &miner, part)).await?;
+    }
+    if vote_count == 0 || genesis.vote_reward == 0 {
+        return Ok(0);
+    }
+    let opening_supply = context.run_blocking(Pool::Scans, read_opening_supply).await?;
+    let max_block_vote_count =
+        u64::from(genesis.parameters.votes_per_block) + genesis.parameters.get_vote_limit() as u64;
+    let max_rewards =
+        genesis.vote_reward.checked_mul(max_block_vote_count).and_then(|sum| sum.checked_mul(*heights.end()));
+    if max_rewards.and_then(|rewards| opening_supply.checked_add(rewards)).is_none() {
+        vote_count = count_paid_votes(context, miner, heights, opening_supply).await?;
+    }
+    Ok(i128::from(vote_count) * i128::from(genesis.vote_reward))
+}
+
+/// Fails if the ledger has so many accounts that a reward creates none. No block records which votes that affected.
+pub fn check_rewards_create_accounts(context: &Context) -> Result<()> {
+    if context.backend.ledger().get_state_prices().accounts.is_nearly_full {
+        let message = "the ledger's accounts are nearly full, so this node cannot derive which votes were rewarded";
+        return Err(HttpError::new(ErrorCode::HistoryUnavailable, message));
+    }
+    Ok(())
+}
+
+/// Follows the native supply from height 0: each block pays its rewards, and then burns its fees.
+async fn count_paid_votes(
+    context: &Arc<Context>,
+    miner: PublicKey,
+    heights: RangeInclusive<u64>,
+    mut supply: Amount,
+) -> Result<u64> {
+    check_rewards_create_accounts(context)?;
+    let (first_counted_height, mut vote_count) = (*heights.start(), 0);
+    for part in split_heights(1..=*heights.end(), SPAN_LENGTH) {
+        let add_blocks = move |context: &Context| {
+            for height in part {
+                let executed = context.read_stored_block(height)?;
+                for voter in executed.block.body().list_rewarded_miners() {
+                    let Some(new_supply) = supply.checked_add(context.backend.genesis().vote_reward) else { break };
+                    supply = new_supply;
+                    vote_count += u64::from(voter == miner && height >= first_counted_height);
+                }
+                supply -= executed.payload.iter().map(|transaction| transaction.body().fee).sum::<Amount>();
+            }
+            Ok((supply, vote_count))
+        };
+        (supply, vote_count) = context.run_blocking(Pool::Scans, add_blocks).await?;
+    }
+    Ok(vote_count)
+}
