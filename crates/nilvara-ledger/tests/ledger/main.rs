@@ -8,6 +8,7 @@ mod execution;
 mod fixture;
 mod guards;
 mod invalid_keys;
+mod known_issues;
 mod mempool;
 mod model;
 mod old_blocks;

@@ -1,0 +1,43 @@
+//! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
+
+use std::num::NonZeroU32;
+
+use nilvara_ledger::*;
+use nilvara_types::*;
+
+use crate::fixture::*;
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_account_cannot_use_up_the_capacity_for_new_accounts() {
+    let mut setup = Setup::new(&[(0, NATIVE_ASSET, 1 << 63), (1, NATIVE_ASSET, 1 << 40)]);
+    setup.genesis.account_capacity = NonZeroU32::new(96);
+    let mut chain = setup.create_chain();
+    for sequence in 0..96 {
+        chain.settle_all(&[create_transaction(
+            0,
+            0,
+            sequence,
+            &[create_transfer(2 + sequence as u32, NATIVE_ASSET, 1)],
+        )]);
+    }
+    let payment = create_transaction(1, 0, 0, &[create_transfer(1_000, NATIVE_ASSET, 1)]);
+    assert_eq!(chain.settle_all(&[payment]), [], "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_request_cannot_close_the_mempool_to_other_senders() {
+    let mut setup = Setup::with_two_accounts();
+    setup.limits.max_bytes = 1 << 20;
+    let mut chain = setup.create_chain();
+    let reader = chain.ledger.reader();
+    let request =
+        Vec::from_iter((0..36).map(|sequence| create_transaction(0, 0, sequence, &vec![Operation::Noop; 256])));
+    for (transaction, result) in request.iter().zip(reader.precheck_transactions(&request)) {
+        if result.is_ok() {
+            chain.admit_one(transaction).unwrap();
+        }
+    }
+    assert_eq!(reader.precheck_transactions(&[create_noop(1, 0)]), [Ok(Admission::Admitted)], "known issue");
+}
