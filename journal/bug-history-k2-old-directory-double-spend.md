@@ -11,4 +11,6 @@ loss leaves no window for a restore.
 
 **Cost.** A second fsync per signature, storage format 3, and a writable `key_state_directory`.
 
+**Remains.** [A move to another machine](bug-operator-old-machine-after-move-double-spend.md), and a key inside the data directory.
+
 **Test.** `crates/nilvara-storage/tests/disk_identity.rs`.

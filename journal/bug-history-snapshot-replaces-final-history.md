@@ -6,7 +6,7 @@ their snapshot without a halt, and then reported a payment as final whose recipi
 **Cause.** A certificate names only the boundary that opens its epoch. Nothing linked the blocks above the node's last boundary to the
 snapshot, and the peers no longer had the data to do so.
 
-**Fix.** Pruning keeps the headers (`headers/`), and a node serves proofs of pruned heights from them, with the existing request. Before
+**Fix.** Pruning keeps the headers (`epochs/headers/`), and a node serves proofs of pruned heights from them, with the existing request. Before
 it downloads a snapshot, a node verifies the headers from its stored block to the snapshot or to the next boundary. Another parent is a
 conflict, so the node halts. Without the headers it does not install the snapshot. The store checks once more that its last block is one
 of the verified ancestors. If a peer lacks the common height, the survey compares the last boundary instead.

@@ -8,4 +8,4 @@ Found by an independent, model-run test of the operator's tools.
 
 **Fix.** The first commit replaces it, after its records are durable.
 
-**Test.** None in the repository; the reproduction kills a real process.
+**Test.** `an_original_stays_trusted_if_its_first_start_ends_before_the_marker_is_stored`.

@@ -13,3 +13,5 @@ the successor.
 **Test.** The end of `a_network_is_not_continued_again_once_the_key_has_run_on_its_successor`.
 
 **Cost.** None beyond `key-state`.
+
+**Remains.** A `key-state` that is restored from before the successor's first start hides that start from `create`.

@@ -148,19 +148,6 @@ impl NodeConfig {
         })
     }
 
-    pub fn get_key_state_directory(&self, key_file: &Path) -> PathBuf {
-        self.key_state_directory.clone().unwrap_or_else(|| key_file.with_file_name("key-state"))
-    }
-
-    /// Returns the directory of `key_file`, and then that of `previous_key_file`.
-    pub fn list_key_state_directories(&self) -> Vec<PathBuf> {
-        [&self.key_file]
-            .into_iter()
-            .chain(&self.previous_key_file)
-            .map(|path| self.get_key_state_directory(path))
-            .collect()
-    }
-
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
         access_file(path, || Ok(fs::write(path, toml::to_string(self)?)?))
     }

@@ -6,6 +6,7 @@ mod consensus_worker;
 mod context;
 mod disk_monitor;
 mod engine_launcher;
+mod key_state;
 mod ledger_worker;
 mod metrics;
 mod miner;
@@ -25,6 +26,7 @@ mod verifier;
 #[cfg(test)]
 mod worker_tests;
 
+pub use key_state::list_key_state_directories;
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use nilvara_network::ActionHook;
 pub use runtime::run_node;

@@ -15,7 +15,8 @@ pub const INDEX_DIRECTORY: &str = "index";
 pub const EPOCH_DIRECTORY: &str = "epochs";
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 pub const ARCHIVE_DIRECTORY: &str = "archive";
-pub const HEADER_DIRECTORY: &str = "headers";
+/// A new entry in the data directory itself would change the ctime that proves an original of format 2.
+pub const HEADER_DIRECTORY: &str = "epochs/headers";
 pub const IDENTITY_DIRECTORY: &str = "identity";
 const NETWORK_DIRECTORY: &str = "network";
 pub const FORMAT_FILE: &str = "format";
@@ -47,13 +48,27 @@ pub struct DataDirectory {
     /// Whether the format file exists. It is written after the first log segment.
     pub is_initialized: bool,
     pub has_legacy_format: bool,
-    lock: File,
+    _lock: FileLock,
 }
 
-impl Drop for DataDirectory {
+pub struct FileLock(File);
+
+impl Drop for FileLock {
     /// Closing the file would not release the lock while a child of another thread is between `fork` and `exec`.
     fn drop(&mut self) {
-        self.lock.unlock().ok();
+        self.0.unlock().ok();
+    }
+}
+
+impl FileLock {
+    /// Returns `None` if another process holds the lock.
+    pub fn try_acquire(path: &Path) -> Result<Option<Self>> {
+        let file = File::create(path).with_path(path)?;
+        match file.try_lock() {
+            Ok(()) => Ok(Some(Self(file))),
+            Err(TryLockError::WouldBlock) => Ok(None),
+            Err(TryLockError::Error(cause)) => Err(cause).with_path(path),
+        }
     }
 }
 
@@ -61,12 +76,7 @@ impl DataDirectory {
     pub fn lock(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path).with_path(path)?;
         create_directory(&path)?;
-        let lock_path = path.join(LOCK_FILE);
-        let lock = File::create(&lock_path).with_path(&lock_path)?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => StorageError::Locked(path.clone()),
-            TryLockError::Error(cause) => StorageError::Io { path: lock_path, cause },
-        })?;
+        let lock = FileLock::try_acquire(&path.join(LOCK_FILE))?.ok_or_else(|| StorageError::Locked(path.clone()))?;
         let format_path = path.join(FORMAT_FILE);
         let is_initialized = format_path.try_exists().with_path(&format_path)?;
         let mut has_legacy_format = false;
@@ -77,7 +87,7 @@ impl DataDirectory {
                 return Err(StorageError::UnsupportedFormat { path: format_path, found, expected: FORMAT });
             }
         }
-        Ok(Self { path, is_initialized, has_legacy_format, lock })
+        Ok(Self { path, is_initialized, has_legacy_format, _lock: lock })
     }
 
     /// Creates the subdirectories, removes interrupted writes, and makes an earlier process's renames durable.
@@ -85,10 +95,10 @@ impl DataDirectory {
         for name in [
             LOG_DIRECTORY,
             INDEX_DIRECTORY,
+            HEADER_DIRECTORY,
             EPOCH_DIRECTORY,
             SNAPSHOT_DIRECTORY,
             ARCHIVE_DIRECTORY,
-            HEADER_DIRECTORY,
             IDENTITY_DIRECTORY,
             NETWORK_DIRECTORY,
         ] {

@@ -5,6 +5,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::Path,
+    time::SystemTime,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -23,11 +24,27 @@ pub fn initialize_signing_state(data_directory: &Path, key: &PublicKey) -> Resul
     let lock = DataDirectory::lock(data_directory)?;
     let directory = lock.path.join(IDENTITY_DIRECTORY);
     create_directory(&directory)?;
+    write_mark(&directory, key)
+}
+
+fn write_mark(directory: &Path, key: &PublicKey) -> Result<()> {
     let path = directory.join(format!("0.{key}"));
     File::create(&path).with_path(&path)?;
     fs::write(&path, encode(&FileIdentity::read_birth(&path)?)).with_path(&path)?;
     sync_path(&path)?;
-    sync_path(&directory)
+    sync_path(directory)
+}
+
+/// Turns the proof that the directory is an original of `key` into a mark, which outlasts the upgrade of the format.
+pub fn preserve_original(data_directory: &Path, key: &PublicKey, record: &SignerRecord) -> Result<()> {
+    if !is_original(data_directory, key, Some(record), None)? {
+        return Ok(());
+    }
+    let directory = data_directory.join(IDENTITY_DIRECTORY);
+    for path in list_files(&directory, &key.to_string())? {
+        fs::rename(&path, directory.join(format!("0.{key}"))).with_path(&path)?;
+    }
+    write_mark(&directory, key)
 }
 
 /// What a log of storage format 2 holds for one key.
@@ -53,22 +70,130 @@ fn read_last_change(path: &Path) -> Result<FileIdentity> {
     Ok(FileIdentity { inode: metadata.ino(), timestamp_ns })
 }
 
-pub fn is_original(data_directory: &Path, key: &PublicKey, record: Option<&SignerRecord>) -> Result<bool> {
+/// `use_time` is when another log has last claimed the key. Format 2 gives a restored directory a new file in `identity/`, so
+/// a later file shows a return to the previous release.
+pub fn is_original(
+    data_directory: &Path,
+    key: &PublicKey,
+    record: Option<&SignerRecord>,
+    use_time: Option<SystemTime>,
+) -> Result<bool> {
     let paths = list_files(&data_directory.join(IDENTITY_DIRECTORY), &key.to_string())?;
     let [path] = &*paths else { return Ok(false) };
     let Some(sequence) = path.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok()) else { return Ok(false) };
     let (birth, content) = (FileIdentity::read_birth(path)?, fs::read(path).with_path(path)?);
     // Format 2 has 0 instead of an inode generation.
     let legacy_birth = FileIdentity { timestamp_ns: birth.timestamp_ns.max(0), ..birth };
-    let Some(record) = record else {
-        return Ok(sequence == 0 && [encode(&birth), encode(&legacy_birth)].contains(&content));
-    };
+    let is_mark = use_time.is_none() && sequence == 0 && [encode(&birth), encode(&legacy_birth)].contains(&content);
+    let Some(record) = record.filter(|_| !is_mark) else { return Ok(is_mark) };
     let format_file = read_last_change(&data_directory.join(FORMAT_FILE))?;
-    Ok(sequence <= record.sequence && record.identity == [read_last_change(data_directory)?, format_file, legacy_birth])
+    let use_time_ns =
+        use_time.map(|time| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as i128);
+    Ok(use_time_ns < Some(legacy_birth.timestamp_ns)
+        && sequence <= record.sequence
+        && record.identity == [read_last_change(data_directory)?, format_file, legacy_birth])
 }
 
 pub fn erase_marks(data_directory: &Path, key: &PublicKey) -> Result<()> {
     list_files(&data_directory.join(IDENTITY_DIRECTORY), &key.to_string())?
         .iter()
         .try_for_each(|path| erase_marker(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use nilvara_types::{Genesis, Profile};
+
+    use super::*;
+    use crate::{Recovered, Store, StoreOptions, directory::LOG_DIRECTORY, log::Log, record::RecordKind};
+
+    const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
+
+    fn create_genesis() -> Genesis {
+        Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[])
+    }
+
+    /// Writes what storage format 2 holds after `keys` have signed, each with its index as the signing state.
+    fn create_original(path: &Path, keys: &[PublicKey]) {
+        drop(Store::open(path, &create_genesis(), &PublicKey([9; 32]), StoreOptions::default()).unwrap());
+        let mut names = Vec::from_iter(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name()));
+        names.sort();
+        // Creating any other entry would make every original untrusted.
+        assert_eq!(names, ["archive", "epochs", "format", "identity", "index", "lock", "log", "network", "snapshots"]);
+        fs::write(path.join(FORMAT_FILE), "nilvara-storage 2\n").unwrap();
+        let mut log = Log::open(path.join(LOG_DIRECTORY), create_genesis().compute_network_id()).unwrap();
+        for (index, key) in (0..).zip(keys) {
+            let marker_path = path.join(IDENTITY_DIRECTORY).join(format!("1.{key}"));
+            File::create(&marker_path).unwrap();
+            let birth = FileIdentity::read_birth(&marker_path).unwrap();
+            let birth = FileIdentity { timestamp_ns: birth.timestamp_ns.max(0), ..birth };
+            let identity = [read_last_change(path).unwrap(), read_last_change(&path.join(FORMAT_FILE)).unwrap(), birth];
+            let record = SignerRecord { sequence: 1, identity, is_retired: false, signing_state: vec![index] };
+            log.segment.append_record(RecordKind::Signer, &encode(&(key, record))).unwrap();
+        }
+        log.segment.commit_group().unwrap();
+    }
+
+    fn open_store(root: &Path, name: &str, previous_key: Option<PublicKey>) -> Result<Recovered> {
+        let options = StoreOptions { previous_key, ..StoreOptions::default() };
+        let directories = [root.join("keys"), root.join("keys")];
+        let (mut store, recovered) =
+            Store::open_with_key_state(&directories, &root.join(name), &create_genesis(), &KEYS[0], options)?;
+        store.commit().map(|()| recovered)
+    }
+
+    fn get_marker_directory(root: &Path) -> std::path::PathBuf {
+        root.join(format!("keys/{}-{:.16}", KEYS[0], create_genesis().compute_network_id().to_string()))
+    }
+
+    #[test]
+    fn an_original_stays_trusted_if_its_first_start_ends_before_the_marker_is_stored() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        create_original(&root.join("data"), &KEYS[..1]);
+        // A directory in the marker's path fails the start at its first write.
+        let marker_path = get_marker_directory(root).join("0000000000000000.marker");
+        fs::create_dir_all(&marker_path).unwrap();
+        assert!(open_store(root, "data", None).is_err());
+        fs::remove_dir(&marker_path).unwrap();
+        for _ in 0..2 {
+            assert!(open_store(root, "data", None).unwrap().is_disk_trusted);
+        }
+    }
+
+    #[test]
+    fn only_an_original_that_is_newer_than_the_last_use_of_its_key_is_trusted() {
+        for (is_newer, offset) in [(true, Duration::ZERO), (false, Duration::from_secs(7_200))] {
+            let directory = tempfile::tempdir().unwrap();
+            let root = directory.path();
+            ["trial", "data"].iter().for_each(|name| create_original(&root.join(name), &KEYS[..1]));
+            assert!(open_store(root, "trial", None).unwrap().is_disk_trusted);
+            let marker = File::open(&list_files(&get_marker_directory(root), "marker").unwrap()[0]).unwrap();
+            marker.set_modified(SystemTime::now() - Duration::from_secs(3_600) + offset).unwrap();
+            let has_birth_times = marker.metadata().unwrap().created().is_ok();
+            assert_eq!(open_store(root, "data", None).unwrap().is_disk_trusted, is_newer && has_birth_times);
+        }
+    }
+
+    #[test]
+    fn an_original_stays_trusted_after_a_first_start_with_another_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("data");
+        create_original(&path, &KEYS[..1]);
+        let (mut store, _) = Store::open(&path, &create_genesis(), &KEYS[1], StoreOptions::default()).unwrap();
+        store.append_signing_state(&[7]).and_then(|()| store.commit()).unwrap();
+        drop(store);
+        let recovered = open_store(directory.path(), "data", None).unwrap();
+        assert_eq!((recovered.signing_state, recovered.is_disk_trusted), (Some(vec![0]), true));
+    }
+
+    #[test]
+    fn an_original_whose_two_keys_have_separate_signing_states_is_untrusted() {
+        let directory = tempfile::tempdir().unwrap();
+        create_original(&directory.path().join("data"), &KEYS);
+        let recovered = open_store(directory.path(), "data", Some(KEYS[1])).unwrap();
+        assert_eq!((recovered.signing_state, recovered.is_disk_trusted), (Some(vec![1]), false));
+    }
 }

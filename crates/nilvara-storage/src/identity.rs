@@ -18,7 +18,7 @@ use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 
 use crate::{
     Result,
-    directory::{create_directory, list_files, sync_path},
+    directory::{FileLock, create_directory, list_files, sync_path},
     error::PathContext,
 };
 
@@ -31,7 +31,7 @@ const UNUSED_TOKEN: u64 = 0;
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FileIdentity {
     pub inode: u64,
-    /// Negative for an inode generation.
+    /// Negative for an inode generation, and 0 if the file system has neither.
     pub timestamp_ns: i128,
 }
 
@@ -44,7 +44,7 @@ impl FileIdentity {
         let birth_time = metadata.created().ok().and_then(|time| time.duration_since(SystemTime::UNIX_EPOCH).ok());
         let timestamp_ns = match birth_time.filter(|time| !time.is_zero()) {
             Some(time) => time.as_nanos() as i128,
-            None => -1 - read_generation(&file).with_path(path)? as i128,
+            None => read_generation(&file).map_or(0, |generation| -1 - generation as i128),
         };
         Ok(Self { inode: metadata.ino(), timestamp_ns })
     }
@@ -55,8 +55,7 @@ fn read_generation(file: &File) -> io::Result<usize> {
     const FS_IOC_GETVERSION: Opcode = opcode::read::<usize>(b'v', 1);
     let mut generation = 0;
     // SAFETY: This request writes an integer of at most the size of `usize`.
-    unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, usize>::new(&mut generation)) }
-        .map_err(|_| io::Error::other("the file system has neither birth times nor inode generations"))?;
+    unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, usize>::new(&mut generation)) }?;
     Ok(generation)
 }
 
@@ -81,14 +80,17 @@ pub struct KeyState {
     pub directory: PathBuf,
     /// The marker as it is on disk, if it belongs to the open log.
     marker: Option<MarkerRecord>,
+    /// `None` while another process runs the key. The marker stays that one's.
+    lock: Option<FileLock>,
 }
 
 impl KeyState {
     pub fn open(root: &Path, key: &PublicKey, network_id: NetworkId, record: Option<MarkerRecord>) -> Result<Self> {
         let root = std::path::absolute(root).with_path(root)?;
-        let mut state = Self { directory: root.join(format!("{key}-{:.16}", network_id.to_string())), marker: None };
-        create_directory(&state.directory)?;
-        let Some(record) = record else { return Ok(state) };
+        let mut state =
+            Self { directory: root.join(format!("{key}-{:.16}", network_id.to_string())), marker: None, lock: None };
+        state.acquire_lock()?;
+        let Some(record) = record.filter(|_| state.has_lock()) else { return Ok(state) };
         for token in [record.previous_token, record.token] {
             let path = state.get_marker_path(token);
             if path.try_exists().with_path(&path)?
@@ -102,6 +104,18 @@ impl KeyState {
         Ok(state)
     }
 
+    fn acquire_lock(&mut self) -> Result<()> {
+        // The lock file may have been deleted.
+        self.lock = None;
+        create_directory(&self.directory)?;
+        self.lock = FileLock::try_acquire(&self.directory.with_added_extension("lock"))?;
+        Ok(())
+    }
+
+    pub fn has_lock(&self) -> bool {
+        self.lock.is_some()
+    }
+
     fn get_marker_path(&self, token: u64) -> PathBuf {
         self.directory.join(format!("{token:016x}.{MARKER_EXTENSION}"))
     }
@@ -111,32 +125,50 @@ impl KeyState {
         self.marker.is_some()
     }
 
-    /// Returns whether no log has claimed the key.
-    pub fn is_unused(&self) -> Result<bool> {
-        Ok(list_files(&self.directory, MARKER_EXTENSION)?
-            .iter()
-            .all(|path| *path == self.get_marker_path(UNUSED_TOKEN)))
+    /// Returns when a log has last claimed the key, if any has.
+    pub fn read_last_use_time(&self) -> Result<Option<SystemTime>> {
+        let paths = list_files(&self.directory, MARKER_EXTENSION)?;
+        paths.iter().filter(|path| **path != self.get_marker_path(UNUSED_TOKEN)).try_fold(None, |latest, path| {
+            Ok(latest.max(Some(fs::metadata(path).and_then(|metadata| metadata.modified()).with_path(path)?)))
+        })
     }
 
-    /// Returns the next record for the log. Replaces the marker of any other log.
-    pub fn prepare_marker(&mut self) -> Result<MarkerRecord> {
-        let marker = match self.marker {
-            Some(marker) => marker,
-            None => *self.marker.insert(self.create_marker()?),
-        };
+    /// Returns the next record for the log, or `None` while another process runs the key. Replaces a deleted marker, and
+    /// that of any other log. If `is_trusted`, the key counts as unused until the record is durable, so that a crash leaves
+    /// an original trusted.
+    pub fn prepare_marker(&mut self, is_trusted: bool) -> Result<Option<MarkerRecord>> {
+        if self.marker.is_none_or(|marker| !self.get_marker_path(marker.token).exists()) {
+            self.acquire_lock()?;
+            self.marker = self.has_lock().then(|| self.create_marker(is_trusted)).transpose()?;
+        }
         let token = rand::random_range(1..=u64::MAX);
-        Ok(MarkerRecord { sequence: marker.sequence + 1, token, previous_token: marker.token, ..marker })
+        Ok(self.marker.map(|marker| MarkerRecord {
+            sequence: marker.sequence + 1,
+            token,
+            previous_token: marker.token,
+            ..marker
+        }))
     }
 
-    fn create_marker(&self) -> Result<MarkerRecord> {
-        let token = if self.is_unused()? { UNUSED_TOKEN } else { rand::random_range(1..=u64::MAX) };
+    fn create_marker(&self, is_trusted: bool) -> Result<MarkerRecord> {
+        let token = if is_trusted || self.read_last_use_time()?.is_none() {
+            UNUSED_TOKEN
+        } else {
+            rand::random_range(1..=u64::MAX)
+        };
         let path = self.get_marker_path(token);
         fs::write(&path, 0_u64.to_le_bytes()).with_path(&path)?;
         sync_path(&path)?;
+        let identity = FileIdentity::read_birth(&path)?;
+        if identity.timestamp_ns == 0 {
+            let cause =
+                "the file system has neither birth times nor inode generations; set key_state_directory to another";
+            return Err(io::Error::other(cause)).with_path(&path);
+        }
         let paths = list_files(&self.directory, MARKER_EXTENSION)?;
         paths.iter().filter(|other| **other != path).try_for_each(|other| erase_marker(other))?;
         sync_path(&self.directory)?;
-        Ok(MarkerRecord { identity: FileIdentity::read_birth(&path)?, sequence: 0, token, previous_token: token })
+        Ok(MarkerRecord { identity, sequence: 0, token, previous_token: token })
     }
 
     /// Durably renames the marker, after `record` has become durable.

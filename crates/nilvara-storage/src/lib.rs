@@ -35,7 +35,7 @@ mod upgrade_record;
 mod worker;
 
 pub use archive::ArchiveWriter;
-pub use directory::{get_address_path, read_available_bytes, read_legacy_creation_time_ms};
+pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, read_legacy_creation_time_ms};
 pub use error::{Result, StorageError};
 pub use first_start::initialize_signing_state;
 pub use model::*;

@@ -37,7 +37,7 @@ impl KeyState {
         let base_name = genesis.format_successor_name(&Hash::ZERO);
         let own_order = (genesis.timestamp_ms, genesis.find_predecessor_hash().is_some());
         let directories = list_entries(self.directory.parent().expect("the directory is below its root"))?;
-        for directory in directories.iter().filter(|path| get_key(path) == get_key(&self.directory)) {
+        for directory in directories.iter().filter(|path| path.is_dir() && get_key(path) == get_key(&self.directory)) {
             let Some((timestamp_ms, name)) = read_optional_value_file(&directory.join(SUCCESSOR_FILE))? else {
                 continue;
             };

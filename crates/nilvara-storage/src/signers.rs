@@ -1,4 +1,4 @@
-//! The keys that have run in a data directory. One signing state covers them all, so a key replacement moves nothing.
+//! The keys that have run in a data directory. Keys that have replaced each other share one signing state.
 
 use std::{
     collections::BTreeMap,
@@ -21,15 +21,39 @@ pub struct KeyRecord {
     pub marker: Option<MarkerRecord>,
     pub is_retired: bool,
     is_replaced: bool,
+    /// The key under which the signing state of this one is stored. `None` is this key.
+    holder: Option<PublicKey>,
 }
 
 #[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct SigningRecord {
-    /// Empty before the first signature.
-    pub signing_state: Vec<u8>,
+    /// By holder. Absent or empty before the first signature.
+    signing_states: BTreeMap<PublicKey, Vec<u8>>,
     pub keys: BTreeMap<PublicKey, KeyRecord>,
     /// The previous and the new key of the last replacement.
     replacement: Option<(PublicKey, PublicKey)>,
+}
+
+impl SigningRecord {
+    fn get_holder(&self, key: PublicKey) -> PublicKey {
+        self.keys.get(&key).and_then(|record| record.holder).unwrap_or(key)
+    }
+
+    fn find_signing_state(&self, key: PublicKey) -> Option<&Vec<u8>> {
+        self.signing_states.get(&self.get_holder(key)).filter(|bytes| !bytes.is_empty())
+    }
+
+    /// Gives `key` the signing state of `previous_key`. Returns whether that drops another state of `key`.
+    fn add_replacement(&mut self, previous_key: PublicKey, key: PublicKey) -> bool {
+        let holder = self.get_holder(previous_key);
+        let drops_state = self.get_holder(key) != holder && self.find_signing_state(key).is_some();
+        self.keys.entry(previous_key).or_default().is_replaced = true;
+        let record = self.keys.entry(key).or_default();
+        (record.is_replaced, record.holder) = (false, Some(holder));
+        record.marker.take_if(|_| drops_state);
+        self.replacement = Some((previous_key, key));
+        drops_state
+    }
 }
 
 impl LogState {
@@ -45,22 +69,21 @@ impl LogState {
         for (key, signer) in &self.signers {
             let replacement = signer.find_replacement();
             let is_replaced = replacement.is_some();
-            record
-                .keys
-                .insert(*key, KeyRecord { marker: None, is_retired: signer.is_retired && !is_replaced, is_replaced });
+            let is_retired = signer.is_retired && !is_replaced;
+            let key_record =
+                KeyRecord { marker: None, is_retired, is_replaced, holder: Some(self.find_legacy_holder(*key)) };
+            record.keys.insert(*key, key_record);
             if is_replaced && replacement == holder && (record.replacement.is_none() || keys.contains(key)) {
                 record.replacement = Some(*key).zip(holder);
-            } else if !is_replaced && holder == Some(*key) {
-                record.signing_state.clone_from(&signer.signing_state);
+            } else if !is_replaced {
+                record.signing_states.insert(*key, signer.signing_state.clone());
             }
         }
         record
     }
 
-    /// Returns the record for a start with these keys, or an error if they contradict the log.
-    fn select_keys(&self, key: PublicKey, previous_key: Option<PublicKey>) -> Result<SigningRecord> {
+    fn check_keys(&self, record: &SigningRecord, key: PublicKey, previous_key: Option<PublicKey>) -> Result<()> {
         let keys = Vec::from_iter([key].into_iter().chain(previous_key));
-        let mut record = self.signing.clone().unwrap_or_else(|| self.convert_legacy_signers(&keys));
         let get_record = |key| record.keys.get(&key).copied().unwrap_or_default();
         let has_signed = |key| {
             get_record(key).marker.is_some()
@@ -81,12 +104,7 @@ impl LogState {
                 "the key {newest} has replaced a configured key; set key_file or previous_key_file to it"
             )));
         }
-        if let Some(previous_key) = previous_key {
-            record.keys.entry(key).or_default().is_replaced = false;
-            record.keys.entry(previous_key).or_default().is_replaced = true;
-            record.replacement = Some((previous_key, key));
-        }
-        Ok(record)
+        Ok(())
     }
 }
 
@@ -110,18 +128,31 @@ impl Signers {
         key_state_directories: &[PathBuf],
     ) -> Result<Self> {
         let previous_key = options.previous_key.filter(|previous_key| *previous_key != key);
-        let record = log.select_keys(key, previous_key)?;
-        let mut signers = Self { record, key_states: Vec::new(), is_trusted: true, is_retired: false };
+        let keys = Vec::from_iter([key].into_iter().chain(previous_key));
+        let mut record = log.signing.clone().unwrap_or_else(|| log.convert_legacy_signers(&keys));
         let default_root = data_directory.join(IDENTITY_DIRECTORY);
-        for (index, key) in [key].into_iter().chain(previous_key).enumerate() {
-            let record = signers.record.keys.get(&key).copied().unwrap_or_default();
+        let open_state = |(index, key)| {
             let root = key_state_directories.get(index).unwrap_or(&default_root);
-            let state = KeyState::open(root, &key, network_id, record.marker)?;
+            KeyState::open(root, key, network_id, record.keys.get(key).and_then(|record| record.marker))
+        };
+        let states: Vec<_> = keys.iter().enumerate().map(open_state).collect::<Result<_>>()?;
+        // A restored log lacks the later replacements.
+        if !states[0].is_current() && states[0].read_last_use_time()?.is_some() {
+            record.keys.entry(key).or_default().is_replaced = false;
+        } else {
+            log.check_keys(&record, key, previous_key)?;
+        }
+        let drops_state = previous_key.is_some_and(|previous_key| record.add_replacement(previous_key, key));
+        let mut signers = Self { record, key_states: Vec::new(), is_trusted: !drops_state, is_retired: false };
+        for (index, (key, state)) in keys.into_iter().zip(states).enumerate() {
+            let record = signers.record.keys.get(&key).copied().unwrap_or_default();
             let (is_replacement, holder) = (index == 0 && previous_key.is_some(), log.find_legacy_holder(key));
+            let use_time = state.read_last_use_time()?;
             signers.is_trusted &= state.is_current()
                 || (record.marker.is_none()
-                    && state.is_unused()?
-                    && (is_replacement || is_original(data_directory, &holder, log.signers.get(&holder))?));
+                    && state.has_lock()
+                    && ((is_replacement && use_time.is_none())
+                        || is_original(data_directory, &holder, log.signers.get(&holder), use_time)?));
             if record.is_retired {
                 state.record_retirement()?;
             }
@@ -131,10 +162,18 @@ impl Signers {
         Ok(signers)
     }
 
+    pub fn find_signing_state(&self) -> Option<&Vec<u8>> {
+        self.record.find_signing_state(self.key_states[0].0)
+    }
+
+    pub fn set_signing_state(&mut self, signing_state: &[u8]) {
+        self.record.signing_states.insert(self.record.get_holder(self.key_states[0].0), signing_state.to_vec());
+    }
+
     /// Gives the record new tokens, which make every other log of these keys untrusted.
     pub fn prepare_markers(&mut self) -> Result<()> {
         for (key, state) in &mut self.key_states {
-            self.record.keys.entry(*key).or_default().marker = Some(state.prepare_marker()?);
+            self.record.keys.entry(*key).or_default().marker = state.prepare_marker(self.is_trusted)?;
         }
         self.is_trusted = true;
         Ok(())
@@ -163,7 +202,10 @@ mod tests {
         let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
         let previous_key = seeds.get(1).map(|seed| PublicKey([*seed; 32]));
         let options = StoreOptions { previous_key, ..StoreOptions::default() };
-        let (mut store, recovered) = Store::open(path, &genesis, &PublicKey([seeds[0]; 32]), options).ok()?;
+        let (mut store, recovered) = match Store::open(path, &genesis, &PublicKey([seeds[0]; 32]), options) {
+            Err(StorageError::WrongKeys(_)) => return None,
+            result => result.unwrap(),
+        };
         next_state.into_iter().for_each(|state| store.append_signing_state(&[state]).unwrap());
         store.commit().unwrap();
         Some((recovered.signing_state.map(|state| state[0]), recovered.is_disk_trusted, recovered.is_retired))
@@ -180,6 +222,32 @@ mod tests {
             assert_eq!(open_store(path, seeds, Some(state + 1)), Some((Some(state), true, false)), "{seeds:?}");
         }
         assert_eq!(open_store(path, &[1], Some(99)), None);
+    }
+
+    #[test]
+    fn a_backup_from_before_the_return_to_a_key_opens_untrusted() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        open_store(path, &[1], Some(0));
+        open_store(path, &[2, 1], Some(1));
+        let log_path = path.join("log/0000000000-000000000001.log");
+        let backup = std::fs::read(&log_path).unwrap();
+        open_store(path, &[1, 2], Some(2));
+        std::fs::write(&log_path, backup).unwrap();
+        assert_eq!(open_store(path, &[1], Some(3)), Some((Some(1), false, false)));
+        assert_eq!(open_store(path, &[1], None), Some((Some(3), true, false)));
+    }
+
+    #[test]
+    fn an_unrelated_key_has_its_own_signing_state() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        open_store(path, &[1], Some(10));
+        assert_eq!(open_store(path, &[2], Some(20)), Some((None, false, false)));
+        assert_eq!(open_store(path, &[1], Some(11)), Some((Some(10), true, false)));
+        // Neither state covers the signatures of both keys.
+        assert_eq!(open_store(path, &[2, 1], None), Some((Some(11), false, false)));
+        assert_eq!(open_store(path, &[2], None), Some((Some(20), true, false)));
     }
 
     #[test]

@@ -18,7 +18,7 @@ use crate::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, HEADER_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY,
         SNAPSHOT_DIRECTORY, read_available_bytes, require_available_bytes,
     },
-    first_start::erase_marks,
+    first_start::{erase_marks, preserve_original},
     index::Index,
     index_maintenance::IndexWriter,
     log::{Log, ReportingState, initialize_log},
@@ -158,7 +158,7 @@ impl Store {
         store.register_keys()?;
         let (state, signers) = (&store.log.state, &store.signers);
         let recovered = Recovered {
-            signing_state: Some(signers.record.signing_state.clone()).filter(|bytes| !bytes.is_empty()),
+            signing_state: signers.find_signing_state().cloned(),
             legacy_signing_state: state.legacy_signing_states.get(key).cloned(),
             is_disk_trusted: signers.is_trusted,
             is_retired: signers.is_retired,
@@ -172,6 +172,11 @@ impl Store {
 
     /// Stores a changed replacement, and gives trusted keys their markers. The mark of a new key then ends.
     fn register_keys(&mut self) -> Result<()> {
+        for (key, record) in self.log.state.signers.iter().filter(|_| self.directory.has_legacy_format) {
+            if self.signers.key_states.iter().all(|(configured_key, _)| configured_key != key) {
+                preserve_original(&self.directory.path, key, record)?;
+            }
+        }
         self.signers.advance_markers()?;
         let is_registered = self.log.state.signing.as_ref() == Some(&self.signers.record)
             && self.signers.key_states.iter().all(|(_, state)| state.is_current());
@@ -216,7 +221,7 @@ impl Store {
         if self.signers.is_retired {
             return Ok(());
         }
-        self.signers.record.signing_state = signing_state.to_vec();
+        self.signers.set_signing_state(signing_state);
         self.append_signer()
     }
 

@@ -22,7 +22,7 @@ const TRUSTED_CASES: &[&[&str]] = &[
     &["sign", "cp -al data backup; rm -r data; mv backup data"],
     &["sign", "cp -a data backup; sleep 0.05; cp -a backup/. data"],
     // The engine's signing state records that the copy may have forgotten signatures.
-    &["sign", "cp -a data backup; rm -r data; mv backup data", "sign"],
+    &["sign", "cp -a data backup", "sign", "rm -r data; mv backup data", "sign"],
 ];
 
 const UNTRUSTED_CASES: &[&[&str]] = &[
@@ -92,4 +92,49 @@ fn a_retirement_outlasts_the_data_directory() {
     open_store(&fixture).0.retire_key().unwrap();
     std::fs::remove_dir_all(fixture.path().join("data")).unwrap();
     assert!(open_store(&fixture).1.is_retired);
+}
+
+#[test]
+fn a_signing_state_that_is_discarded_as_a_torn_write_makes_the_disk_untrusted() {
+    let fixture = Fixture::new(0, 0, SMALL_FILES);
+    let (mut store, _) = open_store(&fixture);
+    store.append_signing_state(&[1]).and_then(|()| store.commit()).unwrap();
+    let path = &fixture.list_files("data/log", "log")[0];
+    let earlier_bytes = std::fs::read(path).unwrap();
+    store.append_signing_state(&[2]).and_then(|()| store.commit()).unwrap();
+    drop(store);
+    // The watermarks are those before the last commit, whose end is corrupt.
+    let mut bytes = std::fs::read(path).unwrap();
+    bytes[..8_192].copy_from_slice(&earlier_bytes[..8_192]);
+    *bytes.last_mut().unwrap() ^= 1;
+    std::fs::write(path, bytes).unwrap();
+    let recovered = open_store(&fixture).1;
+    assert_eq!((recovered.signing_state, recovered.is_disk_trusted), (Some(vec![1]), false));
+}
+
+#[test]
+fn a_running_store_keeps_its_trust_beside_a_second_process_and_without_its_marker() {
+    let fixture = Fixture::new(0, 0, SMALL_FILES);
+    let sign = |store: &mut Store| store.append_signing_state(&[1]).and_then(|()| store.commit()).unwrap();
+    let open_other = || {
+        let (directories, path) = ([fixture.path().join("keys")], fixture.path().join("other"));
+        Store::open_with_key_state(&directories, &path, &fixture.genesis, &create_key().public_key(), SMALL_FILES)
+            .unwrap()
+    };
+    let (mut store, _) = open_store(&fixture);
+    sign(&mut store);
+    std::fs::remove_dir_all(fixture.path().join("keys")).unwrap();
+    sign(&mut store);
+    sign(&mut open_other().0);
+    drop(store);
+    let (store, recovered) = open_store(&fixture);
+    let (mut other_store, other_recovered) = open_other();
+    assert_eq!((recovered.is_disk_trusted, other_recovered.is_disk_trusted), (true, false));
+
+    // The second process takes the marker once the first has ended.
+    drop(store);
+    sign(&mut other_store);
+    drop(other_store);
+    assert!(!open_store(&fixture).1.is_disk_trusted);
+    assert!(open_other().1.is_disk_trusted);
 }

@@ -26,8 +26,8 @@ use report::Rank;
 pub use report::{CertifiedRange, RetirementReport};
 
 use crate::{
-    boundary_table::compute_next_table, recovery::recover_state, runtime::build_store_options,
-    stored_history::read_stored_checkpoint, upgrade::open_store,
+    boundary_table::compute_next_table, key_state::list_key_state_directories, recovery::recover_state,
+    runtime::build_store_options, stored_history::read_stored_checkpoint, upgrade::open_store,
 };
 
 /// The stored blocks that a report carries, for survivors that are behind.
@@ -226,7 +226,7 @@ impl StoppedNode {
             genesis_file: "genesis.json".into(),
             key_file: self.config.key_file.canonicalize()?,
             previous_key_file: None,
-            key_state_directory: Some(self.config.get_key_state_directory(&self.config.key_file).canonicalize()?),
+            key_state_directory: list_key_state_directories(&self.config)?.into_iter().next(),
             data_directory: "data".into(),
             ..self.config.clone()
         };

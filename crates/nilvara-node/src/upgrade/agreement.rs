@@ -6,9 +6,18 @@ use anyhow::{Context as _, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_consensus::Keyring;
 use nilvara_types::{
-    Certificate, CertificateError, Checkpoint, Domain, Hash, Phase, Signature, SignatureClaim, Signer, SignerIndex,
-    Statement, VACANT_KEY, is_quorum,
+    Certificate, CertificateError, Checkpoint, Domain, Hash, Phase, PublicKey, Signature, SignatureClaim, Signer,
+    SignerIndex, Statement, VACANT_KEY, is_quorum,
 };
+
+use super::legacy_disk::MAX_CLOCK_OFFSET;
+
+/// The round of a report is its Unix time in these units.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+fn to_report_round(wall_time: Duration) -> u32 {
+    (wall_time.as_secs() / REPORT_INTERVAL.as_secs()).try_into().unwrap_or(u32::MAX)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Base {
@@ -18,7 +27,7 @@ pub struct Base {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Step {
-    /// For the signer's first candidate. A copied disk signs no other step until it has caught up with every signer's report.
+    /// For the signer's candidate. A copied disk signs no other step until it has caught up with every signer's report.
     Report,
     /// For the base of the newest known quorum of proposals, or else for the signer's candidate.
     Propose,
@@ -61,11 +70,30 @@ pub struct Agreement {
     /// A round ends this long, times its number plus one, after a quorum has reached it.
     round_timeout: Duration,
     round_end: Option<(u32, Duration)>,
+    stored_height: u64,
 }
 
 impl Agreement {
     pub fn new(checkpoint: Checkpoint, ballots: Ballots, round_timeout: Duration) -> Self {
-        Self { checkpoint, ballots, round_timeout, round_end: None }
+        Self { checkpoint, ballots, round_timeout, round_end: None, stored_height: 0 }
+    }
+
+    /// A quorum of proposals below a committed block is left from an aborted upgrade, after which the old release went on.
+    pub fn set_stored_height(&mut self, stored_height: u64) {
+        self.stored_height = stored_height;
+        self.ballots.quorums.retain(|step, (ballot, _)| *step != Step::Propose || ballot.base.height >= stored_height);
+    }
+
+    /// Returns the highest base of the known ballots of `key`, or `u64::MAX` after the decision.
+    pub fn get_signed_height(&self, key: &PublicKey) -> u64 {
+        let index = self.checkpoint.table.find_index(key);
+        let ballots = [Step::Propose, Step::Accept].into_iter().filter_map(|step| self.find_ballot(index?, step));
+        ballots.map(|ballot| ballot.base.height).chain(self.find_decision().map(|_| u64::MAX)).max().unwrap_or(0)
+    }
+
+    fn is_new_quorum(&self, ballot: Ballot) -> bool {
+        (ballot.step != Step::Propose || ballot.base.height >= self.stored_height)
+            && self.is_newer(ballot, self.find_quorum(ballot.step))
     }
 
     fn find_quorum(&self, step: Step) -> Option<Ballot> {
@@ -97,7 +125,7 @@ impl Agreement {
     /// Verifies and adopts the newer entries of a peer, up to the first invalid one.
     pub fn merge_ballots(&mut self, keyring: &dyn Keyring, received: Ballots) -> Result<()> {
         for (ballot, signatures) in received.quorums.into_values() {
-            if self.is_newer(ballot, self.find_quorum(ballot.step)) {
+            if self.is_new_quorum(ballot) {
                 let claims = self.build_certificate(ballot, &signatures).list_claims(&self.checkpoint.table)?;
                 ensure!(keyring.verify_claims(&claims), CertificateError::InvalidSignature);
                 self.ballots.quorums.insert(ballot.step, (ballot, signatures));
@@ -131,7 +159,7 @@ impl Agreement {
         let total_weight = self.checkpoint.table.compute_total_weight();
         for (ballot, signatures) in tallies {
             let weight = signatures.iter().map(|(index, _)| self.get_weight(*index)).sum();
-            if is_quorum(weight, total_weight) && self.is_newer(ballot, self.find_quorum(ballot.step)) {
+            if is_quorum(weight, total_weight) && self.is_new_quorum(ballot) {
                 self.ballots.quorums.insert(ballot.step, (ballot, signatures));
             }
         }
@@ -203,22 +231,27 @@ impl Agreement {
         self.collect_quorums();
     }
 
-    /// Returns the signers that have no report at or below `height`.
-    pub fn list_unreported_signers(&self, height: u64) -> impl Iterator<Item = &Signer> {
+    /// Returns the signers that have no report at or below `height` since the Unix time `start_time`. An older report may be
+    /// the replay of a signer that has upgraded since.
+    pub fn list_unreported_signers(&self, height: u64, start_time: Duration) -> impl Iterator<Item = &Signer> {
+        let min_round = to_report_round(start_time.saturating_sub(MAX_CLOCK_OFFSET));
         (0..).zip(&self.checkpoint.table.signers).filter_map(move |(index, signer)| {
-            let has_report = self.find_ballot(index, Step::Report).is_some_and(|report| report.base.height <= height);
+            let report = self.find_ballot(index, Step::Report);
+            let has_report = report.is_some_and(|report| report.base.height <= height && report.round >= min_round);
             (!has_report && signer.key != VACANT_KEY).then_some(signer)
         })
     }
 
-    /// A trusted disk reports only once no quorum can form without copies. An ordinary upgrade therefore leaves no complete
-    /// set of reports that could be replayed to backups.
-    pub fn sign_report(&mut self, keyring: &dyn Keyring, base: Base, is_copy: bool) {
+    /// Signs a report per [`REPORT_INTERVAL`] until the decision. A trusted disk reports only once no quorum can form without
+    /// copies.
+    pub fn sign_report(&mut self, keyring: &dyn Keyring, base: Base, is_copy: bool, wall_time: Duration) {
         let Some(index) = self.checkpoint.table.find_index(&keyring.public_key()) else { return };
-        let other_weight = self.list_unreported_signers(u64::MAX).map(|signer| u128::from(signer.weight)).sum();
+        let other_signers = self.list_unreported_signers(u64::MAX, Duration::ZERO);
+        let other_weight = other_signers.map(|signer| u128::from(signer.weight)).sum();
         let is_needed = is_copy || !is_quorum(other_weight, self.checkpoint.table.compute_total_weight());
-        if is_needed && self.find_ballot(index, Step::Report).is_none() {
-            self.sign_ballot(keyring, index, Ballot { step: Step::Report, round: 0, base });
+        let report = Ballot { step: Step::Report, round: to_report_round(wall_time), base };
+        if is_needed && self.find_decision().is_none() && self.is_newer(report, self.find_ballot(index, Step::Report)) {
+            self.sign_ballot(keyring, index, report);
         }
     }
 }

@@ -2,9 +2,9 @@
 //! A quorum of backups would otherwise agree on a base again, and finalize a second history. See `journal/upgrade.md`.
 
 use std::{
-    fs::File,
-    io,
-    path::PathBuf,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
 
@@ -13,8 +13,10 @@ use nilvara_config::NodeConfig;
 use nilvara_storage::{Recovered, Store, StoreOptions, read_legacy_creation_time_ms};
 use nilvara_types::{Genesis, PublicKey};
 
+use crate::key_state::list_key_state_directories;
+
 /// A block from further in the future shows that the clock is wrong, and with it the time of a restore.
-const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
+pub const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
 
 /// Opens the store. A directory of format 1 gets a disk identity if it has stored a block that is newer than itself, which
 /// no copy of a stopped node has.
@@ -24,62 +26,76 @@ pub fn open_store(
     key: &PublicKey,
     options: StoreOptions,
 ) -> Result<(Store, Recovered)> {
-    let directories = config.list_key_state_directories();
+    let directories = list_key_state_directories(config)?;
     for directory in &directories {
-        std::fs::create_dir_all(directory).with_context(|| {
+        fs::create_dir_all(directory).with_context(|| {
             format!("cannot create {}; set key_state_directory to a writable, persistent path", directory.display())
         })?;
     }
     let creation_time_ms = read_legacy_creation_time_ms(&config.data_directory)?;
     let (mut store, mut recovered) =
         Store::open_with_key_state(&directories, &config.data_directory, genesis, key, options)?;
-    let marker = UpgradeMarker::new(config, genesis);
+    let marker = UpgradeMarker::new(config, genesis)?;
     if let Some(creation_time_ms) = creation_time_ms
         && let Some(header) = store.create_reader().read_header(recovered.stored_height)?.into_option()
         && creation_time_ms < header.timestamp_ms
         && SystemTime::UNIX_EPOCH + Duration::from_millis(header.timestamp_ms) < SystemTime::now() + MAX_CLOCK_OFFSET
         && recovered.legacy_signing_state.is_some()
-        && !marker.is_present()?
+        && !marker.covers_height(recovered.stored_height)?
     {
         store.append_signing_state(&[])?;
         recovered.is_disk_trusted = true;
     }
     store.commit()?;
     if genesis.version1_parameters.is_some() && (recovered.is_disk_trusted || recovered.signing_state.is_some()) {
-        marker.write_or_warn();
+        marker.raise_height(if recovered.signing_state.is_some() { u64::MAX } else { recovered.stored_height })?;
     }
     Ok((store, recovered))
 }
 
-/// An empty file beside the key file. It records that the key has left its directories of format 1.
-pub struct UpgradeMarker(PathBuf);
+/// A file in the key state directory, and beside the key file unless that is read-only. It holds the highest block of version 2
+/// on which the key may have signed a ballot, and `u64::MAX` once the signers have agreed. A directory with a higher stored
+/// block shows that the network has gone on with the old release, so those ballots are void.
+pub struct UpgradeMarker {
+    pub paths: [PathBuf; 2],
+}
+
+/// A file without a height, which release c5a38ba writes, covers all heights.
+fn read_height(path: &Path) -> Result<Option<u64>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        bytes => {
+            Ok(Some(bytes.with_context(|| path.display().to_string())?.try_into().map_or(u64::MAX, u64::from_le_bytes)))
+        }
+    }
+}
+
+fn write_height(path: &Path, height: u64) -> io::Result<()> {
+    let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all(&height.to_le_bytes())?;
+    file.sync_all()?;
+    File::open(path.with_file_name("."))?.sync_all()
+}
 
 impl UpgradeMarker {
-    pub fn new(config: &NodeConfig, genesis: &Genesis) -> Self {
-        Self(config.key_file.with_added_extension(format!("upgraded-{:.16}", genesis.compute_network_id().to_string())))
+    pub fn new(config: &NodeConfig, genesis: &Genesis) -> Result<Self> {
+        let path =
+            config.key_file.with_added_extension(format!("upgraded-{:.16}", genesis.compute_network_id().to_string()));
+        let state_path = list_key_state_directories(config)?[0].join(path.file_name().context("key_file is empty")?);
+        Ok(Self { paths: [path, state_path] })
     }
 
-    pub fn is_present(&self) -> Result<bool> {
-        self.0.try_exists().with_context(|| self.0.display().to_string())
+    pub fn covers_height(&self, height: u64) -> Result<bool> {
+        Ok(read_height(&self.paths[0])?.max(read_height(&self.paths[1])?) >= Some(height))
     }
 
-    pub fn write_file(&self) -> Result<()> {
-        let create_file = || -> io::Result<()> {
-            File::create(&self.0)?.sync_all()?;
-            File::open(self.0.with_file_name("."))?.sync_all()
-        };
-        if self.is_present()? {
-            Ok(())
-        } else {
-            create_file().with_context(|| format!("cannot create {}", self.0.display()))
+    pub fn raise_height(&self, height: u64) -> Result<()> {
+        let [path, state_path] = &self.paths;
+        if self.covers_height(height)? {
+            return Ok(());
         }
-    }
-
-    /// A key file may be on a read-only mount. That is safe, because a copy signs no ballot unless it can write the marker.
-    pub fn write_or_warn(&self) {
-        if let Err(error) = self.write_file() {
-            tracing::warn!(error = format!("{error:#}"), "the upgrade is not recorded beside the key file");
-        }
+        write_height(path, height).ok();
+        write_height(state_path, height).with_context(|| format!("cannot write {}", state_path.display()))
     }
 }
 
@@ -91,9 +107,9 @@ mod tests {
     use super::*;
     use crate::upgrade::tests::extract_archive;
 
-    /// The last block of a format 1 directory is `offset_ms` newer than the directory. Returns whether it is trusted at two
-    /// starts, and whether the marker exists afterwards.
-    fn open_legacy_directory(offset_ms: i64, has_marker: bool) -> [bool; 3] {
+    /// The last block of a format 1 directory is `offset_ms` newer than the directory. The marker, if any, has that block's height
+    /// minus `marker_depth`. Returns whether the directory is trusted at two starts, and whether the marker then covers it.
+    fn open_legacy_directory(offset_ms: i64, marker_depth: Option<u64>) -> [bool; 3] {
         let directory = extract_archive("9b2e6f3-boundary");
         let config = NodeConfig::read(&directory.path().join("devnet/nodes/0/node.toml")).unwrap();
         let (genesis, key) =
@@ -115,20 +131,36 @@ mod tests {
         store.commit().unwrap();
         drop(store);
 
-        let marker = UpgradeMarker::new(&config, &genesis);
-        if has_marker {
-            marker.write_file().unwrap();
+        let marker = UpgradeMarker::new(&config, &genesis).unwrap();
+        if let Some(depth) = marker_depth {
+            fs::create_dir(config.key_file.with_file_name("key-state")).unwrap();
+            marker.raise_height(height + 1 - depth).unwrap();
         }
         let is_trusted = || open_store(&config, &genesis, &key, StoreOptions::default()).unwrap().1.is_disk_trusted;
-        [is_trusted(), is_trusted(), marker.is_present().unwrap()]
+        [is_trusted(), is_trusted(), marker.covers_height(height + 1).unwrap()]
     }
 
     #[test]
     fn only_a_directory_that_is_older_than_its_last_block_is_an_original() {
-        assert_eq!(open_legacy_directory(1, false), [true; 3]);
-        assert_eq!(open_legacy_directory(1, true), [false, false, true]);
+        assert_eq!(open_legacy_directory(1, None), [true; 3]);
+        assert_eq!(open_legacy_directory(1, Some(0)), [false, false, true]);
         for offset_ms in [-1, 86_400_000] {
-            assert_eq!(open_legacy_directory(offset_ms, false), [false; 3]);
+            assert_eq!(open_legacy_directory(offset_ms, None), [false; 3]);
         }
+    }
+
+    #[test]
+    fn a_directory_that_has_advanced_since_an_aborted_upgrade_is_an_original() {
+        assert_eq!(open_legacy_directory(1, Some(1)), [true; 3]);
+    }
+
+    #[test]
+    fn a_marker_without_a_height_covers_all_and_an_unwritable_one_has_a_fallback() {
+        let directory = tempfile::tempdir().unwrap();
+        let marker = UpgradeMarker { paths: ["missing/marker", "marker"].map(|name| directory.path().join(name)) };
+        [7, 5].into_iter().for_each(|height| marker.raise_height(height).unwrap());
+        assert_eq!([7, 8].map(|height| marker.covers_height(height).unwrap()), [true, false]);
+        File::create(&marker.paths[1]).unwrap();
+        assert!(marker.covers_height(u64::MAX).unwrap());
     }
 }

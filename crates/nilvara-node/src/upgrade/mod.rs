@@ -10,7 +10,10 @@ mod legacy_weights;
 #[cfg(test)]
 pub mod tests;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use agreement::{Agreement, Base};
 use anyhow::{Result, ensure};
@@ -50,6 +53,10 @@ fn get_pull_interval(checkpoint: &Checkpoint) -> Duration {
     Duration::from_millis(100 + checkpoint.table.signers.len() as u64)
 }
 
+fn read_wall_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}
+
 pub struct UpgradeWorker {
     context: Arc<Context>,
     setup: SyncSetup,
@@ -58,6 +65,8 @@ pub struct UpgradeWorker {
     legacy_record: Option<LegacyRecord>,
     /// Otherwise the key signs only a report.
     is_disk_trusted: bool,
+    /// Since the Unix epoch.
+    start_time: Duration,
     /// The stored and the fetched blocks of version 2 that were not committed.
     old_blocks: HashMap<Hash, ExecutedBlock>,
     /// The stored tentative blocks of version 3. `None` once the engine has them.
@@ -97,18 +106,27 @@ impl EpochState {
 impl UpgradeWorker {
     pub fn new(context: Arc<Context>, setup: SyncSetup, recovered: &Recovered) -> Result<Self> {
         let (marker, is_disk_trusted) =
-            (UpgradeMarker::new(&context.config, &context.genesis), recovered.is_disk_trusted);
-        let is_superseded = !is_disk_trusted && (marker.is_present()? || recovered.signing_state.is_some());
+            (UpgradeMarker::new(&context.config, &context.genesis)?, recovered.is_disk_trusted);
+        let is_superseded =
+            !is_disk_trusted && (marker.covers_height(recovered.stored_height)? || recovered.signing_state.is_some());
         let legacy_record = LegacyRecord::from_recovered(recovered)?.filter(|_| !is_superseded);
         let legacy_record = legacy_record.or(is_disk_trusted.then(Default::default));
         if is_superseded {
-            tracing::warn!("this key has upgraded with another data_directory; the node waits for upgraded peers");
+            tracing::warn!(marker = %marker.paths[0].display(), "this key has upgraded with another data_directory; the node waits for upgraded peers");
         }
         let (old_blocks, new_blocks): (Vec<_>, Vec<_>) =
             recovered.tentative_blocks.iter().partition(|executed| executed.block.header().version < BLOCK_VERSION);
         let new_blocks = Some(new_blocks.into_iter().map(|executed| executed.block.clone()).collect());
-        let mut worker =
-            Self { context, setup, marker, legacy_record, is_disk_trusted, old_blocks: HashMap::default(), new_blocks };
+        let mut worker = Self {
+            context,
+            setup,
+            marker,
+            legacy_record,
+            is_disk_trusted,
+            start_time: read_wall_time(),
+            old_blocks: HashMap::default(),
+            new_blocks,
+        };
         old_blocks.into_iter().for_each(|executed| worker.add_block(executed.clone()));
         Ok(worker)
     }
@@ -147,13 +165,14 @@ impl UpgradeWorker {
         loop {
             let stored = self.read_block(context.store.get_stored_height())?;
             if stored.header().version == BLOCK_VERSION {
-                self.marker.write_or_warn();
+                self.marker.raise_height(u64::MAX)?;
                 *context.upgrade_items.write() = ServedItems::default();
                 return self.start_below_stored_blocks();
             }
             if stored.height() >= state.agreement.checkpoint.get_end_height() {
                 state = self.load_epoch(stored.height())?;
             }
+            state.agreement.set_stored_height(stored.height());
             if let Some(peer) = network.list_peers().choose(&mut rand::rng()).map(|info| info.id)
                 && let Err(error) = self.pull_items(&mut state, &stored, &PeerClient { network, runtime, peer })
             {
@@ -174,7 +193,7 @@ impl UpgradeWorker {
         let weight_share = agreement.compute_participating_share();
         tracing::warn!(weight_share, "the upgrade waits for signers with over two thirds of the weight");
         if self.legacy_record.is_some() && !self.is_disk_trusted {
-            let signers = agreement.list_unreported_signers(u64::MAX).take(MAX_LOGGED_SIGNERS);
+            let signers = agreement.list_unreported_signers(u64::MAX, self.start_time).take(MAX_LOGGED_SIGNERS);
             tracing::warn!(
                 missing_signers = ?Vec::from_iter(signers.map(|signer| signer.key.to_string())),
                 "data_directory is a copy or a restored backup, so it counts only once every signer waits for the upgrade; \
@@ -227,15 +246,18 @@ impl UpgradeWorker {
                 select_candidate(stored, blocks, commit_height, state.agreement.checkpoint.get_end_height())
             });
             if let Some(base) = candidate {
-                state.agreement.sign_report(&*self.setup.keyring, base, !self.is_disk_trusted);
-                if !self.is_disk_trusted && state.agreement.list_unreported_signers(base.height).next().is_none() {
-                    self.marker.write_file()?;
+                state.agreement.sign_report(&*self.setup.keyring, base, !self.is_disk_trusted, read_wall_time());
+                if !self.is_disk_trusted
+                    && state.agreement.list_unreported_signers(base.height, self.start_time).next().is_none()
+                {
+                    self.marker.raise_height(base.height)?;
                     context.send_to_consensus(ConsensusTask::AssignDiskIdentity);
                     self.is_disk_trusted = true;
                 }
             }
             if self.is_disk_trusted {
                 state.agreement.sign_ballots(context.started_at.elapsed(), &*self.setup.keyring, candidate);
+                self.marker.raise_height(state.agreement.get_signed_height(&self.setup.keyring.public_key()))?;
             }
         }
         let record =

@@ -157,9 +157,49 @@ fn trusted_disks_report_only_if_the_quorum_needs_copies_which_must_reach_their_h
         let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
         for index in 0..4 {
             let is_copy = index < copy_count;
-            node.sign_report(&get_keyring(&checkpoint, index), create_base(if is_copy { 1 } else { 2 }), is_copy);
+            node.sign_report(
+                &get_keyring(&checkpoint, index),
+                create_base(if is_copy { 1 } else { 2 }),
+                is_copy,
+                Duration::ZERO,
+            );
         }
-        assert_eq!([1, 2].map(|height| node.list_unreported_signers(height).count()), expected_counts);
+        assert_eq!([1, 2].map(|height| node.list_unreported_signers(height, Duration::ZERO).count()), expected_counts);
         assert_eq!(node.compute_participating_share(), 0.0);
     }
+}
+
+#[test]
+fn reports_from_before_the_start_do_not_count_and_none_follows_the_decision() {
+    let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
+    let count_after_reports = |node: &mut Agreement, report_seconds, start_seconds| {
+        for keyring in (0..4).map(|index| get_keyring(&checkpoint, index)) {
+            node.sign_report(&keyring, create_base(1), true, Duration::from_secs(report_seconds));
+        }
+        node.list_unreported_signers(1, Duration::from_secs(start_seconds)).count()
+    };
+    assert_eq!(count_after_reports(&mut node, 1_000, 2_000), 4);
+    assert_eq!(count_after_reports(&mut node, 1_950, 2_000), 0);
+    for index in 0..3 {
+        let ballots = sign_ballot(&checkpoint, index, Ballot { step: Step::Accept, round: 0, base: create_base(1) });
+        node.merge_ballots(&get_keyring(&checkpoint, 0), ballots).unwrap();
+    }
+    assert_eq!(count_after_reports(&mut node, 3_000, 3_000), 4);
+    assert_eq!(node.get_signed_height(&get_keyring(&checkpoint, 3).0), u64::MAX);
+}
+
+#[test]
+fn the_proposals_of_an_aborted_upgrade_are_not_accepted_below_a_committed_block() {
+    let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
+    let keyring = get_keyring(&checkpoint, 0);
+    for index in 0..3 {
+        let ballots = sign_ballot(&checkpoint, index, Ballot { step: Step::Propose, round: 0, base: create_base(2) });
+        node.merge_ballots(&keyring, ballots).unwrap();
+    }
+    let replayed = node.ballots.clone();
+    node.set_stored_height(3);
+    node.merge_ballots(&keyring, replayed).unwrap();
+    [Duration::ZERO, ROUND_TIMEOUT].into_iter().for_each(|now| node.sign_ballots(now, &keyring, Some(create_base(3))));
+    assert!(!node.ballots.by_signer.contains_key(&(0, Step::Accept)));
+    assert_eq!(node.get_signed_height(&keyring.0), 3);
 }

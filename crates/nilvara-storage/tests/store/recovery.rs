@@ -222,6 +222,7 @@ fn trust_belongs_to_one_key_and_the_signing_state_is_never_reset() {
 
     initialize_signing_state(&directory, &key).unwrap();
     assert!(!open_store(create_account(1)).1.is_disk_trusted);
+    assert_eq!(open_store(create_account(1)).1.signing_state, None);
     assert_eq!(open_store(key).1.signing_state, Some(b"signed".into()));
 }
 

@@ -1,0 +1,10 @@
+# A directory of format 2 did not open on a file system without birth times
+
+Found by an independent, model-run test of the operator's tools. A regression from moving the marker beside the key.
+
+**Symptom and cause.** The check for an original read the inode generation of a file in the data directory, and failed if the file system
+had none, although format 2 never stored one.
+
+**Fix.** Only the marker in `key_state_directory` needs a birth time or a generation, and its error names that setting.
+
+**Test.** None in the repository, because it needs such a file system.
