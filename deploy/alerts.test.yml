@@ -15,7 +15,9 @@ tests:
       - {series: 'nilvara_signing', values: 1x10 0x20}
       - {series: 'nilvara_peers', values: 2x10 1x20}
       - {series: 'nilvara_state_usage_ratio', values: 0.5x10 0.9x20}
-      - {series: 'nilvara_mempool_usage_ratio', values: 0.5x10 0.9x20}
+      # Busy senders are refused from 0.5 on, and with a nearly empty mempool if blocks, the CPU or the link are full.
+      - {series: 'nilvara_mempool_usage_ratio', values: 0.3x10 0.5x20}
+      - {series: 'nilvara_congested{instance="slow"}', values: 0x10 1x20}
       - {series: 'nilvara_disk_available_bytes', values: 60000000000x10 40000000000x20}
       - {series: 'nilvara_own_weight_ratio', values: 0.1x31}
       # A node without weight is not expected to sign.
@@ -47,7 +49,7 @@ tests:
           - {labels: '{alertname="NilvaraSlowBlocks"}', value: 1}
           - {labels: '{alertname="NilvaraFewPeers"}', value: 1}
           - {labels: '{alertname="NilvaraStateNearlyFull"}', value: 1}
-          - {labels: '{alertname="NilvaraMempoolNearlyFull"}', value: 1}
+          - {labels: '{alertname="NilvaraMempoolNearlyFull"}', value: 2}
           - {labels: '{alertname="NilvaraLowDiskSpace"}', value: 1}
           - {labels: '{alertname="NilvaraDiskFilling"}', value: 1}
           - {labels: '{alertname="NilvaraSignerMissing"}', value: 1}

@@ -58,10 +58,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The node has fewer than two peers"}
       - alert: NilvaraMempoolNearlyFull
-        expr: nilvara_mempool_usage_ratio > 0.8
+        expr: nilvara_mempool_usage_ratio > 0.4 or avg_over_time(nilvara_congested[2m]) > 0.25
         for: 2m
         labels: {severity: warning}
-        annotations: {summary: "Clients are about to get HTTP 429"}
+        annotations: {summary: "Busy clients get HTTP 429, or are about to"}
       - alert: NilvaraStateNearlyFull
         expr: nilvara_state_usage_ratio > 0.75
         for: 2m

@@ -1,6 +1,6 @@
 //! The state of a node and the definition of its network.
 
-use nilvara_types::{Genesis, Hash, NetworkId, PublicKey};
+use nilvara_types::{Genesis, Hash, NetworkId, Parameters, PublicKey};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -35,6 +35,10 @@ pub struct NetworkInfo {
     /// The content of the genesis file.
     #[schema(value_type = Object)]
     pub genesis: Genesis,
+    /// The consensus parameters in force. On an upgraded network they differ from those in `genesis`.
+    #[serde(default)]
+    #[schema(value_type = Object)]
+    pub parameters: Option<Parameters>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

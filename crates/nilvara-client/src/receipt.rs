@@ -46,6 +46,8 @@ pub struct TrustAnchor {
 impl VersionedFile for Receipt {
     const NAME: &str = "receipt";
     const VERSION: u32 = 1;
+    /// Version 1 states the `risk_bound` of the genesis file. Version 2 exists only for blocks under another bound.
+    const LAST_VERSION: u32 = 2;
     const MAX_BYTES: usize = 256 << 20;
 }
 
@@ -57,7 +59,7 @@ impl VersionedFile for TrustAnchor {
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ReceiptError {
-    #[error("the receipt's version is {0}, expected {expected}", expected = Receipt::VERSION)]
+    #[error("the receipt's version is {0}, which is not defined for its block")]
     Version(u32),
     #[error("the checkpoint does not belong to the genesis beside it")]
     InconsistentAnchor,
@@ -127,16 +129,24 @@ impl TrustAnchor {
 impl Receipt {
     /// Returns the summary if the proofs show exactly that. Needs no network.
     pub fn verify(&self, anchor: &TrustAnchor) -> Result<&ReceiptSummary, ReceiptError> {
-        check_condition(self.version == Self::VERSION, ReceiptError::Version(self.version))?;
         let (actual, expected) = (self.network_id, anchor.checkpoint().network_id);
         check_condition(actual == expected, ReceiptError::WrongNetwork { actual, expected })?;
         let checkpoint = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs)?;
+        let mut summary = verify_proof(&anchor.genesis, &checkpoint, &self.proof)?;
+        if self.version == Self::VERSION {
+            summary.risk_bound = anchor.genesis.get_declared_risk_bound();
+        }
         check_condition(
-            verify_proof(&anchor.genesis, &checkpoint, &self.proof)? == self.summary,
-            ReceiptError::SummaryMismatch,
+            self.version == select_version(&anchor.genesis, &summary),
+            ReceiptError::Version(self.version),
         )?;
+        check_condition(summary == self.summary, ReceiptError::SummaryMismatch)?;
         Ok(&self.summary)
     }
+}
+
+fn select_version(genesis: &Genesis, summary: &ReceiptSummary) -> u32 {
+    if summary.risk_bound == genesis.get_declared_risk_bound() { Receipt::VERSION } else { Receipt::LAST_VERSION }
 }
 
 fn verify_proof(
@@ -167,7 +177,10 @@ fn verify_proof(
         height: header.height,
         block_hash: header.compute_hash(),
         timestamp_ms: header.timestamp_ms,
-        risk_bound: genesis.get_declared_risk_bound(),
+        risk_bound: match header.version {
+            ..3 => genesis.get_declared_risk_bound(),
+            _ => genesis.parameters.risk_bound,
+        },
         signer_risk: match header.version {
             // Existing receipts of these blocks state the table's figure, whatever its largest key.
             ..3 => checkpoint.table.signer_risk,
@@ -198,7 +211,7 @@ impl Client {
         let checkpoint = anchor.verify_epochs(first_epoch, &epoch_proofs)?;
         let summary = verify_proof(&anchor.genesis, &checkpoint, &proof)?;
         Ok(Receipt {
-            version: Receipt::VERSION,
+            version: select_version(&anchor.genesis, &summary),
             network_id: checkpoint.network_id,
             summary,
             proof,

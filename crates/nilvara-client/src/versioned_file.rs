@@ -7,6 +7,8 @@ use serde_json::Value;
 pub trait VersionedFile: Serialize + DeserializeOwned {
     const NAME: &str;
     const VERSION: u32;
+    /// The versions from `VERSION` to this one have the same fields.
+    const LAST_VERSION: u32 = Self::VERSION;
     const MAX_BYTES: usize;
 
     fn to_json(&self) -> String {
@@ -22,8 +24,10 @@ pub trait VersionedFile: Serialize + DeserializeOwned {
         }
         let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
         let value: Value = serde_json::from_slice(bytes).map_err(|error| create_error(error.to_string()))?;
-        if value["version"] != Self::VERSION {
-            return Err(create_error(format!("version is {}, expected {}", value["version"], Self::VERSION)));
+        let mut versions = Self::VERSION..=Self::LAST_VERSION;
+        let expected: Vec<_> = versions.clone().map(|version| version.to_string()).collect();
+        if !versions.any(|version| value["version"] == version) {
+            return Err(create_error(format!("version is {}, expected {}", value["version"], expected.join(" or "))));
         }
         // Parsing the text again detects duplicate fields, of which `value` has kept only the last.
         let file: Self = serde_json::from_slice(bytes).map_err(|error| create_error(error.to_string()))?;

@@ -115,6 +115,6 @@ impl Backend for NodeBackend {
     }
 
     fn encode_metrics(&self) -> String {
-        encode_metrics(&self.context, &self.network)
+        encode_metrics(&self.context, &self.network, self.is_congested())
     }
 }

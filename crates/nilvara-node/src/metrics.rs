@@ -52,7 +52,7 @@ impl Histograms {
     }
 }
 
-pub fn encode_metrics(context: &Context, network: &Network) -> String {
+pub fn encode_metrics(context: &Context, network: &Network, is_congested: bool) -> String {
     let status = context.get_current_status();
     let (signing, traffic, mempool) = (&status.signing, network.get_statistics(), context.ledger.get_mempool_usage());
     let cpu_time = clock_gettime(ClockId::ProcessCPUTime);
@@ -130,6 +130,7 @@ pub fn encode_metrics(context: &Context, network: &Network) -> String {
             "Share of max_mempool_bytes in use",
             mempool.waiting_bytes as f64 / context.config.ledger.max_mempool_bytes as f64,
         ),
+        ("nilvara_congested", "1 while busy clients get HTTP 429", f64::from(is_congested)),
         (
             "nilvara_state_usage_ratio",
             "Share of its capacity that the fullest kind of ledger state uses",

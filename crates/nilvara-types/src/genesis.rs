@@ -85,7 +85,7 @@ impl Genesis {
         Hash::compute(Domain::Genesis, &GenesisDocument::from(self.clone()))
     }
 
-    /// Returns the `risk_bound` in the genesis file, which receipts repeat.
+    /// Returns the `risk_bound` in the genesis file, which was in force for blocks of version 2.
     pub fn get_declared_risk_bound(&self) -> f64 {
         self.version1_parameters.as_ref().map_or(self.parameters.risk_bound, |stored| stored.risk_bound)
     }

@@ -97,6 +97,27 @@ def test_receipts_verify_from_the_genesis_or_a_checkpoint(vectors: Any, genesis:
             verify_receipt(text, trusted)
 
 
+def test_receipt_of_an_upgraded_network_states_the_bound_in_force(
+    vectors: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    genesis, receipt = Genesis(json.loads(json.dumps(vectors["genesis"]))), vectors["receipts"][0]
+    # The network id stays that of the vectors.
+    genesis.document["version"] = 1
+    genesis.parameters |= {"votes_per_block": 512, "block_interval_ms": 1000, "risk_bound": 1e-4}
+    assert genesis.get_risk_bound(2) == 1e-4
+    # The blocks of the vectors have version 2.
+    monkeypatch.setattr(genesis, "get_risk_bound", lambda _: Genesis.get_risk_bound(genesis, 3))
+
+    def verify_bound(version: int, risk_bound: float) -> float:
+        document = receipt | {"version": version, "summary": receipt["summary"] | {"risk_bound": risk_bound}}
+        return verify_receipt(json.dumps(document), genesis).risk_bound
+
+    assert [verify_bound(2, 1e-9), verify_bound(1, 1e-4)] == [1e-9, 1e-4]
+    for version, risk_bound in [(1, 1e-9), (2, 1e-4)]:
+        with pytest.raises(VerificationError):
+            verify_bound(version, risk_bound)
+
+
 def test_every_alteration_of_a_receipt_fails(vectors: Any) -> None:
     anchor = TrustAnchor.from_json(json.dumps(vectors["checkpoint"]))
     alterations = [altered for receipt in vectors["receipts"] for altered in generate_alterations(receipt)]

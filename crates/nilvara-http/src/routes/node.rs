@@ -42,6 +42,7 @@ pub async fn get_network(State(context): SharedContext) -> Json<NetworkInfo> {
         network_id: context.network_id,
         software_version: env!("CARGO_PKG_VERSION").into(),
         genesis: context.backend.genesis().clone(),
+        parameters: Some(context.backend.genesis().parameters.clone()),
     })
 }
 

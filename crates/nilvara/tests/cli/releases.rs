@@ -167,6 +167,14 @@ async fn check_upgrade(directory: &Path) {
         verify_receipt("later-receipt.json", "--checkpoint checkpoint.json").await["transaction_id"],
         outcome["id"]
     );
+    let mut later_receipt: Value =
+        serde_json::from_slice(&fs::read(directory.join("later-receipt.json")).unwrap()).unwrap();
+    assert_eq!([&receipt["risk_bound"], &later_receipt["summary"]["risk_bound"]], [1e-4, 1e-9]);
+    assert_eq!(NodeClient::new(&url).unwrap().get_network().await.unwrap().parameters.unwrap().risk_bound, 1e-9);
+    // As release c5a38ba wrote it.
+    (later_receipt["version"], later_receipt["summary"]["risk_bound"]) = (1.into(), 1e-4.into());
+    fs::write(directory.join("later-receipt.json"), later_receipt.to_string()).unwrap();
+    assert_eq!(verify_receipt("later-receipt.json", "--checkpoint checkpoint.json").await["risk_bound"], 1e-4);
     let payment_run = format!("pay payments.csv {KEY_OPTION}");
     let acceptance = "exchange accept offer.json --key devnet/account-keys/1.key";
     let (summary, ..) = tokio::join!(fetch_json(&payment_run), run_on_node(&transfer), run_on_node(acceptance));

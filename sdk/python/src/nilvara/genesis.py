@@ -133,6 +133,11 @@ class Genesis:
             fields.append(struct.pack("<I", account_capacity))
         self.network_id = compute_hash(Domain.GENESIS, b"".join(fields))
 
+    def get_risk_bound(self, block_version: int) -> float:
+        """Returns the bound in force. An upgraded network of the default profile has another one than its file."""
+        profile = self.document["version"], self.parameters["votes_per_block"], self.parameters["block_interval_ms"]
+        return 1e-9 if block_version >= 3 and profile == (1, 512, 1000) else float(self.parameters["risk_bound"])
+
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> Self:
         with convert_errors(f"genesis file {path}"):

@@ -20,6 +20,8 @@ from .errors import VerificationError, verify_condition
 from .genesis import Genesis
 from .transaction import Leg, read_transaction
 
+# Version 1 states the `risk_bound` of the genesis file. This version exists only for blocks under another bound.
+UPGRADED_VERSION = 2
 VACANT_KEY = b"\2" + bytes(31)
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
 # transaction index, reason
@@ -81,9 +83,11 @@ def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> Receipt
     """Returns what the content of a receipt file proves, or raises `VerificationError`. Needs no network."""
     anchor = TrustAnchor.from_genesis(trusted) if isinstance(trusted, Genesis) else trusted
     with convert_errors("receipt", VerificationError):
-        document = parse_versioned_json(text)
+        document = parse_versioned_json(text, (FORMAT_VERSION, UPGRADED_VERSION))
         anchor.genesis.verify_network_id(document["network_id"])
         proven = build_receipt(anchor, document["proof"], int(document["first_epoch"]), list(document["epoch_proofs"]))
+        if document["version"] == FORMAT_VERSION:
+            proven["version"], proven["summary"]["risk_bound"] = FORMAT_VERSION, anchor.genesis.parameters["risk_bound"]
         verify_condition(is_same_json(document, proven), "a field is unknown or differs from what the proof shows")
     transfers = [Leg.from_json(view, anchor.genesis) for view in proven["summary"]["transfers"]]
     return ReceiptSummary(**proven["summary"] | {"transfers": transfers})
@@ -105,8 +109,9 @@ def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proo
     verify_condition(is_settled, "the transaction was rejected and moved no funds")
     # Existing receipts of earlier block versions state the table's figure, whatever its largest key.
     has_dominant_key = header.version >= 3 and _has_third(checkpoint.table.signers) and not _has_third(genesis.founders)
+    risk_bound = genesis.get_risk_bound(header.version)
     return {
-        "version": FORMAT_VERSION,
+        "version": FORMAT_VERSION if risk_bound == genesis.parameters["risk_bound"] else UPGRADED_VERSION,
         "network_id": genesis.network_id.hex(),
         "summary": {
             "network_name": genesis.name,
@@ -115,7 +120,7 @@ def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proo
             "height": header.height,
             "block_hash": header.hash.hex(),
             "timestamp_ms": header.timestamp_ms,
-            "risk_bound": genesis.parameters["risk_bound"],
+            "risk_bound": risk_bound,
             "signer_risk": 1.0 if has_dominant_key else checkpoint.table.signer_risk,
         },
         "proof": {name: proof[name] for name in PROOF_FIELDS} | {"transaction_index": index, "merkle_path": siblings},
