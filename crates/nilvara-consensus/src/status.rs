@@ -14,7 +14,7 @@ pub struct ConsensusStatus {
     pub tip_hash: Hash,
     /// `None` while finality advances.
     pub withheld_reason: Option<PendingReason>,
-    /// Once the node has halted, the lowest height that the conflict may touch.
+    /// The lowest height that a known conflict may touch. `withheld_reason` is `syncing` until its evidence is durable.
     pub conflict_height: Option<u64>,
     pub vote_work: Work,
     /// Votes per second, at `vote_work`.

@@ -104,7 +104,9 @@ impl Record {
     fn hide_unreportable(self, context: &Context) -> Self {
         let Self::Outcome(Outcome { block, is_seen, witness_hash, .. }) = self else { return self };
         match is_seen {
-            _ if context.is_withdrawn(block.height) => Self::Pending { reason: Reason::Halted, witness_hash },
+            _ if context.is_withdrawn(block.height) => {
+                Self::Pending { reason: context.get_withdrawal_reason(), witness_hash }
+            }
             _ if block.height <= context.get_final_height() => self,
             true => Self::Pending { reason: Reason::Syncing, witness_hash },
             false => Self::Unknown(Reason::Syncing),
@@ -216,7 +218,7 @@ fn read_outcome(context: &Context, id: &TransactionId, was_held: bool) -> Result
     let Some(found) = store.find_transaction(&id.lane_key, id.sequence)? else {
         let last_missing_height = store.get_first_contiguous_height() - 1;
         let reason = match last_missing_height {
-            height if context.is_withdrawn(height) => Reason::Halted,
+            height if context.is_withdrawn(height) => context.get_withdrawal_reason(),
             height if height > context.get_final_height() => Reason::Syncing,
             _ => return Ok(Record::Unknown(Reason::HistoryUnavailable)),
         };

@@ -24,9 +24,19 @@ impl Context {
         self.finality.borrow().height
     }
 
-    /// Returns the lowest withdrawn height, if the node has halted.
+    /// Returns the lowest withdrawn height, if the node knows a conflict.
     pub fn get_conflict_height(&self) -> Option<u64> {
         Some(self.backend.get_consensus_status().conflict_height?.clamp(1, self.get_final_height() + 1))
+    }
+
+    /// Returns [`Self::get_conflict_height`] once the halt survives a crash.
+    pub fn get_halt_height(&self) -> Option<u64> {
+        self.get_conflict_height().filter(|_| !self.is_syncing())
+    }
+
+    /// Returns the reason that a withdrawn outcome reports.
+    pub fn get_withdrawal_reason(&self) -> Reason {
+        self.get_halt_height().map_or(Reason::Syncing, |_| Reason::Halted)
     }
 
     pub fn is_withdrawn(&self, height: u64) -> bool {
@@ -34,7 +44,7 @@ impl Context {
     }
 
     pub fn get_withheld_reason(&self) -> Option<Reason> {
-        let halted = self.get_conflict_height().map(|_| Reason::Halted);
+        let halted = self.get_halt_height().map(|_| Reason::Halted);
         halted.or(self.backend.get_consensus_status().withheld_reason.map(Reason::from))
     }
 
@@ -88,7 +98,7 @@ impl Context {
 
     /// Returns the error `halted` if the node has halted, and otherwise `syncing`.
     pub fn create_unavailable_error(&self) -> HttpError {
-        let Some(conflict_height) = self.get_conflict_height() else {
+        let Some(conflict_height) = self.get_halt_height() else {
             let state = match self.get_withheld_reason() {
                 None | Some(Reason::Syncing) => "is syncing".into(),
                 Some(reason) => format!("withholds finality ({reason}), so it may be behind,"),

@@ -37,6 +37,8 @@ pub enum ConsensusTask {
     /// Starts or replaces the engine at a block that the ledger has applied, or at the genesis block. Without an engine
     /// the node is `syncing`.
     StartEngine(Option<ChainSnapshot>),
+    /// The evidence of a conflict is durable.
+    ConflictStored,
     /// Gives a disk without a signing state its identity, unless an engine has started.
     AssignDiskIdentity,
     /// Starts the first engine at the base of an upgrade, unless a later snapshot has started one.
@@ -61,6 +63,7 @@ pub struct ConsensusWorker {
     engine_height: u64,
     /// The engine's final height when it last stopped reporting `syncing`.
     catch_up_height: Option<u64>,
+    is_conflict_stored: bool,
     next_status_time: Duration,
 }
 
@@ -70,6 +73,7 @@ impl ConsensusWorker {
         let mut worker = Self {
             miner: Miner::new(context.miner, context.config.hash_rate, now),
             applied_height: context.store.get_stored_height(),
+            is_conflict_stored: launcher.conflict.is_some(),
             context,
             network,
             launcher,
@@ -127,6 +131,7 @@ impl ConsensusWorker {
             ConsensusTask::Input(Input::Conflict(conflict)) if self.core.engine().is_none() => {
                 self.record_conflict(conflict);
             }
+            ConsensusTask::ConflictStored => (self.is_conflict_stored, self.next_status_time) = (true, Duration::ZERO),
             ConsensusTask::Input(input) => self.core.handle_input(now, input),
             ConsensusTask::Event(event) => drop(self.core.handle_event(now, event)),
             ConsensusTask::PayloadBuilt { request_id, built } => {
@@ -245,9 +250,10 @@ impl ConsensusWorker {
         if self.launcher.conflict.as_ref().is_none_or(|known| conflict.height < known.height) {
             let [first, second] = [0, 1].map(|index| conflict.evidence[index].statement.block);
             tracing::error!(%first, %second, height = conflict.height, "two certificates conflict; finality is halted");
-            self.context.send_to_storage(StorageTask::StoreConflict(conflict.clone()));
-            self.launcher.conflict = Some(conflict);
-            self.next_status_time = Duration::ZERO;
+            self.launcher.conflict = Some(conflict.clone());
+            // The storage queue may be full, so the outcomes are withdrawn first.
+            self.publish_status(self.context.read_clocks());
+            self.context.send_to_storage(StorageTask::StoreConflict(conflict));
         }
     }
 
@@ -281,6 +287,10 @@ impl ConsensusWorker {
         let mut status =
             self.core.engine().map_or_else(|| self.build_status_without_engine(), |engine| engine.get_status(now));
         self.extend_syncing(&mut status);
+        // A crash would undo a halt whose evidence is not durable. The outcomes are withdrawn meanwhile.
+        if status.conflict_height.is_some() && !self.is_conflict_stored {
+            status.withheld_reason = Some(PendingReason::Syncing);
+        }
         let (reason, final_height) = (status.withheld_reason, status.final_height);
         let (status, reported_height) = (Arc::new(status), self.context.finality.borrow().height);
         let previous = std::mem::replace(&mut *self.context.consensus_status.write(), status.clone());

@@ -76,7 +76,7 @@ pub fn encode_metrics(context: &Context, network: &Network, is_congested: bool) 
         (
             "nilvara_halted",
             "1 if conflicting certificates have halted finality",
-            f64::from(status.conflict_height.is_some()),
+            f64::from(status.withheld_reason == Some(PendingReason::Halted)),
         ),
         ("nilvara_backoff", "1 while leaders are drawn from the signer table", f64::from(status.is_in_backoff)),
         (

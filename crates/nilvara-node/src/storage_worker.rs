@@ -99,6 +99,7 @@ impl StorageWorker {
                 self.store.append_conflict(&conflict.evidence, conflict.height)?;
                 self.store.commit()?;
                 tracing::warn!("the halt at height {} is stored, and survives a restart", conflict.height);
+                self.context.send_to_consensus(ConsensusTask::ConflictStored);
             }
             StorageTask::RenewMarkers(sender) => {
                 self.store.renew_markers()?;

@@ -49,6 +49,15 @@ fn build_history(last_height: u64, fork_height: Option<u64>) -> TestHistory {
     TestHistory::new(100, 4, 1).with_blocks(last_height, fork_height)
 }
 
+/// Returns a lock, and a queue that gets the tasks of `tasks` while it is unlocked.
+fn gate_queue<T: Send + 'static>(tasks: Receiver<T>) -> (Arc<parking_lot::Mutex<()>>, Receiver<T>) {
+    let (gate, (sender, receiver)) = (Arc::new(parking_lot::Mutex::new(())), unbounded());
+    let thread_gate = gate.clone();
+    let tasks = tasks.into_iter().inspect(move |_| drop(thread_gate.lock()));
+    thread::spawn(move || tasks.for_each(|task| drop(sender.send(task))));
+    (gate, receiver)
+}
+
 struct Node {
     context: Arc<Context>,
     history: TestHistory,
@@ -58,6 +67,8 @@ struct Node {
     submissions: Sender<Vec<Submission>>,
     /// The ledger thread gets no task while this is locked.
     ledger_gate: Arc<parking_lot::Mutex<()>>,
+    /// The same for the storage thread.
+    storage_gate: Arc<parking_lot::Mutex<()>>,
     _directory: tempfile::TempDir,
 }
 
@@ -88,15 +99,23 @@ impl Node {
         let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
         let storage = StorageWorker::new(context.clone(), network.clone(), store);
         let ledger = LedgerWorker::new(context.clone(), network, ledger, Default::default());
-        let ((gated_sender, gated_tasks), (submissions, submission_receiver)) = (unbounded(), unbounded());
-        let ledger_gate = Arc::new(parking_lot::Mutex::new(()));
-        let gate = ledger_gate.clone();
-        let ledger_tasks = queues.ledger.into_iter().inspect(move |_| drop(gate.lock()));
-        thread::spawn(move || ledger_tasks.for_each(|task| drop(gated_sender.send(task))));
+        let (submissions, submission_receiver) = unbounded();
+        let ((ledger_gate, gated_tasks), (storage_gate, storage_tasks)) =
+            (gate_queue(queues.ledger), gate_queue(queues.storage));
         thread::spawn(move || consensus.run_tasks(&queues.consensus));
-        thread::spawn(move || storage.run_tasks(&queues.storage));
+        thread::spawn(move || storage.run_tasks(&storage_tasks));
         thread::spawn(move || ledger.run_tasks(&gated_tasks, &submission_receiver));
-        Self { context, history, inputs, effects, engine_status, submissions, ledger_gate, _directory: directory }
+        Self {
+            context,
+            history,
+            inputs,
+            effects,
+            engine_status,
+            submissions,
+            ledger_gate,
+            storage_gate,
+            _directory: directory,
+        }
     }
 
     fn wait_for_input(&self, is_expected: impl Fn(&Input) -> bool) {
@@ -193,6 +212,32 @@ fn a_status_that_has_timed_out_is_syncing() {
         thread::sleep(Duration::from_millis(50));
     }
     assert_eq!(node.context.get_current_status().withheld_reason, Some(PendingReason::Syncing));
+}
+
+#[test]
+fn a_halt_is_published_only_once_its_evidence_is_stored() {
+    let node = Node::start();
+    let wait_for_reason = |unexpected_reason| loop {
+        let status = node.context.consensus_status.read().clone();
+        if status.conflict_height.is_some() && status.withheld_reason != unexpected_reason {
+            return status.withheld_reason;
+        }
+        assert!(node.context.started_at.elapsed() < TIMEOUT, "{status:?}");
+        thread::sleep(Duration::from_millis(10));
+    };
+    let gate = node.storage_gate.lock();
+    let certificate = node.history.proofs[&1].certificate.clone();
+    node.effects
+        .send(Effect::Halt(Conflict { evidence: Box::new([certificate.clone(), certificate]), height: 1 }))
+        .unwrap();
+    *node.engine_status.lock() = ConsensusStatus {
+        withheld_reason: Some(PendingReason::Halted),
+        conflict_height: Some(1),
+        ..ConsensusStatus::default()
+    };
+    assert_eq!(wait_for_reason(None), Some(PendingReason::Syncing));
+    drop(gate);
+    assert_eq!(wait_for_reason(Some(PendingReason::Syncing)), Some(PendingReason::Halted));
 }
 
 #[test]

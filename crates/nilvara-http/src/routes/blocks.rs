@@ -11,8 +11,7 @@ use axum::{
 };
 use futures::{StreamExt, TryStreamExt};
 use nilvara_api::{
-    BINARY_CONTENT_TYPE, BlockPageQuery, BlockView, Cursor, ErrorCode, ErrorResponse, EventPage, Reason, Status,
-    VoteView,
+    BINARY_CONTENT_TYPE, BlockPageQuery, BlockView, Cursor, ErrorCode, ErrorResponse, EventPage, Status, VoteView,
 };
 use nilvara_storage::StoreReader;
 use nilvara_types::{Block, BlockRisk, Vote};
@@ -42,7 +41,7 @@ pub async fn get_block(State(context): SharedContext, Path(height): Path<u64>) -
             hash: block.hash(),
             parent_hash: block.parent(),
             status: if risk.is_some() { Status::Final } else { Status::Pending },
-            reason: context.is_withdrawn(height).then_some(Reason::Halted),
+            reason: context.is_withdrawn(height).then(|| context.get_withdrawal_reason()),
             risk: risk.map(|risk| context.compute_risk(height, risk)),
             timestamp_ms: block.header().timestamp_ms,
             leader: block.header().leader,

@@ -5,6 +5,7 @@ use nilvara_api::{
     ConsensusView, ErrorCode, ErrorResponse, MissingSigner, NetworkInfo, NodeStatus, SigningView, TentativeBlockView,
 };
 use nilvara_consensus::{ConsensusStatus, TentativeBlockStatus};
+use nilvara_types::PendingReason;
 
 use super::SharedContext;
 use crate::{
@@ -74,7 +75,7 @@ pub async fn get_metrics(State(context): SharedContext) -> impl IntoResponse {
 
 fn build_status(context: &Context, consensus: &ConsensusStatus) -> NodeStatus {
     let first_stored_height = context.backend.store().get_first_contiguous_height();
-    let (withheld_reason, conflict_height) = (context.get_withheld_reason(), context.get_conflict_height());
+    let (withheld_reason, conflict_height) = (context.get_withheld_reason(), context.get_halt_height());
     let finality = context.finality.borrow();
     NodeStatus {
         network_id: context.network_id,
@@ -120,6 +121,6 @@ fn convert_signing(consensus: &ConsensusStatus) -> SigningView {
         missing_signers: signing.missing_signers.iter().map(convert_signer).collect(),
         late_weight_share: signing.late_weight_share,
         measured_delay_seconds: signing.measured_delay.map(|duration| duration.as_secs_f64()),
-        is_halted: consensus.conflict_height.is_some(),
+        is_halted: consensus.conflict_height.is_some() && consensus.withheld_reason != Some(PendingReason::Syncing),
     }
 }

@@ -97,6 +97,20 @@ async fn halt_withdraws_every_answer_from_the_conflict_height_on() {
 }
 
 #[tokio::test]
+async fn a_conflict_that_is_not_stored_withdraws_answers_without_reporting_a_halt() {
+    let (node, client) = start_node();
+    let transactions = finalize_outcomes(&node, || ());
+    node.update_consensus(|status| {
+        (status.conflict_height, status.withheld_reason) = (Some(2), Some(PendingReason::Syncing))
+    });
+    let (states, refusal) = read_states(&client, &transactions).await;
+    assert_eq!(states, ["final", "pending (syncing)", "pending (syncing)", "pending (syncing)", "unknown (syncing)"]);
+    let (block, status) = (client.get_block(2).await.unwrap(), client.get_status().await.unwrap());
+    assert_eq!((refusal, block.reason), (ErrorCode::Syncing, Some(Reason::Syncing)));
+    assert_eq!((status.withheld_reason, status.conflict_height), (Some(Reason::Syncing), None));
+}
+
+#[tokio::test]
 async fn synced_blocks_are_invisible_until_the_node_reports_them() {
     let (node, client) = start_node();
     let transactions = finalize_outcomes(&node, || node.suspend_reports());
