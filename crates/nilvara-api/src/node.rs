@@ -89,6 +89,7 @@ pub struct TentativeBlockView {
 pub struct SigningView {
     pub epoch: u64,
     pub signer_count: usize,
+    /// Bounds the probability that the attacker holds a third of the weight. While it is 1, finality needs more signers.
     pub signer_risk: f64,
     pub own_weight_share: f64,
     pub largest_key_share: f64,

@@ -16,8 +16,8 @@ pub struct Risk {
     /// this node has established it; a request with `max_risk` waits for that.
     #[schema(required)]
     pub vote_risk: Option<f64>,
-    /// Bounds the probability that the attacker holds a third of the signer weight. It is 1 while one key holds a third,
-    /// unless the genesis gave a founder that much.
+    /// Bounds the probability that the attacker holds enough signer weight to contradict the block: a third, or more
+    /// if the node needed more signers.
     pub signer_risk: f64,
     /// The largest share of the signer weight that one key held in the block's epoch.
     pub largest_key_share: f64,
@@ -52,7 +52,9 @@ impl Risk {
                 attacker_share: parameters.attacker_share,
                 delay_bound_seconds: parameters.delay_bound_ms as f64 / 1000.0,
                 vote_risk: "attacker_share of the reference hash rate holds now; this node's key is not stolen".into(),
-                signer_risk: "attacker_share held over the signer window; no honest key is stolen; no lasting loss of honest votes".into(),
+                signer_risk:
+                    "attacker_share of the reference hash rate held over the signer window; no honest key is stolen"
+                        .into(),
             },
         }
     }

@@ -30,6 +30,8 @@ pub struct CertificatePool {
     /// Of the current epoch. A prepare tally grows beyond its quorum, since each prepare is its signer's anchor.
     tallies: HashMap<Statement, Tally>,
     unknown_counts: HashMap<(u64, SignerIndex), u8>,
+    /// A commit tally and its certificate grow beyond the quorum until they exceed this weight (rule F1).
+    relayed_commit_weight: u128,
     /// The height of the current epoch's highest certificate, or of its start.
     highest_height: u64,
 }
@@ -42,6 +44,7 @@ impl CertificatePool {
             certificates: BTreeMap::new(),
             tallies: HashMap::default(),
             unknown_counts: HashMap::default(),
+            relayed_commit_weight: 0,
             highest_height: height,
         }
     }
@@ -50,6 +53,18 @@ impl CertificatePool {
         let mut previous = std::mem::replace(self, Self::new(checkpoint, start_height));
         self.checkpoints.append(&mut previous.checkpoints);
         self.certificates = previous.certificates;
+    }
+
+    pub(crate) fn set_relayed_commit_share(&mut self, share: f64) {
+        let weight = (share * self.total_weight as f64) as u128;
+        self.relayed_commit_weight = if is_quorum(weight, self.total_weight) { weight } else { 0 };
+    }
+
+    /// Returns the share of its epoch's weight that has signed the verified `certificate`, or 0 if the pool lacks that epoch.
+    pub(crate) fn compute_signed_share(&self, certificate: &Certificate) -> f64 {
+        let Some(Checkpoint { table, .. }) = self.find_checkpoint(&certificate.statement) else { return 0.0 };
+        let signers = certificate.signatures.iter().filter_map(|entry| table.signers.get(usize::from(entry.0)));
+        signers.map(|signer| signer.weight as f64).sum::<f64>() / table.compute_total_weight() as f64
     }
 
     /// Returns the checkpoint of the current epoch.
@@ -136,6 +151,9 @@ impl CertificatePool {
             self.highest_height = self.highest_height.max(statement.height);
         }
         self.certificates.insert(statement, certificate.clone());
+        if statement.phase == Phase::Commit && self.relayed_commit_weight > 0 {
+            self.certificates.extend(self.build_full_certificate(statement).map(|full| (statement, full)));
+        }
         true
     }
 
@@ -153,7 +171,10 @@ impl CertificatePool {
         let Attestation { statement, signer_index, .. } = attestation;
         let is_open = match statement.phase {
             Phase::Prepare => statement.height >= self.highest_height,
-            Phase::Commit => !self.certificates.contains_key(statement),
+            Phase::Commit => {
+                !self.certificates.contains_key(statement)
+                    || self.tallies.get(statement).map_or(0, |tally| tally.weight) < self.relayed_commit_weight
+            }
         };
         let unknown_count = || self.unknown_counts.get(&(statement.height, *signer_index)).copied().unwrap_or(0);
         is_open
@@ -176,7 +197,15 @@ impl CertificatePool {
         tally.weight += weight;
         let is_complete =
             is_quorum(tally.weight, self.total_weight) && !is_quorum(tally.weight - weight, self.total_weight);
-        is_complete.then(|| Certificate { statement, signatures: Arc::new(Vec::from_iter(tally.signatures.clone())) })
+        let certificate = is_complete
+            .then(|| Certificate { statement, signatures: Arc::new(Vec::from_iter(tally.signatures.clone())) });
+        if statement.phase == Phase::Commit
+            && let Some(stored) = self.certificates.get_mut(&statement)
+            && let Err(index) = stored.signatures.binary_search_by_key(&signer_index, |entry| entry.0)
+        {
+            Arc::make_mut(&mut stored.signatures).insert(index, (signer_index, signature));
+        }
+        certificate
     }
 
     /// Returns whether over a third of the weight has signed `statement`.

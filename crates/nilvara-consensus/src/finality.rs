@@ -16,6 +16,8 @@ pub(crate) struct Finality {
     pub hold_end_time: Duration,
     /// The node is `syncing` until this height is final. `None` until it has resumed for the first time.
     pub catch_up_height: Option<u64>,
+    /// Whether a commit certificate since the final block has had too few signers (rule F1).
+    pub lacks_commit_weight: bool,
     pub conflict: Option<Conflict>,
 }
 
@@ -67,8 +69,16 @@ pub(crate) fn is_contested(
 
 impl Finality {
     pub fn new(timing: Timing, now: Duration, (height, hash): (u64, Hash)) -> Self {
-        let mut finality =
-            Self { timing, height, hash, last_time: None, hold_end_time: now, catch_up_height: None, conflict: None };
+        let mut finality = Self {
+            timing,
+            height,
+            hash,
+            last_time: None,
+            hold_end_time: now,
+            catch_up_height: None,
+            lacks_commit_weight: false,
+            conflict: None,
+        };
         finality.start_hold(now);
         finality
     }

@@ -13,6 +13,7 @@ mod leaders;
 mod orphans;
 mod reporter;
 mod restart;
+mod signer_bound;
 pub mod signing;
 mod status;
 mod timing;

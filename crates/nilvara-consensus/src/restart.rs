@@ -81,8 +81,21 @@ impl ReportCollector {
         self.reports.get(key).is_some_and(|reported| *reported <= position)
     }
 
-    pub fn is_sufficient(&self, now: Duration, weight: u128, table: &SignerTable) -> bool {
+    /// `intersection_share` is the share of the weight above which reports include an honest signer of each certificate.
+    pub fn is_sufficient(
+        &self,
+        now: Duration,
+        weight: u128,
+        table: &SignerTable,
+        intersection_share: f64,
+        is_disk_trusted: bool,
+    ) -> bool {
         let has_timed_out = self.first_request_time.is_some_and(|time| now >= time + self.timing.report_timeout);
-        is_quorum(weight, table.compute_total_weight()) || (has_timed_out && is_reduced_quorum(weight, table))
+        let total_weight = table.compute_total_weight();
+        let has_honest_signer = weight as f64 > intersection_share * total_weight as f64;
+        // A trusted disk has its own limits. Its node must resume even if the attacker may hold a third, since only new
+        // blocks can restore the table.
+        (is_quorum(weight, total_weight) && (has_honest_signer || is_disk_trusted))
+            || (has_timed_out && is_reduced_quorum(weight, table) && has_honest_signer)
     }
 }

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 
 use lru::LruCache;
 use nilvara_api::Risk;
-use nilvara_types::{BlockRisk, Checkpoint};
+use nilvara_types::{BLOCK_VERSION, BlockRisk, Checkpoint};
 use parking_lot::Mutex;
 
 use crate::context::Context;
@@ -44,15 +44,17 @@ impl Context {
 
     fn read_epoch_figures(&self, epoch: u64) -> Result<EpochFigures, String> {
         let genesis = self.backend.genesis();
-        let table = match epoch.checked_sub(1) {
-            None => Checkpoint::from_genesis(genesis).table,
+        let (table, version) = match epoch.checked_sub(1) {
+            None => (Checkpoint::from_genesis(genesis).table, BLOCK_VERSION),
             Some(previous_epoch) => {
                 let proof = self.backend.store().read_epoch_proof(previous_epoch).map_err(|error| error.to_string())?;
-                proof.ok_or("the store lacks the proof of the previous epoch")?.next_table
+                let proof = proof.ok_or("the store lacks the proof of the previous epoch")?;
+                (proof.next_table, proof.finality.headers[0].version)
             }
         };
         Ok(EpochFigures {
-            signer_risk: table.compute_reported_risk(genesis),
+            // The release with block version 2 finalized and stored blocks without regard to the largest key.
+            signer_risk: if version < 3 { table.compute_reported_risk(genesis) } else { table.signer_risk },
             largest_key_share: table.compute_largest_share(),
         })
     }

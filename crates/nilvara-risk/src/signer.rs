@@ -55,8 +55,8 @@ impl SignerSample {
         Self { vote_counts, table_weight: parameters.window_epochs * EPOCH_WEIGHT }
     }
 
-    /// Bounds the probability that an attacker with `attacker_share` of the hash rate holds a third of `table_weight`.
-    pub fn compute_risk(&self, parameters: &Parameters) -> SecurityBits {
+    /// Returns the weight of all mined votes, their variance, and the bits that the epochs' stopping times cost.
+    fn compute_moments(&self, parameters: &Parameters) -> (u128, u128, u128) {
         // `1.1·r·Δ`.
         let transit_count = (11 * u128::from(parameters.votes_per_block) * u128::from(parameters.delay_bound_ms))
             .div_ceil(10 * u128::from(parameters.block_interval_ms));
@@ -73,10 +73,24 @@ impl SignerSample {
             // The attacker influences when the epoch ends, which costs a factor of `sqrt(mined_count + 1)`.
             stopping_half_bits += u128::from(mined_count.ilog2() + 1);
         }
+        (mined_weight, variance, stopping_half_bits.div_ceil(2))
+    }
+
+    /// Returns the share of the window's weight by which the attacker exceeds its expected weight with a probability of
+    /// at most `bits`. Block validity must not depend on it.
+    pub fn compute_deviation(&self, parameters: &Parameters, bits: SecurityBits) -> f64 {
+        let (_, variance, stopping_bits) = self.compute_moments(parameters);
+        let squared_margin = (stopping_bits + u128::from(bits.0)) as f64 * variance as f64 / 2.885;
+        libm::sqrt(squared_margin) / (parameters.window_epochs * EPOCH_WEIGHT) as f64
+    }
+
+    /// Bounds the probability that an attacker with `attacker_share` of the hash rate holds a third of `table_weight`.
+    pub fn compute_risk(&self, parameters: &Parameters) -> SecurityBits {
+        let (mined_weight, variance, stopping_bits) = self.compute_moments(parameters);
         let expected_weight = (to_fixed_point(parameters.attacker_share) * mined_weight).div_ceil(ONE);
         let margin = u128::from(self.table_weight / 3).saturating_sub(expected_weight);
         // Hoeffding's exponent `2·margin² / variance`, in bits: 2.885 is just below `2 / ln 2`.
         let bits = margin * margin * 2_885 / 1_000 / variance.max(1);
-        SecurityBits(bits.saturating_sub(stopping_half_bits.div_ceil(2)).min(SecurityBits::MAX.0.into()) as u64)
+        SecurityBits(bits.saturating_sub(stopping_bits).min(SecurityBits::MAX.0.into()) as u64)
     }
 }

@@ -34,7 +34,15 @@ impl ReferenceRate {
 
     /// Returns the lower median of the window, in attempts per second.
     pub fn compute_hash_rate(&self, parameters: &Parameters) -> f64 {
-        let median = *compute_median(self.epoch_means.iter().map(Reverse)).0;
-        median as f64 / WORK_SCALE as f64 * parameters.get_vote_rate()
+        to_hash_rate(parameters, *compute_median(self.epoch_means.iter().map(Reverse)).0)
     }
+
+    /// Returns the attempts per second in each epoch of the window, oldest first.
+    pub fn list_hash_rates(&self, parameters: &Parameters) -> Vec<f64> {
+        self.epoch_means.iter().map(|mean| to_hash_rate(parameters, *mean)).collect()
+    }
+}
+
+fn to_hash_rate(parameters: &Parameters, work: u128) -> f64 {
+    work as f64 / WORK_SCALE as f64 * parameters.get_vote_rate()
 }

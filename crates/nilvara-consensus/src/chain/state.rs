@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_risk::SignerSample;
 use nilvara_types::{
     BLOCK_VERSION, Block, BlockBody, Certificate, Checkpoint, Domain, Genesis, Hash, Parameters, SignerTable, Work,
     encode,
@@ -118,6 +119,22 @@ impl ChainState {
     /// Returns the reference hash rate of rule V, in attempts per second.
     pub fn get_reference_hash_rate(&self, genesis: &Genesis) -> f64 {
         self.reference_rate.compute_hash_rate(&genesis.parameters)
+    }
+
+    /// Returns the hash rate that rule C6 estimated in each epoch of the window, oldest first.
+    pub(crate) fn list_epoch_hash_rates(&self, genesis: &Genesis) -> Vec<f64> {
+        self.reference_rate.list_hash_rates(&genesis.parameters)
+    }
+
+    /// Returns the work that the chain has included for the epoch before that of [`Self::build_checkpoint`].
+    pub(crate) fn get_previous_epoch_work(&self) -> u128 {
+        self.weights.get_previous_epoch_work()
+    }
+
+    /// Returns the votes behind [`Self::table`].
+    pub(crate) fn build_signer_sample(&self) -> SignerSample {
+        let table_weight = self.table.compute_total_weight().try_into().unwrap_or(u64::MAX);
+        SignerSample { vote_counts: self.weights.list_vote_counts(), table_weight }
     }
 
     pub fn height(&self) -> u64 {

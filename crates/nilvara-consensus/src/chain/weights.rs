@@ -95,7 +95,11 @@ impl OpenEpoch {
         let weights = self.work_by_miner.iter().map(|(key, work)| (*key, to_epoch_weight(*work, self.total_work)));
         let mut weights: Vec<_> = weights.filter(|(_, weight)| *weight >= MIN_CLOSED_WEIGHT).collect();
         retain_largest(&mut weights, (MAX_CLOSED_KEYS / parameters.window_epochs.min(MAX_WINDOW_EPOCHS)) as usize);
-        ClosedEpoch { weights, vote_count: (self.total_work / u128::from(self.largest_vote_work.max(1))) as u64 }
+        ClosedEpoch { weights, vote_count: self.count_votes() }
+    }
+
+    fn count_votes(&self) -> u64 {
+        (self.total_work / u128::from(self.largest_vote_work.max(1))) as u64
     }
 }
 
@@ -130,6 +134,19 @@ impl WeightWindow {
     pub fn add_votes(&mut self, boundary_height: u64, group: &VoteGroup) {
         let previous = self.previous.as_mut().filter(|_| group.height < boundary_height);
         previous.unwrap_or(&mut self.current).add_votes(group);
+    }
+
+    pub fn get_previous_epoch_work(&self) -> u128 {
+        self.previous.as_ref().map_or(0, |epoch| epoch.total_work)
+    }
+
+    /// Returns [`SignerSample::vote_counts`] of the window that ends at the last boundary.
+    pub fn list_vote_counts(&self) -> Vec<u64> {
+        self.closed
+            .iter()
+            .map(|epoch| epoch.vote_count)
+            .chain(self.previous.iter().map(OpenEpoch::count_votes))
+            .collect()
     }
 
     /// Replaces any earlier handover of the same key in this epoch.

@@ -139,7 +139,7 @@ impl Consensus {
             if self.finality.conflict.is_some() {
                 return;
             }
-            if !self.adopt_committed_block(block) {
+            if !self.adopt_committed_block(block, certificate.as_ref()) {
                 // A quorum has committed a rival or an invalid block. The evidence is the nearest certificates.
                 let certificate = certificate.as_ref().or(block.body().certificates.first());
                 let certificate = certificate.expect("a block from sync has a certificate");
@@ -163,8 +163,8 @@ impl Consensus {
         }
     }
 
-    /// Returns whether `block` is valid and agrees with the committed chain.
-    fn adopt_committed_block(&mut self, block: &Arc<Block>) -> bool {
+    /// Returns whether `block` is valid and agrees with the committed chain. `commit` proves it or a descendant.
+    fn adopt_committed_block(&mut self, block: &Arc<Block>, commit: Option<&Certificate>) -> bool {
         let hash = block.hash();
         if block.parent() != self.tree.stored().hash()
             || (self.tree.find_block(&hash).is_none() && self.insert_block(LOCAL_PEER, block, false).is_err())
@@ -182,7 +182,7 @@ impl Consensus {
             self.store_certificate(certificate);
         }
         if block.height() == self.pool.checkpoint().get_end_height() {
-            self.enter_next_epoch();
+            self.enter_next_epoch(commit.filter(|commit| commit.statement.epoch == self.epoch()));
         }
         self.advance_stored_block(hash);
         true

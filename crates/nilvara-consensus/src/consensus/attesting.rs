@@ -105,7 +105,7 @@ impl Consensus {
             }
         });
         let signing_state =
-            encode(&(VOTE_BASIS_VERSION, self.vote_basis, SIGNING_STATE_VERSION, state, &self.signing_evidence));
+            encode(&(VOTE_BASIS_VERSION, &self.vote_basis, SIGNING_STATE_VERSION, state, &self.signing_evidence));
         self.effects.push(Effect::Persist { signing_state, blocks, messages });
     }
 }

@@ -39,7 +39,7 @@ impl Consensus {
         }
     }
 
-    /// Returns what `target` waits for under rules F2 and F3, and until when if that is known.
+    /// Returns what `target` waits for under rules F1 to F3, and until when if that is known.
     pub(super) fn find_obstacle(&self, target: &Target) -> Option<(Duration, PendingReason)> {
         let (time, reason) = self.finality.compute_age_time(&self.tree, &self.pool, self.parameters(), target);
         if time > self.now.monotonic && self.options.variant != Some(Variant::NoAgeWait) {
@@ -48,7 +48,10 @@ impl Consensus {
         let block = target.path[target.last_index];
         let lacks_votes = block.votes().len() < self.parameters().votes_per_block as usize
             || (block.bound.vote_risk.is_none() && self.waits_for_vote_risk());
-        lacks_votes.then_some((Duration::MAX, PendingReason::AwaitingVotes))
+        if lacks_votes {
+            return Some((Duration::MAX, PendingReason::AwaitingVotes));
+        }
+        (!self.has_required_weight(target.certificate)).then_some((Duration::MAX, PendingReason::InsufficientSigners))
     }
 
     pub(super) fn finalize_blocks(&mut self) {
@@ -62,7 +65,11 @@ impl Consensus {
                 self.update_vote_risks();
             }
             let obstacle = self.find_next_obstacle();
-            if let Some((time, _)) = obstacle.filter(|_| !is_overdue) {
+            let lacks_weight = obstacle == Some((Duration::MAX, PendingReason::InsufficientSigners));
+            self.finality.lacks_commit_weight |= lacks_weight;
+            // A later certificate may have the weight, and then makes these blocks final as its ancestors.
+            let is_skipped = is_overdue || (lacks_weight && self.is_next_target_superseded());
+            if let Some((time, _)) = obstacle.filter(|_| !is_skipped) {
                 self.poll_timer(time);
                 return;
             }
@@ -76,6 +83,12 @@ impl Consensus {
         list_targets(&self.tree, &self.pool, self.parameters()).next()
     }
 
+    fn is_next_target_superseded(&self) -> bool {
+        self.find_next_target().is_some_and(|Target { certificate, .. }| {
+            certificate.statement.epoch < self.epoch() || certificate.statement.height < self.tree.committed().height()
+        })
+    }
+
     /// Returns what the next committed block waits for, and until when if that is known.
     pub(super) fn find_next_obstacle(&self) -> Option<(Duration, PendingReason)> {
         self.find_obstacle(&self.find_next_target()?)
@@ -83,7 +96,7 @@ impl Consensus {
 
     fn build_finalization(&self, target: &Target, is_final: bool) -> Finalization {
         let checkpoint = self.pool.find_checkpoint(&target.certificate.statement).expect("the pool holds the epoch");
-        let signer_risk = checkpoint.table.compute_reported_risk(&self.genesis);
+        let signer_risk = checkpoint.table.signer_risk;
         let last = target.path[target.last_index];
         let blocks = target.path[..=target.last_index]
             .iter()
@@ -112,7 +125,7 @@ impl Consensus {
                 self.effects.push(Effect::RiskLowered { height: unreported_height, vote_risk });
             }
             (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());
-            self.finality.last_time = Some(self.now.monotonic);
+            (self.finality.last_time, self.finality.lacks_commit_weight) = (Some(self.now.monotonic), false);
             self.update_vote_basis();
         }
     }

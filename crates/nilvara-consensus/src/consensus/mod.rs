@@ -7,11 +7,13 @@
 //!        rank, fetch and propose         proposing.rs    L1 to L5
 //!        sign                            attesting.rs    S
 //!        finalize                        finalizing.rs   F, V
+//!                                        commit_weight.rs  F1, W
 //!        ask a peer for missing items    repair.rs       L6
 //! ```
 
 mod admission;
 mod attesting;
+mod commit_weight;
 mod finalizing;
 mod handover;
 mod intake;
@@ -41,6 +43,7 @@ use crate::{
     orphans::Orphans,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
+    signer_bound::SignerBound,
     signing::{Position, SigningRules},
     status::ConsensusStatus,
     timing::Timing,
@@ -98,6 +101,12 @@ pub struct Consensus {
 
     vote_bound: VoteRiskTracker,
     vote_basis: VoteBasis,
+    /// By epoch, from that of the stored block's child to the current one.
+    signer_bounds: BTreeMap<u64, SignerBound>,
+    /// The highest boundary of which this node has seen too few commits to exclude a rival.
+    ambiguous_boundary_height: u64,
+    /// When the current epoch ends without those commits.
+    boundary_deadline: Option<Duration>,
     finality: Finality,
     repair: RepairSchedule,
 }
@@ -132,8 +141,15 @@ impl Consensus {
         let vote_bound = VoteRiskTracker::new(key, time, state.get_reference_hash_rate(&genesis));
         let mut first_block = TreeBlock::new(block, epoch, state, LOCAL_PEER, BlockBound::default());
         (first_block.stage, first_block.is_persisted) = (Stage::Prepared(time), true);
+        let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
+        let is_basis_new = vote_basis.is_none();
+        let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height, final_block.0));
+        vote_basis.inclusion.add_skipped_epochs(&genesis, &first_block.state, vote_basis.reference_hash_rate);
         let mut consensus = Self {
-            finality: Finality::new(timing, time, final_block.unwrap_or_else(|| (0, genesis.build_block().hash()))),
+            finality: Finality::new(timing, time, final_block),
+            signer_bounds: BTreeMap::new(),
+            ambiguous_boundary_height: checkpoint.epoch * checkpoint.epoch_length,
+            boundary_deadline: None,
             genesis,
             keyring,
             key,
@@ -170,13 +186,14 @@ impl Consensus {
             report_collector: ReportCollector::new(timing),
             duplicate_key_time: None,
             vote_bound,
-            vote_basis: vote_basis.unwrap_or_default(),
+            vote_basis,
             repair: RepairSchedule::default(),
         };
         consensus.select_signing_key();
-        if vote_basis.is_none() || height <= consensus.finality.height {
+        if is_basis_new || height <= consensus.finality.height {
             consensus.update_vote_basis();
         }
+        consensus.update_signer_bound();
         for certificate in signing_evidence {
             consensus.queue_message(LOCAL_PEER, ConsensusMessage::Certificate(certificate));
         }

@@ -78,17 +78,22 @@ impl Consensus {
             let is_match = (certified.epoch, certified.height()) == (self.epoch(), certificate.statement.height);
             (is_match && self.tree.is_descendant(block.hash(), committed)).then_some((block, certificate))
         });
-        let Some((block, certificate)) = covered.max_by_key(|(block, _)| block.height()) else { return };
-        let closing_certificate = (block.height() == end_height).then(|| certificate.clone());
-        self.tree.set_committed(block.hash());
+        let best = covered.max_by_key(|(block, certificate)| (block.height(), self.has_required_weight(certificate)));
+        let Some((block, certificate)) = best else { return };
+        let (hash, closing_certificate) = (block.hash(), (block.height() == end_height).then(|| certificate.clone()));
+        if closing_certificate.as_ref().is_some_and(|certificate| self.poll_boundary_wait(certificate)) {
+            return;
+        }
+        self.tree.set_committed(hash);
         if let Some(certificate) = closing_certificate {
-            self.enter_next_epoch();
+            self.enter_next_epoch(Some(&certificate));
             self.persist_evidence(Some(certificate));
         }
     }
 
-    /// Starts the epoch above the committed block (rule E3).
-    pub(super) fn enter_next_epoch(&mut self) {
+    /// Starts the epoch above the committed block (rule E3), which `certificate` commits.
+    pub(super) fn enter_next_epoch(&mut self, certificate: Option<&Certificate>) {
+        self.close_signer_epoch(certificate);
         let boundary = self.tree.committed();
         let checkpoint = boundary.state.build_checkpoint(&self.genesis);
         self.leader_draw = boundary.state.leader_draw().clone();
@@ -99,6 +104,7 @@ impl Consensus {
         });
         self.signing.enter_epoch(checkpoint.epoch, boundary.height());
         self.pool.enter_epoch(checkpoint, boundary.height());
+        self.update_signer_bound();
         self.select_signing_key();
         self.orphans.retain_heights(|_| false);
         self.inbox.release_deferred();

@@ -119,7 +119,13 @@ impl Consensus {
         if self.signing.is_resumed()
             || self.is_syncing
             || (epoch, height) < self.signing.get_report_position()
-            || !self.report_collector.is_sufficient(self.now.monotonic, self.sum_reported_weight(), self.table())
+            || !self.report_collector.is_sufficient(
+                self.now.monotonic,
+                self.sum_reported_weight(),
+                self.table(),
+                self.signer_bound().get_intersection_share(),
+                self.signing.state().is_trusted,
+            )
         {
             return;
         }

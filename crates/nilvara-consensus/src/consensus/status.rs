@@ -70,6 +70,11 @@ impl Consensus {
             PendingReason::InsufficientSigners
         } else if self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate {
             PendingReason::LowHashRate
+        } else if self.finality.lacks_commit_weight {
+            // Unless one key is the cause, only more hash rate can bring a share above 1 within reach.
+            let is_unattainable = self.get_required_commit_share(self.epoch()) >= 1.0;
+            let is_low = is_unattainable && self.table().compute_reported_risk(&self.genesis) < 1.0;
+            if is_low { PendingReason::LowHashRate } else { PendingReason::InsufficientSigners }
         } else if self.tree.committed().height() > self.finality.height || self.round.is_none() {
             PendingReason::AwaitingVotes
         } else if self.candidate.is_none() {
@@ -90,7 +95,7 @@ impl Consensus {
         SigningStatus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
-            signer_risk: table.compute_reported_risk(&self.genesis),
+            signer_risk: if self.signer_bound().attacker_share < 1.0 / 3.0 { table.signer_risk } else { 1.0 },
             own_weight_share: self.get_weight_share(&self.key),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.is_active() && self.find_signer_index().is_some(),

@@ -153,13 +153,17 @@ impl Cluster {
         Certificate { statement, signatures: Arc::new(signatures) }
     }
 
-    /// Runs all nodes, and asserts that their stored chains agree.
-    pub fn run_seconds(&mut self, seconds: f64) {
-        for _ in 0..(seconds / STEP.as_secs_f64()) as usize {
+    pub fn run_steps(&mut self, step_count: usize) {
+        for _ in 0..step_count {
             self.time += STEP;
             let batches = Vec::from_iter(self.nodes.iter_mut().map(|node| mem::take(&mut node.inputs)));
             batches.into_iter().enumerate().for_each(|(index, inputs)| self.run_node(index, inputs));
         }
+    }
+
+    /// Runs all nodes, and asserts that their stored chains agree.
+    pub fn run_seconds(&mut self, seconds: f64) {
+        self.run_steps((seconds / STEP.as_secs_f64()) as usize);
         let longest = self.nodes.iter().map(|node| &node.disk.stored_blocks).max_by_key(|blocks| blocks.len()).unwrap();
         for node in &self.nodes {
             assert!(node.disk.stored_blocks.iter().zip(longest).all(|(own, other)| own.0 == other.0));

@@ -6,4 +6,5 @@ mod lagging;
 mod proposals;
 mod repair;
 mod restarts;
+mod signer_bound;
 mod vote_expiry;

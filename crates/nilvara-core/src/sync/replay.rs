@@ -169,7 +169,7 @@ impl Replay {
         }
         let (epoch, end_height) = (self.checkpoint.epoch, self.checkpoint.get_end_height());
         let last_height = proof.certificate.statement.height.min(self.get_end_height());
-        let signer_risk = self.checkpoint.table.compute_reported_risk(&setup.genesis);
+        let signer_risk = self.checkpoint.table.signer_risk;
         let mut range = CertifiedRange { proof, last_height, next_table: None, signer_risk };
         let last_hash = range.get_headers_from(last_height)[0].compute_hash();
         if last_height == end_height {

@@ -172,7 +172,7 @@ impl SnapshotSelection {
             self.candidates.insert(height, Candidate::Failed);
             return Poll::Ready(());
         };
-        let signer_risk = self.build_checkpoint(epoch).table.compute_reported_risk(&setup.genesis);
+        let signer_risk = self.build_checkpoint(epoch).table.signer_risk;
         let (risk, proof) = (BlockRisk { vote_risk: None, signer_risk }, proof.clone());
         let (epoch_proofs, ancestor_hashes) = (Vec::new(), Vec::new());
         self.newest =

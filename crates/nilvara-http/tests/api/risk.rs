@@ -33,11 +33,11 @@ async fn vote_risk_is_null_until_established_and_a_caller_can_wait_for_it() {
 }
 
 #[tokio::test]
-async fn signer_risk_is_1_in_an_epoch_in_which_one_key_has_gained_a_third() {
+async fn a_final_block_states_the_largest_key_share_beside_its_stored_signer_risk() {
     let founders = (0..4).map(|index| Signer { key: derive_address(index), weight: 1 }).collect();
     let node = TestNode::start_with_founders("test", ApiConfig::default(), founders);
     (0..=EPOCH_LENGTH).for_each(|_| drop(node.finalize_mempool()));
-    for (height, expected) in [(EPOCH_LENGTH, [0.25, 1e-8, 1e-5]), (EPOCH_LENGTH + 1, [1.0; 3])] {
+    for (height, expected) in [(EPOCH_LENGTH, [0.25, 1e-8, 1e-5]), (EPOCH_LENGTH + 1, [1.0, 1e-8, 1e-5])] {
         let (_, body) = get_json(&node, &format!("/v1/blocks/{height}")).await;
         assert_eq!(json!([body["largest_key_share"], body["signer_risk"], body["risk"]]), json!(expected));
     }

@@ -1,0 +1,64 @@
+//! Applies the [signer bound](crate::signer_bound) to commit certificates (rule F1).
+
+use nilvara_types::Certificate;
+
+use super::Consensus;
+use crate::{chain::compute_median, signer_bound::SignerBound};
+
+/// An epoch ends at the median timestamp of at most this many blocks, because a leader can forge that of its own.
+const MAX_TIMESTAMP_COUNT: u64 = 31;
+
+/// Commits are relayed beyond this node's threshold by this share of the weight, since those of its peers differ.
+const RELAY_MARGIN: f64 = 0.02;
+
+impl Consensus {
+    /// Returns the bound of the current epoch.
+    pub(super) fn signer_bound(&self) -> &SignerBound {
+        &self.signer_bounds[&self.epoch()]
+    }
+
+    /// Records the epoch that ends with the committed block, and whether `certificate` excludes a rival of that block.
+    pub(super) fn close_signer_epoch(&mut self, certificate: Option<&Certificate>) {
+        let signed_share = certificate.map_or(2.0 / 3.0, |certificate| self.pool.compute_signed_share(certificate));
+        if signed_share <= self.signer_bound().get_intersection_share() {
+            self.ambiguous_boundary_height = self.tree.committed().height();
+        }
+        self.boundary_deadline = None;
+        let count = (self.parameters().epoch_length / 4).clamp(1, MAX_TIMESTAMP_COUNT) as usize;
+        let blocks = Vec::from_iter(self.tree.list_ancestors(self.tree.committed().hash()).take(count.max(2)));
+        let end_time_ms = compute_median(blocks.iter().take(count).map(|block| block.block.header().timestamp_ms));
+        let (state, parent_state, reference) = (&blocks[0].state, &blocks[1].state, self.get_reference_hash_rate());
+        self.vote_basis.inclusion.close_epoch(&self.genesis, state, parent_state, end_time_ms, reference);
+    }
+
+    /// Computes the bound of the current epoch, whose table the committed block has.
+    pub(super) fn update_signer_bound(&mut self) {
+        let (state, reference) = (&self.tree.committed().state, self.options.reference_hash_rate);
+        let bound = self.vote_basis.inclusion.compute_bound(&self.genesis, state, reference);
+        self.pool.set_relayed_commit_share(bound.get_commit_share(false) + RELAY_MARGIN);
+        let stored_epoch = self.tree.stored().height() / self.parameters().epoch_length;
+        self.signer_bounds.retain(|epoch, _| *epoch >= stored_epoch);
+        self.signer_bounds.insert(self.epoch(), bound);
+    }
+
+    /// Returns the share of the weight that a commit certificate of `epoch` must exceed to make its block final.
+    pub(super) fn get_required_commit_share(&self, epoch: u64) -> f64 {
+        let first_ambiguous_height = self.ambiguous_boundary_height.min(epoch * self.parameters().epoch_length);
+        self.signer_bounds[&epoch].get_commit_share(first_ambiguous_height <= self.finality.height)
+    }
+
+    pub(super) fn has_required_weight(&self, certificate: &Certificate) -> bool {
+        let required_share = self.get_required_commit_share(certificate.statement.epoch);
+        required_share <= 2.0 / 3.0 || self.pool.compute_signed_share(certificate) > required_share
+    }
+
+    /// Returns whether the epoch's boundary, which `certificate` commits, waits for further commits. The old signers
+    /// send none once they have left the epoch.
+    pub(super) fn poll_boundary_wait(&mut self, certificate: &Certificate) -> bool {
+        if self.has_required_weight(certificate) {
+            return false;
+        }
+        let deadline = *self.boundary_deadline.get_or_insert(self.now.monotonic + self.timing.delay_bound);
+        !self.poll_timer(deadline)
+    }
+}

@@ -1,0 +1,165 @@
+//! The weight that the attacker can hold in a signer table, given the work that the chain lacks (section W).
+//!
+//! Work earns no weight while its miner is down or cut off, or if its votes expire. The attacker's share of the table rises
+//! accordingly, so the node compares each epoch's included work with the reference hash rate.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use nilvara_risk::{EPOCH_WEIGHT, SecurityBits};
+use nilvara_types::{Genesis, SignerTable};
+
+use crate::chain::ChainState;
+
+/// In attempts per second.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+struct EpochRates {
+    included: f32,
+    reference: f32,
+}
+
+/// The rates of the latest closed epochs.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct InclusionHistory {
+    /// Of consecutive epochs, oldest first. The last precedes `next_epoch`.
+    rates: VecDeque<EpochRates>,
+    next_epoch: u64,
+    /// The end time and the included work of the last epoch, unless a snapshot has skipped its boundary.
+    last_boundary: Option<(u64, u128)>,
+}
+
+/// Shares of a table's weight.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct SignerBound {
+    /// The attacker exceeds this with a probability of at most the table's `signer_risk`.
+    pub attacker_share: f64,
+    /// Signers above this include over half of the honest hash rate, so that no other history can have as many.
+    pub majority_share: f64,
+}
+
+impl InclusionHistory {
+    fn push_rates(&mut self, genesis: &Genesis, included: f64, reference: f64) {
+        // A restarted engine replays the last boundary, and then needs the window before it.
+        if self.rates.len() as u64 > genesis.parameters.window_epochs {
+            self.rates.pop_front();
+        }
+        self.rates.push_back(EpochRates { included: included as f32, reference: reference as f32 });
+        self.next_epoch += 1;
+    }
+
+    /// Adds the epochs that the snapshot with `state` skips, from the estimates of rule C6. `min_reference` is the
+    /// node's reference hash rate before that snapshot.
+    pub fn add_skipped_epochs(&mut self, genesis: &Genesis, state: &ChainState, min_reference: f64) {
+        let (epoch, median) =
+            (state.height() / genesis.parameters.epoch_length, state.get_reference_hash_rate(genesis));
+        let first_epoch = epoch.saturating_sub(genesis.parameters.window_epochs);
+        if self.next_epoch < first_epoch {
+            *self = Self { next_epoch: first_epoch, ..Self::default() };
+        }
+        let estimates = state.list_epoch_hash_rates(genesis);
+        for index in estimates.len() - epoch.saturating_sub(self.next_epoch) as usize..estimates.len() {
+            // A hash rate that grew within the window is no loss in the earlier epochs.
+            let peak = estimates[..=index].iter().copied().fold(0.0, f64::max);
+            self.push_rates(genesis, estimates[index], peak.min(median).max(min_reference));
+            self.last_boundary = None;
+        }
+    }
+
+    /// Adds the epoch that ends at `end_time_ms` with the block of `state`, unless the history has it.
+    pub fn close_epoch(
+        &mut self,
+        genesis: &Genesis,
+        state: &ChainState,
+        parent_state: &ChainState,
+        end_time_ms: u64,
+        reference: f64,
+    ) {
+        if state.height() / genesis.parameters.epoch_length <= self.next_epoch {
+            return;
+        }
+        let work = state.get_previous_epoch_work();
+        let mut included = *state.list_epoch_hash_rates(genesis).last().expect("a window has an epoch");
+        if let Some((start_time_ms, previous_work)) = self.last_boundary.replace((end_time_ms, work)) {
+            let previous = self.rates.back_mut().expect("the epoch of a boundary has rates");
+            // Its late votes have arrived since.
+            previous.included *= parent_state.get_previous_epoch_work() as f32 / previous_work as f32;
+            if end_time_ms > start_time_ms {
+                included = work as f64 * 1000.0 / (end_time_ms - start_time_ms) as f64;
+            }
+        }
+        self.push_rates(genesis, included, reference);
+    }
+
+    /// Returns the share of the reference rate that `epoch` included. `reference` replaces the recorded one.
+    fn get_included_share(&self, epoch: u64, reference: Option<f64>) -> f64 {
+        // An engine that replays old blocks takes the oldest rates for the epochs before them.
+        let index = self.rates.len().saturating_sub((self.next_epoch - epoch) as usize);
+        let rates = self.rates[index];
+        (f64::from(rates.included) / reference.unwrap_or(rates.reference.into())).min(1.0)
+    }
+
+    /// Returns the bound for the table of `state`, whose epochs the history must have. `reference` replaces the
+    /// recorded reference hash rates.
+    pub fn compute_bound(&self, genesis: &Genesis, state: &ChainState, reference: Option<f64>) -> SignerBound {
+        let (parameters, table, sample) = (&genesis.parameters, state.table(), state.build_signer_sample());
+        let (alpha, window_epochs) = (parameters.attacker_share, parameters.window_epochs as f64);
+        let assumed = SignerBound { attacker_share: alpha, majority_share: (1.0 + alpha) / 2.0 };
+        // The share of the window's weight that is in the table. Rule W adopts no table at or below `3α`.
+        let coverage = sample.table_weight as f64 / (EPOCH_WEIGHT as f64 * window_epochs);
+        if sample.vote_counts.is_empty() || table.signer_risk == 0.0 || coverage <= 3.0 * alpha || coverage > 1.0 {
+            // The table is the founders' or that of an upgrade.
+            return assumed.with_largest_key(genesis, table, 1.0);
+        }
+        let epoch = state.height() / parameters.epoch_length;
+        let (mut lost_share, mut expected_share) = (0.0, alpha);
+        for mined_epoch in epoch - sample.vote_counts.len() as u64..epoch {
+            let included_share = self.get_included_share(mined_epoch, reference);
+            lost_share += (1.0 - included_share) / window_epochs;
+            expected_share += ((alpha / included_share).min(1.0) - alpha) / window_epochs;
+        }
+        let deviation = sample.compute_deviation(parameters, SecurityBits::from_risk_bound(table.signer_risk));
+        // No set of keys has gained more than this since the genesis, whatever work was lost.
+        let moved_share = compute_moved_share(&genesis.build_signer_table(), table);
+        let bound = SignerBound {
+            attacker_share: ((expected_share + deviation) / coverage).min(assumed.attacker_share + moved_share),
+            majority_share: ((assumed.majority_share + lost_share + deviation) / coverage)
+                .min(assumed.majority_share + moved_share),
+        };
+        bound.with_largest_key(genesis, table, 1.0 - lost_share)
+    }
+}
+
+/// Returns the sum of the shares that keys have gained from `old_table` to `new_table`.
+fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> f64 {
+    let [old_total, new_total] = [old_table, new_table].map(|table| table.compute_total_weight() as f64);
+    let gains = new_table.signers.iter().map(|signer| {
+        let old_weight =
+            old_table.find_index(&signer.key).map_or(0, |index| old_table.signers[usize::from(index)].weight);
+        (signer.weight as f64 / new_total - old_weight as f64 / old_total).max(0.0)
+    });
+    gains.sum()
+}
+
+impl SignerBound {
+    /// Counts a key with a third of `table` as the attacker's. If it has a third of the reference hash rate, the
+    /// assumption `α` does not hold for every miner, and no signers suffice.
+    fn with_largest_key(self, genesis: &Genesis, table: &SignerTable, included_share: f64) -> Self {
+        if table.compute_reported_risk(genesis) < 1.0 {
+            return self;
+        }
+        let key_share = table.compute_largest_share();
+        let key_share = if key_share * included_share >= 1.0 / 3.0 { 1.0 } else { key_share };
+        Self { attacker_share: self.attacker_share.max(key_share), ..self }
+    }
+
+    /// Returns the share above which a set of signers has an honest one in common with every certificate.
+    pub fn get_intersection_share(&self) -> f64 {
+        1.0 / 3.0 + self.attacker_share
+    }
+
+    /// Returns the share above which the signers of a commit certificate make it final (rule F1). `is_chain_unique`
+    /// tells whether each boundary since the final block had more than [`Self::get_intersection_share`].
+    pub fn get_commit_share(&self, is_chain_unique: bool) -> f64 {
+        self.get_intersection_share().max(if is_chain_unique { 0.0 } else { self.majority_share })
+    }
+}

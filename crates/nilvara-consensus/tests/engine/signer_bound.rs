@@ -1,0 +1,138 @@
+//! Section W and rules F1 and R2 over several signer windows. Nodes 0 and 1 are the attacker, with 25% of the hash rate.
+
+use nilvara_types::{Parameters, PendingReason, Profile};
+
+use crate::cluster::Cluster;
+
+const WINDOW_EPOCHS: u64 = 3;
+
+fn start_cluster() -> Cluster {
+    let parameters = Parameters {
+        initial_vote_work: 1,
+        epoch_length: 40,
+        window_epochs: WINDOW_EPOCHS,
+        snapshot_interval: 20,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(8, parameters);
+    cluster.run_seconds(8.0);
+    cluster
+}
+
+fn run_epochs(cluster: &mut Cluster, epoch_count: u64) {
+    let last_epoch = cluster.get_status(0).signing.epoch + epoch_count;
+    for _ in 0..60 * epoch_count {
+        cluster.run_steps(8);
+        if cluster.get_status(0).signing.epoch >= last_epoch {
+            return;
+        }
+    }
+    panic!("epoch {last_epoch} is not reached: {:?}", cluster.get_status(0));
+}
+
+fn get_attacker_share(cluster: &Cluster) -> f64 {
+    (0..2).map(|index| cluster.get_status(index).signing.own_weight_share).sum()
+}
+
+/// Returns a cluster that has lacked 31% of the hash rate for two windows, with nodes 6 and 7 paused.
+fn start_cluster_with_outage() -> Cluster {
+    let mut cluster = start_cluster();
+    cluster.nodes[2..6].iter_mut().for_each(|node| node.votes_per_step = 7);
+    cluster.nodes[6..].iter_mut().for_each(|node| node.is_paused = true);
+    run_epochs(&mut cluster, 2 * WINDOW_EPOCHS);
+    assert!(get_attacker_share(&cluster) > 0.35);
+    cluster
+}
+
+fn is_finalizing(cluster: &mut Cluster, index: usize) -> bool {
+    let final_height = cluster.get_status(index).final_height;
+    cluster.run_steps(32);
+    cluster.get_status(index).final_height > final_height
+}
+
+#[test]
+fn an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_partition() {
+    let mut cluster = start_cluster_with_outage();
+    assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0);
+    assert!(is_finalizing(&mut cluster, 2));
+    // The attacker signs on both sides, and mines on side 0.
+    for index in 0..2 {
+        let (key, disk) = (cluster.nodes[index].key.clone(), cluster.nodes[index].disk.clone());
+        cluster.nodes[6 + index] = cluster.create_node(key, disk, true);
+        cluster.nodes[6 + index].votes_per_step = 0;
+    }
+    cluster.nodes[4..].iter_mut().for_each(|node| node.side = 1);
+    cluster.connect_nodes();
+    let committed_height = cluster.get_status(2).tip_height;
+    // Node 3 forgets which boundaries had too few commits.
+    run_epochs(&mut cluster, WINDOW_EPOCHS);
+    cluster.nodes[3].disk.snapshot = cluster.nodes[3].latest_snapshot.clone();
+    cluster.restart_node(3, None);
+    cluster.nodes[3].votes_per_step = 7;
+    run_epochs(&mut cluster, WINDOW_EPOCHS);
+    for status in (2..6).map(|index| cluster.get_status(index)) {
+        assert!(status.committed_height > committed_height + 10, "{status:?}");
+        assert!(status.final_height <= committed_height && status.withheld_reason.is_some(), "{status:?}");
+    }
+}
+
+#[test]
+fn finality_waits_for_more_signers_while_the_attacker_may_hold_a_third() {
+    let mut cluster = start_cluster_with_outage();
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(12.0);
+    let status = cluster.get_status(2);
+    assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners));
+    assert!(status.committed_height > status.final_height + 8);
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);
+    cluster.run_seconds(15.0);
+    assert!(is_finalizing(&mut cluster, 2));
+    cluster.nodes[2..6].iter_mut().for_each(|node| node.votes_per_step = 12);
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    assert!(cluster.get_status(2).signing.signer_risk <= 1e-9 && is_finalizing(&mut cluster, 2));
+}
+
+/// The estimates of rule C6 ignore stalls, and rule C7 lets the votes of these count.
+#[test]
+fn signer_risk_covers_the_weight_that_the_attacker_mines_in_stalls() {
+    let mut cluster = start_cluster();
+    run_epochs(&mut cluster, 1);
+    let mut largest_share = 0.0_f64;
+    for _ in 0..32 {
+        for (is_stalled, seconds) in [(true, 15.0), (false, 12.0)] {
+            for (index, node) in cluster.nodes.iter_mut().enumerate().skip(2) {
+                (node.side, node.votes_per_step) = if is_stalled { (index, 0) } else { (0, 8) };
+            }
+            cluster.run_seconds(seconds);
+        }
+        let attacker_share = get_attacker_share(&cluster);
+        assert!(attacker_share < 1.0 / 3.0 || cluster.get_status(0).signing.signer_risk == 1.0, "{attacker_share}");
+        largest_share = largest_share.max(attacker_share);
+    }
+    assert!(largest_share > 1.0 / 3.0 && cluster.get_status(2).signing.epoch > 2 * WINDOW_EPOCHS, "{largest_share}");
+}
+
+#[test]
+fn nothing_is_final_while_one_key_has_a_third_of_the_hash_rate() {
+    let mut cluster = start_cluster();
+    cluster.nodes[0].votes_per_step = 48;
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 2);
+    assert!(cluster.get_status(2).signing.largest_key_share > 0.4 && !is_finalizing(&mut cluster, 2));
+    assert_eq!(cluster.get_status(2).withheld_reason, Some(PendingReason::InsufficientSigners));
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 13);
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    assert!(is_finalizing(&mut cluster, 2));
+    assert!(cluster.nodes[2].disk.stored_blocks.iter().all(|(_, risk)| risk.signer_risk <= 1e-9));
+}
+
+#[test]
+fn an_untrusted_disk_needs_reports_that_cover_the_attackers_weight() {
+    let mut cluster = start_cluster_with_outage();
+    cluster.nodes[5].side = 1;
+    cluster.restart_node(4, Some(cluster.nodes[4].disk.clone()));
+    cluster.run_seconds(10.0);
+    assert!(cluster.get_status(4).signing.reported_weight_share.is_some_and(|share| share > 2.0 / 3.0));
+    cluster.nodes[5].side = 0;
+    cluster.run_seconds(20.0);
+    assert!(cluster.get_status(4).signing.is_signing);
+}

@@ -1,0 +1,57 @@
+# A 25% attacker gained a third of the weight, and a double spend was final at a risk of 8e-31
+
+Found on real nodes by an independent, model-run test of recorded histories, with a window of 3 epochs of 40 heights. Honest miners with 32% of the
+hash rate were down for one window. The attacker then had 36.7% of the weight, and both sides of a partition finalized.
+
+## Cause
+
+`signer_risk` assumed that the chain includes 99% of the honest work, and nothing measured that. An outage, rule C7 and repeated stalls all
+give the attacker more than its share of the included work. Rule R2 assumed the same share. Nothing compared the stated risk with `risk_bound`.
+
+## Fix
+
+Each node measures every epoch's included work per second against the reference hash rate, and derives the share `f` that the attacker can hold.
+A commit certificate is final only with over `1/3 + f` of the weight, and rule R2 needs as many reports. A node that has passed a boundary without such
+a certificate needs over half of the honest hash rate. [The protocol](../docs/protocol.md#lost-work) has the formulas. The reference rate falls by
+1/64 per window, where it followed the median at once. Nothing is final while one key has a third of it.
+
+Block validity and the wire format are unchanged. Rule C7 stays: the measurement counts the votes that it discards as lost, like any others.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Withhold finality whenever `f` reaches a third | Rejected on paper: one of four nodes down for a window would stop the other three. With all three signing, no conflict is possible |
+| Average the table over 64 windows | Rejected on paper: it changes the chain rules, only postpones the third, and `signer_risk` still would not show it |
+| Take the hash rate from rule C6's estimates | They ignore stalls. With them, the third test below finds the attacker above a third at a low stated risk |
+| Only the time-based bound | Failed: repeated restarts of all nodes count as loss, and stopped finality in an existing test. The second bound, from the weight that has moved since the founders' table, shows that nobody gained |
+| Only `1/3 + f`, without the majority | Failed in the first test below: each side's table forgets the other side, and one then finalizes |
+
+## Tests
+
+`crates/nilvara-consensus/tests/engine/signer_bound.rs` runs real engines on a simulated network for two to four windows. Each of six changes fails
+at least one test: no threshold, no majority, no majority after a snapshot, C6's estimates, the old rule R2, and a reference rate that follows the median.
+
+- `an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_partition`
+- `finality_waits_for_more_signers_while_the_attacker_may_hold_a_third`
+- `signer_risk_covers_the_weight_that_the_attacker_mines_in_stalls`
+- `nothing_is_final_while_one_key_has_a_third_of_the_hash_rate`
+- `an_untrusted_disk_needs_reports_that_cover_the_attackers_weight`
+
+## Cost
+
+- After an outage, fewer further signers may fail: with a quarter down for a whole window, about 33% of the remaining weight less `δ` (computed).
+  If the table has changed and under 37.5% of the reference rate remains, finality stops until the miners return or operators set
+  `consensus.reference_hash_rate`. A node that starts from a snapshot needs about 63% (computed).
+- A lasting fall of the hash rate below 41% stops finality at nodes that wait for `vote_risk`, even if it is spread over days.
+- While work is lost, nodes relay up to half as many commits again, and a boundary can wait `Δ`.
+- The signing state has 8 more bytes per epoch of the window.
+
+## What remains
+
+- The attacker can still gain a third. It can then stop finality, or make nodes halt on conflicting commits.
+- Receipts are verified against two thirds of the weight, so such an attacker can obtain a valid receipt of a block that no node reported final.
+- An attacker that leads most of an epoch's last 31 blocks at consecutive boundaries can shorten the measured time.
+- A node without a signing state knows only the chain's estimates, and no reference rate above that of the genesis and of its snapshot's window.
+- After weeks, miners that are down no longer count. No rule can tell them from miners that have left.
+- The majority rule reuses `δ`, and assumes that hash rates do not move between honest miners during the fork. It has an argument and a test, but no proof of its probability.
