@@ -159,10 +159,11 @@ pub fn run_node(
     let upgrade = (!has_current_rules(&genesis, state.chain_snapshot.as_ref()))
         .then(|| UpgradeWorker::new(context.clone(), sync_setup.clone(), &recovered))
         .transpose()?;
+    let mut engine_task = upgrade.is_none().then_some(ConsensusTask::StartEngine(state.chain_snapshot));
     if sync_setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
         tracing::warn!("syncing until a peer has an epoch whose boundary hash equals consensus.checkpoint");
-    } else if upgrade.is_none() {
-        context.send_to_consensus(ConsensusTask::StartEngine(state.chain_snapshot));
+    } else if let Some(task) = engine_task.take() {
+        context.send_to_consensus(task);
     }
     recovered.tentative_blocks.into_iter().for_each(|executed| context.send_input(Input::StoredBlock(executed.block)));
 
@@ -211,6 +212,7 @@ pub fn run_node(
         synchronizer: Synchronizer::new(sync_setup),
         runtime: runtime.handle().clone(),
         archive_writer: None,
+        engine_task,
     };
     spawn_worker("sync", &failures, move || {
         lower_thread_priority();

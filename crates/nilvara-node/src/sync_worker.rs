@@ -12,6 +12,7 @@ use nilvara_storage::ArchiveWriter;
 use tokio::runtime::Handle;
 
 use crate::{
+    consensus_worker::ConsensusTask,
     context::Context,
     storage_worker::{BatchOrigin, StorageTask},
     stored_history::StoredHistory,
@@ -27,6 +28,8 @@ pub struct SyncWorker {
     pub runtime: Handle,
     /// Of the range that a backfill is delivering.
     pub archive_writer: Option<ArchiveWriter>,
+    /// Starts the engine once the history contains `consensus.checkpoint`.
+    pub engine_task: Option<ConsensusTask>,
 }
 
 impl SyncWorker {
@@ -89,6 +92,9 @@ impl SyncWorker {
                 Ok(()) => tracing::info!(epoch = proof.finality.certificate.statement.epoch, "replaced an epoch proof"),
                 Err(error) => tracing::warn!(%error, "cannot replace an epoch proof"),
             },
+            SyncEffect::StartEngine => {
+                self.engine_task.take().into_iter().for_each(|task| context.send_to_consensus(task))
+            }
             SyncEffect::Engine(input) => context.send_input(input),
         }
     }

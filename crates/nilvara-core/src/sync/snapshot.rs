@@ -83,6 +83,11 @@ impl SnapshotSelection {
         }
     }
 
+    /// Returns whether the verified epoch proofs include the required boundary, if there is one.
+    pub fn has_reached_boundary(&self) -> bool {
+        self.required_boundary.is_none()
+    }
+
     fn get_last_epoch(&self) -> u64 {
         self.first_checkpoint.epoch + self.epoch_proofs.len() as u64
     }
@@ -124,12 +129,16 @@ impl SnapshotSelection {
         Poll::Ready(self.newest.take().map(|snapshot| Box::new(VerifiedSnapshot { epoch_proofs, ..*snapshot })))
     }
 
-    /// Verifies the epochs up to the highest claimed snapshot.
+    /// Verifies the epochs up to the highest claimed snapshot, and up to the required boundary.
     fn poll_epochs(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> Poll<()> {
         loop {
             let epoch = self.get_last_epoch();
             let end_height = (epoch + 1) * self.first_checkpoint.epoch_length;
-            let get_priority = |source: &Source| (source.status.snapshot_height >= end_height).then_some(());
+            let has_reached_boundary = self.has_reached_boundary();
+            let get_priority = |Source { status, .. }: &Source| {
+                let height = if has_reached_boundary { status.snapshot_height } else { status.stored_height };
+                (height >= end_height).then_some(())
+            };
             if self.has_failed_epoch || downloader.sources.values().find_map(get_priority).is_none() {
                 return Poll::Ready(());
             }

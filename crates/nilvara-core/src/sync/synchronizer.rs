@@ -57,6 +57,10 @@ pub struct Synchronizer {
     old_certificates: Vec<Certificate>,
     /// The result of [`SyncSetup::find_checkpoint_height`].
     checkpoint_height: Option<u64>,
+    /// Whether epoch proofs have led from the stored block to `required_boundary`, so that a replay may head for it.
+    is_boundary_proven: bool,
+    /// Whether the history has lacked `required_boundary`, and nothing has started an engine since.
+    awaits_engine: bool,
     /// The lowest epoch whose start has not been compared with `required_boundary`.
     unsearched_epoch: u64,
     /// The higher of the stored height and the engine's committed height.
@@ -89,6 +93,8 @@ impl Synchronizer {
             retry_time: Duration::ZERO,
             old_certificates: Vec::new(),
             checkpoint_height: None,
+            is_boundary_proven: false,
+            awaits_engine: false,
             unsearched_epoch: 0,
             own_height: 0,
             proven_height: 0,
@@ -135,6 +141,10 @@ impl Synchronizer {
             (self.failed_job_count, self.has_switched_job, self.has_unproven_ancestry) = (0, false, false);
         }
         self.search_checkpoint(history, stored_height);
+        if self.awaits_engine && self.checkpoint_height.is_some() && self.unapplied_count == 0 {
+            self.awaits_engine = false;
+            effects.push(SyncEffect::StartEngine);
+        }
         if now >= self.tick_time {
             self.survey.start_query(now, stored_height);
             self.tick_time = now + if matches!(self.job, Job::Idle) { IDLE_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
@@ -214,6 +224,7 @@ impl Synchronizer {
         let end_epoch = stored_height / self.setup.genesis.parameters.epoch_length + 1;
         if std::mem::replace(&mut self.unsearched_epoch, end_epoch) < end_epoch && self.checkpoint_height.is_none() {
             self.checkpoint_height = self.setup.find_checkpoint_height(history);
+            self.awaits_engine |= self.checkpoint_height.is_none();
         }
     }
 
@@ -269,7 +280,15 @@ impl Synchronizer {
                         None => drop(self.end_job()),
                     }
                 }
-                None => drop(self.end_job()),
+                None => {
+                    let is_newly_proven = self.checkpoint_height.is_none()
+                        && !self.is_boundary_proven
+                        && selection.has_reached_boundary();
+                    self.end_job();
+                    if is_newly_proven {
+                        (self.is_boundary_proven, self.failed_job_count) = (true, 0);
+                    }
+                }
             },
             Job::CheckAncestry(check) => {
                 let ancestry = ready!(check.poll_ancestry(setup, history, downloader));
@@ -289,6 +308,7 @@ impl Synchronizer {
                 if let (true, Job::DownloadSnapshot(download)) =
                     (ready!(download.poll_chunks(downloader)), self.end_job())
                 {
+                    self.awaits_engine = false;
                     self.request_write(SyncEffect::InstallSnapshot(download.snapshot));
                 }
             }
@@ -330,13 +350,14 @@ impl Synchronizer {
         // A false claim makes either kind of job fail, so the two alternate.
         let retry_index =
             self.failed_job_count.checked_sub(if self.preferred_snapshot { 0 } else { MAX_FAILED_REPLAYS });
-        if self.checkpoint_height.is_some() && retry_index.is_none_or(|index| index % 2 == 1) {
+        let may_replay = self.checkpoint_height.is_some() || self.is_boundary_proven && !self.preferred_snapshot;
+        if may_replay && retry_index.is_none_or(|index| index % 2 == 1) {
             return Some(Job::Replay(Replay::new(setup, history, stored_height)?.into()));
         }
         let checkpoint = read_checkpoint(&setup.genesis, history, stored_height / parameters.epoch_length)?;
         let required_boundary = setup.required_boundary.filter(|_| self.checkpoint_height.is_none());
-        Some(Job::SelectSnapshot(
-            SnapshotSelection::new(now, checkpoint, self.own_height + 1, required_boundary).into(),
-        ))
+        // Such a selection only proves the boundary.
+        let min_height = if setup.replays_history && !may_replay { u64::MAX } else { self.own_height + 1 };
+        Some(Job::SelectSnapshot(SnapshotSelection::new(now, checkpoint, min_height, required_boundary).into()))
     }
 }

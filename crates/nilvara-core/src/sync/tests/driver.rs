@@ -33,6 +33,8 @@ pub struct Driver<'a> {
     pub is_disk_blocked: bool,
     pub penalized_peers: Vec<PeerId>,
     pub syncing_changes: Vec<bool>,
+    /// The stored height at each `StartEngine`.
+    pub engine_heights: Vec<u64>,
     pub conflicts: Vec<Conflict>,
     synchronizer: Synchronizer,
     peers: Vec<Peer<'a>>,
@@ -57,6 +59,7 @@ impl<'a> Driver<'a> {
             is_disk_blocked: false,
             penalized_peers: Vec::new(),
             syncing_changes: Vec::new(),
+            engine_heights: Vec::new(),
             conflicts: Vec::new(),
             synchronizer,
             peers,
@@ -141,6 +144,7 @@ impl<'a> Driver<'a> {
                 history.snapshot = Some((snapshot.metadata, snapshot.importer.list_chunks().cloned().collect()));
                 self.synchronizer.handle_input(self.now, SyncInput::Applied);
             }
+            SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
             SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),
             SyncEffect::Engine(Input::Conflict(conflict)) => self.conflicts.push(conflict),
             SyncEffect::Engine(input) => panic!("unexpected {input:?}"),

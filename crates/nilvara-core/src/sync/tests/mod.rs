@@ -232,6 +232,30 @@ fn a_history_without_the_configured_checkpoint_is_refused() {
 }
 
 #[test]
+fn a_node_replays_to_its_checkpoint_if_configured_or_if_no_snapshot_contains_it() {
+    // The last snapshot is at height 16.
+    let source = build_history(19);
+    for (own_height, boundary_height, replays_history, is_replayed) in
+        [(0, 9, true, true), (17, 18, false, true), (0, 9, false, false)]
+    {
+        let mut driver = Driver::new(build_history(own_height), vec![create_honest_peer(&source)], |setup| {
+            (setup.required_boundary, setup.replays_history) =
+                (Some(source.blocks[&boundary_height].block.hash()), replays_history);
+        });
+        driver.reach_height(19, 20);
+        assert_eq!(
+            (driver.history.blocks == source.blocks, driver.engine_heights.len()),
+            (is_replayed, is_replayed.into())
+        );
+        assert!(driver.engine_heights.iter().all(|height| *height >= boundary_height));
+    }
+    let mut driver = Driver::new(build_history(0), vec![create_honest_peer(&source)], |setup| {
+        (setup.required_boundary, setup.replays_history) = (Some(Hash([9; 32])), true);
+    });
+    assert!(!driver.run_until(60, |driver| driver.history.get_stored_height() > 0));
+}
+
+#[test]
 fn both_sides_of_a_fork_find_its_first_height_across_epochs() {
     for (fork_height, last_height) in [(1, 1), (4, 40), (5, 7), (6, 30), (20, 20)] {
         let sides = [build_history(20), build_history(0).with_blocks(last_height, Some(fork_height))];

@@ -1,0 +1,12 @@
+# A checkpoint disabled the replay
+
+Found by an independent, model-run test of the operator's tools. A node that joined with `consensus.checkpoint` ignored `storage.replay_history`. By the
+same rule, a signer just below its checkpoint waited for a snapshot above it, which never came if the network needed that signer.
+
+Sync allowed a replay only once the checkpoint was stored. It also allows one once the epoch proofs lead to the checkpoint. The engine starts after the
+replay has applied it.
+
+Test: `a_node_replays_to_its_checkpoint_if_configured_or_if_no_snapshot_contains_it`.
+
+No snapshot is written before the checkpoint, so a restart executes the stored blocks again. Leaked keys of an earlier epoch can make such a replay store a
+branch that lacks the checkpoint. The node then reports none of it as final, and needs an empty directory.
