@@ -16,4 +16,5 @@ network would keep losing its links.
 
 **Cost.** One look-up per name every 10 s. The first link to a bootstrap node can be replaced once, by the dial of its address.
 
-**What remains.** One IP address that leads to several nodes, such as a load balancer's, still counts as one node.
+**What remains.** One IP address that leads to several nodes, such as a load balancer's, still counts as one node. A node
+without peers dials it again if it has led to the node itself (`a_node_without_peers_dials_a_bootstrap_address_again_that_has_led_to_itself`).

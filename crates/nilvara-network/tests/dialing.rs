@@ -106,3 +106,32 @@ fn a_public_peer_cannot_reset_its_limits_by_reconnecting_in_a_loop() {
     assert_eq!(count_accepted(2, |_| "10.0.0.2".into()), 40);
     assert_eq!(count_accepted(60, |_| "203.0.113.1".into()), 8);
 }
+
+#[test]
+fn a_node_without_peers_dials_a_bootstrap_address_again_that_has_led_to_itself() {
+    let address = "seed.invalid:7421".to_string();
+    let config = NetworkConfig { bootstrap_addresses: vec![address.clone()], ..NetworkConfig::default() };
+    let (mut protocol, peer) = (Protocol::new(&config, 1 << 20, [0; 32], 0), PeerId(1));
+    let ip_address = [127, 0, 0, 1].into();
+    protocol.handle_link(Link {
+        peer,
+        node_key: [0; 32],
+        ip_address,
+        address: Some(address.clone()),
+        is_outbound: true,
+    });
+    protocol.handle_frame(peer, Frame::Control(ControlFrame::Refusal(Vec::new())));
+    assert!(list_dials(&mut protocol).contains_key(&address));
+}
+
+#[test]
+fn peers_without_an_address_leave_a_third_of_the_inbound_slots_to_others() {
+    let mut protocol = Protocol::new(&NetworkConfig::default(), 1 << 20, [0; 32], 0);
+    for index in 1..=40 {
+        let (peer, ip_address) = (PeerId(index.into()), [10, 0, 0, index].into());
+        let address = (index > 20).then(|| format!("node{index}.invalid:7421"));
+        protocol.handle_link(Link { peer, node_key: [index; 32], ip_address, address, is_outbound: false });
+    }
+    let peers = protocol.list_peers();
+    assert_eq!((peers.len(), peers.iter().filter(|peer| peer.address.is_some()).count()), (18, 6));
+}

@@ -215,6 +215,8 @@ impl<T: Item> ItemCache<T> {
             self.first_position += 1;
             if !is_full && (entry.is_published || entry.is_included) && !entry.is_final && entry.renewal_count > 0 {
                 entry.renewal_count -= 1;
+                // Only recent entries forget a peer that leaves, and this one counts as recent again.
+                entry.holders = SlotSet::default();
                 entry.insertion_ms = now.as_millis() as u64;
                 self.positions.insert(entry.fingerprint as ItemId, self.get_end_position());
                 self.entries.push_back(entry);

@@ -43,6 +43,8 @@ const PULL_TIMEOUT_MARGIN: Duration = Duration::from_millis(300);
 const RECOVERY_AGE: Duration = Duration::from_secs(2);
 /// The node has validated an item of this age.
 const REDELIVERY_AGE: Duration = Duration::from_secs(3);
+/// An item that has not been handled for this long is announced again at the announcement of any peer.
+const BROKEN_TREE_AGE: Duration = Duration::from_secs(20);
 /// A node lags while its new items have waited longer than this plus a round trip since their first
 /// announcement, on average.
 const MAX_MEAN_WAIT: Duration = Duration::from_millis(400);
@@ -213,10 +215,11 @@ impl<T: Item> Gossip<T> {
         if needs_delivery(context, entry) {
             entry.arrival = Arrival::Pushed { slot: slot as u8 };
             self.deliveries.push(create_delivery(context, slot, tree, entry));
-        } else if entry.get_idle_time(context.now) >= REDELIVERY_AGE + 2 * context.get_path_excess()
-            && self.trees.get_parent(tree) == Some(slot)
-        {
-            // A repeated announcement moves only down the tree, so that it ends at any delay.
+            return;
+        }
+        // A repeated announcement moves down the tree, so that it ends at any delay. An idle origin's tree can be broken.
+        let min_age = if self.trees.get_parent(tree) == Some(slot) { REDELIVERY_AGE } else { BROKEN_TREE_AGE };
+        if entry.get_idle_time(context.now) >= min_age + 2 * context.get_path_excess() && tree != self.own_tree {
             (entry.tree, entry.arrival, entry.holders) = (tree, Arrival::Repeated, SlotSet::from_iter([slot]));
             entry.mark_handled(context.now);
             self.unsent_ids.push(id);

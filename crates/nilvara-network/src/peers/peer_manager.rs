@@ -240,7 +240,8 @@ impl PeerManager {
         replaces
     }
 
-    /// Returns whether `link` fits. If the slots are full, an IP address with more links than others loses one.
+    /// Returns whether `link` fits. If the slots are full, an IP address with more links than others loses one. Otherwise
+    /// peers without an address yield those above two thirds, so that they cannot lock out a restarted signer.
     fn free_inbound_slot(&mut self, context: &mut Context, link: &Link) -> bool {
         let inbound = || context.list_links().filter(|(_, other)| !other.is_outbound);
         if inbound().count() < self.config.max_inbound_peer_count {
@@ -249,7 +250,10 @@ impl PeerManager {
         let count_links = |link: &Link| inbound().filter(|(_, other)| other.ip_address == link.ip_address).count();
         let min_count = (count_links(link) + 2).max(self.config.max_inbound_peer_count / 3);
         let largest = inbound().map(|(slot, other)| (count_links(other), slot)).max();
-        largest.filter(|&(count, _)| count >= min_count).map(|(_, slot)| self.close_link(context, slot)).is_some()
+        let unaddressed = inbound().filter(|(_, other)| link.address.is_some() && other.address.is_none());
+        let excess_slot = unaddressed.map(|(slot, _)| slot).nth(self.config.max_inbound_peer_count * 2 / 3);
+        let evicted_slot = largest.filter(|&(count, _)| count >= min_count).map(|(_, slot)| slot).or(excess_slot);
+        evicted_slot.map(|slot| self.close_link(context, slot)).is_some()
     }
 
     /// Makes space for an address that has been unreachable since `failure_time`, or for a newly drawn one.
@@ -398,8 +402,11 @@ impl PeerManager {
     }
 
     fn is_dialable(&self, context: &Context, address: &str, record: &AddressRecord) -> bool {
+        // A load balancer that has led to this node may lead to another one next.
+        let may_lead_elsewhere =
+            || context.get_slots().is_empty() && self.config.bootstrap_addresses.iter().any(|other| other == address);
         context.now >= record.next_dial_time
-            && record.node_key != Some(self.node_key)
+            && (record.node_key != Some(self.node_key) || may_lead_elsewhere())
             && self.config.advertised_address.as_deref() != Some(address)
             && !is_connected(context, address, record)
     }

@@ -82,6 +82,24 @@ fn a_transaction_that_is_sent_again_after_its_eviction_reaches_every_node() {
 }
 
 #[test]
+fn a_repeated_announcement_spreads_although_the_tree_is_broken() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
+    submit_transactions(&mut simulation, 0, &create_transactions(0..1));
+    trace_run(&mut simulation, 5 * SECOND);
+    // Every link of the origin, and so of the first level of its tree, is replaced.
+    let protocol = &mut simulation.nodes[0].protocol;
+    protocol.list_peers().into_iter().for_each(|peer| {
+        (0..5).for_each(|_| protocol.handle_command(Command::Penalize { peer: peer.id, reason: String::new() }))
+    });
+    trace_run(&mut simulation, 70 * SECOND);
+    let neighbors = list_neighbors(&simulation, 0);
+    let distant_index = (1..NETWORK_SIZE).find(|index| !neighbors.contains(index)).unwrap();
+    simulation.nodes[distant_index].protocol.handle_command(Command::ForgetTransactions(create_transactions(0..1)));
+    submit_transactions(&mut simulation, 0, &create_transactions(0..1));
+    assert_eq!(trace_run(&mut simulation, 5 * SECOND).count_transactions(distant_index), 1);
+}
+
+#[test]
 fn a_change_of_parent_does_not_announce_the_backlog() {
     let mut simulation = connect_nodes(NetworkConfig::default(), NETWORK_SIZE);
     submit_transactions(&mut simulation, 0, &create_transactions(0..100));
