@@ -8,4 +8,7 @@ the boundary that the node's own header or next certificate names. So leaked key
 
 Test: `damaged_epoch_proofs_are_fetched_before_the_node_catches_up`. There is no cost in speed, format or protocol.
 
+An independent test of this fix found that a node stayed `syncing` if the repaired proof was that of its `consensus.checkpoint`. The search for the
+checkpoint is repeated after a repair (`a_repaired_epoch_proof_supplies_the_checkpoint`).
+
 Two adjacent damaged proofs below the held headers are not repaired, because nothing then names the boundary between them.

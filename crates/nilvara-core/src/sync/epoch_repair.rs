@@ -2,10 +2,10 @@
 
 use std::{task::Poll, time::Duration};
 
-use nilvara_types::{Checkpoint, Genesis, Hash};
+use nilvara_types::{Checkpoint, EpochProof, Genesis, Hash};
 
 use super::{
-    SyncEffect, SyncSetup,
+    SyncSetup,
     downloader::{Downloader, Source},
     history::{History, read_checkpoint, read_hash},
     protocol::Item,
@@ -22,7 +22,13 @@ pub struct EpochRepair {
 }
 
 impl EpochRepair {
-    pub fn poll_proof(&mut self, setup: &SyncSetup, history: &dyn History, downloader: &mut Downloader) {
+    /// Returns a verified replacement once it has arrived.
+    pub fn poll_proof(
+        &mut self,
+        setup: &SyncSetup,
+        history: &dyn History,
+        downloader: &mut Downloader,
+    ) -> Option<EpochProof> {
         if self.job.is_none() && downloader.now >= self.retry_time {
             self.retry_time = downloader.now + RETRY_INTERVAL;
             self.job = history.list_damaged_epochs().into_iter().find_map(|epoch| {
@@ -31,17 +37,16 @@ impl EpochRepair {
                 Some((checkpoint, boundary))
             });
         }
-        let Some((checkpoint, boundary)) = &self.job else { return };
+        let (checkpoint, boundary) = self.job.as_ref()?;
         let get_priority = |source: &Source| (source.status.stored_height >= checkpoint.get_end_height()).then_some(());
         let polled = downloader.poll_item(Item::EpochProof { epoch: checkpoint.epoch }, get_priority, |bytes, _| {
             let (proof, next_checkpoint) = verify_epoch(&*setup.keyring, checkpoint, bytes)?;
             anyhow::ensure!(next_checkpoint.boundary == *boundary, "the epoch proof names another boundary");
             Ok(proof)
         });
-        if let Poll::Ready(proof) = polled {
-            downloader.effects.extend(proof.map(|proof| SyncEffect::RepairEpochProof(proof.into())));
-            self.job = None;
-        }
+        let Poll::Ready(proof) = polled else { return None };
+        self.job = None;
+        proof
     }
 }
 

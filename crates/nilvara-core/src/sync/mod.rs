@@ -101,7 +101,7 @@ pub enum SyncEffect {
     },
     /// Replaces the proof of one of [`History::list_damaged_epochs`], like `ArchiveBatch` without an answer.
     RepairEpochProof(Box<EpochProof>),
-    /// A replay has stored and applied `required_boundary`, so the driver starts the engine that it has withheld.
+    /// A replay or a repair has supplied `required_boundary`, so the driver starts the engine that it has withheld.
     StartEngine,
     /// An `Input::Syncing` or an `Input::Conflict`.
     Engine(Input),

@@ -184,7 +184,11 @@ impl Synchronizer {
         } else {
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
         }
-        self.epoch_repair.poll_proof(&self.setup, history, &mut self.downloader);
+        if let Some(proof) = self.epoch_repair.poll_proof(&self.setup, history, &mut self.downloader) {
+            // The proof may be that of `required_boundary`.
+            self.unsearched_epoch = 0;
+            self.downloader.effects.push(SyncEffect::RepairEpochProof(proof.into()));
+        }
         self.downloader.end_pass();
         effects.append(&mut self.downloader.effects);
         self.backfill.get_resume_time().filter(|time| *time > now).unwrap_or(Duration::MAX).min(self.tick_time)

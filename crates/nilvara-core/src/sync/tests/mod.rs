@@ -180,6 +180,18 @@ fn damaged_epoch_proofs_are_fetched_before_the_node_catches_up() {
 }
 
 #[test]
+fn a_repaired_epoch_proof_supplies_the_checkpoint() {
+    let source = build_history(10);
+    let mut own = TestHistory { damaged_epochs: vec![1], ..source.clone() };
+    own.prune_below(8);
+    own.pruned_headers.clear();
+    let boundary = Some(source.blocks[&6].block.hash());
+    let mut driver = Driver::new(own, vec![create_honest_peer(&source)], |setup| setup.required_boundary = boundary);
+    driver.run_until(10, |_| false);
+    assert_eq!((&*driver.syncing_changes, &*driver.engine_heights), (&[true, false][..], &[10][..]));
+}
+
+#[test]
 fn the_download_waits_for_a_blocked_disk_once_its_blocks_fill_the_memory_limit() {
     // A block takes about 3 MB in memory.
     let empty = TestHistory { block_shape: (200, 256), ..TestHistory::new(1_000, 1_000, 1) };
@@ -315,6 +327,27 @@ fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
     let mut driver = Driver::new(empty, vec![peer], |_| ());
     driver.run_until(60, |_| false);
     assert_eq!((driver.history.get_first_height(), block_request_count.get()), (351, 50));
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_them() {
+    let empty = TestHistory::new(50, 16, 1);
+    let complete = empty.clone().with_blocks(400, None);
+    let mut pruned = complete.clone();
+    pruned.prune_below(60);
+    let mut driver = Driver::new(empty.with_blocks(20, None), vec![create_honest_peer(&pruned)], |_| ());
+    driver.reach_height(400, 30);
+    // The holder connects after the snapshot, and prunes once it has served 100 blocks.
+    let served_count = std::cell::Cell::new(0);
+    let holder: Peer = Box::new(|request| {
+        served_count.update(|count| count + u32::from(matches!(request.item, Item::Block { .. })));
+        (ROUND_TRIP, read_response(if served_count.get() <= 100 { &complete } else { &pruned }, request))
+    });
+    let mut driver = Driver::new(TestHistory { fetches_old_blocks: true, ..driver.history }, vec![holder], |_| ());
+    driver.run_until(120, |_| false);
+    assert!(driver.history.get_first_height() <= 60);
+    assert_eq!(driver.history.get_first_height(), 1, "known issue");
 }
 
 #[test]
