@@ -1,8 +1,8 @@
 //! Empty files beside the entries of the payment journal. The Python SDK shares them. All need the directory's lock.
 //!
-//! `CALL.DIGITS.RETRY.retry` states that the retry with the id `RETRY` has started while call `CALL` ran, and has not
-//! reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `DIGITS`
-//! are the significant digits of the amount, which a retry knows before it has the genesis.
+//! `CALL.AMOUNT.RETRY.retry` states that the retry with the id `RETRY` has started while call `CALL` ran, and has not
+//! reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `AMOUNT`
+//! is in minor units. Until the retry has the genesis, it is `x` and the amount's significant digits.
 //!
 //! `CALL.reported` states that some call has reported the payment. Once the entry is unlocked, it counts only while it
 //! has a `retry` marker.
@@ -13,7 +13,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use nilvara_types::Transaction;
+use nilvara_types::{Amount, Transaction};
 
 use crate::get_sole_transfer;
 
@@ -28,17 +28,26 @@ impl<'a> Markers<'a> {
         Self { directory: path.parent().unwrap_or(path), call_id: get_call_id(path) }
     }
 
-    /// `amount` is in major or minor units, and in any notation.
-    pub fn add_retry(&self, amount: &str, retry_path: &Path) -> io::Result<()> {
-        let name = format!("{}.{}.{}.retry", self.call_id, list_significant_digits(amount), get_call_id(retry_path));
-        File::create(self.directory.join(name)).map(drop)
+    /// `amount` is in minor units.
+    pub fn add_retry(&self, amount: Amount, retry_path: &Path) -> io::Result<()> {
+        self.create_retry_file(&amount.to_string(), retry_path)
+    }
+
+    /// `amount` is in any unit and notation.
+    pub fn add_early_retry(&self, amount: &str, retry_path: &Path) -> io::Result<()> {
+        self.create_retry_file(&format_significant_digits(amount), retry_path)
+    }
+
+    fn create_retry_file(&self, amount: &str, retry_path: &Path) -> io::Result<()> {
+        File::create(self.directory.join(format!("{}.{amount}.{}.retry", self.call_id, get_call_id(retry_path))))
+            .map(drop)
     }
 
     /// Returns whether a retry awaits the entry, which holds `transaction`.
     pub fn has_retry(&self, transaction: &Transaction) -> io::Result<bool> {
-        let amount = get_sole_transfer(transaction).map_or(0, |transfer| transfer.amount);
-        let prefix = format!("{}.{}.", self.call_id, list_significant_digits(&amount.to_string()));
-        Ok(!list_paths(self.directory, &prefix, &[".retry"])?.is_empty())
+        let amount = get_sole_transfer(transaction).map_or(0, |transfer| transfer.amount).to_string();
+        let list_markers = |amount| list_paths(self.directory, &format!("{}.{amount}.", self.call_id), &[".retry"]);
+        Ok(!(list_markers(format_significant_digits(&amount))?.is_empty() && list_markers(amount)?.is_empty()))
     }
 
     /// Removes the markers that this call, as a retry, has added to other entries.
@@ -63,8 +72,8 @@ impl<'a> Markers<'a> {
     }
 }
 
-fn list_significant_digits(amount: &str) -> String {
-    amount.chars().filter(char::is_ascii_digit).collect::<String>().trim_matches('0').into()
+fn format_significant_digits(amount: &str) -> String {
+    format!("x{}", amount.chars().filter(char::is_ascii_digit).collect::<String>().trim_matches('0'))
 }
 
 /// Returns the random digits that end the stem of an entry's name.

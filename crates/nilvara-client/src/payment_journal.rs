@@ -160,7 +160,7 @@ impl PaymentJournal {
                 for earlier_path in self.list_paths(&prefix, &[".json", ".call"])? {
                     let mut file = File::open(&earlier_path)?;
                     if try_lock_file(&earlier_path)?.is_none() {
-                        Markers::from_entry(&earlier_path).add_retry(amount, &path)?;
+                        Markers::from_entry(&earlier_path).add_early_retry(amount, &path)?;
                     } else if is_resolved(&earlier_path, read_transaction(&mut file)?.as_ref())? {
                         continue;
                     }
@@ -229,7 +229,7 @@ impl PaymentJournal {
             if entry.is_retry {
                 Markers::from_entry(&entry.path).withdraw_retry()?;
                 for path in awaited_paths {
-                    Markers::from_entry(&path).add_retry(&transfer.amount.to_string(), &entry.path)?;
+                    Markers::from_entry(&path).add_retry(transfer.amount, &entry.path)?;
                 }
             }
             let own_path = self.directory.join(format!("{prefix}{}.json", get_call_id(&entry.path)));

@@ -209,3 +209,14 @@ def test_successor_denies_no_transaction_of_its_predecessor(devnet: Devnet, clie
     assert Account(client, key.address, ignore_predecessor=True).cancel_transaction(foreign.id, key)
     with pytest.raises(UnresolvedError, match="has replaced"):
         Wallet(client, key, 136).settle_transactions([foreign])
+
+
+def test_gap_filler_spares_a_call_that_has_not_sent_yet(devnet: Devnet, client: Client) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 140), Transfer(create_address(), "USD", 1)
+
+    def send_next_transaction(_: Transaction) -> None:
+        with pytest.raises(UnresolvedError):
+            wallet.settle_transactions(wallet.sign_transfers([transfer]), timeout=5)
+
+    intercept_first_submission(wallet, send_next_transaction)
+    wallet.send_transfer(transfer)

@@ -3,6 +3,7 @@
 mod exchange;
 mod follower;
 mod idempotency;
+mod known_issues;
 mod proxy;
 mod receipt;
 mod repetitions;

@@ -142,3 +142,13 @@ async fn call_that_has_joined_a_keyed_payment_reports_its_rejection() {
     let outcome = node.finalize_until(payment.settle(WAIT, reject_and_fund, |_| {})).await.unwrap();
     assert_eq!((outcome.status, &outcome.id), (Status::Rejected, unfunded[0].id()));
 }
+
+#[tokio::test]
+async fn retry_of_another_amount_does_not_keep_an_entry() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let mut unsigned = wallet.begin_payment(create_transfer(1, 50), Deduplication::Journal).unwrap();
+    wallet.retry_transfer(create_transfer(1, 5), NO_WAIT).await.unwrap_err();
+    node.finalize_until(unsigned.settle(WAIT, |_| Ok(()), |_| {})).await.unwrap();
+    node.finalize_until(wallet.send_transfer(create_transfer(1, 50), WAIT)).await.unwrap();
+}

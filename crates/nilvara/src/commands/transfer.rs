@@ -9,11 +9,11 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use nilvara_client::{
-    Client, Deduplication, Error, IdempotencyKey, MIN_PREPARATION_TIMEOUT, PaymentJournal, PaymentKey, RequestError,
-    TransactionFile, WaitOptions, Wallet, get_sole_transfer, is_same_payment,
+    Client, Deduplication, Error, IdempotencyKey, MIN_PREPARATION_TIMEOUT, PaymentJournal, PaymentKey, TransactionFile,
+    WaitOptions, Wallet, get_sole_transfer, is_same_payment,
 };
 use nilvara_config::{parse_written_amount, read_key_file};
-use nilvara_types::{PublicKey, Transaction, Transfer, verify_transactions};
+use nilvara_types::{ParseError, PublicKey, Transaction, Transfer, verify_transactions};
 
 use crate::{
     client_arguments::{NodeArguments, WaitArguments, parse_validity},
@@ -99,10 +99,11 @@ fn may_have_earlier_attempt(arguments: &Arguments, error: &anyhow::Error) -> boo
     let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
     let has_journal_entry = read_key_file(&arguments.key_file)
         .is_ok_and(|key| PaymentJournal::default().has_abandoned_entry(&key.address(), &payment_key));
-    let is_input_valid = error.is::<RequestError>()
-        || matches!(
+    // No run with these arguments can have paid. Any other failure, even of reading the key file, may be new.
+    let is_input_valid = !error.is::<ParseError>()
+        && !matches!(
             error.downcast_ref(),
-            Some(Error::Request(_) | Error::Journal { .. } | Error::ReplacedNetwork | Error::PreparationTimeout)
+            Some(Error::Format(_) | Error::InvalidAddress(_) | Error::KeyReuse(_) | Error::ReservedLane(_))
         );
     is_input_valid && (arguments.idempotency_key.is_some() || arguments.retry || has_journal_entry)
 }

@@ -20,6 +20,15 @@ async fn refusal_of_a_keyed_transfer_is_an_unknown_outcome() {
 }
 
 #[tokio::test]
+async fn retry_that_cannot_read_its_key_file_has_an_unknown_outcome() {
+    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+    for (text, replacement, exit_code) in [("0.key", "missing.key", 3), ("--amount 1", "--amount x", 1)] {
+        let arguments = format!("{} --retry", arguments.replace(text, replacement));
+        assert_eq!(run_on_node(&directory, &node, &arguments).await.exit_code, exit_code);
+    }
+}
+
+#[tokio::test]
 async fn transaction_that_a_row_has_replaced_does_not_read_as_unpaid() {
     for (amount, reference, exit_code) in [(1, "INV-1".to_owned(), 3), (2, find_colliding_reference(), 1)] {
         let (directory, node) = (create_key_directory(), TestNode::start());

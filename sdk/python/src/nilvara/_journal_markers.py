@@ -1,8 +1,8 @@
 """Empty files beside the entries of the payment journal. The Rust SDK shares them. All need the directory's lock.
 
-`CALL.DIGITS.RETRY.retry` states that the retry with the id `RETRY` has started while call `CALL` ran, and has not
-reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `DIGITS` are
-the significant digits of the amount, which a retry knows before it has the genesis.
+`CALL.AMOUNT.RETRY.retry` states that the retry with the id `RETRY` has started while call `CALL` ran, and has not
+reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `AMOUNT` is
+in minor units. Until the retry has the genesis, it is `x` and the amount's significant digits.
 
 `CALL.reported` states that some call has reported the payment. Once the entry is unlocked, it counts only while it has
 a `retry` marker.
@@ -24,10 +24,11 @@ class Markers:
         self._report_path = self._directory / f"{self._call_id}.reported"
 
     def add_retry(self, amount: int, retry_path: Path) -> None:
-        (self._directory / f"{self._format_prefix(amount)}{_get_call_id(retry_path)}.retry").touch()
+        (self._directory / f"{self._call_id}.{amount}.{_get_call_id(retry_path)}.retry").touch()
 
     def has_retry(self, amount: int) -> bool:
-        return bool(self._list_paths(self._format_prefix(amount), ".retry"))
+        spellings = (amount, "x" + str(amount).strip("0"))
+        return any(self._list_paths(f"{self._call_id}.{spelling}.", ".retry") for spelling in spellings)
 
     def withdraw_retry(self) -> None:
         """Removes the markers that this call, as a retry, has added to other entries."""
@@ -46,9 +47,6 @@ class Markers:
     def remove_all(self) -> None:
         for path in self._list_paths(self._call_id, ".retry", ".reported"):
             path.unlink()
-
-    def _format_prefix(self, amount: int) -> str:
-        return f"{self._call_id}.{str(amount).strip('0')}."
 
     def _list_paths(self, prefix: str, *suffixes: str) -> list[Path]:
         names = os.listdir(self._directory)

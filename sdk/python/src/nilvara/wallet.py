@@ -314,15 +314,16 @@ class Wallet:
                 settlement = Settlement(self._pool, [step], [], timeout, max_risk, on_status, are_computed=True)
                 return settlement.wait_for_outcomes()[0]
             transaction, node = renew_signature(self._genesis, self._key, step), self._pool.current_node
-            if save_transaction:
-                with self._register_sequences([transaction]):
-                    save_transaction(transaction)
             # The predecessor of a link can be lost, and only another reading of the lane shows that gap.
             if read_link(transaction, self._genesis).startswith(LINK_AFTER_TAG):
                 timeout = min(timeout, self._pool.failover_timeout)
             attempt_deadline = time.monotonic() + timeout
             try:
-                [outcome] = self._settle_with_gap_filling([transaction], timeout, max_risk, report_status)
+                # The gap filler must not cancel the transaction while it is being saved.
+                with self._register_sequences([transaction]):
+                    if save_transaction:
+                        save_transaction(transaction)
+                    [outcome] = self._settle_with_gap_filling([transaction], timeout, max_risk, report_status)
             except UnresolvedError:
                 if not attempt_deadline <= time.monotonic() < deadline:
                     raise

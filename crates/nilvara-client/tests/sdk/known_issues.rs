@@ -1,0 +1,63 @@
+//! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
+
+use nilvara_client::{
+    api::Status,
+    types::{SigningPolicy, TransactionBody},
+};
+use nilvara_http::test_node::*;
+
+use crate::{
+    TestWallet, WAIT, create_client, get_balance_change,
+    idempotency::{NO_WAIT, finalize_row, get_unresolved},
+    open_wallet,
+};
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn unrelated_row_with_the_same_lock_does_not_reject_a_batch() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let batch = wallet.sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap();
+    finalize_row(&node, create_transfer(2, 7));
+    let outcomes = node.finalize_until(wallet.settle_transactions(&batch, WAIT, |_| {})).await.unwrap();
+    assert_eq!(outcomes[0].status, Status::Final, "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn retry_recognizes_a_process_that_is_still_opening_its_wallet() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let retrying = open_wallet(&client).await;
+    node.finalize_until(retrying.retry_transfer(create_transfer(1, 5), WAIT)).await.unwrap();
+    let delayed = TestWallet::open(&client, 0, retrying.state_directory).await;
+    let _ = node.finalize_until(delayed.send_transfer(create_transfer(1, 5), WAIT)).await;
+    assert_eq!(get_balance_change(&client, 1, "USD").await, 5, "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn policy_changes_conflict_even_if_only_one_reuses_a_lane() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let client = create_client(&[&node]);
+    let mut account = client.get_account(&key.address()).await.unwrap();
+    let mut statuses = Vec::new();
+    for index in [1, 2] {
+        account.should_reuse_lanes = index == 2;
+        let policy = SigningPolicy::new(1, vec![key.address(), derive_address(index)]).unwrap();
+        statuses.push(node.finalize_until(client.replace_policy(&key, &account, policy, WAIT)).await.unwrap().status);
+    }
+    assert_eq!(statuses, [Status::Final, Status::Rejected], "known issue");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn cancelling_a_lost_attempt_does_not_deny_the_payment_of_a_lower_slot() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let client = create_client(&[&node]);
+    let paid = get_unresolved(open_wallet(&client).await.send_transfer_once(create_transfer(1, 5), "a", NO_WAIT).await);
+    let lost = TransactionBody { sequence: 1, ..paid.body().clone() };
+    node.finalize_transactions(&[paid]);
+    let result = node.finalize_until(client.cancel_transaction(&key, &lost.compute_id(), WAIT)).await;
+    assert!(!result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
+}
