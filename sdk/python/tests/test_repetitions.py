@@ -211,6 +211,13 @@ def test_successor_denies_no_transaction_of_its_predecessor(devnet: Devnet, clie
         Wallet(client, key, 136).settle_transactions([foreign])
 
 
+def test_cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict(devnet: Devnet, client: Client) -> None:
+    key, transfer = devnet.keys[1], Transfer(create_address(), "USD", 1)
+    [loser] = Wallet(client, key, 141).sign_transfers([transfer])
+    Wallet(client, key, 141).send_transfer(transfer)
+    assert Account(client, key.address).cancel_transaction(loser.id, key)
+
+
 def test_gap_filler_spares_a_call_that_has_not_sent_yet(devnet: Devnet, client: Client) -> None:
     wallet, transfer = Wallet(client, devnet.keys[1], 140), Transfer(create_address(), "USD", 1)
 
