@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_risk::SignerSample;
 use nilvara_types::{
-    BLOCK_VERSION, Block, BlockBody, Certificate, Checkpoint, Domain, Genesis, Hash, Parameters, SignerTable, Work,
-    encode,
+    BLOCK_VERSION, Block, BlockBody, Certificate, Checkpoint, Domain, Genesis, Hash, Parameters, PublicKey,
+    SignerTable, Work, encode,
 };
 
 use super::{
@@ -178,6 +178,11 @@ impl ChainState {
             ensure!(self.height() == (epoch + 1) * parameters.epoch_length, BlockError::MissingCertificate);
         }
         Ok(())
+    }
+
+    /// Returns the key that gets the weight of `key` at the next boundary.
+    pub fn get_next_key(&self, key: PublicKey) -> PublicKey {
+        self.weights.get_next_key(key)
     }
 
     /// Returns the state after a child with `body`. It lacks the child's hash until [`Self::set_block_hash`].

@@ -154,6 +154,10 @@ impl WeightWindow {
         Arc::make_mut(&mut self.next_keys).insert(handover.previous_key, handover.next_key);
     }
 
+    pub fn get_next_key(&self, key: PublicKey) -> PublicKey {
+        *self.next_keys.get(&key).unwrap_or(&key)
+    }
+
     fn apply_handovers(&mut self) {
         let next_keys = mem::take(&mut self.next_keys);
         replace_keys(Arc::make_mut(&mut self.founder_weights), &next_keys);

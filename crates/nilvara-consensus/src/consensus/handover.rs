@@ -20,9 +20,21 @@ impl Consensus {
         }
     }
 
-    /// Adds the handover to `draft` while the previous key signs.
+    /// Returns whether the previous key signs, or `state` hands the weight to a key that this node does not mine with.
+    fn needs_handover(&self, state: &ChainState) -> bool {
+        self.key != self.miner || state.get_next_key(self.key) != self.miner
+    }
+
+    /// A block that revokes a handover counts only once it is stored, because another may replace it until then.
+    pub(super) fn is_handover_pending(&self) -> bool {
+        let ancestors = self.tree.list_ancestors(self.tree.tip().hash());
+        let blocks = ancestors.take_while(|block| block.height() > self.tree.stored().height());
+        blocks.chain([self.tree.stored()]).any(|block| self.needs_handover(&block.state))
+    }
+
+    /// Adds a handover to `draft` if one is needed. One from the key to itself revokes an earlier one.
     pub(super) fn add_handover(&self, parent: &ChainState, draft: BlockDraft) -> BlockDraft {
-        if self.key == self.miner {
+        if !self.needs_handover(parent) {
             return draft;
         }
         let handover = Some(KeyHandover { previous_key: self.key, next_key: self.miner });

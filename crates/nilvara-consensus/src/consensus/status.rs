@@ -101,7 +101,7 @@ impl Consensus {
             is_signing: self.is_active() && self.find_signer_index().is_some(),
             is_disk_trusted: self.signing.state().is_trusted,
             reported_weight_share: (!self.signing.is_resumed()).then(|| to_share(self.sum_reported_weight())),
-            is_handover_pending: self.key != self.miner,
+            is_handover_pending: self.is_handover_pending(),
             is_key_duplicated: self
                 .duplicate_key_time
                 .is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),

@@ -22,6 +22,7 @@ pub struct Disk {
     final_block: Option<(u64, Hash)>,
     /// Where a restarted engine starts.
     pub snapshot: Option<ChainSnapshot>,
+    pub previous_key: Option<SecretKey>,
 }
 
 pub struct Node {
@@ -84,6 +85,7 @@ impl Cluster {
             signing_state: disk.signing_state.clone(),
             final_block: disk.final_block,
             snapshot: disk.snapshot.clone(),
+            previous_keyring: disk.previous_key.clone().map(|key| Arc::new(key) as _),
             is_disk_trusted,
             ..EngineSetup::new(
                 self.genesis.clone(),

@@ -2,6 +2,7 @@
 
 mod cluster;
 mod finality;
+mod handover;
 mod lagging;
 mod proposals;
 mod repair;
