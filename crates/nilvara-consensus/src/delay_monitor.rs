@@ -93,11 +93,13 @@ impl DelayMonitor {
         let is_sole_cause = is_signing && self.find_suspension_reason().is_none();
         let late_count = previous.map_or(0, |sample| sample.late_count) * u8::from(is_sole_cause);
         // A round trip that two timely messages can explain is no evidence of a late one. The time for which the signer
-        // held the nonce is unknown, so an allowance for it would hide as much excess delay.
+        // held the nonce is unknown, so an allowance for it would hide as much excess delay. A limit below half of the
+        // round trip would turn delay into a clock offset, which hides a later rise.
         let delay_bound = self.timing.delay_bound;
         let is_explained = |duration| duration <= 2 * delay_bound;
-        let round_trip = round_trip
-            .map(|duration| if is_explained(duration) { duration.min(delay_bound * 3 / 4) } else { duration });
+        let round_trip = round_trip.map(|duration| {
+            if is_explained(duration) { duration.min(delay_bound * 3 / 4).max(duration / 2) } else { duration }
+        });
         let max_delay = (late_count >= MAX_LATE_COUNT).then_some(self.timing.delay_bound / 2).or(round_trip);
         let max_delay_ms = max_delay.map_or(u64::MAX, |duration| duration.as_millis() as u64);
         let delay_ms =
@@ -238,5 +240,8 @@ mod tests {
             let sample = monitor.create_sample(now, &heartbeat, Some(Duration::from_millis(round_trip_ms)));
             assert_eq!(monitor.is_timely(&sample), expected, "round trip of {round_trip_ms} ms");
         }
+        // With equal clocks, a delay of 1.9 s in each direction leaves no offset that would hide a rise to 2.2 s.
+        let now = Now { wall_ms: 1_900, ..now };
+        assert_eq!(monitor.create_sample(now, &heartbeat, Some(Duration::from_millis(3_800))).clock_offset_ms, 0);
     }
 }

@@ -108,6 +108,8 @@ impl EngineSetup {
 pub struct EngineOptions {
     /// Replaces the chain's reference hash rate, in attempts per second.
     pub reference_hash_rate: Option<f64>,
+    /// The configured key, if it has retired and the engine runs under another. The status reports its weight.
+    pub retired_key: Option<PublicKey>,
     /// For the simulator. A node has no setting for it.
     pub variant: Option<Variant>,
 }
@@ -188,6 +190,8 @@ pub enum Input {
 pub struct MiningJob {
     pub parent: Hash,
     pub work: Work,
+    /// Whether the node must find one vote soon, whatever its configured hash rate, because the chain lacks its anchors.
+    pub needs_anchor: bool,
 }
 
 /// Which transactions a proposed block contains.
@@ -272,7 +276,8 @@ pub enum Effect {
     Finalize(Finalization),
     /// The consensus state at a snapshot height. Follows the storing of that height.
     Snapshot(ChainSnapshot),
-    /// Further votes have lowered the vote bound of every final block up to `height` to `vote_risk`.
+    /// Further votes have lowered the vote bound of every final block up to `height` to `vote_risk`. The driver reports it
+    /// once the preceding [`Effect::Persist`] is durable.
     RiskLowered {
         height: u64,
         vote_risk: f64,

@@ -20,7 +20,8 @@ const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Requester {
     Signer(PublicKey),
-    /// A signer's requests with old timestamps. They are replays, or come from a slow clock.
+    /// A signer's requests with distant timestamps. They are replays or come from a wrong clock, and must not delay those
+    /// from a corrected one.
     StaleSigner(PublicKey),
     Peer(PeerId),
 }
@@ -80,7 +81,7 @@ impl Reporter {
         let Timing { max_request_interval, delay_bound, .. } = self.timing;
         let (requester, cost, capacity) = if weight_share > 0.0 {
             let cost = max_request_interval.mul_f64((MIN_FULL_RATE_SHARE / weight_share).clamp(1.0, 10.0));
-            let age = Duration::from_millis(now.wall_ms.saturating_sub(request.timestamp_ms));
+            let age = Duration::from_millis(now.wall_ms.abs_diff(request.timestamp_ms));
             let to_requester =
                 if age > self.timing.max_request_age { Requester::StaleSigner } else { Requester::Signer };
             (to_requester(request.key), cost, max_request_interval * SIGNER_REQUEST_BURST)

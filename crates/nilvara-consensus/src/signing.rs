@@ -59,7 +59,8 @@ impl SigningRules {
         (self.state.epoch, self.state.prepared_height.saturating_sub(1).max(self.state.committed_height))
     }
 
-    /// Rule E3. An untrusted signer may have signed in `epoch` before, and must resume again (rule R3).
+    /// Rules E3 and R3. An untrusted signer may have signed in `epoch` before, and must resume again, unless it has resumed
+    /// below the boundary, which nobody had committed then.
     pub fn enter_epoch(&mut self, epoch: u64, start_height: u64) {
         if epoch > self.state.epoch {
             let state = DurableState {
@@ -67,7 +68,7 @@ impl SigningRules {
                 prepared_height: start_height,
                 committed_height: start_height,
                 commit_limit: start_height,
-                is_trusted: self.state.is_trusted,
+                is_trusted: self.state.is_trusted || self.trust_height.is_some(),
             };
             let resume_height = (self.is_resumed() && state.is_trusted).then_some(start_height);
             *self = Self { resume_height, ..Self::new(Some(state), true) };

@@ -21,6 +21,8 @@ pub struct ConsensusStatus {
     pub measured_vote_rate: f64,
     /// The reference hash rate of the vote bound, in the same unit.
     pub reference_vote_rate: f64,
+    /// Whether finality is withheld for lack of hash rate, also if `withheld_reason` has an earlier cause.
+    pub is_hash_rate_low: bool,
     /// Whether leaders are ranked by rule L5.
     pub is_in_backoff: bool,
     /// The validated blocks above the stored ones, by ascending height.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nilvara_risk::MIN_WAITING_SHARE;
 use nilvara_types::Parameters;
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +39,8 @@ pub(crate) struct Timing {
     pub repair_timeout: Duration,
     /// The time without a new final block after which the status gives a reason.
     pub withheld_timeout: Duration,
+    /// The time without an anchor after which a node mines one. That earns less weight than makes it wait (section V).
+    pub anchor_interval: Duration,
     /// The longest time between two polls of a running engine.
     pub poll_interval: Duration,
 }
@@ -69,6 +72,7 @@ impl Timing {
             max_request_interval: 16 * delay_bound,
             repair_timeout: delay_bound + 2 * block_interval,
             withheld_timeout: 3 * (delay_bound + block_interval),
+            anchor_interval: block_interval.div_f64(MIN_WAITING_SHARE) / parameters.votes_per_block,
             poll_interval: delay_bound / 8,
         }
     }

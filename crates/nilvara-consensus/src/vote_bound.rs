@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use nilvara_risk::MIN_VOTE_RISK;
 use nilvara_types::{Block, Hash, Parameters, PublicKey, Signature, SignerIndex, Work};
 
-use crate::BlockTree;
+use crate::{BlockTree, TreeBlock};
 
 /// A value that nobody could predict before `time`.
 #[derive(Clone, Copy, Debug)]
@@ -31,6 +31,8 @@ pub(crate) struct VoteRiskTracker {
     key: PublicKey,
     /// This engine's votes and prepares, each with the height of its block.
     anchors: HashMap<Hash, (u64, Anchor)>,
+    /// When this engine last mined a vote, or started.
+    pub last_vote_time: Duration,
     /// The work of the votes since `rate_time`.
     recent_work: f64,
     rate_time: Duration,
@@ -44,13 +46,19 @@ pub(crate) fn extract_nonce(signature: &Signature) -> Hash {
 
 impl VoteRiskTracker {
     pub fn new(key: PublicKey, now: Duration, hash_rate: f64) -> Self {
-        Self { key, anchors: HashMap::default(), recent_work: 0.0, rate_time: now, hash_rate }
+        Self { key, anchors: HashMap::default(), last_vote_time: now, recent_work: 0.0, rate_time: now, hash_rate }
     }
 
     /// Records a vote's hash or a prepare's nonce that this engine has just made on a block of `height`.
     pub fn record_anchor(&mut self, now: Duration, tree: &BlockTree, height: u64, value: Hash) {
         let unit = tree.stored().block.header().vote_work.max(tree.tip().block.header().vote_work);
         self.anchors.insert(value, (height, Anchor { time: now, unit }));
+    }
+
+    /// Returns whether `tip` was prepared over `interval` after its anchor and after this engine's last vote.
+    pub fn is_anchor_overdue(&self, tip: &TreeBlock, interval: Duration) -> bool {
+        let anchor_time = tip.bound.anchor.map_or(Duration::ZERO, |anchor| anchor.time).max(self.last_vote_time);
+        tip.get_prepare_time().is_some_and(|time| time > anchor_time + interval)
     }
 
     pub fn prune_anchors(&mut self, lowest_height: u64) {

@@ -4,11 +4,13 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::Context as _;
 use crossbeam_channel::Receiver;
-use nilvara_consensus::{ChainSnapshot, Conflict, ConsensusStatus, Effect, Finalization, Input, Now};
+use nilvara_consensus::{
+    ChainSnapshot, Conflict, ConsensusStatus, Effect, Finalization, Input, Now, decode_lowered_risks,
+};
 use nilvara_core::{Core, Output};
 use nilvara_ledger::BuiltPayload;
 use nilvara_network::{Command, Event, Network};
-use nilvara_types::{Block, Certificate, CommittedBatch, ConsensusMessage, PendingReason};
+use nilvara_types::{Block, Certificate, CommittedBatch, ConsensusMessage, Hash, PendingReason};
 
 use crate::{
     context::Context,
@@ -37,6 +39,8 @@ pub enum ConsensusTask {
     /// Starts or replaces the engine at a block that the ledger has applied, or at the genesis block. Without an engine
     /// the node is `syncing`.
     StartEngine(Option<ChainSnapshot>),
+    /// The ledger has dropped this many further blocks. Its later verdicts on them answer later requests.
+    BlocksDiscarded(usize),
     /// The evidence of a conflict is durable.
     ConflictStored,
     /// Gives a disk without a signing state its identity, unless an engine has started.
@@ -57,6 +61,9 @@ pub struct ConsensusWorker {
     miner: Miner,
     /// By request id. The engine proposes a built payload in its next poll, or has abandoned it.
     built_payloads: BTreeMap<u64, Box<BuiltPayload>>,
+    /// The blocks that the ledger has yet to discard, once for each request. A verdict that precedes that would let the
+    /// engine sign a block that it has received again, and whose payload is then missing.
+    discarded_blocks: Vec<Hash>,
     /// The height up to which the ledger has applied the committed blocks.
     applied_height: u64,
     /// The height up to which the engine knows that blocks are stored, or has requested that.
@@ -79,6 +86,7 @@ impl ConsensusWorker {
             launcher,
             core: Core::default(),
             built_payloads: BTreeMap::new(),
+            discarded_blocks: Vec::new(),
             engine_height: 0,
             catch_up_height: None,
             next_status_time: Duration::ZERO,
@@ -87,23 +95,29 @@ impl ConsensusWorker {
             worker.record_conflict(conflict);
         }
         worker.publish_status(now);
+        worker.restore_vote_risks();
         worker
     }
 
     /// Applies the stored bound of the final block to its ancestors, which have none on the disk if they came from sync.
-    fn restore_vote_risk(&self) -> anyhow::Result<()> {
+    /// Also applies the bounds that fell after their blocks were stored.
+    fn restore_vote_risks(&self) {
+        for (height, vote_risk) in
+            self.launcher.setup.signing_state.iter().flat_map(|bytes| decode_lowered_risks(bytes))
+        {
+            self.context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
+        }
         let height = self.context.finality.borrow().height;
         if height > 0
-            && let Some((_, risk)) = self.context.store.read_executed_block(height)?.into_option()
+            // A damaged block is repaired later, and the next bound then covers its ancestors.
+            && let Ok(Some((_, risk))) = self.context.store.read_executed_block(height).map(|lookup| lookup.into_option())
             && let Some(vote_risk) = risk.vote_risk
         {
             self.context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
         }
-        Ok(())
     }
 
     pub fn run_tasks(mut self, tasks: &Receiver<ConsensusTask>) -> anyhow::Result<()> {
-        self.restore_vote_risk()?;
         let mut deadline = Duration::ZERO;
         loop {
             let first_task = tasks.recv_timeout(deadline.saturating_sub(self.context.read_clocks().monotonic)).ok();
@@ -132,6 +146,8 @@ impl ConsensusWorker {
                 self.record_conflict(conflict);
             }
             ConsensusTask::ConflictStored => (self.is_conflict_stored, self.next_status_time) = (true, Duration::ZERO),
+            ConsensusTask::Input(Input::PayloadChecked { block, .. }) if self.discarded_blocks.contains(&block) => {}
+            ConsensusTask::BlocksDiscarded(block_count) => drop(self.discarded_blocks.drain(..block_count)),
             ConsensusTask::Input(input) => self.core.handle_input(now, input),
             ConsensusTask::Event(event) => drop(self.core.handle_event(now, event)),
             ConsensusTask::PayloadBuilt { request_id, built } => {
@@ -210,7 +226,10 @@ impl ConsensusWorker {
                 tracing::debug!(height = block.height(), hash = %block.hash(), "received block");
                 context.send_to_ledger(LedgerTask::CheckPayload(block));
             }
-            Effect::DiscardBlocks(hashes) => context.send_to_ledger(LedgerTask::DiscardBlocks(hashes)),
+            Effect::DiscardBlocks(hashes) => {
+                self.discarded_blocks.extend(&hashes);
+                context.send_to_ledger(LedgerTask::DiscardBlocks(hashes));
+            }
             Effect::Persist { signing_state, blocks, messages } => {
                 (setup.signing_state, setup.is_disk_trusted) = (Some(signing_state.clone()), true);
                 let blocks = blocks.iter().filter_map(|block| context.find_unstored_block(block).transpose());
@@ -220,7 +239,7 @@ impl ConsensusWorker {
             Effect::Finalize(finalization) => self.store_finalization(finalization)?,
             Effect::Snapshot(snapshot) => context.send_to_ledger(LedgerTask::ChainSnapshot(snapshot)),
             Effect::RiskLowered { height, vote_risk } => {
-                context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
+                context.send_to_storage(StorageTask::LowerRisk { height, vote_risk })
             }
             Effect::CheckOldCertificate(certificate) => context.check_old_certificate(certificate),
             Effect::Halt(conflict) => self.record_conflict(conflict),
@@ -302,6 +321,12 @@ impl ConsensusWorker {
             _ if reason == previous.withheld_reason => {}
             Some(reason) => tracing::warn!(?reason, final_height, "finality is withheld"),
             None => tracing::info!(final_height, "finality advances"),
+        }
+        if self.context.consensus_status.read().is_hash_rate_low && !previous.is_hash_rate_low {
+            tracing::warn!(
+                "the hash rate is too far below the reference rate for finality; if the other miners have left for good \
+                 and this node is not cut off, set consensus.reference_hash_rate to the remaining rate"
+            );
         }
         if self.context.consensus_status.read().signing.is_key_duplicated && !previous.signing.is_key_duplicated {
             tracing::error!(

@@ -160,6 +160,7 @@ impl LedgerWorker {
                     self.context.tentative_blocks.write().remove(hash);
                 }
                 self.ledger.discard_blocks(&hashes);
+                self.context.send_to_consensus(ConsensusTask::BlocksDiscarded(hashes.len()));
             }
             LedgerTask::ChainSnapshot(snapshot) => self.snapshots.add_chain_half(snapshot),
             LedgerTask::BatchStored { batch, origin } => self.apply_batch(batch, origin)?,

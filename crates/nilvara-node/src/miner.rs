@@ -10,6 +10,8 @@ const SLICE_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_SLICE_ATTEMPTS: f64 = 16_384.0;
 /// A paused process does not make up for more than this time.
 const MAX_BACKLOG: Duration = Duration::from_millis(500);
+/// The mean time to the vote of a [`MiningJob`] that needs an anchor, if the configured rate is lower.
+const ANCHOR_SECONDS: f64 = 0.25;
 
 /// Runs on the consensus thread between two fork choices, so every vote names the current tip.
 pub struct Miner {
@@ -29,8 +31,9 @@ impl Miner {
     pub fn mine_votes(&mut self, now: Now) -> Vec<Vote> {
         let elapsed = now.monotonic - std::mem::replace(&mut self.last_slice_time, now.monotonic);
         let Some(job) = self.job else { return Vec::new() };
-        let max_budget = self.hash_rate * MAX_BACKLOG.as_secs_f64() + 1.0;
-        self.attempt_budget = max_budget.min(self.attempt_budget + self.hash_rate * elapsed.as_secs_f64());
+        let hash_rate = self.hash_rate.max(if job.needs_anchor { job.work as f64 / ANCHOR_SECONDS } else { 0.0 });
+        let max_budget = hash_rate * MAX_BACKLOG.as_secs_f64() + 1.0;
+        self.attempt_budget = max_budget.min(self.attempt_budget + hash_rate * elapsed.as_secs_f64());
         let attempt_count = self.attempt_budget.min(MAX_SLICE_ATTEMPTS).floor();
         self.attempt_budget -= attempt_count;
         // A vote is an anchor of the vote bound, so earlier votes must not reveal its nonce.
@@ -54,7 +57,7 @@ mod tests {
 
     fn count_votes(hash_rate: f64, work: u64, times_ms: impl IntoIterator<Item = u64>) -> usize {
         let mut miner = Miner::new(PublicKey::default(), hash_rate, Now::default());
-        miner.job = Some(MiningJob { parent: Hash::ZERO, work });
+        miner.job = Some(MiningJob { parent: Hash::ZERO, work, needs_anchor: false });
         let slices = times_ms.into_iter().map(|wall_ms| Now { monotonic: Duration::from_millis(wall_ms), wall_ms });
         slices.map(|now| miner.mine_votes(now).len()).sum()
     }
@@ -73,10 +76,20 @@ mod tests {
     #[test]
     fn the_nonces_of_consecutive_slices_are_unrelated() {
         let mut miner = Miner::new(PublicKey::default(), 1.0, Now::default());
-        miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1 });
+        miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1, needs_anchor: false });
         let [first, second] = [1, 2]
             .map(|seconds| miner.mine_votes(Now { monotonic: Duration::from_secs(seconds), wall_ms: 0 })[0].nonce());
         assert!(first.abs_diff(second) > 1 << 20);
+    }
+
+    #[test]
+    fn a_miner_without_hash_rate_mines_only_an_anchor() {
+        let mut miner = Miner::new(PublicKey::default(), 0.0, Now::default());
+        for (time_ms, needs_anchor) in [(250, false), (500, true), (750, false)] {
+            miner.job = Some(MiningJob { parent: Hash::ZERO, work: 1, needs_anchor });
+            let votes = miner.mine_votes(Now { monotonic: Duration::from_millis(time_ms), wall_ms: 0 });
+            assert_eq!(votes.len(), usize::from(needs_anchor));
+        }
     }
 
     #[test]

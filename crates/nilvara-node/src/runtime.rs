@@ -94,7 +94,11 @@ fn build_engine_setup(
 ) -> EngineSetup {
     let setup = EngineSetup {
         final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
-        options: EngineOptions { reference_hash_rate: config.consensus.reference_hash_rate, variant: None },
+        options: EngineOptions {
+            reference_hash_rate: config.consensus.reference_hash_rate,
+            retired_key: recovered.is_retired.then(|| key.public_key()),
+            variant: None,
+        },
         ..EngineSetup::new(genesis, Arc::new(key), rand::random())
     };
     if recovered.is_retired {

@@ -43,6 +43,11 @@ pub enum StorageTask {
     },
     InstallSnapshot(Box<VerifiedSnapshot>),
     StoreConflict(Conflict),
+    /// Reports a lower `vote_risk` once the earlier tasks are durable.
+    LowerRisk {
+        height: u64,
+        vote_risk: f64,
+    },
     /// For signatures that are stored outside the log. Replies once they may leave.
     RenewMarkers(crossbeam_channel::Sender<()>),
     Stop,
@@ -100,6 +105,10 @@ impl StorageWorker {
                 self.store.commit()?;
                 tracing::warn!("the halt at height {} is stored, and survives a restart", conflict.height);
                 self.context.send_to_consensus(ConsensusTask::ConflictStored);
+            }
+            StorageTask::LowerRisk { height, vote_risk } => {
+                self.store.commit()?;
+                self.context.finality.send_modify(|state| state.lower_risk(height, vote_risk));
             }
             StorageTask::RenewMarkers(sender) => {
                 self.store.renew_markers()?;

@@ -241,6 +241,30 @@ fn a_halt_is_published_only_once_its_evidence_is_stored() {
 }
 
 #[test]
+fn a_verdict_that_precedes_the_discarding_of_its_block_is_dropped() {
+    let node = Node::start();
+    let ExecutedBlock { block, payload, .. } = node.history.blocks[&1].clone();
+    {
+        let _gate = node.ledger_gate.lock();
+        node.context.send_to_ledger(LedgerTask::CheckPayload(block.clone()));
+        node.context.send_to_ledger(LedgerTask::PayloadVerified { block: block.hash(), payload, is_valid: true });
+        node.effects.send(Effect::DiscardBlocks(vec![block.hash()])).unwrap();
+        node.persist_signature(Vec::new());
+        node.context.send_to_ledger(LedgerTask::PayloadVerified {
+            block: Hash::ZERO,
+            payload: Payload::default(),
+            is_valid: false,
+        });
+    }
+    node.wait_for_input(|input| {
+        let Input::PayloadChecked { block, .. } = input else { return false };
+        assert_eq!(*block, Hash::ZERO);
+        true
+    });
+    node.validate_blocks(1);
+}
+
+#[test]
 fn a_signature_does_not_wait_for_the_ledger() {
     let node = Node::start();
     node.validate_blocks(2);

@@ -4,7 +4,7 @@ use std::{collections::HashSet, fmt::Debug, ops::RangeInclusive};
 
 use nilvara_types::{AssetId, Currency, Genesis, MAX_DECIMALS, MAX_SIGNERS, Parameters, Signer};
 
-use crate::{MIN_VOTE_RISK, NetworkConditions, SignerSample, VoteBound, estimate_latency};
+use crate::{MAX_WAITING_SHARE, MIN_VOTE_RISK, NetworkConditions, SignerSample, VoteBound, estimate_latency};
 
 const MAX_VOTES_PER_BLOCK: u32 = 8_192;
 const MAX_DURATION_MS: u64 = 3_600_000;
@@ -129,6 +129,17 @@ fn check_founders(founders: &[Signer]) -> Result<(), GenesisError> {
         if !keys.insert(key) {
             return Err(GenesisError::Duplicate { kind: "founder", value: key.to_string() });
         }
+    }
+    Ok(())
+}
+
+/// Also checks that the largest node that waits for `vote_risk`, whose own votes do not count, reaches it beside a silent
+/// attacker. Existing networks may fail this, and must still start.
+pub fn check_new_genesis(genesis: &Genesis) -> Result<(), GenesisError> {
+    check_genesis(genesis)?;
+    let Parameters { attacker_share, vote_theta: theta, .. } = genesis.parameters;
+    if VoteBound::new(&genesis.parameters).get_min_rate_share() >= 1.0 - attacker_share - MAX_WAITING_SHARE {
+        return Err(GenesisError::VoteTheta { theta, attacker_share });
     }
     Ok(())
 }

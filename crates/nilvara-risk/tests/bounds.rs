@@ -122,6 +122,9 @@ fn a_bad_genesis_is_refused_with_its_cause() {
         let message = check_genesis(&genesis).unwrap_err().to_string();
         assert!(message.contains(expected), "{message:?} lacks {expected:?}");
     };
+    let slow = Genesis { parameters: Parameters { vote_theta: 1.15, ..valid.parameters.clone() }, ..valid.clone() };
+    assert!(check_genesis(&slow).is_ok() && nilvara_risk::check_new_genesis(&slow).is_err());
+    assert_eq!(nilvara_risk::check_new_genesis(&valid), Ok(()));
     assert_refused("length of name", |genesis| genesis.name.clear());
     assert_refused("control characters", |genesis| genesis.name.push('\n'));
     assert_refused("votes_per_block is 0", |genesis| genesis.parameters.votes_per_block = 0);

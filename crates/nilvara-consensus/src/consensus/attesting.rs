@@ -20,6 +20,11 @@ pub(super) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {
     }
 }
 
+/// Returns the values of the [`Effect::RiskLowered`] that the bytes of an [`Effect::Persist`] record.
+pub fn decode_lowered_risks(bytes: &[u8]) -> Vec<(u64, f64)> {
+    split_vote_basis(bytes).0.map(|basis| basis.lowered_risks).unwrap_or_default()
+}
+
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.
 pub fn decode_signing_state(bytes: Option<&[u8]>) -> Result<(Option<DurableState>, Vec<Certificate>), SetupError> {
     match bytes.map(|bytes| borsh::from_slice(split_vote_basis(bytes).1)) {

@@ -20,22 +20,18 @@ impl Consensus {
         self.options.reference_hash_rate.unwrap_or(self.vote_basis.reference_hash_rate)
     }
 
-    /// A smaller node has too few anchors, and a larger one too few other miners (section V).
     pub(super) fn waits_for_vote_risk(&self) -> bool {
-        (1.0 / 2_000.0..=0.1).contains(&self.vote_basis.own_weight_share)
-            && self.options.variant != Some(Variant::NoVoteBound)
+        self.vote_basis.waits_for_vote_risk && self.options.variant != Some(Variant::NoVoteBound)
     }
 
     pub(super) fn update_vote_risks(&mut self) {
         let hash_rate = self.get_reference_hash_rate();
         let lowered =
             VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.genesis.parameters, hash_rate);
-        let reported = lowered.into_iter().filter(|(height, _)| *height <= self.tree.stored().height());
+        let (stored_height, final_height) = (self.tree.stored().height(), self.finality.height);
         if self.finality.conflict.is_none() {
-            let final_height = self.finality.height;
-            self.effects.extend(
-                reported.map(|(height, vote_risk)| Effect::RiskLowered { height: height.min(final_height), vote_risk }),
-            );
+            let reported = lowered.into_iter().filter(|(height, _)| *height <= stored_height);
+            self.lower_vote_risks(reported.map(|(height, vote_risk)| (height.min(final_height), vote_risk)));
         }
     }
 
@@ -121,12 +117,11 @@ impl Consensus {
         if is_final {
             let stored = self.tree.stored();
             // The blocks that were stored earlier without being final have no `vote_risk` on the disk.
-            if let Some(vote_risk) = stored.bound.vote_risk.filter(|_| unreported_height > self.finality.height) {
-                self.effects.push(Effect::RiskLowered { height: unreported_height, vote_risk });
-            }
+            let vote_risk = stored.bound.vote_risk.filter(|_| unreported_height > self.finality.height);
             (self.finality.height, self.finality.hash) = (stored.height(), stored.hash());
             (self.finality.last_time, self.finality.lacks_commit_weight) = (Some(self.now.monotonic), false);
             self.update_vote_basis();
+            self.lower_vote_risks(vote_risk.map(|vote_risk| (unreported_height, vote_risk)));
         }
     }
 

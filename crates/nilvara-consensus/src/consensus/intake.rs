@@ -70,6 +70,7 @@ impl Consensus {
     pub(super) fn record_own_vote(&mut self, vote: Vote) {
         if let Some(parent) = self.tree.find_block(&vote.parent()) {
             self.vote_bound.record_anchor(self.now.monotonic, &self.tree, parent.height(), vote.hash());
+            self.vote_bound.last_vote_time = self.now.monotonic;
             self.receive_vote(LOCAL_PEER, vote);
         }
     }

@@ -30,7 +30,7 @@ use nilvara_types::{
     Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
 };
 
-pub use self::attesting::{SIGNING_STATE_VERSION, decode_signing_state};
+pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state};
 use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
@@ -96,6 +96,8 @@ pub struct Consensus {
     monitor: DelayMonitor,
     reporter: Reporter,
     report_collector: ReportCollector,
+    /// Where this engine first resumed (rule R2).
+    resume_position: Option<Position>,
     /// When a heartbeat of another process with this key last arrived.
     duplicate_key_time: Option<Duration>,
 
@@ -184,6 +186,7 @@ impl Consensus {
             monitor: DelayMonitor::new(timing, key),
             reporter: Reporter::new(timing),
             report_collector: ReportCollector::new(timing),
+            resume_position: None,
             duplicate_key_time: None,
             vote_bound,
             vote_basis,
@@ -193,6 +196,12 @@ impl Consensus {
         if is_basis_new || height <= consensus.finality.height {
             consensus.update_vote_basis();
         }
+        if is_basis_new && consensus.finality.height == 0 {
+            // Stolen keys can certify a snapshot in which this key has any weight.
+            consensus.vote_basis.waits_for_vote_risk |=
+                consensus.has_waiting_share(&consensus.genesis.build_signer_table());
+        }
+        consensus.raise_reference_rate();
         consensus.update_signer_bound();
         for certificate in signing_evidence {
             consensus.queue_message(LOCAL_PEER, ConsensusMessage::Certificate(certificate));
@@ -322,7 +331,9 @@ impl Consensus {
             && !self.vote_expiry.is_closed(self.parameters(), parent)
             && !self.is_syncing
             && self.finality.conflict.is_none();
-        let job = is_mining.then(|| MiningJob { parent: parent.hash(), work: parent.block.header().vote_work });
+        let needs_anchor = self.needs_anchor();
+        let job =
+            is_mining.then(|| MiningJob { parent: parent.hash(), work: parent.block.header().vote_work, needs_anchor });
         if std::mem::replace(&mut self.mining_job, job) != job {
             self.effects.push(Effect::Mine(job));
         }

@@ -81,7 +81,12 @@ impl Consensus {
         let (parent, height) = (self.tree.tip().hash(), self.tree.tip().height() + 1);
         if std::mem::replace(&mut self.predicted_parent, parent) != parent
             && self.is_active()
-            && self.leader_draw.list_leaders(height).iter().find(|key| self.is_signing(key)) == Some(&self.key)
+            && self
+                .leader_draw
+                .list_leaders(height)
+                .iter()
+                .find(|key| self.is_expected_leader(key, self.backoff.is_active()))
+                == Some(&self.key)
         {
             self.effects.push(Effect::ExpectProposal { parent, height, content: self.select_content(0) });
         }
@@ -139,10 +144,13 @@ impl Consensus {
             // While signers resume, their heartbeats lag, and each would find itself the only leader.
             let weights = self.monitor.weights();
             let expects_all = uses_tickets || !is_quorum(weights.signing, weights.total);
-            let is_expected =
-                |key: &PublicKey| expects_all || self.is_signing(key) && !self.is_abstaining(key, is_in_backoff);
+            let is_expected = |key: &PublicKey| expects_all || self.is_expected_leader(key, is_in_backoff);
             self.round = Some(Round::new(self.timing, position, start_time, is_in_backoff, &list_order(), is_expected));
         }
+    }
+
+    fn is_expected_leader(&self, key: &PublicKey, is_in_backoff: bool) -> bool {
+        self.is_signing(key) && !self.is_abstaining(key, is_in_backoff)
     }
 
     fn is_abstaining(&self, key: &PublicKey, is_in_backoff: bool) -> bool {

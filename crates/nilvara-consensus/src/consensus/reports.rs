@@ -64,8 +64,9 @@ impl Consensus {
         if !self.monitor.is_useful(self.now, &heartbeat) {
             return;
         }
-        // A heartbeat from before this engine's start is that of its predecessor.
-        if heartbeat.key == self.key && heartbeat.timestamp_ms > self.start.wall_ms {
+        // This engine's predecessor cannot have known its nonces, or a certificate above `H + 1` of rule R2.
+        let is_later = |(epoch, height)| heartbeat.epoch >= epoch && heartbeat.height > height + 2;
+        if heartbeat.key == self.key && (round_trip.is_some() || self.resume_position.is_some_and(is_later)) {
             self.duplicate_key_time = Some(now);
         }
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
@@ -131,6 +132,7 @@ impl Consensus {
         }
         self.signing.resume_signing(height, self.pool.checkpoint().get_end_height());
         self.finality.catch_up_height.get_or_insert(height);
+        self.resume_position.get_or_insert((epoch, height));
         self.vote_expiry.record_resumption(self.now.wall_ms, &self.tree);
         let tip_hash = self.tree.tip().hash();
         let certificate = self

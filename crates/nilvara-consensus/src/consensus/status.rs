@@ -36,10 +36,25 @@ impl Consensus {
             vote_work,
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
             reference_vote_rate: self.get_reference_hash_rate() / vote_work as f64,
+            is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
             is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
             signing: self.build_signing_status(now),
         }
+    }
+
+    fn is_advancing(&self, now: Duration) -> bool {
+        self.finality.last_time.is_some_and(|time| now < time + self.timing.withheld_timeout)
+    }
+
+    /// Returns whether the vote bound or the signer bound is out of reach at the present hash rate.
+    fn is_hash_rate_low(&self) -> bool {
+        let min_hash_rate =
+            nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share() * self.get_reference_hash_rate();
+        let is_commit_share_unattainable = self.finality.lacks_commit_weight
+            && self.get_required_commit_share(self.epoch()) >= 1.0
+            && self.table().compute_reported_risk(&self.genesis) < 1.0;
+        (self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate) || is_commit_share_unattainable
     }
 
     fn find_withheld_reason(&self, now: Duration) -> Option<PendingReason> {
@@ -60,21 +75,16 @@ impl Consensus {
         if obstacle == Some(PendingReason::RivalVotes) {
             return obstacle;
         }
-        if self.finality.last_time.is_some_and(|time| now < time + self.timing.withheld_timeout) {
+        if self.is_advancing(now) {
             return None;
         }
-        let min_hash_rate =
-            nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share() * self.get_reference_hash_rate();
         let weights = self.monitor.weights();
         Some(if !is_quorum(weights.signing, weights.total) {
             PendingReason::InsufficientSigners
-        } else if self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate {
+        } else if self.is_hash_rate_low() {
             PendingReason::LowHashRate
         } else if self.finality.lacks_commit_weight {
-            // Unless one key is the cause, only more hash rate can bring a share above 1 within reach.
-            let is_unattainable = self.get_required_commit_share(self.epoch()) >= 1.0;
-            let is_low = is_unattainable && self.table().compute_reported_risk(&self.genesis) < 1.0;
-            if is_low { PendingReason::LowHashRate } else { PendingReason::InsufficientSigners }
+            PendingReason::InsufficientSigners
         } else if self.tree.committed().height() > self.finality.height || self.round.is_none() {
             PendingReason::AwaitingVotes
         } else if self.candidate.is_none() {
@@ -96,7 +106,7 @@ impl Consensus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
             signer_risk: if self.signer_bound().attacker_share < 1.0 / 3.0 { table.signer_risk } else { 1.0 },
-            own_weight_share: self.get_weight_share(&self.key),
+            own_weight_share: self.get_weight_share(&self.options.retired_key.unwrap_or(self.key)),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.is_active() && self.find_signer_index().is_some(),
             is_disk_trusted: self.signing.state().is_trusted,

@@ -1,22 +1,30 @@
 //! The inputs of the vote bound (section V). Only final blocks set them, since stolen keys can commit any block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Genesis, Parameters};
+use nilvara_risk::{MAX_WAITING_SHARE, MIN_WAITING_SHARE, RATE_HEADROOM};
+use nilvara_types::{Genesis, Parameters, SignerTable};
 
 use super::Consensus;
-use crate::{Now, signer_bound::InclusionHistory};
+use crate::{Effect, Now, signer_bound::InclusionHistory};
 
 /// The reference hash rate falls by at most a factor of `e` in this many signer windows. Until then, miners that have
 /// stopped count as down, and the attacker may have `α` of the rate that includes them.
 const REFERENCE_DECAY_WINDOWS: f64 = 64.0;
 
+/// Anchors at this multiple of `anchor_interval` earn too little weight to enter a signer table.
+const DECAY_ANCHOR_FACTOR: u32 = 32;
+
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct VoteBasis {
-    /// The height of the block that set `reference_hash_rate` and `own_weight_share`.
+    /// The height of the block that set `waits_for_vote_risk`.
     height: u64,
+    /// The height up to which `reference_hash_rate` has fallen as far as it may.
+    decay_height: u64,
     pub reference_hash_rate: f64,
-    pub own_weight_share: f64,
+    pub waits_for_vote_risk: bool,
     pub inclusion: InclusionHistory,
+    /// The bounds that fell after their blocks were stored. Each covers all blocks up to its height, and none covers another.
+    pub lowered_risks: Vec<(u64, f64)>,
 }
 
 /// Returns the smallest factor by which the reference hash rate changes in `height_count` heights.
@@ -30,14 +38,14 @@ impl VoteBasis {
     pub fn new(genesis: &Genesis, now: Now, height: u64, final_height: u64) -> Self {
         // An earlier release has reported `final_height` with the reference hash rate of the chain.
         if final_height > 0 {
-            return Self::default();
+            return Self { decay_height: height, ..Self::default() };
         }
         // Stolen keys can certify a snapshot with any height and rate, so the genesis rate limits the latter.
         let parameters = &genesis.parameters;
         let max_height = now.wall_ms.saturating_sub(genesis.timestamp_ms) / parameters.block_interval_ms;
         let genesis_rate = parameters.initial_vote_work as f64 * parameters.get_vote_rate();
         let reference_hash_rate = genesis_rate * compute_decay(parameters, height.min(max_height));
-        Self { height, reference_hash_rate, ..Self::default() }
+        Self { height, decay_height: height, reference_hash_rate, ..Self::default() }
     }
 }
 
@@ -48,17 +56,62 @@ impl Consensus {
         if stored.height() < self.vote_basis.height {
             return;
         }
-        // A higher rate only raises `vote_risk`. A lower one needs a block that has met the bound.
         let is_bounded = self.tree.list_ancestors(stored.hash()).any(|block| block.bound.vote_risk.is_some());
-        let height_count = if is_bounded { stored.height() - self.vote_basis.height } else { 0 };
-        let min_hash_rate = self.vote_basis.reference_hash_rate * compute_decay(self.parameters(), height_count);
-        let min_hash_rate = min_hash_rate.min(self.options.reference_hash_rate.unwrap_or(f64::MAX));
-        let table = stored.state.table();
+        let basis = &mut self.vote_basis;
+        if is_bounded {
+            basis.reference_hash_rate *= compute_decay(&self.genesis.parameters, stored.height() - basis.decay_height);
+        }
+        basis.reference_hash_rate = basis.reference_hash_rate.min(self.options.reference_hash_rate.unwrap_or(f64::MAX));
+        basis.height = stored.height();
+        self.vote_basis.waits_for_vote_risk = self.has_waiting_share(stored.state.table());
+        self.raise_reference_rate();
+        if is_bounded || !self.is_reference_rate_high() {
+            self.vote_basis.decay_height = self.vote_basis.height;
+        }
+    }
+
+    /// A higher rate only makes both bounds more cautious, so it needs no final block.
+    pub(super) fn raise_reference_rate(&mut self) {
+        let chain_rate = self.tree.committed().state.get_reference_hash_rate(&self.genesis);
+        self.vote_basis.reference_hash_rate = self.vote_basis.reference_hash_rate.max(chain_rate);
+    }
+
+    fn is_reference_rate_high(&self) -> bool {
+        let chain_rate = self.tree.committed().state.get_reference_hash_rate(&self.genesis);
+        self.vote_basis.reference_hash_rate > RATE_HEADROOM * chain_rate
+    }
+
+    /// Returns whether the node must mine a vote: to meet the bound that it waits for, or rarely to lower its reference rate.
+    pub(super) fn needs_anchor(&self) -> bool {
+        let is_overdue =
+            |factor| self.vote_bound.is_anchor_overdue(self.tree.tip(), self.timing.anchor_interval * factor);
+        match self.waits_for_vote_risk() {
+            true => is_overdue(1),
+            false => is_overdue(DECAY_ANCHOR_FACTOR) && self.vote_basis.decay_height < self.vote_basis.height,
+        }
+    }
+
+    pub(super) fn has_waiting_share(&self, table: &SignerTable) -> bool {
         let keys = [Some(self.key), self.other_keyring.as_ref().map(|keyring| keyring.public_key())];
         let own_signers = table.signers.iter().filter(|signer| keys.contains(&Some(signer.key)));
         let own_weight: f64 = own_signers.map(|signer| signer.weight as f64).sum();
-        self.vote_basis.height = stored.height();
-        self.vote_basis.reference_hash_rate = stored.state.get_reference_hash_rate(&self.genesis).max(min_hash_rate);
-        self.vote_basis.own_weight_share = own_weight / table.compute_total_weight() as f64;
+        (MIN_WAITING_SHARE..=MAX_WAITING_SHARE).contains(&(own_weight / table.compute_total_weight() as f64))
+    }
+
+    /// Stores and reports those of `risks` that are new. Each is the bound of the final blocks up to its height.
+    pub(super) fn lower_vote_risks(&mut self, risks: impl IntoIterator<Item = (u64, f64)>) {
+        let (known, mut effects) = (&mut self.vote_basis.lowered_risks, Vec::new());
+        let covers = |first: (u64, f64), second: (u64, f64)| first.0 >= second.0 && first.1 <= second.1;
+        for entry @ (height, vote_risk) in risks {
+            if !known.iter().any(|other| covers(*other, entry)) {
+                known.retain(|other| !covers(entry, *other));
+                known.push(entry);
+                effects.push(Effect::RiskLowered { height, vote_risk });
+            }
+        }
+        if !effects.is_empty() {
+            self.persist_evidence(None);
+            self.effects.append(&mut effects);
+        }
     }
 }

@@ -15,10 +15,10 @@ const STEP: Duration = Duration::from_millis(125);
 
 #[derive(Clone, Default)]
 pub struct Disk {
-    signing_state: Option<Vec<u8>>,
+    pub signing_state: Option<Vec<u8>>,
     tentative_blocks: Vec<Arc<Block>>,
     pub stored_blocks: Vec<(Arc<Block>, BlockRisk)>,
-    certificate: Option<Certificate>,
+    pub certificate: Option<Certificate>,
     final_block: Option<(u64, Hash)>,
     /// Where a restarted engine starts.
     pub snapshot: Option<ChainSnapshot>,
@@ -36,6 +36,7 @@ pub struct Node {
     pub clock_offset_ms: i64,
     pub votes_per_step: usize,
     pub latest_snapshot: Option<ChainSnapshot>,
+    pub lowered_risks: Vec<(u64, f64)>,
     job: Option<MiningJob>,
     pub inputs: Vec<Input>,
 }
@@ -80,6 +81,16 @@ impl Cluster {
     }
 
     pub fn create_node(&mut self, key: SecretKey, disk: Disk, is_disk_trusted: bool) -> Node {
+        self.create_node_with_clock(key, disk, is_disk_trusted, 0)
+    }
+
+    fn create_node_with_clock(
+        &mut self,
+        key: SecretKey,
+        disk: Disk,
+        is_disk_trusted: bool,
+        clock_offset_ms: i64,
+    ) -> Node {
         self.nonce += 1;
         let setup = EngineSetup {
             signing_state: disk.signing_state.clone(),
@@ -96,7 +107,7 @@ impl Cluster {
         let blocks = disk.stored_blocks.iter().map(|(block, _)| block.clone()).collect();
         let mut inputs = vec![Input::CommittedBlocks { blocks, certificate: disk.certificate.clone() }];
         inputs.extend(disk.tentative_blocks.iter().cloned().map(Input::StoredBlock));
-        let engine = Consensus::new(setup, self.read_clocks(0)).unwrap();
+        let engine = Consensus::new(setup, self.read_clocks(clock_offset_ms)).unwrap();
         let votes_per_step = 64 / self.genesis.founders.len();
         Node {
             engine,
@@ -105,9 +116,10 @@ impl Cluster {
             side: 0,
             is_paused: false,
             is_lagging: false,
-            clock_offset_ms: 0,
+            clock_offset_ms,
             votes_per_step,
             latest_snapshot: None,
+            lowered_risks: Vec::new(),
             job: None,
             inputs,
         }
@@ -117,8 +129,8 @@ impl Cluster {
     pub fn restart_node(&mut self, index: usize, copy: Option<Disk>) {
         let Node { key, disk, side, clock_offset_ms, .. } = &self.nodes[index];
         let (is_trusted, side, clock_offset_ms) = (copy.is_none(), *side, *clock_offset_ms);
-        let node = self.create_node(key.clone(), copy.unwrap_or(disk.clone()), is_trusted);
-        self.nodes[index] = Node { side, clock_offset_ms, ..node };
+        let node = self.create_node_with_clock(key.clone(), copy.unwrap_or(disk.clone()), is_trusted, clock_offset_ms);
+        self.nodes[index] = Node { side, ..node };
         self.connect_nodes();
     }
 
@@ -180,7 +192,7 @@ impl Cluster {
         }
         inputs.extend(node.is_lagging.then_some(Input::Lagging));
         if let Some(job) = node.job {
-            let attempts = (0..node.votes_per_step).map(|_| {
+            let attempts = (0..node.votes_per_step.max(job.needs_anchor.into())).map(|_| {
                 self.nonce += 1;
                 Vote::new(job.parent, node.key.public_key(), now.wall_ms, self.nonce)
             });
@@ -249,6 +261,7 @@ impl Cluster {
                 self.expected_proposals.push((parent, height, node.key.public_key()))
             }
             Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
+            Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),
             Effect::Penalize { .. } => self.penalty_count += 1,
             _ => {}
         }

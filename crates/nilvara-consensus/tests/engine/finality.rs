@@ -153,3 +153,77 @@ fn a_node_without_peers_finalizes_nothing() {
     let status = cluster.get_status(0);
     assert_eq!((status.withheld_reason, status.final_height), (Some(PendingReason::InsufficientSigners), final_height));
 }
+
+#[test]
+fn a_signer_without_hash_rate_finalizes_after_its_weight_has_aged_out_during_its_absence() {
+    let parameters =
+        Parameters { initial_vote_work: 1, epoch_length: 20, window_epochs: 3, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(12, parameters);
+    cluster.run_seconds(8.0);
+    cluster.nodes[0].is_paused = true;
+    cluster.run_seconds(120.0);
+    cluster.nodes[0].disk.stored_blocks = cluster.nodes[1].disk.stored_blocks.clone();
+    cluster.nodes[0].disk.certificate = None;
+    cluster.restart_node(0, None);
+    cluster.nodes[0].votes_per_step = 0;
+    cluster.run_seconds(20.0);
+    let status = cluster.get_status(0);
+    assert_eq!(status.withheld_reason, None, "{status:?}");
+    assert!(status.signing.own_weight_share < 1.0 / 2_000.0);
+}
+
+#[test]
+fn a_first_snapshot_sets_neither_a_lower_reference_rate_nor_an_exemption_from_the_vote_bound() {
+    let parameters = Parameters {
+        initial_vote_work: 4,
+        epoch_length: 40,
+        window_epochs: 2,
+        snapshot_interval: 20,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(12, parameters);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
+    cluster.nodes[0].votes_per_step = 16;
+    cluster.run_seconds(320.0);
+    assert!(cluster.get_status(0).signing.own_weight_share > 0.2);
+    let mut disk = Disk::default();
+    disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+    disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    assert!(disk.snapshot.as_ref().unwrap().block.height() > 120);
+    cluster.restart_node(0, Some(disk));
+    cluster.run_seconds(40.0);
+    let status = cluster.get_status(0);
+    assert!(status.reference_vote_rate * status.vote_work as f64 > 0.9 * 2_048.0, "{status:?}");
+    assert!(status.final_height == 0 && status.is_hash_rate_low, "{status:?}");
+}
+
+#[test]
+fn the_signing_state_has_every_vote_risk_that_was_lowered() {
+    let mut cluster = Cluster::new(4);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 11);
+    cluster.run_seconds(30.0);
+    let node = &cluster.nodes[0];
+    let stored_risks = nilvara_consensus::decode_lowered_risks(node.disk.signing_state.as_ref().unwrap());
+    assert!(!node.lowered_risks.is_empty() && stored_risks.len() < 16);
+    for (height, vote_risk) in &node.lowered_risks {
+        assert!(stored_risks.iter().any(|stored| stored.0 >= *height && stored.1 <= *vote_risk), "height {height}");
+    }
+}
+
+#[test]
+fn the_reference_rate_of_a_node_without_hash_rate_falls_like_that_of_the_miners() {
+    let parameters =
+        Parameters { initial_vote_work: 1, epoch_length: 20, window_epochs: 3, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    let observer = cluster.create_node(nilvara_types::SecretKey::derive_insecure("observer", 0), Disk::default(), true);
+    cluster.nodes.push(observer);
+    cluster.connect_nodes();
+    cluster.nodes.iter_mut().zip([12, 12, 12, 12, 0]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+    cluster.run_seconds(150.0);
+    let [miner, observer] = [0, 4].map(|index| cluster.get_status(index));
+    assert!((440.0..505.0).contains(&miner.reference_vote_rate), "{miner:?}");
+    assert!(
+        (440.0..505.0).contains(&observer.reference_vote_rate) && observer.signing.own_weight_share == 0.0,
+        "{observer:?}"
+    );
+}

@@ -1,6 +1,7 @@
 //! Sections R and E, and the delay monitor.
 
-use nilvara_types::PendingReason;
+use nilvara_consensus::{Consensus, Engine, EngineOptions, EngineSetup, Input, Now};
+use nilvara_types::{ConsensusMessage, Parameters, PendingReason, Profile, SecretKey};
 
 use crate::cluster::{Cluster, Disk};
 
@@ -108,6 +109,7 @@ fn a_key_on_two_nodes_is_reported_but_a_restart_is_not() {
     assert!(!cluster.get_status(0).signing.is_key_duplicated);
     let duplicate = cluster.create_node(cluster.nodes[0].key.clone(), Disk::default(), false);
     cluster.nodes.push(duplicate);
+    cluster.connect_nodes();
     cluster.run_seconds(6.0);
     assert_eq!([0, 1, 4].map(|index| cluster.get_status(index).signing.is_key_duplicated), [true, false, true]);
 }
@@ -132,4 +134,69 @@ fn a_node_fetches_all_committed_blocks_that_its_peers_have_not_stored() {
     cluster.restart_node(0, None);
     cluster.run_seconds(60.0);
     assert!(cluster.get_status(0).committed_height > status.committed_height);
+}
+
+#[test]
+fn joiners_with_untrusted_disks_sign_in_their_first_epoch() {
+    let parameters =
+        Parameters { initial_vote_work: 1, epoch_length: 120, window_epochs: 1, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    for index in 0..4 {
+        let joiner = cluster.create_node(SecretKey::derive_insecure("joiner", index), Disk::default(), false);
+        cluster.nodes.push(joiner);
+    }
+    cluster.connect_nodes();
+    cluster.run_seconds(160.0);
+    assert_eq!(cluster.get_status(0).signing.signer_count, 8);
+    cluster.assert_progress();
+}
+
+#[test]
+fn a_late_heartbeat_from_before_a_clock_correction_is_no_duplicate() {
+    let mut cluster = Cluster::new(4);
+    cluster.nodes[0].clock_offset_ms = 60_000;
+    cluster.restart_node(0, None);
+    cluster.run_seconds(8.0);
+    let key = cluster.nodes[0].key.public_key();
+    let heartbeat = (0..64).find_map(|_| {
+        cluster.run_seconds(0.125);
+        cluster.nodes[1].inputs.iter().find_map(|input| match input {
+            Input::Message { message: ConsensusMessage::Heartbeat(heartbeat), .. } if heartbeat.key == key => {
+                Some(heartbeat.clone())
+            }
+            _ => None,
+        })
+    });
+    cluster.nodes[0].clock_offset_ms = 0;
+    cluster.restart_node(0, None);
+    cluster.run_seconds(5.0);
+    cluster.inject_message(0, ConsensusMessage::Heartbeat(heartbeat.unwrap()));
+    cluster.run_seconds(1.0);
+    assert!(!cluster.get_status(0).signing.is_key_duplicated);
+}
+
+#[test]
+fn the_status_has_the_weight_of_a_retired_key() {
+    let cluster = Cluster::new(4);
+    let options = EngineOptions { retired_key: Some(cluster.nodes[0].key.public_key()), ..EngineOptions::default() };
+    let (genesis, key) = (cluster.nodes[0].engine.genesis().clone(), SecretKey::derive_insecure("substitute", 0));
+    let engine = Consensus::new(
+        EngineSetup { options, ..EngineSetup::new(genesis, std::sync::Arc::new(key), [0; 32]) },
+        Now::default(),
+    );
+    let signing = engine.unwrap().get_status(Now::default()).signing;
+    assert_eq!((signing.own_weight_share, signing.is_signing), (0.25, false));
+}
+
+#[test]
+fn nodes_resume_at_once_after_their_clocks_were_set_back() {
+    let mut cluster = Cluster::new(4);
+    for offset_ms in [300_000, 300_000, 0] {
+        for index in 0..2 {
+            cluster.nodes[index].clock_offset_ms = offset_ms;
+            cluster.restart_node(index, None);
+        }
+        cluster.run_seconds(12.0);
+    }
+    cluster.assert_progress();
 }

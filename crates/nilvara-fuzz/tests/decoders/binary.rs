@@ -88,9 +88,14 @@ fn executed_blocks_have_one_encoding() {
 fn signing_records_have_one_encoding() {
     let evidence = vec![read_vector::<Receipt>("/receipts/0").proof.finality.0.certificate];
     let sample = encode(&(SIGNING_STATE_VERSION, DurableState::default(), evidence));
-    fuzz_decoder("signing state", Format::Binary, &[sample], |bytes| {
+    // Format 3: two heights, the reference rate, a flag, one epoch's rates, the last boundary and one lowered risk.
+    let inclusion = (vec![(512_f32, 512_f32)], 1_u64, Some((1_000_u64, 512_u128)));
+    let basis = encode(&(3_u8, [20_u64; 2], 512_f64, true, inclusion, vec![(20_u64, 1e-30_f64)]));
+    assert_eq!(nilvara_consensus::decode_lowered_risks(&basis), [(20, 1e-30)]);
+    fuzz_decoder("signing state", Format::Binary, &[[basis, sample.clone()].concat(), sample], |bytes| {
         let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
-        assert_eq!(encode(&(SIGNING_STATE_VERSION, state, evidence)), bytes);
+        let encoding = encode(&(SIGNING_STATE_VERSION, state, evidence));
+        assert!(if bytes[0] == SIGNING_STATE_VERSION { bytes == encoding } else { bytes.ends_with(&encoding) });
         true
     });
 }

@@ -124,7 +124,7 @@ impl Participant {
     }
 
     pub fn mine_on(&mut self, parent: &Block) {
-        let job = MiningJob { parent: parent.hash(), work: parent.header().vote_work };
+        let job = MiningJob { parent: parent.hash(), work: parent.header().vote_work, needs_anchor: false };
         if self.job.replace((parent.height(), job)) != Some((parent.height(), job)) {
             self.effects.push(Effect::Mine(Some(job)));
         }

@@ -49,7 +49,7 @@ pub(super) fn prepare_genesis(options: &DevnetOptions, directory: &Path) -> Resu
     let balances = accounts.list_opening_balances();
     let genesis = Genesis::new(&name, timestamp_ms, parameters, &accounts.currencies, founders.collect(), &balances);
     let genesis = Genesis { account_capacity: options.account_capacity, ..genesis };
-    nilvara_risk::check_genesis(&genesis)?;
+    nilvara_risk::check_new_genesis(&genesis)?;
 
     if let Some(existing) = existing {
         check_same_network(options, &existing, &genesis)

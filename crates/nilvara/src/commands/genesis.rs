@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use nilvara_config::{TextEncoding, get_balances_path, read_balances_table, read_founders_table, write_genesis};
-use nilvara_risk::check_genesis;
+use nilvara_risk::check_new_genesis;
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::{
     Amount, Currency, Genesis, NATIVE_ASSET, OpeningBalance, Profile, PublicKey, Signer, Vote,
@@ -150,7 +150,7 @@ fn build_genesis(arguments: &Arguments) -> Result<(Genesis, Vec<OpeningBalance>)
     genesis.operation_fee = arguments.operation_fee.unwrap_or(genesis.operation_fee);
     genesis.vote_reward = arguments.vote_reward.unwrap_or(genesis.vote_reward);
     genesis.account_capacity = arguments.account_capacity;
-    check_genesis(&genesis)?;
+    check_new_genesis(&genesis)?;
     let balances = arguments.balances_file.as_ref().map(|path| read_balances_table(path, arguments.encoding, &genesis));
     let balances = balances.transpose()?.unwrap_or_default();
     genesis.opening_balances_hash = compute_opening_balances_hash(&balances);
