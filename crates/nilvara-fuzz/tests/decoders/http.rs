@@ -16,8 +16,7 @@ fn mutated_requests_get_a_result_or_a_client_error_with_a_cause() {
     for _ in 0..EPOCH_LENGTH {
         node.finalize_mempool();
     }
-    // The client refuses to send a URL of over 64 KiB.
-    let build_url = |path: &str| format!("{}/v1/{path:.5000}", node.url());
+    let build_url = |path: &str| format!("{}/v1/{path}", node.url());
     let send_request = |request: reqwest::RequestBuilder| {
         let response = runtime.block_on(request.send()).unwrap();
         let (status, body) = (response.status(), runtime.block_on(response.bytes()).unwrap());
@@ -26,7 +25,7 @@ fn mutated_requests_get_a_result_or_a_client_error_with_a_cause() {
         status.is_success()
     };
 
-    let (id, address) = (transactions[0].id(), derive_address(0));
+    let id = transactions[0].id();
     let encode_json = |value: Value| value.to_string().into_bytes();
     let submission = encode_json(json!({"transactions": transactions.clone().map(Encoded)}));
     for (path, format, media_type, sample) in [
@@ -38,17 +37,4 @@ fn mutated_requests_get_a_result_or_a_client_error_with_a_cause() {
             send_request(client.post(build_url(path)).header("content-type", media_type).body(body.to_vec()))
         });
     }
-    let paths = [
-        format!("transactions/{id}?max_risk=0.5"),
-        format!("transactions/{id}/proof"),
-        format!("accounts/{address}/history?cursor=1-0&to_height=3&limit=5"),
-        "blocks/1".into(),
-        "blocks/1/raw".into(),
-        "blocks/1/transactions?from_index=0&limit=5".into(),
-        "epochs/0/proof".into(),
-        "checkpoint?epoch=1".into(),
-    ];
-    fuzz_decoder("GET", Format::Text, &paths, |path| {
-        send_request(client.get(build_url(&String::from_utf8_lossy(path))))
-    });
 }

@@ -4,6 +4,7 @@ mod binary;
 mod engine;
 mod files;
 mod http;
+mod queries;
 
 use nilvara_types::Genesis;
 use serde::de::DeserializeOwned;
