@@ -23,7 +23,9 @@ faulty peer and a simulated clock, failed:
 
 - Each further slow peer doubles the delay of a fetch. Five of them use up the hedges, and the request timeouts apply again.
 - A peer that claims a height that nobody has delays the next poll by 6 s.
-- A starting node whose first peers are as far behind as itself reports no `syncing` until a later poll proves its lag.
+
+A starting node whose first peers are as far behind as itself stays `syncing`, because it lacks the reports of rule R2. Two of seven
+real nodes, restarted 100 heights behind and connected only to each other, were `syncing` in all 120 samples over 30 s.
 
 ## After the rewrite as a state machine
 

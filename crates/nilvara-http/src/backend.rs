@@ -1,6 +1,6 @@
 //! What the server needs from a node.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -69,6 +69,8 @@ pub enum SubmitError {
 pub struct FinalityState {
     pub height: u64,
     pub hash: Hash,
+    /// When `height` last rose. `None` before that, when the node withholds finality anyway.
+    pub report_time: Option<Instant>,
     /// Each entry bounds every block up to its height. The bounds ascend with the heights.
     lowered_vote_risks: BTreeMap<u64, f64>,
 }
@@ -77,7 +79,7 @@ impl FinalityState {
     const MAX_LOWERED_COUNT: usize = 256;
 
     pub fn new(height: u64, hash: Hash) -> Self {
-        Self { height, hash, lowered_vote_risks: BTreeMap::new() }
+        Self { height, hash, report_time: None, lowered_vote_risks: BTreeMap::new() }
     }
 
     /// Records that the vote bound of every final block up to `height` is at most `vote_risk`.

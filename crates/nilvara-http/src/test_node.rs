@@ -218,6 +218,10 @@ impl TestNode {
         *self.block_risk.lock() = risk;
     }
 
+    pub fn set_report_time(&self, time: std::time::Instant) {
+        self.backend.finality.send_modify(|state| state.report_time = Some(time));
+    }
+
     pub fn lower_risk(&self, height: u64, vote_risk: f64) {
         self.backend.finality.send_modify(|state| state.lower_risk(height, vote_risk));
     }

@@ -65,6 +65,18 @@ impl Context {
         self.get_withheld_reason().map_or(Ok(()), |_| Err(self.create_unavailable_error()))
     }
 
+    /// Checks that no transaction can be final elsewhere yet whose funds or keys come from a block that this node lacks.
+    /// That takes two finalizations in a row, which is faster than the node notices a partition.
+    pub fn check_recent(&self) -> Result<()> {
+        let parameters = &self.backend.genesis().parameters;
+        let max_age = Duration::from_millis(parameters.delay_bound_ms.max(parameters.block_interval_ms));
+        let report_time = self.finality.borrow().report_time;
+        if report_time.is_some_and(|time| time.elapsed() > max_age) {
+            return Err(self.create_unavailable_error());
+        }
+        self.check_advancing()
+    }
+
     /// Returns the retryable error for something that no final block of this node has.
     pub fn create_not_final_error(&self, message: String) -> HttpError {
         self.check_advancing().err().unwrap_or_else(|| HttpError::from_not_reached(message))
@@ -100,7 +112,8 @@ impl Context {
     pub fn create_unavailable_error(&self) -> HttpError {
         let Some(conflict_height) = self.get_halt_height() else {
             let state = match self.get_withheld_reason() {
-                None | Some(Reason::Syncing) => "is syncing".into(),
+                None => "may be behind".into(),
+                Some(Reason::Syncing) => "is syncing".into(),
                 Some(reason) => format!("withholds finality ({reason}), so it may be behind,"),
             };
             let message = format!("the node {state} and has reached height {}; retry later", self.get_final_height());

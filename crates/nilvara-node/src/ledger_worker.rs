@@ -273,7 +273,9 @@ impl LedgerWorker {
         self.context.send_to_consensus(ConsensusTask::BlocksApplied { blocks, certificate: proof.certificate });
         match origin {
             BatchOrigin::Engine { is_final: true } if height > self.context.finality.borrow().height => {
-                self.context.finality.send_modify(|state| (state.height, state.hash) = (height, hash));
+                self.context.finality.send_modify(|state| {
+                    (state.height, state.hash, state.report_time) = (height, hash, Some(std::time::Instant::now()));
+                });
                 tracing::debug!(height, %hash, "final block");
             }
             BatchOrigin::Engine { .. } => {}

@@ -97,12 +97,12 @@ async fn admit_transactions(
     if context.get_conflict_height().is_some() {
         return vec![Err(SubmitError::Syncing); transactions.len()];
     }
-    let was_advancing = context.check_advancing().is_ok();
+    let was_recent = context.check_recent().is_ok();
     let mut answers = context.backend.submit_transactions(transactions.to_vec()).await;
     let depends_on_state = |answer: &std::result::Result<_, _>| matches!(answer, Err(SubmitError::Admission(error)) if error.depends_on_state());
     if answers.iter().any(depends_on_state) {
         let stored_height = context.backend.store().get_stored_height();
-        if !was_advancing || context.wait_until_reported(stored_height).await.and(context.check_advancing()).is_err() {
+        if !was_recent || context.wait_until_reported(stored_height).await.and(context.check_recent()).is_err() {
             answers
                 .iter_mut()
                 .filter(|answer| depends_on_state(answer))

@@ -1,6 +1,6 @@
 //! A node that may be behind gives no permanent error that a later block could contradict.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use nilvara_api::{ErrorCode, Reason, WaitQuery};
 use nilvara_http::test_node::*;
@@ -50,6 +50,21 @@ async fn a_cut_off_node_refuses_nothing_permanently_because_of_its_state() {
         let results = client.submit_transactions(&transactions).await.unwrap();
         let codes: Vec<_> = results.into_iter().map(|result| result.error.unwrap().code).collect();
         assert_eq!(codes, [expected_code, ErrorCode::InvalidTransaction]);
+    }
+}
+
+#[tokio::test]
+async fn a_node_without_a_recent_final_block_does_not_refuse_an_unfunded_transaction_permanently() {
+    let (node, client) = start_node();
+    let unfunded = [node.sign_transfer(9, 0, create_transfer(1, 5))];
+    let (now, hour) = (Instant::now(), Duration::from_secs(3_600));
+    // A time in the future stays recent however slow the test is.
+    for (report_time, expected_code) in
+        [(now + hour, ErrorCode::UnfundedFee), (now - Duration::from_secs(3), ErrorCode::Syncing)]
+    {
+        node.set_report_time(report_time);
+        let error = client.submit_transactions(&unfunded).await.unwrap().remove(0).error.unwrap();
+        assert_eq!(error.code, expected_code);
     }
 }
 
