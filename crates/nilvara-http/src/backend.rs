@@ -8,7 +8,7 @@ use nilvara_config::FileError;
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::{AdmissionError, LedgerReader};
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, BlockRisk, Genesis, Hash, OpeningBalance, PublicKey, Transaction};
+use nilvara_types::{BackfillState, Block, BlockRisk, Genesis, Hash, OpeningBalance, PublicKey, Transaction};
 use tokio::sync::watch;
 
 /// No method but [`Self::read_opening_balances`] may block: the server calls them on its runtime threads.
@@ -33,8 +33,7 @@ pub trait Backend: Send + Sync + 'static {
     /// A change of its `conflict_height` notifies the receivers of [`Self::watch_finality`].
     fn get_consensus_status(&self) -> Arc<ConsensusStatus>;
 
-    /// Returns whether blocks below the store's first contiguous height may still arrive from peers.
-    fn is_fetching_history(&self) -> bool;
+    fn get_backfill_state(&self) -> BackfillState;
 
     /// Returns a validated block above the final block.
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>>;

@@ -6,7 +6,7 @@ use lru::LruCache;
 use nilvara_api::{ErrorCode, MAX_BODY_BYTES, Reason};
 use nilvara_config::ApiConfig;
 use nilvara_storage::{Lookup, StoreReader};
-use nilvara_types::{BlockRisk, ExecutedBlock, NetworkId};
+use nilvara_types::{BackfillState, BlockRisk, ExecutedBlock, NetworkId};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
@@ -147,7 +147,13 @@ impl Context {
 
     pub fn create_history_error(&self, subject: &str) -> HttpError {
         let first_height = self.backend.store().get_first_contiguous_height();
-        if self.backend.is_fetching_history() || self.get_withheld_reason() == Some(Reason::Syncing) {
+        let may_arrive = match self.backend.get_backfill_state() {
+            BackfillState::Fetching => true,
+            // The peers that hold them may be cut off.
+            BackfillState::NoSource => self.get_withheld_reason().is_some(),
+            BackfillState::Complete => self.get_withheld_reason() == Some(Reason::Syncing),
+        };
+        if may_arrive {
             let message = format!(
                 "this node does not store {subject} yet; it is fetching the blocks below height {first_height}, so retry \
                  later or ask another node"

@@ -66,7 +66,7 @@ struct TestBackend {
     tentative_block: Mutex<Option<Arc<Block>>>,
     submit_hook: Mutex<SubmitHook>,
     is_congested: Mutex<bool>,
-    is_fetching_history: Mutex<bool>,
+    backfill_state: Mutex<BackfillState>,
     _directory: TempDir,
 }
 
@@ -126,7 +126,7 @@ impl TestNode {
             tentative_block: Mutex::default(),
             submit_hook: Mutex::new(Box::new(|_| None)),
             is_congested: Mutex::default(),
-            is_fetching_history: Mutex::default(),
+            backfill_state: Mutex::new(BackfillState::Complete),
             _directory: directory,
         });
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
@@ -190,8 +190,8 @@ impl TestNode {
         *self.backend.is_congested.lock() = true;
     }
 
-    pub fn set_fetching_history(&self, is_fetching: bool) {
-        *self.backend.is_fetching_history.lock() = is_fetching;
+    pub fn set_backfill_state(&self, state: BackfillState) {
+        *self.backend.backfill_state.lock() = state;
     }
 
     pub fn update_consensus(&self, update: impl FnOnce(&mut ConsensusStatus)) {
@@ -308,11 +308,13 @@ impl TestNode {
         executed
     }
 
-    /// Joins at the final block of `source`, which must be the first epoch boundary.
+    /// Joins at the final block of `source`, which must be an epoch boundary.
     pub fn install_snapshot(&self, source: &Self) {
         let export = source.backend.writers.lock().0.export_snapshot();
-        let block = source.backend.store.read_block(EPOCH_LENGTH).unwrap().into_option().unwrap();
-        let epoch_proof = source.backend.store.read_epoch_proof(0).unwrap().unwrap();
+        let (source_store, height) = (&source.backend.store, source.backend.store.get_stored_height());
+        let block = source_store.read_block(height).unwrap().into_option().unwrap();
+        let epochs = self.backend.store.get_stored_height() / EPOCH_LENGTH..height / EPOCH_LENGTH;
+        let epoch_proofs: Vec<_> = epochs.map(|epoch| source_store.read_epoch_proof(epoch).unwrap().unwrap()).collect();
         let mut importer = SnapshotImporter::new(block.header(), export.manifest().clone()).unwrap();
         for (index, chunk) in export.into_chunks().enumerate() {
             importer.add_chunk(index, &chunk).unwrap();
@@ -320,7 +322,7 @@ impl TestNode {
         let metadata = SnapshotMetadata { block: block.clone(), chain_state: Vec::new(), ledger_manifest: Vec::new() };
         let (ledger, store) = &mut *self.backend.writers.lock();
         store
-            .install_snapshot(&metadata, [].into_iter(), BLOCK_RISK, &source.certify_block(&block), &[epoch_proof])
+            .install_snapshot(&metadata, [].into_iter(), BLOCK_RISK, &source.certify_block(&block), &epoch_proofs)
             .unwrap();
         ledger.install_snapshot(importer).unwrap();
         self.report_final_block(ledger);
@@ -406,8 +408,8 @@ impl Backend for TestBackend {
         self.consensus.lock().clone()
     }
 
-    fn is_fetching_history(&self) -> bool {
-        *self.is_fetching_history.lock()
+    fn get_backfill_state(&self) -> BackfillState {
+        *self.backfill_state.lock()
     }
 
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>> {

@@ -1,6 +1,6 @@
 //! The node as the HTTP server sees it.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -10,7 +10,7 @@ use nilvara_http::{Backend, FinalityState, SubmitError};
 use nilvara_ledger::{Admission, LedgerReader};
 use nilvara_network::Network;
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, Genesis, Hash, OpeningBalance, PendingReason, PublicKey, Transaction};
+use nilvara_types::{BackfillState, Block, Genesis, Hash, OpeningBalance, PendingReason, PublicKey, Transaction};
 use tokio::sync::{oneshot, watch};
 
 use crate::{
@@ -67,8 +67,8 @@ impl Backend for NodeBackend {
         self.context.get_current_status()
     }
 
-    fn is_fetching_history(&self) -> bool {
-        self.context.is_fetching_history.load(Ordering::Relaxed)
+    fn get_backfill_state(&self) -> BackfillState {
+        *self.context.backfill_state.read()
     }
 
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>> {

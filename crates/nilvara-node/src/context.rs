@@ -1,7 +1,7 @@
 //! The state and the queues that the node's threads share.
 
 use std::{
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -13,7 +13,7 @@ use nilvara_core::sync::SyncInput;
 use nilvara_http::FinalityState;
 use nilvara_ledger::{ExecutedPayload, LedgerReader};
 use nilvara_storage::StoreReader;
-use nilvara_types::{Block, Certificate, ExecutedBlock, Genesis, Hash, NetworkId, PublicKey};
+use nilvara_types::{BackfillState, Block, Certificate, ExecutedBlock, Genesis, Hash, NetworkId, PublicKey};
 use parking_lot::RwLock;
 use tokio::sync::watch;
 
@@ -49,8 +49,7 @@ pub struct Context {
     /// As last published. Clients and metrics get [`Self::get_current_status`].
     pub consensus_status: RwLock<Arc<ConsensusStatus>>,
     pub status_age: RwLock<StatusAge>,
-    /// Whether sync may still lower the store's first contiguous height.
-    pub is_fetching_history: AtomicBool,
+    pub backfill_state: RwLock<BackfillState>,
     /// The executed blocks above the stored block.
     pub tentative_blocks: RwLock<HashMap<Hash, ExecutedBlock>>,
     pub histograms: Histograms,
@@ -93,7 +92,7 @@ impl Context {
             finality: watch::Sender::new(FinalityState::new(final_height, final_hash)),
             consensus_status: RwLock::default(),
             status_age: RwLock::default(),
-            is_fetching_history: AtomicBool::new(true),
+            backfill_state: RwLock::default(),
             tentative_blocks: RwLock::default(),
             histograms: Histograms::default(),
             upgrade_items: RwLock::default(),

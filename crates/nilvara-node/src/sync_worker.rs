@@ -1,9 +1,6 @@
 //! The thread that drives sync. It verifies downloaded blocks, which must not delay the engine.
 
-use std::{
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use crossbeam_channel::Receiver;
 use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
@@ -46,7 +43,7 @@ impl SyncWorker {
             deadline =
                 self.synchronizer.poll_effects(now, &StoredHistory(&context.store), committed_height, &mut effects);
             effects.drain(..).for_each(|effect| self.start_effect(effect));
-            context.is_fetching_history.store(self.synchronizer.is_fetching_history(), Ordering::Relaxed);
+            *context.backfill_state.write() = self.synchronizer.get_backfill_state();
             if now >= log_time
                 && let Some(SyncProgress { height, proven_height, missing_chunk_count, has_unproven_ancestry }) =
                     self.synchronizer.get_progress()

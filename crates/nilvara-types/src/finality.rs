@@ -76,3 +76,15 @@ pub struct ExecutedBlock {
     pub payload: Payload,
     pub rejections: Rejections,
 }
+
+/// Whether a node may still get final blocks below those that it stores.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum BackfillState {
+    /// A peer offers some, or the node has not searched yet.
+    #[default]
+    Fetching,
+    /// The node lacks blocks that it would keep, and no connected peer offers them.
+    NoSource,
+    /// The node has every block that it would keep.
+    Complete,
+}

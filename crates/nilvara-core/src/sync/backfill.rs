@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeSet, ops::RangeInclusive, task::Poll, time::Duration};
 
+use nilvara_types::BackfillState;
+
 use super::{
     SyncEffect, SyncSetup,
     downloader::Downloader,
@@ -20,8 +22,8 @@ pub struct Backfill {
     failure_count: usize,
     /// The heights of the last complete download.
     completed_heights: Option<RangeInclusive<u64>>,
-    /// Whether the last search has found no heights that the history lacks and a peer holds.
-    pub is_exhausted: bool,
+    /// The result of the last search.
+    pub state: BackfillState,
 }
 
 impl Backfill {
@@ -29,9 +31,13 @@ impl Backfill {
         let now = downloader.now;
         if self.job.is_none() && now >= self.resume_time {
             self.resume_time = now + RETRY_INTERVAL;
-            let heights =
-                history.take_missing_heights().and_then(|heights| self.limit_heights(history, downloader, heights));
-            self.is_exhausted = heights.is_none();
+            let missing_heights = history.take_missing_heights();
+            let heights = missing_heights.clone().and_then(|heights| self.limit_heights(history, downloader, heights));
+            self.state = match (missing_heights, &heights) {
+                (None, _) => BackfillState::Complete,
+                (_, None) => BackfillState::NoSource,
+                _ => BackfillState::Fetching,
+            };
             self.job =
                 heights.and_then(|heights| Some((heights.clone(), Replay::for_heights(setup, history, heights)?, now)));
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use nilvara_consensus::{Conflict, Input};
-use nilvara_types::Certificate;
+use nilvara_types::{BackfillState, Certificate};
 
 use super::{
     SyncEffect, SyncInput, SyncProgress, SyncSetup,
@@ -180,7 +180,7 @@ impl Synchronizer {
             effects.push(SyncEffect::Engine(Input::Syncing(is_syncing)));
         }
         if is_syncing {
-            self.backfill.is_exhausted = false;
+            self.backfill.state = BackfillState::Fetching;
         } else {
             self.backfill.poll_blocks(&self.setup, history, &mut self.downloader);
         }
@@ -194,9 +194,8 @@ impl Synchronizer {
         self.backfill.get_resume_time().filter(|time| *time > now).unwrap_or(Duration::MAX).min(self.tick_time)
     }
 
-    /// Returns whether older blocks may still arrive from the connected peers.
-    pub fn is_fetching_history(&self) -> bool {
-        !self.backfill.is_exhausted
+    pub fn get_backfill_state(&self) -> BackfillState {
+        self.backfill.state
     }
 
     /// Returns whether the engine must sign despite `proven_height`. A faulty peer can withhold the blocks of a certificate that it

@@ -141,6 +141,15 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_closed_boundary_stays_if_clocks_differ_by_hours() {
+        let read_timestamp = |height: u64| Ok(height * INTERVAL_MS + height / 50 % 2 * 7_200_000);
+        let find = |last_height| find_boundary(1..=last_height, 900 * INTERVAL_MS, &read_timestamp).unwrap().unwrap();
+        let boundaries: Vec<_> = (200..1_000).map(find).filter(|boundary| boundary.closing_height.is_some()).collect();
+        assert!(boundaries.iter().all(|boundary| *boundary == boundaries[0]), "known issue");
+    }
+
+    #[test]
     fn a_boundary_near_the_first_stored_height_is_unknown() {
         assert_eq!(find_boundary(390..=1_000, 460 * INTERVAL_MS, &read_timestamp).unwrap(), None);
     }

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use nilvara_api::{ErrorCode, Reason, WaitQuery};
 use nilvara_http::test_node::*;
-use nilvara_types::{PendingReason, TransactionBody};
+use nilvara_types::{BackfillState, PendingReason, TransactionBody};
 use reqwest::Method;
 
 use crate::{build_request, get_json, start_node};
@@ -83,11 +83,15 @@ async fn missing_history_is_retryable_while_the_node_may_fetch_it() {
     let ((source, _), (node, _)) = (start_node(), start_node());
     (0..EPOCH_LENGTH).for_each(|_| drop(source.finalize_mempool()));
     node.install_snapshot(&source);
-    for (reason, is_fetching, expected_status) in
-        [(Some(PendingReason::Syncing), false, 503), (None, true, 503), (None, false, 410)]
-    {
+    for (reason, state, expected_status) in [
+        (Some(PendingReason::Syncing), BackfillState::Complete, 503),
+        (None, BackfillState::Fetching, 503),
+        (Some(PendingReason::InsufficientSigners), BackfillState::NoSource, 503),
+        (Some(PendingReason::InsufficientSigners), BackfillState::Complete, 410),
+        (None, BackfillState::NoSource, 410),
+    ] {
         node.update_consensus(|status| status.withheld_reason = reason);
-        node.set_fetching_history(is_fetching);
+        node.set_backfill_state(state);
         for path in ["events?cursor=1-0", "blocks/1", &format!("accounts/{}/history?to_height=2", derive_address(0))] {
             assert_eq!(get_json(&node, &format!("/v1/{path}")).await.0, expected_status, "{path}");
         }

@@ -145,3 +145,16 @@ async fn past_balances_count_only_the_rewards_that_the_supply_allowed() {
         assert_eq!(client.get_balances(&miner, expected.height).await.unwrap().balances, expected.balances);
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn balances_between_two_gaps_are_available() {
+    let ((source, _), (node, client)) = (start_node(), start_node());
+    (0..EPOCH_LENGTH).for_each(|_| drop(source.finalize_mempool()));
+    node.install_snapshot(&source);
+    (0..2).for_each(|_| node.finalize_block(&source.finalize_mempool()));
+    (2..EPOCH_LENGTH).for_each(|_| drop(source.finalize_mempool()));
+    node.install_snapshot(&source);
+    client.get_block_transactions(EPOCH_LENGTH + 1, Default::default()).await.unwrap();
+    client.get_balances(&derive_address(1), EPOCH_LENGTH + 1).await.expect("known issue");
+}

@@ -36,7 +36,7 @@ pub struct Driver<'a> {
     /// The stored height at each `StartEngine`.
     pub engine_heights: Vec<u64>,
     pub conflicts: Vec<Conflict>,
-    synchronizer: Synchronizer,
+    pub synchronizer: Synchronizer,
     peers: Vec<Peer<'a>>,
     /// By arrival time and request id.
     responses: BTreeMap<(Duration, u64), Option<Vec<u8>>>,

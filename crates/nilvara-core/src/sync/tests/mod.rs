@@ -327,6 +327,7 @@ fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
     let mut driver = Driver::new(empty, vec![peer], |_| ());
     driver.run_until(60, |_| false);
     assert_eq!((driver.history.get_first_height(), block_request_count.get()), (351, 50));
+    assert_eq!(driver.synchronizer.get_backfill_state(), nilvara_types::BackfillState::NoSource);
 }
 
 #[test]
