@@ -2,6 +2,7 @@
 
 import re
 
+import pytest
 from dashboard_support import create_transaction, submit_query, submit_transaction
 from playwright.sync_api import Locator, Page, Route, expect
 
@@ -84,3 +85,23 @@ def test_new_payment_keeps_focus_and_scroll_position_and_an_issued_currency_is_m
     assert link.evaluate("element => element === document.activeElement")
     assert container.evaluate("element => element.scrollLeft") == 100
     assert "500,000.000000 privately issued USD:nv1" in container.inner_text()
+
+
+@pytest.mark.parametrize(("status", "code"), [(410, "history_unavailable"), (503, "syncing")])
+def test_node_without_old_blocks_shows_the_payments_that_it_has(
+    page: Page, devnet: Devnet, status: int, code: str
+) -> None:
+    def refuse_older_pages(route: Route) -> None:
+        if "before=" in route.request.url:
+            route.fulfill(status=status, json={"error": {"code": code, "message": "no old blocks"}})
+        else:
+            route.fulfill(json=route.fetch().json() | {"has_more": True})
+
+    recipient = create_address()
+    transaction_id = submit_transaction(devnet, create_transaction(devnet, status, 0, "5", recipient))
+    devnet.client.wait_for_outcomes([transaction_id])
+    page.route("**/recent?*", refuse_older_pages)
+    result = submit_query(page, recipient)
+    expect(result).to_contain_text("no old blocks")
+    assert result.locator("td bdi").count() == 1
+    page.unroute_all(behavior="ignoreErrors")

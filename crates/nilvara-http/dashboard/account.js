@@ -35,13 +35,22 @@ function formatAge(seconds) {
   return `${formatCount(seconds / length)} ${unit}`;
 }
 
-/** Joins pages until they have EVENT_COUNT events or MAX_ROW_COUNT transfers, or the history or the requests end. */
+/**
+ * Joins pages until they have EVENT_COUNT events or MAX_ROW_COUNT transfers, or the history or the requests end.
+ * If the node lacks the blocks of a page, the result has the earlier pages' events and the node's `refusal`.
+ */
 async function fetchRecentPage(address, filter) {
   const parameters = new URLSearchParams({ ...filter, normalize: true });
   const events = [];
   for (let requestCount = 1; ; requestCount++) {
     parameters.set("limit", EVENT_COUNT - events.length);
-    const page = await fetchJson(`v1/accounts/${address}/recent?${parameters}`);
+    let page;
+    try {
+      page = await fetchJson(`v1/accounts/${address}/recent?${parameters}`);
+    } catch (error) {
+      if (!(error instanceof ApiError) || !["history_unavailable", "syncing"].includes(error.code)) throw error;
+      return { events, refusal: error.message };
+    }
     events.push(...page.events);
     const isFull = events.length >= EVENT_COUNT || events.flatMap((event) => event.transfers).length >= MAX_ROW_COUNT;
     if (isFull || !page.has_more || requestCount === MAX_REQUEST_COUNT) return { ...page, events };
@@ -80,12 +89,14 @@ function describePayments(genesis, address, filter, page) {
   const title = filter.reference
     ? ["Payments with the reference ", createUserText(filter.reference)]
     : "Recent payments";
-  const emptyText = page.has_more ? "None so far." : "The final blocks have none.";
+  const noneText = filter.before ? "The older blocks have none." : "The final blocks have none.";
+  const emptyText = page.has_more || page.refusal ? "None so far." : noneText;
   const olderLink = createLookupLink({ query: address, ...filter, before: page.next_cursor }, "Older payments");
   return [
     createElement("h2", "", title, filter.before ? " (continued)" : ""),
     createElement("div", "", rows.length > 0 ? createTable(headings, rows) : createNote(emptyText)),
     ...(page.has_more ? [createElement("p", "", "Older blocks have not been searched. ", olderLink)] : []),
+    ...(page.refusal ? [createElement("p", "", `The search for payments is incomplete: ${page.refusal}.`)] : []),
     createNote("Pending payments are not searched. Look one up by its transaction id."),
   ];
 }
@@ -97,12 +108,7 @@ function describePayments(genesis, address, filter, page) {
 async function loadPayments(genesis, account, filter, cache) {
   const balances = JSON.stringify(account.balances);
   if (cache.balances !== balances || performance.now() > cache.expiryTime) {
-    try {
-      cache.page = await fetchRecentPage(account.address, filter);
-    } catch (error) {
-      if (!(error instanceof ApiError) || error.code !== "history_unavailable") throw error;
-      return [createNote(`The search for payments is incomplete: ${error.message}.`)];
-    }
+    cache.page = await fetchRecentPage(account.address, filter);
     Object.assign(cache, { balances, expiryTime: performance.now() + MAX_CACHE_AGE_MS });
   }
   return describePayments(genesis, account.address, filter, cache.page);
