@@ -1,7 +1,10 @@
 # Transfers that a successor adopted have no receipt, and stay `pending` on old nodes
 
-Known from a rehearsal of the successor procedure, which ended at final height 13 and certified height 14. **Not fixed.** No final
+Known from a rehearsal of the successor procedure, which ended at final height 13 and certified height 14. No final
 transfer is lost, and no answer is false.
+
+**Partly fixed.** Adopted blocks for which any report has a commit certificate become final on every old node, with receipts
+(`bug-operator-retired-node-refuses-history-queries.md`). Those that are only prepared remain.
 
 A successor starts from the highest certified block, so it executes a few blocks that no survivor has finalized. Each way to avoid that
 breaks a stronger promise:

@@ -7,4 +7,6 @@ had none, although format 2 never stored one.
 
 **Fix.** Only the marker in `key_state_directory` needs a birth time or a generation, and its error names that setting.
 
+The reproduction then showed that a file system that reports no size, as ramfs does, counted as full. It counts as unlimited.
+
 **Test.** None in the repository, because it needs such a file system.

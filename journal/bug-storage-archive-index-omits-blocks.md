@@ -11,4 +11,5 @@ Segments above the stored height are not published. Runs have a new version, so 
 
 **Cost.** The first start reads the whole archive once.
 
-**Test.** `archived_blocks_above_a_replaced_log_are_indexed`.
+**Test.** `archived_blocks_above_a_replaced_log_are_indexed` and
+`the_archive_deletes_the_runs_of_release_c5a38ba_which_may_omit_blocks`.

@@ -6,4 +6,4 @@ Found by an independent, model-run test of the storage.
 
 **Fix.** It uses `is_damage`, like the other repairs. It has no cost.
 
-**Test.** None in the repository; the reproduction injects EIO with strace.
+**Test.** `an_unreadable_index_run_is_rebuilt_at_the_start`, with a dangling link. The reproduction injects EIO with strace.

@@ -3,10 +3,7 @@
 use std::{fmt, time::Duration};
 
 use nilvara_types::{Amount, Hash, PendingReason, PublicKey, RejectionReason, Transaction, TransactionId};
-use serde::{
-    Deserialize, Deserializer, Serialize,
-    de::{Error, IntoDeserializer},
-};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::{IntoParams, ToSchema};
 
@@ -210,20 +207,6 @@ pub struct WaitQuery {
     pub max_risk: Option<f64>,
 }
 
-/// `humantime` panics if a sum reaches exactly 2^64 seconds. Text within these limits stays below 2^61 seconds.
-const MAX_WAIT_BYTES: usize = 64;
-const MAX_WAIT_DIGIT_COUNT: usize = 10;
-
 fn deserialize_wait<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
-    let text = String::deserialize(deserializer)?;
-    let count_integer_digits =
-        |number: &str| number.bytes().take_while(|&byte| byte != b'.').filter(u8::is_ascii_digit).count();
-    let mut digit_counts = text.split(char::is_alphabetic).map(count_integer_digits);
-    if text.len() > MAX_WAIT_BYTES || digit_counts.any(|digit_count| digit_count > MAX_WAIT_DIGIT_COUNT) {
-        return Err(D::Error::custom(format!(
-            "expected a duration such as 30s, with at most {MAX_WAIT_BYTES} bytes and {MAX_WAIT_DIGIT_COUNT} digits \
-             per integer"
-        )));
-    }
-    humantime_serde::deserialize(text.into_deserializer()).map(Some)
+    nilvara_types::deserialize_duration(deserializer).map(Some)
 }

@@ -17,10 +17,10 @@ pub struct NetworkConfig {
     pub nearby_peer_count: usize,
     pub max_inbound_peer_count: usize,
     /// The time between two writes of votes and attestations to one peer. Shorter is faster and costs more packets.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "nilvara_types::deserialize_duration")]
     pub vote_flush_interval: Duration,
     /// The time between two writes of transactions to one peer.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "nilvara_types::deserialize_duration")]
     pub transaction_flush_interval: Duration,
     /// The limit on the memory of the recent transactions from which payloads are rebuilt.
     pub transaction_cache_bytes: usize,

@@ -83,10 +83,10 @@ pub struct LedgerConfig {
     /// `None` uses one thread per core, up to 8.
     pub verifier_thread_count: Option<std::num::NonZeroUsize>,
     /// How long a client's transaction waits for others to share its verification batch. Trades latency for CPU time.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "nilvara_types::deserialize_duration")]
     pub verification_delay: Duration,
     /// A leader includes only transactions that it has held this long, so that most peers already have them.
-    #[serde(with = "humantime_serde")]
+    #[serde(serialize_with = "humantime_serde::serialize", deserialize_with = "nilvara_types::deserialize_duration")]
     pub min_transaction_age: Duration,
 }
 

@@ -172,3 +172,19 @@ fn byte_order_mark_is_accepted() {
     add_mark(&path);
     assert_eq!(NodeConfig::read(&path).unwrap().hash_rate, 100.0);
 }
+
+#[test]
+fn a_duration_that_overflows_is_an_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("node.toml");
+    for name in [
+        "ledger.verification_delay",
+        "ledger.min_transaction_age",
+        "network.vote_flush_interval",
+        "network.transaction_flush_interval",
+    ] {
+        std::fs::write(&path, format!("{name} = '18446744073709551615s1000000000ns'")).unwrap();
+        let error = nilvara_config::NodeConfig::read(&path).unwrap_err();
+        assert!(error.to_string().contains("digits per integer"), "{error}");
+    }
+}

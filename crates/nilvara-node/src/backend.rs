@@ -22,6 +22,7 @@ use crate::{
 pub struct NodeBackend {
     pub context: Arc<Context>,
     pub network: Network,
+    pub is_retired: bool,
 }
 
 impl NodeBackend {
@@ -64,7 +65,17 @@ impl Backend for NodeBackend {
     }
 
     fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
-        self.context.get_current_status()
+        let status = self.context.get_current_status();
+        // Retired keys send no reports, so such a node would wait for them for ever. While it catches up, it stores blocks
+        // above its final height.
+        if self.is_retired
+            && status.withheld_reason == Some(PendingReason::Syncing)
+            && self.context.store.get_stored_height().max(1) == self.context.finality.borrow().height
+        {
+            let withheld_reason = Some(PendingReason::InsufficientSigners);
+            return ConsensusStatus { withheld_reason, ..Arc::unwrap_or_clone(status) }.into();
+        }
+        status
     }
 
     fn get_backfill_state(&self) -> BackfillState {
@@ -79,7 +90,7 @@ impl Backend for NodeBackend {
         Box::pin(async move {
             // In this state the API refuses account queries, so a client could not see an accepted transaction and
             // would sign its sequence number again.
-            if self.get_consensus_status().withheld_reason == Some(PendingReason::Syncing) {
+            if self.context.get_current_status().withheld_reason == Some(PendingReason::Syncing) {
                 return vec![Err(SubmitError::Syncing); transactions.len()];
             }
             let prechecks = self.ledger().precheck_transactions(&transactions);

@@ -7,7 +7,7 @@ use crossbeam_channel::bounded;
 use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
-use nilvara_network::{ActionHook, Event, Network, NetworkSetup};
+use nilvara_network::{ActionHook, Event, NetworkSetup};
 use nilvara_storage::{Recovered, StoreOptions, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use tokio::{
@@ -228,7 +228,8 @@ pub fn run_node(
     }
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
-    let result = runtime.block_on(serve_until_stopped(&context, &network, failure_receiver));
+    let backend = NodeBackend { context: context.clone(), network: network.clone(), is_retired: recovered.is_retired };
+    let result = runtime.block_on(serve_until_stopped(backend.into(), failure_receiver));
     network.stop();
     runtime.shutdown_background();
     context.send_to_storage(StorageTask::Stop);
@@ -252,10 +253,10 @@ fn spawn_worker(
 }
 
 async fn serve_until_stopped(
-    context: &Arc<Context>,
-    network: &Network,
+    backend: Arc<NodeBackend>,
     mut failures: mpsc::UnboundedReceiver<anyhow::Error>,
 ) -> anyhow::Result<()> {
+    let NodeBackend { context, network, .. } = &*backend;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     let api_config = context.config.api.clone();
     let listener = TcpListener::bind(api_config.listen_address)
@@ -269,7 +270,6 @@ async fn serve_until_stopped(
         "node started"
     );
     let (stop_sender, stop_receiver) = oneshot::channel::<()>();
-    let backend = Arc::new(NodeBackend { context: context.clone(), network: network.clone() });
     let server = tokio::spawn(nilvara_http::serve_api(listener, backend, api_config, async {
         stop_receiver.await.unwrap_or_default()
     }));

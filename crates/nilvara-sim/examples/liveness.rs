@@ -31,13 +31,13 @@ struct Arguments {
     attacker_keys: usize,
     #[arg(long, default_value = "chosen")]
     delays: DelayMode,
-    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_parser = nilvara_types::parse_duration)]
     duration: Duration,
-    #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "50ms", value_parser = nilvara_types::parse_duration)]
     tick: Duration,
     #[arg(long)]
     fault: Vec<ScheduledFault>,
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = nilvara_types::parse_duration)]
     fault_period: Option<Duration>,
     #[arg(long, default_value_t = 3_600)]
     epoch_length: u64,

@@ -98,7 +98,7 @@ pub struct ScheduledFault {
 }
 
 fn parse_duration(text: &str) -> Result<Duration> {
-    humantime::parse_duration(text).ok().with_context(|| format!("{text:?} is not a duration such as 20s or 500ms"))
+    nilvara_types::parse_duration(text).ok().with_context(|| format!("{text:?} is not a duration such as 20s or 500ms"))
 }
 
 fn parse_nodes(text: &str) -> Result<Vec<usize>> {

@@ -105,7 +105,7 @@ impl DataDirectory {
             let directory = self.path.join(name);
             fs::create_dir_all(&directory).with_path(&directory)?;
             for path in list_files(&directory, TEMPORARY_EXTENSION)? {
-                fs::remove_file(&path).with_path(&path)?;
+                remove_file(&path)?;
             }
             sync_path(&directory)?;
         }
@@ -139,6 +139,14 @@ pub fn create_directory(path: &Path) -> Result<()> {
     missing.into_iter().try_for_each(sync_parent_directory)
 }
 
+/// Succeeds if the file is gone already.
+pub fn remove_file(path: &Path) -> Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.with_path(path),
+    }
+}
+
 pub fn sync_path(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).with_path(path)
 }
@@ -147,10 +155,10 @@ pub fn sync_parent_directory(path: &Path) -> Result<()> {
     path.parent().map_or(Ok(()), sync_path)
 }
 
-/// Returns the free space in the file system of `path`.
+/// Returns the free space in the file system of `path`, or `u64::MAX` if that reports no size.
 pub fn read_available_bytes(path: &Path) -> Result<u64> {
     let usage = rustix::fs::statvfs(path).map_err(io::Error::from).with_path(path)?;
-    Ok(usage.f_bavail.saturating_mul(usage.f_frsize))
+    Ok(if usage.f_blocks == 0 { u64::MAX } else { usage.f_bavail.saturating_mul(usage.f_frsize) })
 }
 
 pub fn require_available_bytes(path: &Path, required_bytes: u64) -> Result<()> {

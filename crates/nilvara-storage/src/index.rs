@@ -6,10 +6,12 @@
 
 use std::{
     cmp::Reverse,
-    fs,
     ops::RangeInclusive,
     path::PathBuf,
-    sync::{Arc, LazyLock, atomic::AtomicBool},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicBool, AtomicU64},
+    },
 };
 
 use itertools::Itertools;
@@ -19,8 +21,7 @@ use siphasher::sip::SipHasher13;
 
 use crate::{
     Result,
-    directory::list_files,
-    error::PathContext,
+    directory::{list_files, remove_file},
     index_run::{Entry, MAX_HEIGHT, RUN_EXTENSION, Run, select_entries},
 };
 
@@ -93,6 +94,8 @@ pub struct Index {
     view: RwLock<Arc<IndexView>>,
     pub is_closing: AtomicBool,
     pub allows_gaps: bool,
+    /// The size of the inputs of a running merge, whose space it frees at its end.
+    pub merging_bytes: AtomicU64,
     /// Keeps the archive's set of segments constant while runs are built from it.
     pub coverage_lock: Mutex<()>,
 }
@@ -111,7 +114,7 @@ impl Index {
             match Run::open(&path) {
                 Err(error) if error.is_damage() => {
                     tracing::warn!(%error, "rebuilding an index run from the log");
-                    fs::remove_file(&path).with_path(&path)?;
+                    remove_file(&path)?;
                 }
                 run => runs.push(run?),
             }
@@ -136,6 +139,7 @@ impl Index {
             view: RwLock::new(Arc::new(view)),
             is_closing: AtomicBool::new(false),
             allows_gaps,
+            merging_bytes: AtomicU64::new(0),
             coverage_lock: Mutex::default(),
         })
     }
@@ -200,5 +204,22 @@ impl Index {
         let build_entries: EntryBuilder = Box::new(move || hasher.build_entries(height, &payload));
         let block = Arc::new(IndexedBlock { height, entries: LazyLock::new(build_entries) });
         self.update_view(|view| view.blocks.push(block));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::index_run::RunHeader;
+
+    #[test]
+    fn the_archive_deletes_the_runs_of_release_c5a38ba_which_may_omit_blocks() {
+        let (directory, index_key) = (tempfile::tempdir().unwrap(), [7; 16]);
+        let header = RunHeader { index_key, first_height: 1, last_height: 9, level: 0, entry_count: 0 };
+        Run::create(directory.path(), header, std::iter::empty(), || Ok(())).unwrap();
+        let count_runs = |is_archive| {
+            Index::open(directory.path().into(), index_key, 1..=9, is_archive).unwrap().get_view().runs.len()
+        };
+        assert_eq!([false, true].map(count_runs), [1, 0]);
     }
 }

@@ -25,6 +25,10 @@ const MERGE_WIDTH: usize = 8;
 const MAX_UNFLUSHED_BLOCKS: usize = 256;
 const MAX_QUEUED_BLOCKS: usize = 16;
 
+fn sum_run_bytes(runs: &[Arc<Run>]) -> u64 {
+    runs.iter().map(|run| run.header.entry_count * size_of::<Entry>() as u64).sum()
+}
+
 impl Index {
     fn write_run(&self, heights: RangeInclusive<u64>, blocks: &[impl AsRef<[Entry]>]) -> Result<Arc<Run>> {
         let (first_height, last_height) = heights.into_inner();
@@ -160,12 +164,18 @@ impl Index {
                     .map(|header| header.level)
                     .all_equal_value()
                     .is_ok_and(|level| level < options.max_index_level)
-                    && headers.clone().tuple_windows().all(|(lower, upper)| lower.last_height + 1 == upper.first_height)
-                    && headers.map(|header| header.entry_count * size_of::<Entry>() as u64).sum::<u64>() < usable_bytes
+                    && headers.tuple_windows().all(|(lower, upper)| lower.last_height + 1 == upper.first_height)
+                    && sum_run_bytes(runs) < usable_bytes
             };
             let runs = self.get_view().runs.clone();
             let Some(inputs) = runs.windows(MERGE_WIDTH).find(is_mergeable) else { return Ok(()) };
-            self.replace_runs(inputs, vec![self.merge_runs(inputs, options.reserved_bytes)?.into()])?;
+            self.merging_bytes.store(sum_run_bytes(inputs), Ordering::SeqCst);
+            let result = self
+                .merge_runs(inputs, options.reserved_bytes)
+                .and_then(|run| self.replace_runs(inputs, vec![run.into()]));
+            drop(runs);
+            self.merging_bytes.store(0, Ordering::SeqCst);
+            result?;
         }
     }
 

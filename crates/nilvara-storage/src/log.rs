@@ -197,7 +197,11 @@ impl Log {
         log_files.remove_files_below(bound.first_kept_number, LOG_EXTENSION)?;
         let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
         for &id in sealed.iter().filter(|id| heights_files.binary_search(id).is_err()) {
-            log_files.write_heights_file(id, &replay_segment(&ScannedSegment::from_file(&directory, id)?)?.1)?;
+            match ScannedSegment::from_file(&directory, id).and_then(|segment| replay_segment(&segment)) {
+                // Without a heights file each read finds damage, which starts the repair.
+                Err(error) if error.is_damage() => tracing::warn!(%error, "a segment is damaged; peers can replace it"),
+                replayed => log_files.write_heights_file(id, &replayed?.1)?,
+            }
         }
         let first_contiguous_height = segments[0].first_height.max(state.installed_height + 1);
         let view = HistoryView { segments, active_entries, first_contiguous_height, ..HistoryView::default() }.into();

@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeMap,
-    fs,
     path::{Path, PathBuf},
 };
 
@@ -10,8 +9,7 @@ use nilvara_types::BlockHeader;
 
 use crate::{
     Result, StoreReader,
-    directory::list_files,
-    error::PathContext,
+    directory::{list_files, remove_file},
     record::{read_optional_value_file, write_value_file},
 };
 
@@ -63,6 +61,6 @@ impl StoreReader {
         let mut paths = list_files(&self.header_directory, HEADERS_EXTENSION)?;
         paths.sort_unstable();
         let count = paths.len().saturating_sub(MAX_FILE_COUNT).max(min_count);
-        paths.iter().take(count).try_for_each(|path| fs::remove_file(path).with_path(path))
+        paths.iter().take(count).try_for_each(|path| remove_file(path))
     }
 }

@@ -16,7 +16,7 @@ use nilvara_types::encode;
 
 use crate::{
     Result, StorageError,
-    directory::{TEMPORARY_EXTENSION, sync_parent_directory},
+    directory::{TEMPORARY_EXTENSION, remove_file, sync_parent_directory},
     error::PathContext,
 };
 
@@ -153,7 +153,14 @@ impl RecordFile {
     }
 
     pub fn write_page(&self, offset: u64, page: &[u8]) -> Result<()> {
-        self.file.write_all_at(&[page, &compute_checksum(offset, page)].concat(), offset).with_path(&self.path)
+        self.write_padded_page(offset, page, 0)
+    }
+
+    /// Appends zeros to the page and its checksum, up to `min_length` bytes.
+    pub fn write_padded_page(&self, offset: u64, page: &[u8], min_length: usize) -> Result<()> {
+        let mut bytes = [page, &compute_checksum(offset, page)].concat();
+        bytes.resize(bytes.len().max(min_length), 0);
+        self.file.write_all_at(&bytes, offset).with_path(&self.path)
     }
 
     /// Truncates the file to `tail.end`, and makes `tail` durable. A failed fsync in an earlier process may have left
@@ -170,7 +177,7 @@ impl RecordFile {
 
     /// Unlinks the file, which stays readable through this value.
     pub fn remove_file(&self) -> Result<()> {
-        fs::remove_file(&self.path).with_path(&self.path)
+        remove_file(&self.path)
     }
 }
 

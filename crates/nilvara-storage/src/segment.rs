@@ -17,6 +17,7 @@ use crate::{
 
 pub const LOG_EXTENSION: &str = "log";
 const SLOT_OFFSETS: [u64; 2] = [0, 4096];
+const SLOT_BYTES: usize = 4096;
 const WATERMARK_BYTES: u64 = 9;
 pub const FIRST_RECORD_OFFSET: u64 = 8192;
 
@@ -72,7 +73,9 @@ pub struct ScannedSegment {
 impl ScannedSegment {
     pub fn from_file(directory: &Path, id: SegmentId) -> Result<Self> {
         let file = RecordFile::open_writable(&id.get_path(directory, LOG_EXTENSION))?;
-        let (watermark, slot_index) = read_watermark(&file)?;
+        let read_slot = |offset| file.decode_extent(Extent { offset, length: WATERMARK_BYTES });
+        let (watermark, slot_index) = select_watermark(SLOT_OFFSETS.map(read_slot))?
+            .ok_or_else(|| file.create_corruption_error(0, "neither watermark slot is valid"))?;
         let (mut records, mut group) = (Vec::new(), Vec::new());
         let (mut offset, mut committed_length) = (FIRST_RECORD_OFFSET, FIRST_RECORD_OFFSET);
         loop {
@@ -110,16 +113,15 @@ impl ScannedSegment {
 }
 
 /// Returns the highest valid watermark, and the index of its slot.
-fn read_watermark(file: &RecordFile) -> Result<(Watermark, usize)> {
+fn select_watermark(slots: [Result<Watermark>; 2]) -> Result<Option<(Watermark, usize)>> {
     let mut highest = None;
-    for (slot_index, offset) in SLOT_OFFSETS.into_iter().enumerate() {
-        match file.decode_extent(Extent { offset, length: WATERMARK_BYTES }) {
-            Ok(watermark) => highest = highest.max(Some((watermark, slot_index))),
-            Err(StorageError::Corrupt { .. }) => {}
-            Err(error) => return Err(error),
+    for (slot_index, slot) in slots.into_iter().enumerate() {
+        match slot {
+            Err(error) if error.is_damage() => {}
+            watermark => highest = highest.max(Some((watermark?, slot_index))),
         }
     }
-    highest.ok_or_else(|| file.create_corruption_error(0, "neither watermark slot is valid"))
+    Ok(highest)
 }
 
 pub struct SegmentWriter {
@@ -162,7 +164,8 @@ impl SegmentWriter {
     fn write_watermark(&mut self, has_successor: bool) -> Result<()> {
         self.slot_index ^= 1;
         let watermark = Watermark { synced_length: self.get_length(), has_successor };
-        self.records.file().write_page(SLOT_OFFSETS[self.slot_index], &encode(&watermark))
+        // The kernel would read the rest of a partly written block, and fail if that is the unreadable one.
+        self.records.file().write_padded_page(SLOT_OFFSETS[self.slot_index], &encode(&watermark), SLOT_BYTES)
     }
 }
 
@@ -186,4 +189,21 @@ pub fn write_segment(
         let watermark = Watermark { synced_length: writer.get_end_offset(), has_successor: false };
         writer.file().write_page(SLOT_OFFSETS[0], &encode(&watermark))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rustix::io::Errno;
+
+    use super::*;
+
+    #[test]
+    fn one_unreadable_watermark_slot_is_skipped() {
+        let watermark = Watermark { synced_length: FIRST_RECORD_OFFSET, has_successor: false };
+        let select_after = |errno: Errno| {
+            select_watermark([Err(StorageError::Io { path: "".into(), cause: errno.into() }), Ok(watermark)])
+        };
+        assert!(select_after(Errno::IO).unwrap() == Some((watermark, 1)));
+        assert!(select_after(Errno::NOMEM).is_err());
+    }
 }

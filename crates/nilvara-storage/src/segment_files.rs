@@ -1,7 +1,6 @@
 //! The segments of one directory, with the heights file of each.
 
 use std::{
-    fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -13,7 +12,7 @@ use quick_cache::sync::Cache;
 use crate::{
     BlockSummary, Result,
     block_record::StoredBlock,
-    error::PathContext,
+    directory::remove_file,
     record::{Extent, RecordFile, RecordKind, write_atomically},
     segment::{LOG_EXTENSION, Location, SegmentId, list_segments},
     segment_reader::SegmentReader,
@@ -109,7 +108,7 @@ impl SegmentFiles {
     pub fn remove_files_below(&self, number: u64, extension: &str) -> Result<()> {
         for segment in list_segments(&self.directory, extension)?.iter().filter(|segment| segment.number < number) {
             let path = segment.get_path(&self.directory, extension);
-            fs::remove_file(&path).with_path(&path)?;
+            remove_file(&path)?;
         }
         // An open descriptor would keep the disk space allocated.
         self.segment_files.clear();

@@ -13,8 +13,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Result, SnapshotMetadata,
-    directory::{list_files, require_available_bytes},
-    error::PathContext,
+    directory::{list_files, remove_file, require_available_bytes},
     record::{Extent, RecordFile, RecordKind, write_atomically},
 };
 
@@ -99,7 +98,7 @@ impl SnapshotSet {
             let snapshot = match Snapshot::open(&path) {
                 Err(error) if error.is_damage() => {
                     tracing::warn!(%error, "deleting a damaged snapshot");
-                    std::fs::remove_file(&path).with_path(&path)?;
+                    remove_file(&path)?;
                     continue;
                 }
                 snapshot => snapshot?,

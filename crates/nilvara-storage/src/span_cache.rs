@@ -1,6 +1,6 @@
 //! A cache on disk of values that readers derive from a span of committed heights. Any of its files may be missing.
 
-use std::{fs, ops::RangeInclusive, path::PathBuf};
+use std::{ops::RangeInclusive, path::PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::Hash;
@@ -8,8 +8,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Result, StoreOptions, StoreReader,
-    directory::{INDEX_DIRECTORY, list_files, require_available_bytes},
-    error::PathContext,
+    directory::{INDEX_DIRECTORY, list_files, remove_file, require_available_bytes},
     record::{read_value_file, write_value_file},
 };
 
@@ -60,6 +59,6 @@ impl StoreReader {
         let directory = self.get_span_directory();
         let first_kept_path = directory.join(format!("{height:012}"));
         let mut paths = list_files(&directory, SPAN_EXTENSION)?.into_iter().filter(|path| *path < first_kept_path);
-        paths.try_for_each(|path| fs::remove_file(&path).with_path(&path))
+        paths.try_for_each(|path| remove_file(&path))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 use crossbeam_channel::Sender;
@@ -410,12 +410,17 @@ impl Store {
         let (options, snapshot_set) = (&self.reader.options, &self.reader.snapshot_set);
         let mut height = options.get_retained_height(self.log.state.stored_height);
         let available_bytes = read_available_bytes(&self.log.history.log_files.directory)?;
+        // History is not deleted for space that a merge returns. The merge itself ends before the disk is full.
+        let merging_bytes: u64 = [&self.reader.index, &self.reader.archive_index]
+            .iter()
+            .map(|index| index.merging_bytes.load(Ordering::SeqCst))
+            .sum();
         let view = self.log.history.view.read();
         let archived_end = view.archived_segments.values().next().map(|segment| segment.number + 1);
         let logged_end = view.segments.get(1).map(|segment| segment.first_height);
         let has_heights = !view.active_entries.is_empty();
         drop(view);
-        if available_bytes < options.min_free_bytes {
+        if available_bytes.saturating_add(merging_bytes) < options.min_free_bytes {
             height = height.max(archived_end.into_iter().chain(logged_end).min().unwrap_or(0));
             if snapshot_set.snapshots.read().first().is_some_and(|older| older.height() < height) {
                 snapshot_set.remove_oldest(1)?;
@@ -459,5 +464,33 @@ impl Store {
             }
             Ok(())
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{BlockHeader, Profile};
+
+    use super::*;
+
+    #[test]
+    fn the_space_that_a_merge_returns_does_not_start_pruning() {
+        let directory = tempfile::tempdir().unwrap();
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+        let options = StoreOptions { min_free_bytes: u64::MAX, ..StoreOptions::default() };
+        let (mut store, _) = Store::open(directory.path(), &genesis, &PublicKey([1; 32]), options).unwrap();
+        store.log.history.view.write().segments.push(crate::segment::SegmentId { number: 1, first_height: 9 });
+        let snapshot_set = store.reader.snapshot_set.clone();
+        for height in [1, 2] {
+            let block = Block::from_header(BlockHeader { height, ..BlockHeader::default() }).into();
+            let metadata = SnapshotMetadata { block, chain_state: Vec::new(), ledger_manifest: Vec::new() };
+            snapshot_set.publish_snapshot(snapshot_set.write_snapshot(&metadata, std::iter::empty()).unwrap()).unwrap();
+        }
+        // Pruning for space starts with the older snapshot.
+        for (merging_bytes, expected_count) in [(u64::MAX, 2), (0, 1)] {
+            store.reader.index.merging_bytes.store(merging_bytes, Ordering::SeqCst);
+            store.prune_history().unwrap();
+            assert_eq!(snapshot_set.snapshots.read().len(), expected_count);
+        }
     }
 }

@@ -32,7 +32,7 @@ pub enum Fault {
     /// Delays each direction of every link, replacing any earlier delay.
     Delay {
         /// Such as `5s` or `500ms`.
-        #[arg(value_parser = humantime::parse_duration)]
+        #[arg(value_parser = nilvara_types::parse_duration)]
         duration: Duration,
     },
     /// Caps the total peer traffic of each node, in each direction. Other nodes keep their caps.

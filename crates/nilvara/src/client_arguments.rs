@@ -62,7 +62,7 @@ impl NodeArguments {
 #[derive(clap::Args)]
 pub struct WaitArguments {
     /// How long to wait for the outcome.
-    #[arg(long, value_parser = humantime::parse_duration, default_value = "5m")]
+    #[arg(long, value_parser = nilvara_types::parse_duration, default_value = "5m")]
     timeout: Duration,
     /// Also waits until the risk is at most this, from 1e-30 to 1.
     #[arg(long, value_name = "RISK", value_parser = parse_max_risk)]
@@ -80,7 +80,7 @@ fn parse_max_risk(text: &str) -> Result<f64, String> {
 }
 
 pub fn parse_validity(text: &str) -> Result<Duration> {
-    Some(humantime::parse_duration(text)?)
+    Some(nilvara_types::parse_duration(text)?)
         .filter(|duration| !duration.is_zero())
         .context("expected a positive duration")
 }

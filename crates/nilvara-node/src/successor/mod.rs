@@ -5,6 +5,7 @@
 //! certified block among the survivors therefore extends every final block, and the successor starts from it.
 
 mod founders;
+mod old_history;
 mod report;
 mod retirement;
 #[cfg(test)]

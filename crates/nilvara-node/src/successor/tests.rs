@@ -317,3 +317,27 @@ fn the_successor_dials_the_other_reporters_and_has_its_own_reference_hash_rate()
     assert_eq!(config.network.bootstrap_addresses, ["lost:1", "other:1"]);
     assert_eq!(config.consensus.reference_hash_rate, None);
 }
+
+#[test]
+fn every_old_node_reports_the_adopted_blocks_that_are_committed() {
+    let fixture = TestHistory::new(3, 1_000, 1).with_blocks(8, None);
+    let mut nodes = [2, 7].map(|height| open_node(&fixture, height));
+    let mut reports = Vec::from_iter(nodes.iter_mut().map(|(node, _)| node.retire_key().unwrap()));
+    let last_block = &fixture.blocks[&8];
+    let checkpoint = nodes[1].0.read_checkpoint(2).unwrap();
+    let certificate = sign_certificate(&checkpoint, &last_block.block, Phase::Prepare);
+    reports[1].ranges.push(CertifiedRange {
+        blocks: vec![last_block.clone()],
+        later_headers: Vec::new(),
+        certificate,
+        next_table: None,
+    });
+    for (node, _directory) in nodes {
+        let (config, successor) = (node.config.clone(), node.derive_successor(&reports).unwrap());
+        node.finalize_adopted_blocks(&successor, &reports).unwrap();
+        let node = StoppedNode::open(config).unwrap();
+        assert_eq!((node.recovered.stored_height, node.recovered.final_block), (7, (7, last_block.block.parent())));
+        let repeated = node.derive_successor(&reports).unwrap();
+        assert_eq!((repeated.genesis, repeated.adopted_blocks), (successor.genesis, successor.adopted_blocks));
+    }
+}

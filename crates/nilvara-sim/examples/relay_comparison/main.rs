@@ -43,7 +43,7 @@ enum DesignOptions {
     ShortIds,
     Batches {
         /// The shortest time between two batches of one origin.
-        #[arg(long, default_value = "70ms", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "70ms", value_parser = nilvara_types::parse_duration)]
         interval: Duration,
     },
     Erasure {

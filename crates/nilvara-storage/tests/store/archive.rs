@@ -180,3 +180,41 @@ fn a_segment_that_starts_late_closes_a_gap_or_is_extended_later() {
     drop(store);
     assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 40);
 }
+
+#[test]
+fn a_damaged_segment_without_its_heights_file_is_replaced() {
+    let fixture = Fixture::new(45, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();
+    flip_bit(&fixture.list_files("log", "log")[1]);
+    fs::remove_file(&fixture.list_files("log", "heights")[1]).unwrap();
+    let (store, _) = fixture.open_store().unwrap();
+    let reader = store.create_reader();
+    assert!((1..=45).any(|height| reader.read_executed_block(height).is_err()));
+    assert_eq!(fetch_missing_range(&fixture, &reader), Some(1..=20));
+    assert_complete(&fixture, &reader, 45);
+}
+
+#[test]
+fn deleted_snapshots_and_index_runs_do_not_stop_the_store() {
+    let fixture = Fixture::new(70, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=4).unwrap();
+    for height in [10, 20, 30] {
+        fixture.install_snapshot(&mut store, height, height / EPOCH_LENGTH).unwrap();
+        fixture.list_files("snapshots", "snapshot").iter().for_each(|path| fs::remove_file(path).unwrap());
+    }
+    wait_until(|| fixture.list_files("index", "run").len() == 4);
+    fixture.list_files("index", "run").iter().for_each(|path| fs::remove_file(path).unwrap());
+    fixture.commit_heights(&mut store, 31..=70).unwrap();
+    fixture.assert_held(&store.create_reader(), 31..=70);
+}
+
+#[test]
+fn an_unreadable_index_run_is_rebuilt_at_the_start() {
+    let fixture = Fixture::new(5, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=5).unwrap();
+    // Like EIO, a dangling link is an I/O error and no checksum mismatch.
+    let path = &fixture.list_files("index", "run")[1];
+    fs::remove_file(path).and_then(|()| std::os::unix::fs::symlink("missing", path)).unwrap();
+    assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 5);
+}

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use clap::Parser;
-use humantime::parse_duration;
 use nilvara_types::MAX_OPERATIONS;
+use nilvara_types::parse_duration;
 
 use super::chain_workload::{CHAIN_INTERVAL, CHAIN_LENGTH};
 use crate::NodeSet;

@@ -3,7 +3,7 @@
 use std::{
     io::{IsTerminal, Write},
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::Command,
     time::Duration,
 };
@@ -80,5 +80,9 @@ async fn restart_with_space(config: &NodeConfig) -> anyhow::Result<()> {
             () = tokio::time::sleep(Duration::from_secs(1)) => {}
         }
     }
-    Err(Command::new(std::env::current_exe()?).args(std::env::args_os().skip(1)).exec().into())
+    let path = std::env::current_exe()?;
+    // If the file has been replaced, Linux appends " (deleted)". The new one must not start an unplanned upgrade.
+    let program = if path.exists() { &path } else { Path::new("/proc/self/exe") };
+    let mut arguments = std::env::args_os();
+    Err(Command::new(program).arg0(arguments.next().unwrap_or_default()).args(arguments).exec().into())
 }

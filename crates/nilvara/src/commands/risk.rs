@@ -60,7 +60,7 @@ pub struct Arguments {
 }
 
 fn parse_milliseconds(text: &str) -> Result<u64> {
-    let duration = humantime::parse_duration(text)?;
+    let duration = nilvara_types::parse_duration(text)?;
     ensure!(duration.subsec_nanos().is_multiple_of(1_000_000), "expected whole milliseconds");
     Ok(duration.as_millis().try_into()?)
 }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use humantime::parse_duration;
 use nilvara_sim::{
     AttackerOptions, ConfirmationRule, DelayMode, NetworkModel, ScheduledFault, SimulationOptions, Variant,
     attack::{AttackKind, DEFAULT_KEY_COUNT},
@@ -11,6 +10,7 @@ use nilvara_sim::{
 };
 use nilvara_testbed::{Assignment, override_parameters};
 use nilvara_types::Profile;
+use nilvara_types::parse_duration;
 
 use crate::output::{Output, format_fields};
 

@@ -156,6 +156,7 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         ("Rows in outcomes.csv", outcome_count.to_string()),
     ];
     fields.extend(weightless_reporters.iter().map(|key| ("Reporter without weight", key.to_string())));
+    node.finalize_adopted_blocks(&successor, &reports)?;
     output.print_result(&result, &format_fields(&fields))
 }
 

@@ -107,6 +107,7 @@ async fn export_payments(directory: &Path, devnet: &Devnet, accounts: &AccountSe
     fs::write(directory.join("payments.csv"), rows).unwrap();
     let arguments = "successor history --key payer.key --adopted-blocks next-0/adopted.blocks --output payer.history";
     run_command(directory, &format!("{arguments} --json --node {}", old_node.url())).await.parse_json(0);
+    run_command(directory, &format!("balance --key payer.key --json --node {}", old_node.url())).await.parse_json(0);
     old_process.kill().await.unwrap();
 }
 

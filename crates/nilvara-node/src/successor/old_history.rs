@@ -1,0 +1,39 @@
+//! Completes the final history in the old data directory, which no quorum will extend any more.
+
+use anyhow::Result;
+use nilvara_types::{BlockRisk, FinalityProof, Phase};
+
+use super::{RetirementReport, StoppedNode, Successor};
+
+impl StoppedNode {
+    /// Stores the adopted blocks for which `reports` have a commit certificate, and reports all stored blocks final. The
+    /// ledger serves only the state of the last stored block, so any unreported one would block all account queries.
+    pub fn finalize_adopted_blocks(mut self, successor: &Successor, reports: &[RetirementReport]) -> Result<()> {
+        if self.recovered.conflict.is_some() || reports.iter().any(|report| report.is_halted) {
+            return Ok(());
+        }
+        let (reader, epoch_length) = (self.store.create_reader(), self.genesis.parameters.epoch_length);
+        for range in reports.iter().flat_map(|report| &report.ranges) {
+            let stored_height = reader.get_stored_height();
+            let Some(last) = range.blocks.last().map(|executed| &executed.block) else { continue };
+            let checkpoint = self.read_checkpoint(stored_height / epoch_length)?;
+            let signer_risk = checkpoint.table.compute_reported_risk(&self.genesis);
+            let blocks = (successor.adopted_blocks.iter())
+                .filter(|executed| (stored_height + 1..=last.height()).contains(&executed.block.height()))
+                .map(|executed| (executed.clone(), BlockRisk { vote_risk: None, signer_risk }));
+            let blocks = Vec::from_iter(blocks);
+            if range.certificate.statement.phase == Phase::Commit
+                && blocks.last().is_some_and(|(executed, _)| executed.block.hash() == last.hash())
+                && range.next_table.is_some() == last.header().next_table_hash.is_some()
+                && range.verify_blocks(checkpoint).is_ok()
+            {
+                let headers = [last.header()].into_iter().chain(&range.later_headers).cloned().collect();
+                let proof = FinalityProof { headers, certificate: range.certificate.clone() };
+                self.store.append_finalization(&blocks, &proof, range.next_table.as_ref())?;
+                self.store.commit()?;
+            }
+        }
+        self.store.append_reported_block(reader.get_stored_height(), self.store.get_last_hash())?;
+        Ok(self.store.commit()?)
+    }
+}
