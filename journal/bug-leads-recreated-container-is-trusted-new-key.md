@@ -10,4 +10,4 @@ Found by an independent, model-run test of the disk identity.
 
 **Cost.** The first container is untrusted too, since nothing distinguishes it from the second.
 
-**Test.** None in the repository; it needs a mount.
+**Test.** `tests/test_mounts.py`, which needs root.

@@ -15,7 +15,7 @@ repaired.
 |---|---|
 | EIO in one watermark slot blocked the start | Fixed: the other slot counts, and a slot is written as a whole block, which needs no read. `one_unreadable_watermark_slot_is_skipped` covers only the choice; no real bad sector was tested |
 | The temporary file of an index merge made a node with `min_free_bytes` prune | Fixed: pruning counts the space that the merge returns (`the_space_that_a_merge_returns_does_not_start_pruning`) |
-| A node that waited for disk space failed to restart if its binary had been replaced | Fixed: it restarts the running binary, through `/proc/self/exe`. No test in the repository |
+| A node that waited for disk space failed to restart if its binary had been replaced | Fixed: it restarts the running binary, through `/proc/self/exe`. `tests/test_mounts.py` |
 | A joined node that prunes for space never fetches its old blocks | Not a fault any more: it prunes only if configured to, and fetching older blocks would displace newer ones |
 
 ## What still needs an operator (K52)

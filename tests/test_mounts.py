@@ -1,0 +1,85 @@
+"""A single founder on a container's layer, and on a full disk."""
+
+import os
+import shutil
+import socket
+import subprocess
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+import urllib3
+from processes import start_process
+
+from devnet import BINARY, run_command, wait_until
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")
+
+
+def mount_file_system(stack: ExitStack, kind: str, options: str, directory: Path) -> None:
+    directory.mkdir()
+    subprocess.run(["mount", "-t", kind, "-o", options, kind, directory], check=True)
+    stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+
+
+def found_network(directory: Path) -> str:
+    """Writes the files of a node into `directory`, and returns the URL of its API."""
+    address = run_command("key", "generate", directory / "node.key", "--data-directory", directory / "data").strip()
+    (directory / "founders.csv").write_text(f"address,weight\n{address},1\n")
+    (directory / "balances.csv").write_text(f"address,asset,amount\n{address},NIL,1\n")
+    options = ["--name", "test", "--currency", "USD:2", "--founders", "founders.csv", "--balances", "balances.csv"]
+    subprocess.run([BINARY, "genesis", *options], cwd=directory, check=True)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        api_address = f"127.0.0.1:{listener.getsockname()[1]}"
+    (directory / "node.toml").write_text(
+        f"""
+        genesis_file = "genesis.json"
+        key_file = "node.key"
+        data_directory = "data"
+        hash_rate = 1000
+        api.listen_address = "{api_address}"
+        network.listen_address = "127.0.0.1:0"
+        """
+    )
+    return f"http://{api_address}"
+
+
+def fetch_signing(url: str) -> dict[str, Any] | None:
+    """Returns `None` until the engine runs."""
+    with suppress(urllib3.exceptions.HTTPError):
+        signing = urllib3.request("GET", f"{url}/v1/consensus", retries=False).json().get("signing")
+        return signing if signing and signing["signer_count"] else None
+    return None
+
+
+def test_mark_of_a_new_key_counts_only_outside_a_container_image(tmp_path: Path) -> None:
+    for name in ("image", "upper", "work"):
+        (tmp_path / name).mkdir()
+    url = found_network(tmp_path / "image")
+    for name, is_trusted in (("container", False), ("image", True)):
+        with ExitStack() as stack:
+            if name == "container":
+                options = f"lowerdir={tmp_path}/image,upperdir={tmp_path}/upper,workdir={tmp_path}/work"
+                mount_file_system(stack, "overlay", options, tmp_path / name)
+            start_process(stack, [BINARY, "node", "--config", str(tmp_path / name / "node.toml")])
+            wait_until(lambda: fetch_signing(url))
+            signing = fetch_signing(url)
+            assert signing and signing["is_disk_trusted"] == is_trusted
+
+
+def test_node_restarts_after_a_full_disk_although_its_binary_was_deleted(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        mount_file_system(stack, "tmpfs", "size=64m", tmp_path / "data")
+        url, binary = found_network(tmp_path), Path(shutil.copy(BINARY, tmp_path))
+        process = start_process(stack, [str(binary), "node", "--config", str(tmp_path / "node.toml")])
+        wait_until(lambda: fetch_signing(url))
+        binary.unlink()
+        (tmp_path / "data/filler").write_bytes(bytes(61 << 20))
+        wait_until(lambda: not fetch_signing(url))
+        # The node checks the free space once more after its API has closed.
+        with pytest.raises(subprocess.TimeoutExpired):
+            process.wait(5)
+        (tmp_path / "data/filler").unlink()
+        wait_until(lambda: process.poll() is not None or fetch_signing(url))
+        assert process.poll() is None
