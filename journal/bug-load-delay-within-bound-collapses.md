@@ -11,7 +11,7 @@ accept the longer path. This is from the code; the changes were measured only to
 **Fix.** Both windows, the request limits and those timeouts grow with the path's round trip above 400 ms. The controller samples the delay at least every
 300 ms. The clock offset in delay samples no longer wraps when two uptimes differ by 24.86 days.
 
-**Results.** One run each of 12 real nodes in a full mesh at 4,000 transfers/s, on a machine with a load average of 50 to 140 on 32 cores:
+**Results.** One run each of 12 real nodes, in a full mesh unless stated, at 4,000 transfers/s, on a machine with a load average of 35 to 140 on 32 cores:
 
 | Delay | Attacker | Load lasts | Pending | p99 | Longest stall |
 |---|---|---|---|---|---|
@@ -20,6 +20,8 @@ accept the longer path. This is from the code; the changes were measured only to
 | 1 s, sudden | | 90 s | 0 | 19 s | 9 s |
 | 1.8 s, steady | 25% `withhold` | 150 s | 0 | 42 s | 17 s |
 | 1.8 s, sudden | 25% `withhold` | 150 s | 0 | 40 s | 28 s |
+| 0.9 s, sudden, with the default peer count | 25% `withhold` | 120 s | 0 | 32 s | 24 s |
+| 1.8 s, steady: the original test | | 180 s | 0 | 29 s | 12 s |
 
 **Tests.** `a_delay_within_the_bound_does_not_limit_the_rate`, `the_window_keeps_its_rate_within_seconds_of_a_longer_path`,
 `a_clock_offset_at_the_end_of_its_range_is_no_queue`.

@@ -51,3 +51,10 @@ fn a_node_with_an_empty_disk_syncs_and_signs_again() {
     let report = run_links(70, &["30s restart 0 empty", "50s crash 1"]);
     assert!(report.longest_stall_seconds < 15.0, "{report:?}");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_the_load() {
+    let report = run_links(60, &["10s bandwidth 1Mbit 0-1"]);
+    assert!(report.longest_stall_seconds < 25.0, "known issue: {report:?}");
+}
