@@ -55,6 +55,15 @@ fn a_node_with_an_empty_disk_syncs_and_signs_again() {
 #[test]
 #[should_panic(expected = "known issue")]
 fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_the_load() {
-    let report = run_links(60, &["10s bandwidth 1Mbit 0-1"]);
+    let options = SimulationOptions {
+        network: NetworkModel::Links,
+        delay_mode: DelayMode::Ordinary,
+        tick: NetworkModel::Links.get_default_tick(),
+        transfer_rate: 1_000,
+        max_duration: Duration::from_secs(70),
+        faults: vec!["10s bandwidth 1Mbit 0-1".parse().unwrap()],
+        ..SimulationOptions::new(Profile::Fast, 6, u64::MAX, 0)
+    };
+    let report = run_simulation(&options).unwrap();
     assert!(report.longest_stall_seconds < 25.0, "known issue: {report:?}");
 }
