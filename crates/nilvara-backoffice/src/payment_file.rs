@@ -12,8 +12,7 @@ use serde::Serialize;
 
 use crate::{
     encoding_damage::DamageIndex,
-    reference::{ReferenceFormat, check_idempotency_key, check_reference, create_matching_key, unquote_cell},
-    row_locks::is_reference_unstable,
+    reference::{ReferenceFormat, check_idempotency_key, check_reference, create_matching_key},
 };
 
 const MAX_PAYMENT_COUNT: usize = 2_000_000;
@@ -66,8 +65,6 @@ pub struct Payment {
     pub(crate) lane: u16,
     /// Of the row's idempotency key.
     pub(crate) nonce: Option<u64>,
-    /// Whether another copy of the file, or another release, may spell the reference so that it selects another lane.
-    pub(crate) has_unstable_reference: bool,
 }
 
 /// Valid payments with distinct identities, in the order of their file.
@@ -128,8 +125,7 @@ impl PaymentFile {
     }
 
     fn add_row(&mut self, row: &TableRow, genesis: &Genesis) -> Result<(), String> {
-        let cell = row.get_text("reference");
-        let reference = &*unquote_cell(cell);
+        let reference = row.get_text("reference");
         let transfer = match (self.parse_recipient(row), parse_funds(row, genesis), check_reference(reference)) {
             (Ok(recipient), Ok((asset, amount)), Ok(())) => {
                 Transfer { recipient, asset, amount, reference: reference.into() }
@@ -154,10 +150,11 @@ impl PaymentFile {
         let (lane, nonce) = if row.get_text("idempotency_key").is_empty() {
             (PaymentKey::from_transfer(&transfer).compute_lane(), None)
         } else {
-            let text = row.get_text("idempotency_key");
-            check_idempotency_key(text)?;
-            let idempotency_key: IdempotencyKey =
-                unquote_cell(text).parse().map_err(|error| format!("idempotency_key is {text:?}: {error}"))?;
+            // A spreadsheet quotes no number or date.
+            if !row.is_quoted("idempotency_key") {
+                check_idempotency_key(row.get_text("idempotency_key"))?;
+            }
+            let idempotency_key: IdempotencyKey = row.parse_cell("idempotency_key")?;
             if let Some(earlier) = self.payments.get(*self.key_indexes.entry(idempotency_key).or_insert(index)) {
                 return Err(format!("row {} has the same idempotency_key", earlier.row_number));
             }
@@ -165,9 +162,7 @@ impl PaymentFile {
         };
         self.indexes.entry(key).or_default().push(index);
         self.damage_index.insert_payment(&transfer, index);
-        let (row_number, result) = (row.number, PaymentResult::UNPAID);
-        let has_unstable_reference = is_reference_unstable(cell);
-        self.payments.push(Payment { row_number, transfer, result, lane, nonce, has_unstable_reference });
+        self.payments.push(Payment { row_number: row.number, transfer, result: PaymentResult::UNPAID, lane, nonce });
         Ok(())
     }
 

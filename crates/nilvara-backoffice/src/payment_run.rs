@@ -123,6 +123,10 @@ impl PaymentRun {
                 run.read_new_history(&account).await?;
             }
             // Saving the file after a cancellation confirms its remaining rows.
+            for &(lane, time_ms) in predecessors.histories.iter().flat_map(|history| &history.cancellations) {
+                let last_time_ms = cancellation_times.entry(lane).or_default();
+                *last_time_ms = time_ms.max(*last_time_ms);
+            }
             cancellation_times.retain(|_, &mut time_ms| time_ms >= run.file.modification_time_ms);
             run.mark_cancelled_rows(&cancellation_times);
             run.check_balances(&account)?;

@@ -59,6 +59,8 @@ pub struct PredecessorHistory {
     pub(crate) transactions: Vec<SettledTransaction>,
     /// The nonce of each of `transactions`. `None` in a file of version 1.
     pub(crate) nonces: Option<Vec<Option<u64>>>,
+    /// The lane and the timestamp of each transaction without transfers. Empty in a file of version 1.
+    pub(crate) cancellations: Vec<(u16, u64)>,
 }
 
 impl ChecksummedFile for PredecessorHistory {
@@ -70,7 +72,7 @@ impl ChecksummedFile for PredecessorHistory {
             return decode_content(bytes, Self::FORMAT_LINE);
         }
         let (sender, last_hash, earlier_last_hash, transactions) = decode_content(bytes, FIRST_FORMAT_LINE)?;
-        Ok(Self { sender, last_hash, earlier_last_hash, transactions, nonces: None })
+        Ok(Self { sender, last_hash, earlier_last_hash, transactions, nonces: None, cancellations: Vec::new() })
     }
 }
 
@@ -89,9 +91,10 @@ impl PredecessorHistory {
             account.height
         );
 
-        let mut entries = Vec::new();
+        let (mut entries, mut cancellations) = (Vec::new(), Vec::new());
         let ranges = account.lanes.iter().map(|view| (view.lane, 0..view.next_sequence)).collect();
         scan_settled_transactions(client, &sender, ranges, from_height, |transaction, event| {
+            cancellations.extend(event.transfers.is_empty().then_some((event.lane, event.timestamp_ms)));
             entries.extend((transaction.height <= final_height).then_some((transaction, event.nonce)));
         })
         .await?;
@@ -102,6 +105,8 @@ impl PredecessorHistory {
                         Operation::Transfer(transfer) => Some(transfer.clone()),
                         _ => None,
                     });
+                    let cancellation = (transaction.body().lane, block.header().timestamp_ms);
+                    cancellations.extend(transfers.clone().next().is_none().then_some(cancellation));
                     let (id, height) = (*transaction.id(), block.height());
                     entries.push((
                         SettledTransaction { id, height, transfers: transfers.collect() },
@@ -118,6 +123,7 @@ impl PredecessorHistory {
             earlier_last_hash,
             transactions,
             nonces: Some(nonces),
+            cancellations,
         })
     }
 

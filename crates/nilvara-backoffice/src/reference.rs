@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use nilvara_client::{PaymentKey, normalize_reference};
+use nilvara_client::{PaymentKey, unquote_reference};
 use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey};
 
 use crate::encoding_damage::is_encoding_damaged;
@@ -10,26 +10,9 @@ use crate::encoding_damage::is_encoding_damaged;
 const MONTH_NAMES: &str = "january february march april may june july august september october november december";
 const FORMULA_ERRORS: [&str; 7] = ["#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
 
-/// Returns the text that a spreadsheet shows for `cell`, if that is a text formula such as `="00123"`, or has quotation
-/// marks that a CSV parser keeps because a space precedes them.
-pub(crate) fn unquote_cell(cell: &str) -> Cow<'_, str> {
-    let quoted = cell.strip_prefix('=').unwrap_or(cell).trim_start();
-    match quoted.strip_prefix('"').and_then(|text| text.strip_suffix('"')) {
-        // Each level doubles the quotation marks, so the depth is logarithmic in the length.
-        Some(text) if !text.replace("\"\"", "").contains('"') => {
-            unquote_cell(text.replace("\"\"", "\"").trim()).into_owned().into()
-        }
-        _ => cell.into(),
-    }
-}
-
-/// Returns the key under which rows and settled transfers are compared. Earlier releases paid a quoted reference with
-/// its quotation marks, and so does a program that passes the cell to an SDK.
+/// Returns the key under which rows and settled transfers are compared.
 pub(crate) fn create_matching_key(recipient: PublicKey, reference: &str) -> PaymentKey {
-    if reference.is_ascii() && !reference.contains('"') {
-        return PaymentKey::new(recipient, reference);
-    }
-    PaymentKey::new(recipient, &unquote_cell(&normalize_reference(reference)))
+    PaymentKey::new(recipient, &unquote_reference(reference))
 }
 
 /// Refuses the forms that a spreadsheet produces from an idempotency key, since the row would get another key.
@@ -37,23 +20,24 @@ pub(crate) fn check_idempotency_key(key: &str) -> Result<(), String> {
     let is_scientific = is_decimal(key) && key.contains("E+");
     let is_formatted_date =
         is_date(key) && key.contains(|character: char| character == '/' || character.is_alphabetic());
-    if is_scientific || is_formatted_date || (is_formula(key) && unquote_cell(key) == key) {
+    if is_scientific || is_formatted_date || FORMULA_ERRORS.contains(&key) {
         return Err(format!(
             "idempotency_key {key:?} reads as a number, date or formula that a spreadsheet has rewritten; restore it, \
-             or write it as =\"KEY\" if it is intact"
+             or quote the cell if it is intact"
         ));
     }
     Ok(())
 }
 
-/// Matches a formula with text in it, and the value of a formula that has failed.
+/// Matches a formula that computes with text, and the value of a formula that has failed.
 fn is_formula(text: &str) -> bool {
-    (text.starts_with('=') && text.contains('"')) || FORMULA_ERRORS.contains(&text)
+    (text.starts_with('=') && text.contains('"') && unquote_reference(text).starts_with('='))
+        || FORMULA_ERRORS.contains(&text)
 }
 
 /// Refuses a reference that cannot identify a payment once a spreadsheet has saved it.
 pub(crate) fn check_reference(reference: &str) -> Result<(), String> {
-    let cause = if normalize_reference(reference).is_empty() && !reference.contains(char::is_numeric) {
+    let cause = if unquote_reference(reference).is_empty() && !reference.contains(char::is_numeric) {
         "is empty; each payment needs a reference that is unique for its recipient".into()
     } else if reference.len() > MAX_REFERENCE_BYTES {
         format!("has {} bytes, the limit is {MAX_REFERENCE_BYTES}", reference.len())

@@ -6,7 +6,7 @@ use nilvara_api::{Cursor, Event, Freshness, HistoryQuery, LaneQuery, MAX_BATCH_L
 use nilvara_types::{AssetId, Lock, PublicKey, Transfer};
 use tokio::time::{Instant, sleep};
 
-use crate::{Client, NodeClient, RequestError, normalize_reference};
+use crate::{Client, NodeClient, RequestError, unquote_reference};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -28,9 +28,9 @@ impl Client {
         from_height: u64,
     ) -> Result<ReferenceMatches, RequestError> {
         let (account, reference, mut events) =
-            (self.get_account(address).await?, normalize_reference(reference), Vec::new());
+            (self.get_account(address).await?, unquote_reference(reference), Vec::new());
         let add_event = |mut event: Event| {
-            event.transfers.retain(|transfer| normalize_reference(&transfer.reference) == reference);
+            event.transfers.retain(|transfer| unquote_reference(&transfer.reference) == reference);
             events.extend((!event.transfers.is_empty()).then_some(event));
             Ok::<_, RequestError>(())
         };

@@ -84,6 +84,18 @@ fn select_lane(hash: &Hash) -> u16 {
     FIRST_BULK_LANE + (hash.get_prefix() % u64::from(BULK_LANE_COUNT)) as u16
 }
 
+/// Normalizes the text that a spreadsheet shows for `reference`, which differs for a text formula such as `="00123"`, and
+/// for quotation marks that a CSV parser has kept. Searches compare this form. Lanes and locks do not.
+pub fn unquote_reference(reference: &str) -> String {
+    let text = normalize_reference(reference);
+    let quoted = text.strip_prefix('=').unwrap_or(&text).trim_start();
+    match quoted.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')) {
+        // Each level doubles the quotation marks, so the depth is logarithmic in the length.
+        Some(inner) if !inner.replace("\"\"", "").contains('"') => unquote_reference(&inner.replace("\"\"", "\"")),
+        _ => text,
+    }
+}
+
 /// Returns whether the transfers differ at most in the spelling of their references.
 pub fn is_same_payment(left: &Transfer, right: &Transfer) -> bool {
     (&left.asset, left.amount) == (&right.asset, right.amount)

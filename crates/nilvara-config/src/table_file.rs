@@ -83,6 +83,11 @@ impl TableRow<'_> {
         self.header.find_index(column).and_then(|index| self.reader.record.get(index)).unwrap_or_default().trim()
     }
 
+    pub fn is_quoted(&self, column: &str) -> bool {
+        let are_quoted = self.reader.check_quotes(usize::MAX).unwrap_or_default();
+        self.header.find_index(column).is_some_and(|index| are_quoted.get(index) == Some(&true))
+    }
+
     /// Parses the cell of `column`. The error names the column and the value.
     pub fn parse_cell<T: FromStr<Err: Display>>(&self, column: &str) -> Result<T, String> {
         let text = self.get_text(column);

@@ -218,6 +218,12 @@ def test_cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict(de
     assert Account(client, key.address).cancel_transaction(loser.id, key)
 
 
+def test_search_finds_a_reference_that_was_paid_as_a_text_formula(devnet: Devnet, client: Client) -> None:
+    transfer = Transfer(create_address(), "USD", 1, '="00123"')
+    Wallet(client, devnet.keys[1], 142).send_transfer(transfer)
+    assert client.find_transfers(transfer.recipient, "123").events
+
+
 def test_gap_filler_spares_a_call_that_has_not_sent_yet(devnet: Devnet, client: Client) -> None:
     wallet, transfer = Wallet(client, devnet.keys[1], 140), Transfer(create_address(), "USD", 1)
 

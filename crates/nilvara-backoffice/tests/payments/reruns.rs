@@ -65,6 +65,13 @@ async fn cancelled_row_stays_unpaid_until_its_file_is_saved_again() {
     let body = TransactionBody::create_cancellation(key.address(), lane, 0, node.genesis().operation_fee);
     node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
     // The cancellation's block is from second 1.
+    file.as_file().set_modified(std::time::UNIX_EPOCH).unwrap();
+    for old_node in [&node, &TestNode::start()] {
+        let (read_history, successor) = replace_network(&node, old_node).await;
+        let predecessors = Predecessors { histories: vec![read_history()], allows_missing_history: false };
+        let run = prepare_file(&successor, file.path(), &predecessors).await.unwrap();
+        assert_eq!(run.file().count_payments(PaymentStatus::Cancelled), 1);
+    }
     for (second, expected, cancelled_count) in [(0, [1, 0, 0], 1), (2, [1, 1, 0], 0)] {
         file.as_file().set_modified(std::time::UNIX_EPOCH + Duration::from_secs(second)).unwrap();
         let mut run = prepare_file(&node, file.path(), &Predecessors::default()).await.unwrap();

@@ -10,17 +10,18 @@ async fn quoted_reference_and_its_saved_value_are_one_payment() {
     for cell in QUOTED_CELLS {
         let node = TestNode::start();
         let [quoted, saved] = [cell, "123"].map(|reference| format!("{recipient},USD,1,{reference}\n"));
+        let mut concurrent_run = prepare_run(&[&node], &saved).await.unwrap();
         assert_eq!(pay_rows(&node, &quoted).await, [1, 0, 0]);
-        assert_eq!(pay_rows(&node, &saved).await, [0, 1, 0], "{cell}");
+        assert_eq!(settle_run(&node, &mut concurrent_run).await, [0, 1, 0], "{cell}");
+        let matches = create_client(&[&node]).find_transfers(&recipient, "123", 1).await.unwrap();
+        assert!(matches.events[0].transfers[0].reference.contains('"'), "the cell is paid as it is");
     }
-    for (cell, cause) in
-        [(r#"="A"&B2"#, "formula"), ("#REF!", "formula"), (r#" "a"#, "unclosed"), (r#"="1/5""#, "date")]
+    for (cell, cause) in [(r#"="A"&B2"#, "formula"), ("#REF!", "formula"), (r#" "a"#, "unclosed"), (r#"="""#, "empty")]
     {
         assert!(get_error(&TestNode::start(), &format!("{recipient},USD,1,{cell}\n")).await.contains(cause), "{cell}");
     }
 }
 
-/// Earlier releases paid the cell as it is.
 #[tokio::test]
 async fn reference_that_was_paid_with_its_quotation_marks_is_recognized() {
     for reference in [r#"="00123""#, r#""00123""#] {
@@ -43,8 +44,8 @@ async fn idempotency_key_that_a_spreadsheet_has_rewritten_is_refused() {
         std::fs::write(&file, format!("recipient,asset,amount,reference,idempotency_key\n{rows}")).unwrap();
         PaymentFile::read(file.path(), Default::default(), node.genesis()).map(drop)
     };
-    read_keys(&["order-7", "00123", "12345e67", "12-1", r#"="1/5""#]).unwrap();
-    for keys in [&["1.23457E+19"][..], &["1-Dec"], &["1/5/2027"], &["#VALUE!"], &["7", r#"="7""#]] {
+    read_keys(&["order-7", "00123", "12345e67", "12-1", r#""1/5""#, r#"="7""#, "7"]).unwrap();
+    for keys in [&["1.23457E+19"][..], &["1-Dec"], &["1/5/2027"], &["#VALUE!"]] {
         assert!(read_keys(keys).is_err(), "{keys:?}");
     }
 }

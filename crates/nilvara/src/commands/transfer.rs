@@ -250,7 +250,9 @@ fn read_transaction(
     ensure!(
         transaction.body().sender == sender
             && get_sole_transfer(&transaction).is_some_and(|saved| is_same_payment(saved, transfer))
-            && verify_transactions(client.network_id(), std::slice::from_ref(&transaction)),
+            // The wallet refuses a transaction of a predecessor with a more exact error.
+            && (client.genesis().find_predecessor_hash().is_some()
+                || verify_transactions(client.network_id(), std::slice::from_ref(&transaction))),
         "this run sent nothing: {} holds a different payment, transaction {}; to resume that one, repeat its \
          arguments, and give any other payment its own file",
         path.display(),

@@ -152,8 +152,14 @@ async fn retry_names_the_transaction_file_of_the_first_release() {
     let status: TransactionStatus = serde_json::from_value(status).unwrap();
     let name = format!("transaction-{:.16}.json", status.id.digest.to_string());
     fs::rename(directory.path().join("1.json"), directory.path().join(&name)).unwrap();
-    let output = run_with_blocks(&directory, &node, &format!("{arguments} --retry")).await;
-    assert!(output.exit_code == 4 && output.stderr.contains(&name), "{}", output.stderr);
+    let successor =
+        TestNode::start_with(&node.genesis().format_successor_name(&Default::default()), Default::default());
+    for node in [&node, &successor] {
+        let output = run_with_blocks(&directory, node, &format!("{arguments} --retry")).await;
+        assert!(output.exit_code == 4 && output.stderr.contains(&name), "{}", output.stderr);
+    }
+    let output = run_with_blocks(&directory, &successor, &format!("{arguments} --transaction-file {name}")).await;
+    assert!(output.exit_code == 3 && output.stderr.contains("has replaced another"), "{}", output.stderr);
 }
 
 #[tokio::test]

@@ -36,6 +36,13 @@ def normalize_reference(reference: str) -> str:
     return text.lstrip("0") if _is_number(text) else normalize_nfkc(text)
 
 
+def unquote_reference(reference: str) -> str:
+    """Normalizes the text that a spreadsheet shows, as for `="00123"`. Searches use it. Lanes and locks do not."""
+    text = normalize_reference(reference)
+    match = re.fullmatch(r'=? ?"((?:[^"]|"")*)"', text)
+    return unquote_reference(match[1].replace('""', '"')) if match else text
+
+
 def encode_payment_key(recipient: str, reference: str) -> bytes:
     return parse_address(recipient) + encode_string(normalize_reference(reference))
 

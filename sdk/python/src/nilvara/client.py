@@ -7,7 +7,7 @@ from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
 from ._history import format_cursor, scan_history
 from ._lanes import fetch_account
 from ._nodes import NodePool
-from ._payment_key import normalize_reference
+from ._payment_key import unquote_reference
 from ._proofs import FinalityProof
 from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
 from .currency import Supply, SupplyAudit, audit_supply, fetch_supply
@@ -76,9 +76,9 @@ class Client:
 
     def find_transfers(self, address: str, reference: str, *, from_height: int = 1) -> ReferenceMatches:
         """Scans the history of `address` for transfers, sent or received, with any spelling of `reference`."""
-        account, reference, events = fetch_account(self.pool, address), normalize_reference(reference), []
+        account, reference, events = fetch_account(self.pool, address), unquote_reference(reference), []
         for view in scan_history(self.pool, address, from_height, account["height"]):
-            if transfers := [leg for leg in view["transfers"] if normalize_reference(leg["reference"]) == reference]:
+            if transfers := [leg for leg in view["transfers"] if unquote_reference(leg["reference"]) == reference]:
                 events.append(Event.from_json(view | {"transfers": transfers}, self.genesis))
         return ReferenceMatches(events, Freshness.from_json(account))
 
