@@ -61,7 +61,7 @@ pub struct SigningStatus {
     pub is_disk_trusted: bool,
     /// While rule R2 keeps the node from resuming: the share of the weight with a trusted report that it has caught up with.
     pub reported_weight_share: Option<f64>,
-    /// Whether another process has recently sent a heartbeat with this node's key.
+    /// Whether another process has recently sent a heartbeat with this node's key, or has stopped this one from signing.
     pub is_key_duplicated: bool,
     /// Whether the node still signs with its previous key.
     pub is_handover_pending: bool,

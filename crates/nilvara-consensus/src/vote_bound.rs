@@ -37,6 +37,9 @@ pub(crate) struct VoteRiskTracker {
     recent_work: f64,
     rate_time: Duration,
     hash_rate: f64,
+    /// The same average without its initial value, and the largest that it has been.
+    observed_hash_rate: f64,
+    peak_hash_rate: f64,
 }
 
 /// Returns the half of `signature` that is its random nonce.
@@ -46,7 +49,16 @@ pub(crate) fn extract_nonce(signature: &Signature) -> Hash {
 
 impl VoteRiskTracker {
     pub fn new(key: PublicKey, now: Duration, hash_rate: f64) -> Self {
-        Self { key, anchors: HashMap::default(), last_vote_time: now, recent_work: 0.0, rate_time: now, hash_rate }
+        Self {
+            key,
+            anchors: HashMap::default(),
+            last_vote_time: now,
+            recent_work: 0.0,
+            rate_time: now,
+            hash_rate,
+            observed_hash_rate: 0.0,
+            peak_hash_rate: 0.0,
+        }
     }
 
     /// Records a vote's hash or a prepare's nonce that this engine has just made on a block of `height`.
@@ -120,8 +132,16 @@ impl VoteRiskTracker {
     /// Folds the recent votes into a moving average over about `window`.
     pub fn update_hash_rate(&mut self, now: Duration, window: Duration) {
         let elapsed = now - std::mem::replace(&mut self.rate_time, now);
-        let work = self.hash_rate * window.as_secs_f64() + std::mem::take(&mut self.recent_work);
-        self.hash_rate = work / (window + elapsed).as_secs_f64();
+        let work = std::mem::take(&mut self.recent_work);
+        for rate in [&mut self.hash_rate, &mut self.observed_hash_rate] {
+            *rate = (*rate * window.as_secs_f64() + work) / (window + elapsed).as_secs_f64();
+        }
+        self.peak_hash_rate = self.peak_hash_rate.max(self.observed_hash_rate);
+    }
+
+    /// Returns the highest attempts per second that this engine has measured.
+    pub fn peak_hash_rate(&self) -> f64 {
+        self.peak_hash_rate
     }
 
     /// Returns the measured attempts per second of all miners.

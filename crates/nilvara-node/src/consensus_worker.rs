@@ -330,7 +330,7 @@ impl ConsensusWorker {
         }
         if self.context.consensus_status.read().signing.is_key_duplicated && !previous.signing.is_key_duplicated {
             tracing::error!(
-                "another process runs with this node's key; stop one of them, or the key may sign conflicts"
+                "another process runs with this node's key; stop one of them, and restart the other unless it signs"
             );
         }
     }

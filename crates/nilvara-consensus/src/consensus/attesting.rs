@@ -37,7 +37,7 @@ pub fn decode_signing_state(bytes: Option<&[u8]>) -> Result<(Option<DurableState
 impl Consensus {
     /// Rules S1, S2 and S4.
     pub(super) fn sign_statements(&mut self) {
-        let Some(signer_index) = self.find_signer_index().filter(|_| self.is_active()) else { return };
+        let Some(signer_index) = self.find_signer_index().filter(|_| self.can_sign()) else { return };
         let (tip_height, tip_hash) = (self.tree.tip().height(), self.tree.tip().hash());
         // A node that is catching up would only sign what already has a certificate.
         if self.pool.highest_height() > tip_height + 2 {

@@ -33,7 +33,7 @@ impl Consensus {
 
     /// Computes the bound of the current epoch, whose table the committed block has.
     pub(super) fn update_signer_bound(&mut self) {
-        let (state, reference) = (&self.tree.committed().state, self.options.reference_hash_rate);
+        let (state, reference) = (&self.tree.committed().state, self.get_configured_hash_rate());
         let bound = self.vote_basis.inclusion.compute_bound(&self.genesis, state, reference);
         self.pool.set_relayed_commit_share(bound.get_commit_share(false) + RELAY_MARGIN);
         let stored_epoch = self.tree.stored().height() / self.parameters().epoch_length;

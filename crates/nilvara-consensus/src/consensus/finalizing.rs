@@ -17,7 +17,13 @@ pub(super) const MAX_UNSTORED_HEIGHTS: u64 = 128;
 impl Consensus {
     /// Returns the attempts per second that the vote bound assumes for all honest miners.
     pub(super) fn get_reference_hash_rate(&self) -> f64 {
-        self.options.reference_hash_rate.unwrap_or(self.vote_basis.reference_hash_rate)
+        self.get_configured_hash_rate().unwrap_or(self.vote_basis.reference_hash_rate)
+    }
+
+    /// Returns the configured reference hash rate, or a higher one that both the chain and this engine have measured.
+    pub(super) fn get_configured_hash_rate(&self) -> Option<f64> {
+        let observed_rate = self.vote_bound.peak_hash_rate() / nilvara_risk::RATE_HEADROOM;
+        Some(self.options.reference_hash_rate?.max(observed_rate.min(self.vote_basis.reference_hash_rate)))
     }
 
     pub(super) fn waits_for_vote_risk(&self) -> bool {

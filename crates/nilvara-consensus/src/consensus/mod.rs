@@ -100,6 +100,8 @@ pub struct Consensus {
     resume_position: Option<Position>,
     /// When a heartbeat of another process with this key last arrived.
     duplicate_key_time: Option<Duration>,
+    /// Whether another process with this key has answered a request of this one, which then signs nothing until a restart.
+    is_key_in_use: bool,
 
     vote_bound: VoteRiskTracker,
     vote_basis: VoteBasis,
@@ -188,6 +190,7 @@ impl Consensus {
             report_collector: ReportCollector::new(timing),
             resume_position: None,
             duplicate_key_time: None,
+            is_key_in_use: false,
             vote_bound,
             vote_basis,
             repair: RepairSchedule::default(),
@@ -265,6 +268,10 @@ impl Consensus {
     /// Returns whether the node may propose, sign and finalize (rules R1, S4 and F4).
     fn is_active(&self) -> bool {
         self.signing.is_resumed() && !self.is_cut_off() && self.finality.conflict.is_none()
+    }
+
+    fn can_sign(&self) -> bool {
+        self.is_active() && !self.is_key_in_use
     }
 
     fn is_cut_off(&self) -> bool {

@@ -38,7 +38,7 @@ impl Consensus {
             if !self.poll_timer(round.get_spread_time(due_time)) {
                 break;
             }
-            if leader == self.key && self.is_active() && !self.is_abstaining(&leader, round.is_in_backoff) {
+            if leader == self.key && self.can_sign() && !self.is_abstaining(&leader, round.is_in_backoff) {
                 self.propose_block(rank);
             }
             let Some(block) = self.relay_blocks(&round, &leader) else {
@@ -80,7 +80,7 @@ impl Consensus {
     fn predict_proposal(&mut self) {
         let (parent, height) = (self.tree.tip().hash(), self.tree.tip().height() + 1);
         if std::mem::replace(&mut self.predicted_parent, parent) != parent
-            && self.is_active()
+            && self.can_sign()
             && self
                 .leader_draw
                 .list_leaders(height)

@@ -68,6 +68,8 @@ impl Consensus {
         let is_later = |(epoch, height)| heartbeat.epoch >= epoch && heartbeat.height > height + 2;
         if heartbeat.key == self.key && (round_trip.is_some() || self.resume_position.is_some_and(is_later)) {
             self.duplicate_key_time = Some(now);
+            // The two could not see each other across a later partition, so the pause must outlast the heartbeats.
+            self.is_key_in_use |= round_trip.is_some();
         }
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
         self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));

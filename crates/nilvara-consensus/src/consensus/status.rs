@@ -108,13 +108,12 @@ impl Consensus {
             signer_risk: if self.signer_bound().attacker_share < 1.0 / 3.0 { table.signer_risk } else { 1.0 },
             own_weight_share: self.get_weight_share(&self.options.retired_key.unwrap_or(self.key)),
             largest_key_share: table.compute_largest_share(),
-            is_signing: self.is_active() && self.find_signer_index().is_some(),
+            is_signing: self.can_sign() && self.find_signer_index().is_some(),
             is_disk_trusted: self.signing.state().is_trusted,
             reported_weight_share: (!self.signing.is_resumed()).then(|| to_share(self.sum_reported_weight())),
             is_handover_pending: self.is_handover_pending(),
-            is_key_duplicated: self
-                .duplicate_key_time
-                .is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
+            is_key_duplicated: self.is_key_in_use
+                || self.duplicate_key_time.is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
             last_signed_height: self.last_signed_height,
             participating_weight_share: to_share(signing.iter().map(|signer| u128::from(signer.weight)).sum()),
             missing_signers: missing.iter().map(|signer| (signer.key, to_share(signer.weight.into()))).collect(),

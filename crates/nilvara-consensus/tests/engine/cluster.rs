@@ -3,8 +3,8 @@
 use std::{mem, sync::Arc, time::Duration};
 
 use nilvara_consensus::{
-    ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, EngineSetup, Input, LOCAL_PEER, MiningJob, Now,
-    PayloadVerdict,
+    ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, EngineOptions, EngineSetup, Input, LOCAL_PEER,
+    MiningJob, Now, PayloadVerdict,
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, Genesis, Hash, Parameters, PayloadCommitment, PeerId, Phase,
@@ -44,6 +44,8 @@ pub struct Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub penalty_count: usize,
+    /// For the nodes that start next.
+    pub options: EngineOptions,
     /// The parent, the height and the node's key of each [`Effect::ExpectProposal`].
     pub expected_proposals: Vec<(Hash, u64, PublicKey)>,
     genesis: Arc<Genesis>,
@@ -70,6 +72,7 @@ impl Cluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             penalty_count: 0,
+            options: EngineOptions::default(),
             expected_proposals: Vec::new(),
             genesis,
             time: Duration::ZERO,
@@ -98,6 +101,7 @@ impl Cluster {
             snapshot: disk.snapshot.clone(),
             previous_keyring: disk.previous_key.clone().map(|key| Arc::new(key) as _),
             is_disk_trusted,
+            options: self.options.clone(),
             ..EngineSetup::new(
                 self.genesis.clone(),
                 Arc::new(key.clone()),

@@ -227,3 +227,18 @@ fn the_reference_rate_of_a_node_without_hash_rate_falls_like_that_of_the_miners(
         "{observer:?}"
     );
 }
+
+#[test]
+fn a_configured_reference_rate_ends_a_low_hash_rate_but_does_not_outlast_it() {
+    let mut cluster = start_cluster(16);
+    cluster.options.reference_hash_rate = Some(128.0);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 1);
+    cluster.run_seconds(20.0);
+    cluster.restart_node(0, None);
+    cluster.nodes[0].votes_per_step = 1;
+    cluster.run_seconds(30.0);
+    assert_eq!([0, 1].map(|index| cluster.get_status(index).withheld_reason), [None, Some(PendingReason::LowHashRate)]);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
+    cluster.run_seconds(30.0);
+    assert!(cluster.get_status(0).reference_vote_rate > 450.0);
+}

@@ -3,6 +3,7 @@
 mod cluster;
 mod finality;
 mod handover;
+mod known_issues;
 mod lagging;
 mod proposals;
 mod repair;

@@ -200,3 +200,19 @@ fn nodes_resume_at_once_after_their_clocks_were_set_back() {
     }
     cluster.assert_progress();
 }
+
+#[test]
+fn a_node_that_finds_its_key_in_use_signs_nothing_in_a_later_partition() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    let duplicate = cluster.create_node(cluster.nodes[0].key.clone(), cluster.nodes[0].disk.clone(), true);
+    cluster.nodes.push(duplicate);
+    cluster.connect_nodes();
+    cluster.run_seconds(8.0);
+    assert_eq!([0, 4].map(|index| cluster.get_status(index).signing.is_signing), [true, false]);
+    let signed_height = cluster.get_status(4).signing.last_signed_height;
+    cluster.nodes[0].side = 1;
+    cluster.run_seconds(40.0);
+    let signing = cluster.get_status(4).signing;
+    assert_eq!((signing.last_signed_height, signing.is_key_duplicated), (signed_height, true));
+}

@@ -6,7 +6,7 @@ use crate::cluster::Cluster;
 
 const WINDOW_EPOCHS: u64 = 3;
 
-fn start_cluster() -> Cluster {
+pub fn start_cluster() -> Cluster {
     let parameters = Parameters {
         initial_vote_work: 1,
         epoch_length: 40,
@@ -19,7 +19,7 @@ fn start_cluster() -> Cluster {
     cluster
 }
 
-fn run_epochs(cluster: &mut Cluster, epoch_count: u64) {
+pub fn run_epochs(cluster: &mut Cluster, epoch_count: u64) {
     let last_epoch = cluster.get_status(0).signing.epoch + epoch_count;
     for _ in 0..60 * epoch_count {
         cluster.run_steps(8);
@@ -30,7 +30,7 @@ fn run_epochs(cluster: &mut Cluster, epoch_count: u64) {
     panic!("epoch {last_epoch} is not reached: {:?}", cluster.get_status(0));
 }
 
-fn get_attacker_share(cluster: &Cluster) -> f64 {
+pub fn get_attacker_share(cluster: &Cluster) -> f64 {
     (0..2).map(|index| cluster.get_status(index).signing.own_weight_share).sum()
 }
 

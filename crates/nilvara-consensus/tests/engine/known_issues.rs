@@ -1,0 +1,51 @@
+//! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
+
+use crate::{
+    cluster::Cluster,
+    signer_bound::{get_attacker_share, run_epochs, start_cluster},
+};
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_attacker_with_a_quarter_of_the_hash_rate_stays_below_a_third_during_an_outage() {
+    let mut cluster = start_cluster();
+    cluster.nodes[5..].iter_mut().for_each(|node| node.votes_per_step = 0);
+    run_epochs(&mut cluster, 4);
+    assert!(get_attacker_share(&cluster) < 1.0 / 3.0, "known issue: the attacker can stop finality");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn signer_risk_shows_a_miner_with_a_third_of_the_hash_rate_in_two_keys() {
+    let mut cluster = start_cluster();
+    cluster.nodes[..2].iter_mut().for_each(|node| node.votes_per_step = 14);
+    run_epochs(&mut cluster, 4);
+    assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
+    assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "known issue: keys do not reveal their owner");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_with_over_a_tenth_of_the_weight_waits_for_its_vote_risk() {
+    let mut cluster = Cluster::new(4);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
+    cluster.run_seconds(20.0);
+    assert_eq!(cluster.get_status(0).final_height, 0, "known issue: a quarter of the reference rate finalizes");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn copied_keys_that_never_see_their_originals_finalize_no_second_history() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    for index in 0..2 {
+        let duplicate = cluster.create_node(cluster.nodes[index].key.clone(), cluster.nodes[index].disk.clone(), true);
+        cluster.nodes.push(duplicate);
+    }
+    cluster.nodes[3..].iter_mut().for_each(|node| node.side = 1);
+    cluster.connect_nodes();
+    cluster.run_steps(8 * 30);
+    let height = [2, 3].map(|index| cluster.get_status(index).final_height).into_iter().min().unwrap() as usize;
+    let [first, second] = [2, 3].map(|index| cluster.nodes[index].disk.stored_blocks[height - 1].0.hash());
+    assert_eq!(first, second, "known issue: half of the weight signs on both sides of a partition");
+}

@@ -1,0 +1,25 @@
+# Stolen or copied keys, large miners, and a wrong reference rate
+
+The project's own documents and simulations listed these as limits. Two are partly fixed. For the rest, each row gives two executions that a
+node cannot tell apart, in one of which it must finalize.
+
+## Partly fixed
+
+| Bug | Cause | Fix | Test | Cost |
+|---|---|---|---|---|
+| Too low a `consensus.reference_hash_rate` understated `vote_risk` | The setting stayed in force after the miners returned | A rate that both the chain's median and the node's own measurement show replaces it | `a_configured_reference_rate_ends_a_low_hash_rate_but_does_not_outlast_it` | After a second fall, the node needs another restart |
+| One key on two nodes signed twice | The duplicate only raised an alarm | A process whose nonce another one with its key repeats signs nothing until it is restarted | `a_node_that_finds_its_key_in_use_signs_nothing_in_a_later_partition` | A node that was started before its predecessor stopped needs a restart. Two that start together both stop |
+
+## No fix is possible
+
+| Bug | Argument |
+|---|---|
+| A miner holds a third over several keys, at a low `signer_risk` | Its messages equal those of as many independent miners, and keys cost nothing. Refusing them would refuse every honest network |
+| A third of the hash rate, with control of the network, finalizes two histories | Each side sees two thirds of the weight, as when an honest third is down. Tolerating that outage and excluding this fork contradict each other without a delay bound (Dwork, Lynch and Stockmeyer, 1988). The lower limit of 26.6% during restarts is [gone within the assumed share](bug-history-k14-attacker-gains-third-double-spend.md), and remains for an attacker above it |
+| A cut-off node accepts a secret history of over 41% of the reference rate, with stolen keys | It equals the public history after 59% of the miners have stopped. A higher limit only moves the figure, and stops finality in outages that the signers tolerate |
+| A node that starts cut off, with too low a configured rate | It has no other source for the rate than the operator and the history that it is judging |
+| Copies of a key that never see each other | Each behaves as the only one, and each side sees a single signer |
+| A quorum of old keys presents another history to a joining node | Both histories are valid from the genesis, so only a recent checkpoint from outside separates them. Work does not: it can be mined slowly, under any timestamps |
+| A thief hands a stolen key's weight to its own key | The key is the only proof of ownership, so the thief equals an owner that replaces it. The weight ages out within one window unless the thief mines, as it would under the stolen key |
+
+`crates/nilvara-consensus/tests/engine/known_issues.rs` shows the first and the fifth row. The simulator's `stolen_keys` and `attacks` tests show the second and third.
