@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_types::{Genesis, Hash};
 
 use crate::{
@@ -14,38 +15,96 @@ use crate::{
     record::{read_optional_value_file, write_value_file},
 };
 
-/// Holds the timestamp and the name of the genesis.
 const SUCCESSOR_FILE: &str = "successor";
 
 fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
     fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()).with_path(directory)
 }
 
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct SuccessorRecord {
+    /// Of the genesis, and so of the predecessor's last block.
+    timestamp_ms: u64,
+    name: String,
+    /// Orders the key's first starts. `None` if the network already had blocks in the data directory.
+    start_index: Option<u64>,
+}
+
+impl SuccessorRecord {
+    fn is_later_than(&self, other: &Self) -> bool {
+        match self.start_index.zip(other.start_index) {
+            Some((index, other_index)) => index > other_index,
+            // The two can have one timestamp, and then either may be the later.
+            None => self.timestamp_ms >= other.timestamp_ms,
+        }
+    }
+}
+
 impl KeyState {
-    pub fn record_successor(&self, genesis: &Genesis) -> Result<()> {
+    /// Returns the records of this key on other networks.
+    fn read_other_successors(&self) -> Result<Vec<SuccessorRecord>> {
+        let get_key = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
+        let directories = list_entries(self.directory.parent().expect("the directory is below its root"))?;
+        let is_other =
+            |path: &&PathBuf| **path != self.directory && path.is_dir() && get_key(path) == get_key(&self.directory);
+        let read_record = |path: &PathBuf| read_optional_value_file(&path.join(SUCCESSOR_FILE)).transpose();
+        directories.iter().filter(is_other).filter_map(read_record).collect()
+    }
+
+    pub fn record_successor(&self, genesis: &Genesis, stored_height: u64) -> Result<()> {
         let path = self.directory.join(SUCCESSOR_FILE);
         if genesis.find_predecessor_hash().is_none() || path.try_exists().with_path(&path)? {
             return Ok(());
         }
-        write_value_file(&path, &(genesis.timestamp_ms, &genesis.name))
+        let start_index = (stored_height == 0).then_some(self.read_other_successors()?.len() as u64);
+        write_value_file(
+            &path,
+            &SuccessorRecord { timestamp_ms: genesis.timestamp_ms, name: genesis.name.clone(), start_index },
+        )
     }
 
-    /// Returns the name of a later network of the same base name on which the key has run. A successor's timestamp is that
-    /// of its predecessor's last block.
+    /// Returns the name of a later network of the same base name on which the key has run.
     pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
-        let get_key = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
-        let base_name = genesis.format_successor_name(&Hash::ZERO);
-        let own_order = (genesis.timestamp_ms, genesis.find_predecessor_hash().is_some());
-        let directories = list_entries(self.directory.parent().expect("the directory is below its root"))?;
-        for directory in directories.iter().filter(|path| path.is_dir() && get_key(path) == get_key(&self.directory)) {
-            let Some((timestamp_ms, name)) = read_optional_value_file(&directory.join(SUCCESSOR_FILE))? else {
-                continue;
+        let own_record = read_optional_value_file(&self.directory.join(SUCCESSOR_FILE))?;
+        let own_record =
+            own_record.unwrap_or(SuccessorRecord { timestamp_ms: genesis.timestamp_ms, ..Default::default() });
+        let get_base_name =
+            |name: &str| Genesis { name: name.into(), ..genesis.clone() }.format_successor_name(&Hash::ZERO);
+        let is_successor = |record: &SuccessorRecord| {
+            record.is_later_than(&own_record) && get_base_name(&record.name) == get_base_name(&genesis.name)
+        };
+        Ok(self.read_other_successors()?.into_iter().find(is_successor).map(|record| record.name))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Profile, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn only_the_successor_that_the_key_has_started_last_has_none() {
+        // A successor without blocks, an abandoned one with a later last block, and two that an earlier release has run.
+        for (starts, last_index) in [([(5, 0), (5, 0)], 1), ([(6, 0), (5, 0)], 1), ([(6, 9), (5, 9)], 0)] {
+            let directory = tempfile::tempdir().unwrap();
+            let first = Genesis::new("test", 5, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+            let open_state = |genesis: &Genesis| {
+                KeyState::open(directory.path(), &PublicKey([1; 32]), genesis.compute_network_id(), None).unwrap()
             };
-            let other = Genesis { name, ..genesis.clone() };
-            if (timestamp_ms, true) > own_order && other.format_successor_name(&Hash::ZERO) == base_name {
-                return Ok(Some(other.name));
-            }
+            let successors = [0, 1].map(|index| {
+                let (timestamp_ms, stored_height) = starts[index];
+                let genesis = Genesis {
+                    name: first.format_successor_name(&Hash([index as u8; 32])),
+                    timestamp_ms,
+                    ..first.clone()
+                };
+                open_state(&genesis).record_successor(&genesis, stored_height).unwrap();
+                genesis
+            });
+            let has_successor = |genesis| open_state(genesis).find_successor_name(genesis).unwrap().is_some();
+            assert!(has_successor(&first) && has_successor(&successors[1 - last_index]), "{starts:?}");
+            assert!(!has_successor(&successors[last_index]), "{starts:?}");
         }
-        Ok(None)
     }
 }

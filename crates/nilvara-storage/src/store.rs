@@ -154,7 +154,7 @@ impl Store {
             failure,
             directory,
         };
-        store.signers.key_states.iter().try_for_each(|(_, state)| state.record_successor(genesis))?;
+        store.signers.key_states.iter().try_for_each(|(_, state)| state.record_successor(genesis, stored_height))?;
         store.register_keys()?;
         let (state, signers) = (&store.log.state, &store.signers);
         let recovered = Recovered {
