@@ -1,4 +1,4 @@
-"""A single founder on a container's layer, and on a full disk."""
+"""A single founder on a container's layer, on ramfs and on a full disk."""
 
 import os
 import shutil
@@ -66,6 +66,15 @@ def test_mark_of_a_new_key_counts_only_outside_a_container_image(tmp_path: Path)
             wait_until(lambda: fetch_signing(url))
             signing = fetch_signing(url)
             assert signing and signing["is_disk_trusted"] == is_trusted
+
+
+def test_data_directory_needs_no_birth_times_and_no_size(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        mount_file_system(stack, "ramfs", "defaults", tmp_path / "data")
+        url = found_network(tmp_path)
+        process = start_process(stack, [BINARY, "node", "--config", str(tmp_path / "node.toml")])
+        wait_until(lambda: process.poll() is not None or (fetch_signing(url) or {}).get("is_signing"))
+        assert process.poll() is None
 
 
 def test_node_restarts_after_a_full_disk_although_its_binary_was_deleted(tmp_path: Path) -> None:

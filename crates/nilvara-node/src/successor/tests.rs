@@ -341,3 +341,14 @@ fn every_old_node_reports_the_adopted_blocks_that_are_committed() {
         assert_eq!((repeated.genesis, repeated.adopted_blocks), (successor.genesis, successor.adopted_blocks));
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_adopted_block_that_is_only_prepared_becomes_final_on_the_old_node() {
+    let fixture = create_fixture();
+    let ((node, _directory), reports) = (open_node(&fixture, 1), [create_report(&fixture, 2..=2)]);
+    let (config, successor) = (node.config.clone(), node.derive_successor(&reports).unwrap());
+    node.finalize_adopted_blocks(&successor, &reports).unwrap();
+    let final_height = StoppedNode::open(config).unwrap().recovered.final_block.0;
+    assert_eq!(final_height, successor.last_header.height, "known issue: such a block has no commit certificate");
+}

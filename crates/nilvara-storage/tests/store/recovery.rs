@@ -238,3 +238,12 @@ fn directory_is_locked_and_bound_to_one_network_and_format() {
     fs::write(fixture.path().join("format"), "nilvara-storage 4\n").unwrap();
     assert!(matches!(fixture.open_store(), Err(StorageError::UnsupportedFormat { .. })));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_store_without_an_old_segment_opens_for_repair() {
+    let fixture = Fixture::new(12, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
+    fs::remove_file(&fixture.list_files("log", "log")[0]).unwrap();
+    assert!(fixture.open_store().is_ok(), "known issue: a missing segment needs an operator");
+}
