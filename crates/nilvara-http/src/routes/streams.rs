@@ -133,10 +133,12 @@ async fn read_chunk(context: &Arc<Context>, source: &Source, cursor: Cursor) -> 
             Ok((chunk, page.next_cursor))
         }
         Source::FinalBlocks => {
-            let heights = cursor.height..(final_height + 1).min(cursor.height + PAGE_LENGTH as u64);
-            let next_cursor = Cursor::from_height(heights.end);
-            let chunk = context.run_blocking(Pool::PointReads, |context| encode_final_blocks(context, heights)).await?;
-            Ok((chunk, next_cursor))
+            let encode_page = move |context: &Context| {
+                let last_height = final_height.min(*context.find_held_range(cursor.height)?.end());
+                let heights = cursor.height..(last_height + 1).min(cursor.height + PAGE_LENGTH as u64);
+                Ok((encode_final_blocks(context, heights.clone())?, Cursor::from_height(heights.end)))
+            };
+            context.run_blocking(Pool::PointReads, encode_page).await
         }
     }
 }

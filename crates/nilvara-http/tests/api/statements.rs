@@ -1,5 +1,6 @@
 //! Past balances, heights by time, and the newest events.
 
+use futures::{StreamExt, TryStreamExt};
 use nilvara_api::{ErrorCode, HistoryQuery, RecentEventsQuery};
 use nilvara_client::NodeClient;
 use nilvara_http::test_node::*;
@@ -115,6 +116,9 @@ async fn the_history_below_a_gap_stays_readable() {
     assert_eq!((recent_page.events.len(), recent_page.has_more), (2, false));
     assert_eq!(client.get_block_transactions(2, Default::default()).await.unwrap().events.len(), 1);
     assert_eq!(client.find_height(1_000).await.unwrap().height, 0);
+    let heights = client.stream_final_blocks(Some(1)).await.unwrap().map_ok(|block| block.height);
+    let heights: Vec<_> = heights.map_err(|error| error.get_code()).collect().await;
+    assert_eq!(heights, [Ok(1), Ok(2), Err(Some(ErrorCode::HistoryUnavailable))]);
     let errors = [
         client.get_balances(&address, 3).await.unwrap_err(),
         client
