@@ -73,7 +73,7 @@ def test_data_directory_needs_no_birth_times_and_no_size(tmp_path: Path) -> None
         mount_file_system(stack, "ramfs", "defaults", tmp_path / "data")
         url = found_network(tmp_path)
         process = start_process(stack, [BINARY, "node", "--config", str(tmp_path / "node.toml")])
-        wait_until(lambda: process.poll() is not None or (fetch_signing(url) or {}).get("is_signing"))
+        wait_until(lambda: process.poll() is not None or (fetch_signing(url) or {}).get("is_disk_trusted"))
         assert process.poll() is None
 
 
