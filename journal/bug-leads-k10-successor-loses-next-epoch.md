@@ -16,7 +16,7 @@ Three more ways to lose final data or a guarantee, found by reading the same cod
 | Fault | Fix |
 |---|---|
 | `retire` ignored a stored halt, so a successor silently chose one of two histories | The report states the halt, and `create` refuses |
-| `retire` and `create` opened the store with default options, and compacted regardless of `certificate_heights` | They build the options as the node does. No test of its own |
+| `retire` and `create` opened the store with default options, and compacted regardless of `certificate_heights` | They build the options as the node does (`a_stopped_node_opens_its_store_with_the_configured_options`) |
 | The opening balances were sorted by key, so other accounts were the first 512, which have guaranteed capacity | They keep the ledger's order, with an entry of 0 for an empty founding account |
 
 **Tests.** `a_prepared_boundary_needs_a_third_of_the_next_table` and `a_halt_of_any_reporter_is_a_risk` in

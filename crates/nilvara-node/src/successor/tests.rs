@@ -352,3 +352,12 @@ fn an_adopted_block_that_is_only_prepared_becomes_final_on_the_old_node() {
     let final_height = StoppedNode::open(config).unwrap().recovered.final_block.0;
     assert_eq!(final_height, successor.last_header.height, "known issue: such a block has no commit certificate");
 }
+
+#[test]
+fn a_stopped_node_opens_its_store_with_the_configured_options() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut config = write_config(&create_fixture(), directory.path());
+    config.storage.segment_bytes = Some(0);
+    StoppedNode::open(config).unwrap().retire_key().unwrap();
+    assert!(directory.path().join("log/0000000001-000000000001.log").exists());
+}
