@@ -17,12 +17,17 @@ a certificate needs over half of the honest hash rate. [The protocol](../docs/pr
 
 Block validity and the wire format are unchanged. Rule C7 stays: the measurement counts the votes that it discards as lost, like any others.
 
+On real nodes the reproduction still gives the attacker 36.6%. `/v1/consensus` shows a `signer_risk` of 1 from the second epoch of the outage, the four
+running nodes finalize, and in the partition both spends stay pending (one run).
+
 ## Options
 
 | Option | Result |
 |---|---|
 | Withhold finality whenever `f` reaches a third | Rejected on paper: one of four nodes down for a window would stop the other three. With all three signing, no conflict is possible |
 | Average the table over 64 windows | Rejected on paper: it changes the chain rules, only postpones the third, and `signer_risk` still would not show it |
+| Undo rule C7 | Rejected on [earlier simulations](vote-expiry.md): one long stall then gives the attacker 30% or more, with all honest miners running |
+| Close the 4 s between C7's two timeouts | Rejected on paper: an attacker that the quorum needs withholds its prepares until its own delayed block is due, at any timeouts |
 | Take the hash rate from rule C6's estimates | They ignore stalls. With them, the third test below finds the attacker above a third at a low stated risk |
 | Only the time-based bound | Failed: repeated restarts of all nodes count as loss, and stopped finality in an existing test. The second bound, from the weight that has moved since the founders' table, shows that nobody gained |
 | Only `1/3 + f`, without the majority | Failed in the first test below: each side's table forgets the other side, and one then finalizes |

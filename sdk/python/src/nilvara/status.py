@@ -12,7 +12,7 @@ class Risk(NamedTuple):
     """Bounds on the probability that one final block is reversed. `risk` is the larger of the established ones.
 
     `vote_risk` assumes `attacker_share` of the hash rate, and is None until the node has established it. `signer_risk`
-    assumes `attacker_share` over the signer window, no stolen honest key and no lasting loss of honest votes.
+    assumes `attacker_share` of the reference hash rate over the signer window, and no stolen honest key.
     """
 
     risk: float
