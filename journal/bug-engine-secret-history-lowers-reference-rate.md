@@ -12,7 +12,7 @@ Found on real nodes by an independent, model-run test of the engine. A review fo
   `a_first_snapshot_sets_neither_a_lower_reference_rate_nor_an_exemption_from_the_vote_bound`,
   `the_reference_rate_of_a_node_without_hash_rate_falls_like_that_of_the_miners`.
 - **Cost:** A lasting fall below 41% of the reference rate needs `consensus.reference_hash_rate`, since a node cannot tell it from a secret history. The log names that setting.
-  That includes a fall that is spread over days, which the release before followed by itself. The test that found the second regression lowers the rate to 31% within two windows, so its new signer still needs the setting.
+  That includes a fall that is spread over days, which the release before followed by itself. The test that found the second regression lowers the rate to 31% within two windows, so its new signer still needs the setting. With it, that signer finalizes (one run on real nodes).
 - **Remains:** A key that is no founder's, on an empty disk, takes its weight from its first snapshot. A rate that grew while a node was cut off is unknown to it.
 
 ## Nodes that do not wait

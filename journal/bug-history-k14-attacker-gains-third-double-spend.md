@@ -49,6 +49,7 @@ at least one test: no threshold, no majority, no majority after a snapshot, C6's
   If the table has changed and under 37.5% of the reference rate remains, finality stops until the miners return or operators set
   `consensus.reference_hash_rate`. A node that starts from a snapshot needs about 63% (computed).
 - A lasting fall of the hash rate below 41% stops finality at nodes that wait for `vote_risk`, even if it is spread over days.
+- A network that shrinks to three miners stops finalizing once the reference rate has followed, unless a founder had a third. It used to state a risk of 1.
 - While work is lost, nodes relay up to half as many commits again, and a boundary can wait `Δ`.
 - The signing state has 8 more bytes per epoch of the window.
 
