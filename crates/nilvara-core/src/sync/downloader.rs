@@ -190,6 +190,13 @@ impl Downloader {
         durations.get(durations.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
+    /// Returns the median of the claimed heights.
+    pub fn compute_network_height(&self) -> u64 {
+        let mut heights = Vec::from_iter(self.sources.values().map(|source| source.status.stored_height));
+        heights.sort_unstable();
+        heights.get(heights.len() / 2).copied().unwrap_or(0)
+    }
+
     pub fn demote_source(&mut self, peer: PeerId) {
         self.sources.entry(peer).and_modify(|source| source.demoted_until = self.now + DEMOTION_DURATION);
     }

@@ -84,8 +84,6 @@ impl ReplayProbe {
 }
 
 fn start_period(downloader: &Downloader, own_height: u64) -> Period {
-    let mut heights = Vec::from_iter(downloader.sources.values().map(|source| source.status.stored_height));
-    heights.sort_unstable();
-    let network_height = heights.get(heights.len() / 2).copied().unwrap_or(0);
+    let network_height = downloader.compute_network_height();
     Period { end_time: downloader.now + PACE_PERIOD, own_height, network_height }
 }

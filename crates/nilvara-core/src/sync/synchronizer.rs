@@ -33,6 +33,8 @@ const MAX_FAILED_REPLAYS: u32 = 5;
 const MAX_UNAPPLIED_COUNT: usize = 2;
 /// How long a few peers that prove a small lag and deliver no block keep the node `syncing`.
 const MINORITY_LAG_TIMEOUT: Duration = Duration::from_secs(5);
+/// After this time plus four block intervals without a new height, an empty node stops waiting for a snapshot above its checkpoint.
+const NETWORK_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_OLD_CERTIFICATES: usize = 16;
 
 enum Job {
@@ -69,6 +71,8 @@ pub struct Synchronizer {
     proven_height: u64,
     /// When `own_height` last advanced, or was not below `proven_height`.
     progress_time: Duration,
+    /// The result of [`Downloader::compute_network_height`] at the last start of a job, and since when it has been that.
+    network_height: (u64, Duration),
     /// The jobs that have ended since `own_height` last advanced.
     failed_job_count: u32,
     /// The result of [`Self::prefers_snapshot`] when the job started.
@@ -99,6 +103,7 @@ impl Synchronizer {
             own_height: 0,
             proven_height: 0,
             progress_time: Duration::ZERO,
+            network_height: (0, Duration::ZERO),
             failed_job_count: 0,
             preferred_snapshot: false,
             has_switched_job: false,
@@ -353,7 +358,13 @@ impl Synchronizer {
         // A false claim makes either kind of job fail, so the two alternate.
         let retry_index =
             self.failed_job_count.checked_sub(if self.preferred_snapshot { 0 } else { MAX_FAILED_REPLAYS });
-        let may_replay = self.checkpoint_height.is_some() || self.is_boundary_proven && !self.preferred_snapshot;
+        let network_height = self.downloader.compute_network_height();
+        if network_height != self.network_height.0 {
+            self.network_height = (network_height, now);
+        }
+        let stall_timeout = NETWORK_STALL_TIMEOUT + 4 * Duration::from_millis(parameters.block_interval_ms);
+        let awaits_snapshot = self.preferred_snapshot && now < self.network_height.1 + stall_timeout;
+        let may_replay = self.checkpoint_height.is_some() || self.is_boundary_proven && !awaits_snapshot;
         if may_replay && retry_index.is_none_or(|index| index % 2 == 1) {
             return Some(Job::Replay(Replay::new(setup, history, stored_height)?.into()));
         }

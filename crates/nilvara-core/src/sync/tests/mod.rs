@@ -248,13 +248,13 @@ fn a_node_replays_to_its_checkpoint_if_configured_or_if_no_snapshot_contains_it(
     // The last snapshot is at height 16.
     let source = build_history(19);
     for (own_height, boundary_height, replays_history, is_replayed) in
-        [(0, 9, true, true), (17, 18, false, true), (0, 9, false, false)]
+        [(0, 9, true, true), (17, 18, false, true), (0, 18, false, true), (0, 9, false, false)]
     {
         let mut driver = Driver::new(build_history(own_height), vec![create_honest_peer(&source)], |setup| {
             (setup.required_boundary, setup.replays_history) =
                 (Some(source.blocks[&boundary_height].block.hash()), replays_history);
         });
-        driver.reach_height(19, 20);
+        driver.reach_height(19, if own_height == 0 && boundary_height == 18 { 40 } else { 20 });
         assert_eq!(
             (driver.history.blocks == source.blocks, driver.engine_heights.len()),
             (is_replayed, is_replayed.into())
