@@ -37,7 +37,7 @@ fn write_mark(directory: &Path, key: &PublicKey) -> Result<()> {
 
 /// Turns the proof that the directory is an original of `key` into a mark, which outlasts the upgrade of the format.
 pub fn preserve_original(data_directory: &Path, key: &PublicKey, record: &SignerRecord) -> Result<()> {
-    if !is_original(data_directory, key, Some(record), None)? {
+    if !is_original(data_directory, key, Some(record), None, SystemTime::UNIX_EPOCH)? {
         return Ok(());
     }
     let directory = data_directory.join(IDENTITY_DIRECTORY);
@@ -70,13 +70,14 @@ fn read_last_change(path: &Path) -> Result<FileIdentity> {
     Ok(FileIdentity { inode: metadata.ino(), timestamp_ns })
 }
 
-/// `use_time` is when another log has last claimed the key. Format 2 gives a restored directory a new file in `identity/`, so
-/// a later file shows a return to the previous release.
+/// `use_time` is when another log has last claimed the key. An original still counts if the previous release has since signed
+/// with it, which renames the file in `identity/`, and has stored a block with a later `last_block_time`.
 pub fn is_original(
     data_directory: &Path,
     key: &PublicKey,
     record: Option<&SignerRecord>,
     use_time: Option<SystemTime>,
+    last_block_time: SystemTime,
 ) -> Result<bool> {
     let paths = list_files(&data_directory.join(IDENTITY_DIRECTORY), &key.to_string())?;
     let [path] = &*paths else { return Ok(false) };
@@ -87,9 +88,9 @@ pub fn is_original(
     let is_mark = use_time.is_none() && sequence == 0 && [encode(&birth), encode(&legacy_birth)].contains(&content);
     let Some(record) = record.filter(|_| !is_mark) else { return Ok(is_mark) };
     let format_file = read_last_change(&data_directory.join(FORMAT_FILE))?;
-    let use_time_ns =
-        use_time.map(|time| time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as i128);
-    Ok(use_time_ns < Some(legacy_birth.timestamp_ns)
+    let directory = data_directory.join(IDENTITY_DIRECTORY);
+    let signing_time = fs::metadata(&directory).and_then(|metadata| metadata.modified()).with_path(&directory)?;
+    Ok(use_time < Some(signing_time.min(last_block_time))
         && sequence <= record.sequence
         && record.identity == [read_last_change(data_directory)?, format_file, legacy_birth])
 }
@@ -116,14 +117,14 @@ mod tests {
     }
 
     /// Writes what storage format 2 holds after `keys` have signed, each with its index as the signing state.
-    fn create_original(path: &Path, keys: &[PublicKey]) {
-        drop(Store::open(path, &create_genesis(), &PublicKey([9; 32]), StoreOptions::default()).unwrap());
+    fn create_original(path: &Path, genesis: &Genesis, keys: &[PublicKey]) {
+        drop(Store::open(path, genesis, &PublicKey([9; 32]), StoreOptions::default()).unwrap());
         let mut names = Vec::from_iter(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().file_name()));
         names.sort();
         // Creating any other entry would make every original untrusted.
         assert_eq!(names, ["archive", "epochs", "format", "identity", "index", "lock", "log", "network", "snapshots"]);
         fs::write(path.join(FORMAT_FILE), "nilvara-storage 2\n").unwrap();
-        let mut log = Log::open(path.join(LOG_DIRECTORY), create_genesis().compute_network_id()).unwrap();
+        let mut log = Log::open(path.join(LOG_DIRECTORY), genesis.compute_network_id()).unwrap();
         for (index, key) in (0..).zip(keys) {
             let marker_path = path.join(IDENTITY_DIRECTORY).join(format!("1.{key}"));
             File::create(&marker_path).unwrap();
@@ -144,17 +145,17 @@ mod tests {
         store.commit().map(|()| recovered)
     }
 
-    fn get_marker_directory(root: &Path) -> std::path::PathBuf {
-        root.join(format!("keys/{}-{:.16}", KEYS[0], create_genesis().compute_network_id().to_string()))
+    fn get_marker_directory(root: &Path, genesis: &Genesis) -> std::path::PathBuf {
+        root.join(format!("keys/{}-{:.16}", KEYS[0], genesis.compute_network_id().to_string()))
     }
 
     #[test]
     fn an_original_stays_trusted_if_its_first_start_ends_before_the_marker_is_stored() {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path();
-        create_original(&root.join("data"), &KEYS[..1]);
+        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
         // A directory in the marker's path fails the start at its first write.
-        let marker_path = get_marker_directory(root).join("0000000000000000.marker");
+        let marker_path = get_marker_directory(root, &create_genesis()).join("0000000000000000.marker");
         fs::create_dir_all(&marker_path).unwrap();
         assert!(open_store(root, "data", None).is_err());
         fs::remove_dir(&marker_path).unwrap();
@@ -165,15 +166,25 @@ mod tests {
 
     #[test]
     fn only_an_original_that_is_newer_than_the_last_use_of_its_key_is_trusted() {
-        for (is_newer, offset) in [(true, Duration::ZERO), (false, Duration::from_secs(7_200))] {
+        let to_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        // The last block is the genesis block, and the key's last use is at 20 s.
+        for (signing_seconds, block_seconds, expected) in [(30, 30, true), (10, 30, false), (30, 10, false)] {
             let directory = tempfile::tempdir().unwrap();
-            let root = directory.path();
-            ["trial", "data"].iter().for_each(|name| create_original(&root.join(name), &KEYS[..1]));
-            assert!(open_store(root, "trial", None).unwrap().is_disk_trusted);
-            let marker = File::open(&list_files(&get_marker_directory(root), "marker").unwrap()[0]).unwrap();
-            marker.set_modified(SystemTime::now() - Duration::from_secs(3_600) + offset).unwrap();
-            let has_birth_times = marker.metadata().unwrap().created().is_ok();
-            assert_eq!(open_store(root, "data", None).unwrap().is_disk_trusted, is_newer && has_birth_times);
+            let (root, genesis) =
+                (directory.path(), Genesis { timestamp_ms: block_seconds * 1_000, ..create_genesis() });
+            let is_trusted = |name| {
+                let (directories, options) = ([root.join("keys")], StoreOptions::default());
+                Store::open_with_key_state(&directories, &root.join(name), &genesis, &KEYS[0], options)
+                    .unwrap()
+                    .1
+                    .is_disk_trusted
+            };
+            ["data", "trial"].iter().for_each(|name| create_original(&root.join(name), &genesis, &KEYS[..1]));
+            assert!(is_trusted("trial"));
+            let marker_path = &list_files(&get_marker_directory(root, &genesis), "marker").unwrap()[0];
+            File::open(marker_path).unwrap().set_modified(to_time(20)).unwrap();
+            File::open(root.join("data/identity")).unwrap().set_modified(to_time(signing_seconds)).unwrap();
+            assert_eq!(is_trusted("data"), expected);
         }
     }
 
@@ -181,7 +192,7 @@ mod tests {
     fn an_original_stays_trusted_after_a_first_start_with_another_key() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("data");
-        create_original(&path, &KEYS[..1]);
+        create_original(&path, &create_genesis(), &KEYS[..1]);
         let (mut store, _) = Store::open(&path, &create_genesis(), &KEYS[1], StoreOptions::default()).unwrap();
         store.append_signing_state(&[7]).and_then(|()| store.commit()).unwrap();
         drop(store);
@@ -192,7 +203,7 @@ mod tests {
     #[test]
     fn an_original_whose_two_keys_have_separate_signing_states_is_untrusted() {
         let directory = tempfile::tempdir().unwrap();
-        create_original(&directory.path().join("data"), &KEYS);
+        create_original(&directory.path().join("data"), &create_genesis(), &KEYS);
         let recovered = open_store(directory.path(), "data", Some(KEYS[1])).unwrap();
         assert_eq!((recovered.signing_state, recovered.is_disk_trusted), (Some(vec![1]), false));
     }

@@ -3,17 +3,18 @@
 use std::{
     collections::BTreeMap,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{NetworkId, PublicKey};
+use nilvara_types::{Genesis, PublicKey};
 
 use crate::{
-    Result, StorageError, StoreOptions,
+    Lookup, Result, StorageError, StoreOptions,
     directory::IDENTITY_DIRECTORY,
     first_start::is_original,
     identity::{KeyState, MarkerRecord},
-    log::LogState,
+    log::{Log, LogState},
 };
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -121,12 +122,17 @@ impl Signers {
     /// Changes neither the log nor a marker.
     pub fn open(
         data_directory: &Path,
-        log: &LogState,
-        network_id: NetworkId,
+        log: &Log,
+        genesis: &Genesis,
         key: PublicKey,
         options: &StoreOptions,
         key_state_directories: &[PathBuf],
     ) -> Result<Self> {
+        let last_timestamp =
+            log.history.read_entry(log.state.stored_height, |entry, _| Ok(Some(entry.block.layout.timestamp_ms)));
+        let last_timestamp_ms = last_timestamp.ok().and_then(Lookup::into_option).unwrap_or(genesis.timestamp_ms);
+        let last_block_time = SystemTime::UNIX_EPOCH + Duration::from_millis(last_timestamp_ms);
+        let (log, network_id) = (&log.state, genesis.compute_network_id());
         let previous_key = options.previous_key.filter(|previous_key| *previous_key != key);
         let keys = Vec::from_iter([key].into_iter().chain(previous_key));
         let mut record = log.signing.clone().unwrap_or_else(|| log.convert_legacy_signers(&keys));
@@ -152,7 +158,7 @@ impl Signers {
                 || (record.marker.is_none()
                     && state.has_lock()
                     && ((is_replacement && use_time.is_none())
-                        || is_original(data_directory, &holder, log.signers.get(&holder), use_time)?));
+                        || is_original(data_directory, &holder, log.signers.get(&holder), use_time, last_block_time)?));
             if record.is_retired {
                 state.record_retirement()?;
             }
@@ -192,7 +198,7 @@ impl Signers {
 
 #[cfg(test)]
 mod tests {
-    use nilvara_types::{Genesis, Profile};
+    use nilvara_types::Profile;
 
     use super::*;
     use crate::{Store, initialize_signing_state};

@@ -102,14 +102,7 @@ impl Store {
             directory.write_format_file()?;
         }
         let log = Log::open(log_directory, genesis.compute_network_id())?;
-        let signers = Signers::open(
-            &directory.path,
-            &log.state,
-            genesis.compute_network_id(),
-            *key,
-            &options,
-            key_state_directories,
-        )?;
+        let signers = Signers::open(&directory.path, &log, genesis, *key, &options, key_state_directories)?;
         let stored_height = log.state.stored_height;
         let heights = log.history.view.read().get_first_height()..=stored_height;
         let open_index = |name, allows_gaps| {
@@ -190,6 +183,11 @@ impl Store {
     /// Makes the existing copies of a trusted directory untrusted at the next commit, as a new signing state does.
     pub fn renew_markers(&mut self) -> Result<()> {
         if self.signers.is_trusted { self.append_signer() } else { Ok(()) }
+    }
+
+    /// Returns the keys that have a signing state of storage format 1.
+    pub fn list_legacy_keys(&self) -> impl Iterator<Item = &PublicKey> {
+        self.log.state.legacy_signing_states.keys()
     }
 
     /// Returns the name of a network that has replaced `genesis`, and on which a key of this store has run.

@@ -8,7 +8,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use nilvara_config::NodeConfig;
 use nilvara_storage::{Recovered, Store, StoreOptions, read_legacy_creation_time_ms};
 use nilvara_types::{Genesis, PublicKey};
@@ -40,11 +40,18 @@ pub fn open_store(
         && let Some(header) = store.create_reader().read_header(recovered.stored_height)?.into_option()
         && creation_time_ms < header.timestamp_ms
         && SystemTime::UNIX_EPOCH + Duration::from_millis(header.timestamp_ms) < SystemTime::now() + MAX_CLOCK_OFFSET
-        && recovered.legacy_signing_state.is_some()
-        && !marker.covers_height(recovered.stored_height)?
     {
-        store.append_signing_state(&[])?;
-        recovered.is_disk_trusted = true;
+        // The commit would replace the format file, whose ctime proves the original.
+        if let Some(owner) = store.list_legacy_keys().next().filter(|_| recovered.legacy_signing_state.is_none()) {
+            bail!(
+                "data_directory is the original of the key {owner}, but key_file has {key}; upgrade it with that key, or \
+                 use an empty directory"
+            );
+        }
+        if recovered.legacy_signing_state.is_some() && !marker.covers_height(recovered.stored_height)? {
+            store.append_signing_state(&[])?;
+            recovered.is_disk_trusted = true;
+        }
     }
     store.commit()?;
     if genesis.version1_parameters.is_some() && (recovered.is_disk_trusted || recovered.signing_state.is_some()) {
@@ -135,6 +142,10 @@ mod tests {
         if let Some(depth) = marker_depth {
             fs::create_dir(config.key_file.with_file_name("key-state")).unwrap();
             marker.raise_height(height + 1 - depth).unwrap();
+        }
+        if offset_ms == 1 {
+            let error = open_store(&config, &genesis, &PublicKey([1; 32]), StoreOptions::default()).err().unwrap();
+            assert!(error.to_string().contains("is the original of the key"), "{error}");
         }
         let is_trusted = || open_store(&config, &genesis, &key, StoreOptions::default()).unwrap().1.is_disk_trusted;
         [is_trusted(), is_trusted(), marker.covers_height(height + 1).unwrap()]
