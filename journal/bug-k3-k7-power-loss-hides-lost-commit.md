@@ -10,5 +10,5 @@ Both cases were known from reading the code.
 **Test.** `a_signing_state_that_is_discarded_as_a_torn_write_makes_the_disk_untrusted`. No test cuts the power.
 
 **Remains.** A discarded commit without a signature goes unnoticed. It holds final blocks, which the node fetches again because a quorum
-has stored them, or a halt, which a peer must then show again. Syncing the watermark too would close that, for a second
+has stored them, or a halt, which a peer must then show again. A fix is possible, and was not made: syncing the watermark too, for a second
 `fdatasync` in every commit.

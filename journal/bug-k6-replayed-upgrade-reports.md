@@ -10,6 +10,8 @@ reports from 60 s before its own start on. Nonces were rejected, because every s
 
 **Test.** `reports_from_before_the_start_do_not_count_and_none_follows_the_decision`.
 
-**Cost.** An upgrade from copies waits while a signer's clock is over 60 s slow.
+**Cost.** An upgrade from copies waits while a signer's clock is over 60 s slow, or while a signer runs `c5a38ba`, whose reports have round 0.
 
-**Remains.** A replay to backups that start within 70 s of the decision, without their `node.key.upgraded-*`.
+**Remains.** A replay to backups that lack their `node.key.upgraded-*`, and start within 70 s of the time in each replayed report. That
+is longer by as much as those signers' clocks were ahead. Rounds have no upper limit, because one wrong clock would then block the upgrade
+even after its correction.
