@@ -1,16 +1,15 @@
-# `cancel` of a transaction that had lost its slot never resolved after a restart
+# `cancel` of a transaction that had lost its slot never resolves after a restart
 
-Found on real processes by an independent, model-run test of the ledger.
+Found on real processes by an independent, model-run test of the ledger. Open.
 
-**Symptom.** It exited with 3 on every repetition, where it had exited with 0 before the node's restart.
+**Symptom.** It exits with 3 on every repetition, where it exited with 0 before the node's restart. Resending the signed
+transaction still gives its outcome.
 
-**Cause.** A regression: a node reports a conflict only for an id that it has seen, or that the client vouches for.
+**Cause.** A node reports a conflict only for an id that it has seen, or that the client vouches for. `cancel` vouches only
+if its own no-op has won the slot.
 
-**Fix.** `cancel` vouches for the id if the lane has at most 4,096 transactions. The node has then compared it with all of them,
-and on a successor the id's network is established first.
+**Tried.** Vouching in every lane that is short enough for the node's search of mistyped ids. That gave two wrong answers, and
+was undone: `bug-clients-cancel-on-retired-node-reports-cancelled.md` and `bug-clients-cancel-of-mistyped-id-reports-cancelled.md`.
+An id alone does not prove its network or its spelling, so the answer stays unknown.
 
-**Test.** `cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict`, in both SDKs.
-
-**Cost.** None.
-
-**Remains.** In a longer lane the result is unknown, as before. On a pruned node the comparison omits the pruned blocks.
+**Test.** `cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict` is expected to fail.

@@ -34,7 +34,8 @@ its guard can repeat a row. An exact set costs the state computed in `payment-gu
 If no node has executed the first attempt, cancelling that id exits with 0, which is true of the transaction only. An id
 does not reveal its nonce. Refusing whenever a lower slot holds a keyed payment would refuse nearly every cancellation in a used lane.
 
-The other two are in `bug-clients-retry-beside-running-transfer-pays-twice.md` and
+The others are in `bug-clients-cancel-of-loser-never-resolves.md`,
+`bug-clients-retry-beside-running-transfer-pays-twice.md` and
 `bug-clients-concurrent-key-rotation-restores-old-key.md`.
 
 ## Within the rules

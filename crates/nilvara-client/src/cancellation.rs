@@ -10,9 +10,6 @@ use crate::{
     draft::IMMEDIATE_VALIDITY,
 };
 
-/// A node compares an unknown id with every transaction of a lane of up to this length, and reports a mistyped one.
-const MAX_SEARCHED_LANE_LENGTH: u64 = 4_096;
-
 /// The permanent result of a cancellation or a withdrawal.
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
 pub struct Cancellation {
@@ -87,9 +84,7 @@ impl Client {
     ) -> Result<Cancellation, Error> {
         let cancellation = self.prepare_cancellation(key.address(), id).await?.sign_alone(key)?;
         let body = cancellation.body();
-        let lane_state = self.get_lane_state(&body.sender, body.lane).await?;
-        let is_lane_searched = lane_state.next_free_sequence <= MAX_SEARCHED_LANE_LENGTH;
-        let gaps = lane_state.list_gaps_below(id.sequence);
+        let gaps = self.get_lane_state(&body.sender, body.lane).await?.list_gaps_below(id.sequence);
         let gap_length = gaps.iter().map(|gap| gap.end - gap.start).sum();
         if gap_length > MAX_BATCH_LENGTH as u64 {
             return Err(CancellationError::GapTooLong(gap_length).into());
@@ -99,7 +94,7 @@ impl Client {
             transactions.push(TransactionBody { sequence, nonce: None, ..body.clone() }.sign(self.network_id(), key)?);
         }
         let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
-        let outcome = self.wait_for_ids(&[*id], has_won || is_lane_searched, options).await?.remove(0);
+        let outcome = self.wait_for_ids(&[*id], has_won, options).await?.remove(0);
         let has_lost_shared_slot = (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane)
             && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id());
         if has_lost_shared_slot || outcome.reason == Some(Reason::GuardConflict) {

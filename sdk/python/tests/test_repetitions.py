@@ -211,11 +211,12 @@ def test_successor_denies_no_transaction_of_its_predecessor(devnet: Devnet, clie
         Wallet(client, key, 136).settle_transactions([foreign])
 
 
-def test_cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict(devnet: Devnet, client: Client) -> None:
+def test_cancellation_that_has_lost_does_not_vouch_for_an_unseen_id(devnet: Devnet, client: Client) -> None:
     key, transfer = devnet.keys[1], Transfer(create_address(), "USD", 1)
     [loser] = Wallet(client, key, 141).sign_transfers([transfer])
     Wallet(client, key, 141).send_transfer(transfer)
-    assert Account(client, key.address).cancel_transaction(loser.id, key)
+    with pytest.raises(UnresolvedError, match="only the signed transaction"):
+        Account(client, key.address).cancel_transaction(loser.id, key)
 
 
 def test_search_finds_a_reference_that_was_paid_as_a_text_formula(devnet: Devnet, client: Client) -> None:

@@ -61,3 +61,13 @@ async fn cancelling_a_lost_attempt_does_not_deny_the_payment_of_a_lower_slot() {
     let result = node.finalize_until(client.cancel_transaction(&key, &lost.compute_id(), WAIT)).await;
     assert!(!result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict() {
+    let node = TestNode::start();
+    let [winner, loser] = [1, 2].map(|amount| node.sign_transfer(0, 0, create_transfer(1, amount)));
+    node.finalize_transactions(&[winner]);
+    let result = create_client(&[&node]).cancel_transaction(&derive_account_key(0), loser.id(), WAIT).await;
+    assert!(result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
+}

@@ -39,3 +39,12 @@ async fn stored_transaction_of_the_predecessor_is_neither_rejected_nor_signed_ag
     let result = wallet.begin_payment(create_transfer(1, 5), Deduplication::Stored(Some(settled)));
     assert!(matches!(result, Err(Error::ReplacedNetwork)));
 }
+
+#[tokio::test]
+async fn predecessor_does_not_report_a_payment_of_its_successor_as_cancelled() {
+    let (predecessor, (settled, successor)) = (TestNode::start(), replace_network());
+    predecessor.finalize_transactions(&[settled]);
+    let block = successor.finalize_transactions(&[successor.sign_transfer(0, 0, create_transfer(1, 6))]);
+    let client = create_client(&[&predecessor]);
+    client.cancel_transaction(&derive_account_key(0), block.payload[0].id(), WAIT).await.unwrap_err();
+}

@@ -193,12 +193,3 @@ async fn a_silent_node_gets_only_the_first_request() {
     listener.set_nonblocking(true).unwrap();
     assert_eq!(listener.incoming().map_while(Result::ok).count(), 2);
 }
-
-#[tokio::test]
-async fn cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict() {
-    let node = TestNode::start();
-    let [winner, loser] = [1, 2].map(|amount| node.sign_transfer(0, 0, create_transfer(1, amount)));
-    node.finalize_transactions(&[winner]);
-    let result = create_client(&[&node]).cancel_transaction(&derive_account_key(0), loser.id(), WAIT).await;
-    assert!(result.unwrap().is_cancelled);
-}

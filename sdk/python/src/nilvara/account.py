@@ -31,8 +31,6 @@ from .status import TransactionStatus
 from .transaction import Body, Transaction, Transfer, compute_lane_key, encode_body, sign_transaction
 
 DEFAULT_VALIDITY = 86_400.0
-# A node compares an unknown id with every transaction of a lane of up to this length, and reports a mistyped one.
-MAX_SEARCHED_LANE_LENGTH = 4_096
 
 
 class Cancellation(NamedTuple):
@@ -160,8 +158,7 @@ class Account:
         key = key.with_address(self.address)
         fillers = [sign_transaction(self._genesis, key, lane, sequence, MAX_U64, [NOOP_TAG]) for sequence in sequences]
         has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
-        is_computed = has_won or next_sequence <= MAX_SEARCHED_LANE_LENGTH
-        outcome = self._wait_for_outcome(transaction_id.lower(), timeout, is_computed)
+        outcome = self._wait_for_outcome(transaction_id.lower(), timeout, is_computed=has_won)
         has_lost_shared_slot = lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id)
         if has_lost_shared_slot or outcome.reason == "guard_conflict":
             message = (
