@@ -11,5 +11,7 @@ changed for 15 s plus four block intervals. In a running network the next snapsh
 
 Test: `a_node_replays_to_its_checkpoint_if_configured_or_if_no_snapshot_contains_it`.
 
+A review found that such a late engine did not get the stored tentative blocks. It does; that change has no test of its own.
+
 No snapshot is written before the checkpoint, so a restart executes the stored blocks again. Leaked keys of an earlier epoch can make such a replay store a
 branch that lacks the checkpoint. The node then reports none of it as final, and needs an empty directory.

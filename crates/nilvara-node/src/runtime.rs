@@ -163,13 +163,15 @@ pub fn run_node(
     let upgrade = (!has_current_rules(&genesis, state.chain_snapshot.as_ref()))
         .then(|| UpgradeWorker::new(context.clone(), sync_setup.clone(), &recovered))
         .transpose()?;
-    let mut engine_task = upgrade.is_none().then_some(ConsensusTask::StartEngine(state.chain_snapshot));
+    let block_tasks =
+        recovered.tentative_blocks.into_iter().map(|executed| ConsensusTask::Input(Input::StoredBlock(executed.block)));
+    let engine_tasks = [ConsensusTask::StartEngine(state.chain_snapshot)].into_iter().chain(block_tasks);
+    let mut engine_tasks = Vec::from_iter(engine_tasks.filter(|_| upgrade.is_none()));
     if sync_setup.find_checkpoint_height(&StoredHistory(&context.store)).is_none() {
         tracing::warn!("syncing until a peer has an epoch whose boundary hash equals consensus.checkpoint");
-    } else if let Some(task) = engine_task.take() {
-        context.send_to_consensus(task);
+    } else {
+        engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task));
     }
-    recovered.tentative_blocks.into_iter().for_each(|executed| context.send_input(Input::StoredBlock(executed.block)));
 
     let network_setup = NetworkSetup {
         config: config.network.clone(),
@@ -216,7 +218,7 @@ pub fn run_node(
         synchronizer: Synchronizer::new(sync_setup),
         runtime: runtime.handle().clone(),
         archive_writer: None,
-        engine_task,
+        engine_tasks,
     };
     spawn_worker("sync", &failures, move || {
         lower_thread_priority();

@@ -25,8 +25,8 @@ pub struct SyncWorker {
     pub runtime: Handle,
     /// Of the range that a backfill is delivering.
     pub archive_writer: Option<ArchiveWriter>,
-    /// Starts the engine once the history contains `consensus.checkpoint`.
-    pub engine_task: Option<ConsensusTask>,
+    /// These start the engine and pass it the stored tentative blocks, once the history contains `consensus.checkpoint`.
+    pub engine_tasks: Vec<ConsensusTask>,
 }
 
 impl SyncWorker {
@@ -89,9 +89,7 @@ impl SyncWorker {
                 Ok(()) => tracing::info!(epoch = proof.finality.certificate.statement.epoch, "replaced an epoch proof"),
                 Err(error) => tracing::warn!(%error, "cannot replace an epoch proof"),
             },
-            SyncEffect::StartEngine => {
-                self.engine_task.take().into_iter().for_each(|task| context.send_to_consensus(task))
-            }
+            SyncEffect::StartEngine => self.engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task)),
             SyncEffect::Engine(input) => context.send_input(input),
         }
     }
