@@ -17,11 +17,14 @@ def submit_search(page: Page, query: str, reference: str) -> Locator:
 
 
 def test_search_finds_every_spelling_of_a_reference(page: Page, devnet: Devnet) -> None:
-    recipient, references = create_address(), ["INV-100 ü ", " inv\u2013100\u00a0 u\u0308", "INV-1000 ü"]
+    recipient, references = (
+        create_address(),
+        ["INV-100 ü ", " inv\u2013100\u00a0 u\u0308", '="INV-100 ü"', "INV-1000 ü"],
+    )
     for sequence, reference in enumerate(references):
         submit_transaction(devnet, create_transaction(devnet, 11, sequence, "1", recipient, reference))
-    expect(submit_query(page, recipient).locator("td bdi")).to_have_count(3)
-    expect(submit_search(page, recipient, "INV-100 ü").locator("td bdi")).to_have_count(2)
+    expect(submit_query(page, recipient).locator("td bdi")).to_have_count(4)
+    expect(submit_search(page, recipient, "INV-100 ü").locator("td bdi")).to_have_count(3)
     expect(submit_search(page, recipient, "INV-2")).to_contain_text("Pending payments are not searched")
 
 

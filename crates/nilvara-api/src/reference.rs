@@ -23,6 +23,18 @@ pub fn normalize_reference(reference: &str) -> String {
     }
 }
 
+/// Normalizes the text that a spreadsheet shows for `reference`, which differs for a text formula such as `="00123"`, and
+/// for quotation marks that a CSV parser has kept. Searches compare this form. Lanes and locks do not.
+pub fn unquote_reference(reference: &str) -> String {
+    let text = normalize_reference(reference);
+    let quoted = text.strip_prefix('=').unwrap_or(&text).trim_start();
+    match quoted.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')) {
+        // Each level doubles the quotation marks, so the depth is logarithmic in the length.
+        Some(inner) if !inner.replace("\"\"", "").contains('"') => unquote_reference(&inner.replace("\"\"", "\"")),
+        _ => text,
+    }
+}
+
 /// Matches Unicode's default ignorable code points, and the control characters that are not whitespace.
 fn is_invisible(character: char) -> bool {
     matches!(

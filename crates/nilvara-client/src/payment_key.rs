@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, str::FromStr};
 
 use nilvara_api::is_number;
-pub use nilvara_api::normalize_reference;
+pub use nilvara_api::{normalize_reference, unquote_reference};
 use nilvara_types::{Domain, Guard, Hash, Lock, ParseError, PublicKey, Transfer};
 
 use crate::{BULK_LANE_COUNT, FIRST_BULK_LANE};
@@ -82,18 +82,6 @@ pub(crate) fn create_guard<'a>(transfers: impl IntoIterator<Item = &'a Transfer>
 
 fn select_lane(hash: &Hash) -> u16 {
     FIRST_BULK_LANE + (hash.get_prefix() % u64::from(BULK_LANE_COUNT)) as u16
-}
-
-/// Normalizes the text that a spreadsheet shows for `reference`, which differs for a text formula such as `="00123"`, and
-/// for quotation marks that a CSV parser has kept. Searches compare this form. Lanes and locks do not.
-pub fn unquote_reference(reference: &str) -> String {
-    let text = normalize_reference(reference);
-    let quoted = text.strip_prefix('=').unwrap_or(&text).trim_start();
-    match quoted.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')) {
-        // Each level doubles the quotation marks, so the depth is logarithmic in the length.
-        Some(inner) if !inner.replace("\"\"", "").contains('"') => unquote_reference(&inner.replace("\"\"", "\"")),
-        _ => text,
-    }
 }
 
 /// Returns whether the transfers differ at most in the spelling of their references.

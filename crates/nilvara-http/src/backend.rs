@@ -1,6 +1,10 @@
 //! What the server needs from a node.
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -8,7 +12,9 @@ use nilvara_config::FileError;
 use nilvara_consensus::ConsensusStatus;
 use nilvara_ledger::{AdmissionError, LedgerReader};
 use nilvara_storage::StoreReader;
-use nilvara_types::{BackfillState, Block, BlockRisk, Genesis, Hash, OpeningBalance, PublicKey, Transaction};
+use nilvara_types::{
+    BackfillState, Block, BlockRisk, Genesis, Hash, OpeningBalance, Parameters, PublicKey, Transaction,
+};
 use tokio::sync::watch;
 
 /// No method but [`Self::read_opening_balances`] may block: the server calls them on its runtime threads.
@@ -69,7 +75,9 @@ pub struct FinalityState {
     pub height: u64,
     pub hash: Hash,
     /// When `height` last rose. `None` before that, when the node withholds finality anyway.
-    pub report_time: Option<Instant>,
+    report_time: Option<Instant>,
+    /// The first report after the latest interval without one.
+    resumption_time: Option<Instant>,
     /// Each entry bounds every block up to its height. The bounds ascend with the heights.
     lowered_vote_risks: BTreeMap<u64, f64>,
 }
@@ -78,7 +86,29 @@ impl FinalityState {
     const MAX_LOWERED_COUNT: usize = 256;
 
     pub fn new(height: u64, hash: Hash) -> Self {
-        Self { height, hash, report_time: None, lowered_vote_risks: BTreeMap::new() }
+        Self { height, hash, report_time: None, resumption_time: None, lowered_vote_risks: BTreeMap::new() }
+    }
+
+    /// Records that `height` has risen at `time`.
+    pub fn record_report(&mut self, time: Instant, parameters: &Parameters) {
+        if self.is_outdated(time, parameters) {
+            self.resumption_time = Some(time);
+        }
+        self.report_time = Some(time);
+    }
+
+    /// Returns whether the last report is recent at `now`. The first reports after a stall can be of old blocks, so they
+    /// count only once reports have continued for two delay bounds.
+    pub fn is_recent(&self, now: Instant, parameters: &Parameters) -> bool {
+        let catch_up_time = 2 * Duration::from_millis(parameters.delay_bound_ms);
+        let latest_time = self.report_time.map_or(now, |time| time.max(now));
+        !self.is_outdated(now, parameters)
+            && self.resumption_time.is_none_or(|time| latest_time >= time + catch_up_time)
+    }
+
+    fn is_outdated(&self, now: Instant, parameters: &Parameters) -> bool {
+        let max_age = Duration::from_millis(parameters.delay_bound_ms.max(parameters.block_interval_ms));
+        self.report_time.is_some_and(|time| now > time + max_age)
     }
 
     /// Records that the vote bound of every final block up to `height` is at most `vote_risk`.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use nilvara_api::{Cursor, EventPage, RecentEventsQuery, normalize_reference};
+use nilvara_api::{Cursor, EventPage, RecentEventsQuery, unquote_reference};
 use nilvara_types::{BlockRisk, ExecutedBlock, PublicKey};
 
 use crate::{
@@ -25,13 +25,13 @@ enum ReferenceFilter {
 
 impl ReferenceFilter {
     fn new(reference: String, is_normalized: bool) -> Self {
-        if is_normalized { Self::Normalized(normalize_reference(&reference)) } else { Self::Exact(reference) }
+        if is_normalized { Self::Normalized(unquote_reference(&reference)) } else { Self::Exact(reference) }
     }
 
     fn matches(&self, reference: &str) -> bool {
         match self {
             Self::Exact(expected) => reference == expected,
-            Self::Normalized(expected) => normalize_reference(reference) == *expected,
+            Self::Normalized(expected) => unquote_reference(reference) == *expected,
         }
     }
 }

@@ -219,7 +219,7 @@ impl TestNode {
     }
 
     pub fn set_report_time(&self, time: std::time::Instant) {
-        self.backend.finality.send_modify(|state| state.report_time = Some(time));
+        self.backend.finality.send_modify(|state| state.record_report(time, &self.backend.genesis().parameters));
     }
 
     pub fn lower_risk(&self, height: u64, vote_risk: f64) {

@@ -68,10 +68,8 @@ impl Context {
     /// Checks that no transaction can be final elsewhere yet whose funds or keys come from a block that this node lacks.
     /// That takes two finalizations in a row, which is faster than the node notices a partition.
     pub fn check_recent(&self) -> Result<()> {
-        let parameters = &self.backend.genesis().parameters;
-        let max_age = Duration::from_millis(parameters.delay_bound_ms.max(parameters.block_interval_ms));
-        let report_time = self.finality.borrow().report_time;
-        if report_time.is_some_and(|time| time.elapsed() > max_age) {
+        let is_recent = self.finality.borrow().is_recent(std::time::Instant::now(), &self.backend.genesis().parameters);
+        if !is_recent {
             return Err(self.create_unavailable_error());
         }
         self.check_advancing()

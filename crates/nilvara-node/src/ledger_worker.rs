@@ -274,7 +274,8 @@ impl LedgerWorker {
         match origin {
             BatchOrigin::Engine { is_final: true } if height > self.context.finality.borrow().height => {
                 self.context.finality.send_modify(|state| {
-                    (state.height, state.hash, state.report_time) = (height, hash, Some(std::time::Instant::now()));
+                    (state.height, state.hash) = (height, hash);
+                    state.record_report(std::time::Instant::now(), &self.context.genesis.parameters);
                 });
                 tracing::debug!(height, %hash, "final block");
             }

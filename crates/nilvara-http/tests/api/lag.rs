@@ -113,3 +113,17 @@ async fn a_halt_ends_a_wait() {
     }
     panic!("the request still waits");
 }
+
+#[tokio::test]
+async fn a_node_that_catches_up_after_a_stall_does_not_refuse_an_unfunded_transaction_permanently() {
+    let (node, client) = start_node();
+    let unfunded = [node.sign_transfer(9, 0, create_transfer(1, 5))];
+    let start_time = Instant::now() + Duration::from_secs(3_600);
+    for (seconds, expected_code) in
+        [(0, ErrorCode::UnfundedFee), (5, ErrorCode::Syncing), (7, ErrorCode::Syncing), (9, ErrorCode::UnfundedFee)]
+    {
+        node.set_report_time(start_time + Duration::from_secs(seconds));
+        let error = client.submit_transactions(&unfunded).await.unwrap().remove(0).error.unwrap();
+        assert_eq!(error.code, expected_code, "after {seconds} s");
+    }
+}
