@@ -8,7 +8,7 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Fix.** `pay`, `find` and `find_transfers` compare references without them. The cell is still paid as it is, in the lane and
 with the lock of earlier releases. It also takes its amount's lock exclusively, which excludes a concurrent copy in another
-lane. Other formulas with text, error values such as `#REF!`, and unquoted idempotency keys in a form that spreadsheets
+lane. Other formulas with text, error values such as `#REF!`, and idempotency keys in a form that spreadsheets
 produce are refused.
 
 **Tried.** Paying the text between the quotation marks: see `bug-clients-unquoted-row-escapes-guard.md`. On paper, a new

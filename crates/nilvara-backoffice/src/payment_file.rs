@@ -150,10 +150,7 @@ impl PaymentFile {
         let (lane, nonce) = if row.get_text("idempotency_key").is_empty() {
             (PaymentKey::from_transfer(&transfer).compute_lane(), None)
         } else {
-            // A spreadsheet quotes no number or date.
-            if !row.is_quoted("idempotency_key") {
-                check_idempotency_key(row.get_text("idempotency_key"))?;
-            }
+            check_idempotency_key(row.get_text("idempotency_key"), row.is_quoted("idempotency_key"))?;
             let idempotency_key: IdempotencyKey = row.parse_cell("idempotency_key")?;
             if let Some(earlier) = self.payments.get(*self.key_indexes.entry(idempotency_key).or_insert(index)) {
                 return Err(format!("row {} has the same idempotency_key", earlier.row_number));

@@ -16,14 +16,15 @@ pub(crate) fn create_matching_key(recipient: PublicKey, reference: &str) -> Paym
 }
 
 /// Refuses the forms that a spreadsheet produces from an idempotency key, since the row would get another key.
-pub(crate) fn check_idempotency_key(key: &str) -> Result<(), String> {
+pub(crate) fn check_idempotency_key(key: &str, is_quoted: bool) -> Result<(), String> {
     let is_scientific = is_decimal(key) && key.contains("E+");
     let is_formatted_date =
         is_date(key) && key.contains(|character: char| character == '/' || character.is_alphabetic());
-    if is_scientific || is_formatted_date || FORMULA_ERRORS.contains(&key) {
+    // A spreadsheet quotes no date.
+    if is_scientific || (is_formatted_date && !is_quoted) || is_formula(key) {
         return Err(format!(
             "idempotency_key {key:?} reads as a number, date or formula that a spreadsheet has rewritten; restore it, \
-             or quote the cell if it is intact"
+             or quote an intact date"
         ));
     }
     Ok(())

@@ -45,7 +45,20 @@ async fn idempotency_key_that_a_spreadsheet_has_rewritten_is_refused() {
         PaymentFile::read(file.path(), Default::default(), node.genesis()).map(drop)
     };
     read_keys(&["order-7", "00123", "12345e67", "12-1", r#""1/5""#, r#"="7""#, "7"]).unwrap();
-    for keys in [&["1.23457E+19"][..], &["1-Dec"], &["1/5/2027"], &["#VALUE!"]] {
+    for keys in
+        [&["1.23457E+19"][..], &["1-Dec"], &["1/5/2027"], &[r##""#VALUE!""##], &[r#""1.2E+19""#], &[r#"="A"&B2"#]]
+    {
         assert!(read_keys(keys).is_err(), "{keys:?}");
     }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn keyed_transfer_does_not_repeat_a_row_whose_reference_has_quotation_marks() {
+    let node = TestNode::start();
+    assert_eq!(pay_rows(&node, &format!("{},USD,1,=\"00123\"\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
+    let wallet = nilvara_client::Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
+    let transfer = Transfer { reference: "00123".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
+    assert!(result.is_err(), "known issue");
 }
