@@ -1,4 +1,4 @@
-"""A single founder on a container's layer, on ramfs and on a full disk."""
+"""A single founder on a container's layer, on ramfs, on a full disk and after a power loss."""
 
 import os
 import shutil
@@ -92,3 +92,32 @@ def test_node_restarts_after_a_full_disk_although_its_binary_was_deleted(tmp_pat
         (tmp_path / "data/filler").unlink()
         wait_until(lambda: process.poll() is not None or fetch_signing(url))
         assert process.poll() is None
+
+
+def test_start_makes_a_restored_directory_durable(tmp_path: Path) -> None:
+    url, image_file = found_network(tmp_path), tmp_path / "disk.image"
+
+    def run_node(stack: ExitStack) -> None:
+        process = start_process(stack, [BINARY, "node", "--config", str(tmp_path / "node.toml")])
+        wait_until(lambda: process.poll() is not None or fetch_signing(url))
+        assert process.poll() is None
+
+    def mount_image(stack: ExitStack, path: Path) -> None:
+        subprocess.run(["mount", "-o", "loop", path, tmp_path / "data"], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", tmp_path / "data"], check=True)
+
+    with ExitStack() as stack:
+        run_node(stack)
+    (tmp_path / "data").rename(tmp_path / "backup")
+    (tmp_path / "data").mkdir()
+    subprocess.run(["mkfs.ext4", "-q", image_file, "64M"], check=True)
+    with ExitStack() as stack:
+        mount_image(stack, image_file)
+        shutil.copytree(tmp_path / "backup", tmp_path / "data", dirs_exist_ok=True)
+        with ExitStack() as node_stack:
+            run_node(node_stack)
+        # The image has what a power loss would leave.
+        shutil.copy(image_file, tmp_path / "crashed.image")
+    with ExitStack() as stack:
+        mount_image(stack, tmp_path / "crashed.image")
+        run_node(stack)

@@ -5,6 +5,7 @@ use std::{
     io,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
 use crate::{Result, StorageError, error::PathContext};
@@ -26,6 +27,9 @@ const FORMAT: &str = "nilvara-storage 3";
 /// Each format only adds kinds of records and files, so it reads older directories as they are.
 const PREVIOUS_FORMAT: &str = "nilvara-storage 2";
 const LEGACY_FORMAT: &str = "nilvara-storage 1";
+
+/// Linux starts to write a changed file after 30 s by default, and some systems after 10 minutes.
+const MAX_WRITEBACK_DELAY: Duration = Duration::from_secs(3_600);
 
 /// Returns the path of the network's address file.
 pub fn get_address_path(data_directory: &Path) -> PathBuf {
@@ -90,7 +94,8 @@ impl DataDirectory {
         Ok(Self { path, is_initialized, has_legacy_format, _lock: lock })
     }
 
-    /// Creates the subdirectories, removes interrupted writes, and makes an earlier process's renames durable.
+    /// Creates the subdirectories, removes interrupted writes, and makes what an earlier process or a restore has written
+    /// durable.
     pub fn prepare_subdirectories(&self) -> Result<()> {
         for name in [
             LOG_DIRECTORY,
@@ -107,9 +112,9 @@ impl DataDirectory {
             for path in list_files(&directory, TEMPORARY_EXTENSION)? {
                 remove_file(&path)?;
             }
-            sync_path(&directory)?;
+            sync_recent_files(&directory)?;
         }
-        sync_path(&self.path)
+        sync_recent_files(&self.path)
     }
 
     pub fn write_format_file(&self) -> Result<()> {
@@ -149,6 +154,18 @@ pub fn remove_file(path: &Path) -> Result<()> {
 
 pub fn sync_path(path: &Path) -> Result<()> {
     File::open(path).and_then(|file| file.sync_all()).with_path(path)
+}
+
+/// Syncs `directory`, and those of its files that the kernel may not have written yet.
+fn sync_recent_files(directory: &Path) -> Result<()> {
+    let min_ctime = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(MAX_WRITEBACK_DELAY).as_secs();
+    for entry in fs::read_dir(directory).with_path(directory)? {
+        let path = entry.with_path(directory)?.path();
+        if fs::metadata(&path).is_ok_and(|metadata| metadata.is_file() && metadata.ctime() >= min_ctime as i64) {
+            sync_path(&path)?;
+        }
+    }
+    sync_path(directory)
 }
 
 pub fn sync_parent_directory(path: &Path) -> Result<()> {
