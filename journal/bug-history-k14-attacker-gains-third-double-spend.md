@@ -12,8 +12,8 @@ give the attacker more than its share of the included work. Rule R2 assumed the 
 
 Each node measures every epoch's included work per second against the reference hash rate, and derives the share `f` that the attacker can hold.
 A commit certificate is final only with over `1/3 + f` of the weight, and rule R2 needs as many reports. A node that has passed a boundary without such
-a certificate needs over half of the honest hash rate. [The protocol](../docs/protocol.md#lost-work) has the formulas. The reference rate falls by
-1/64 per window, where it followed the median at once. Nothing is final while one key has a third of it.
+a certificate needs later signatures of that epoch's signers, or over half of the honest hash rate. [The protocol](../docs/protocol.md#lost-work) has the formulas. The reference rate falls by
+1/64 per window, where it followed the median at once. A key with a third of the table counts as the attacker's.
 
 Block validity and the wire format are unchanged. Rule C7 stays: the measurement counts the votes that it discards as lost, like any others.
 
@@ -40,24 +40,35 @@ at least one test: no threshold, no majority, no majority after a snapshot, C6's
 - `an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_partition`
 - `finality_waits_for_more_signers_while_the_attacker_may_hold_a_third`
 - `signer_risk_covers_the_weight_that_the_attacker_mines_in_stalls`
-- `nothing_is_final_while_one_key_has_a_third_of_the_hash_rate`
+- `a_key_with_a_third_of_the_hash_rate_counts_as_the_attackers`
 - `an_untrusted_disk_needs_reports_that_cover_the_attackers_weight`
+
+## Four faults of the first form
+
+An independent, model-run test of this fix found them on real nodes.
+
+| Fault | Fix | Test |
+|---|---|---|
+| At 55% of the reference rate, one signer missed one boundary, and nothing was final again | Later signatures of that epoch's signers settle the boundary | `finality_resumes_once_the_signers_of_a_boundary_with_too_few_commits_have_returned` |
+| At that rate, a node that joined from a snapshot never finalized | The same, with the tables of its stored epoch proofs | The same test, with a restart from a snapshot |
+| Nothing was final once one key had a third of the reference rate, as one of three always has | That key only raises the thresholds | `a_key_with_a_third_of_the_hash_rate_counts_as_the_attackers` |
+| Nodes that were upgraded during an outage took the fallen median as their reference, and finalized conflicting blocks | They start from the genesis rate and the window's upper quartile | `a_node_that_is_upgraded_during_an_outage_counts_the_lost_work` |
 
 ## Cost
 
 - After an outage, fewer further signers may fail: with a quarter down for a whole window, about 33% of the remaining weight less `δ` (computed).
   If the table has changed and under 37.5% of the reference rate remains, finality stops until the miners return or operators set
-  `consensus.reference_hash_rate`. A node that starts from a snapshot needs about 63% (computed).
+  `consensus.reference_hash_rate`. Below about 65%, so does a signer that leaves for good, and a node that starts from a snapshot needs the setting unless all signers since its final block still sign (computed).
 - A lasting fall of the hash rate below 41% stops finality at nodes that wait for `vote_risk`, even if it is spread over days.
-- A network that shrinks to three miners stops finalizing once the reference rate has followed, unless a founder had a third. It used to state a risk of 1.
+- A key with two thirds of the weight stops finality, unless a founder had a third. Such blocks used to be final at a risk of 1.
 - While work is lost, nodes relay up to half as many commits again, and a boundary can wait `Δ`.
 - The signing state has 8 more bytes per epoch of the window.
 
 ## What remains
 
 - The attacker can still gain a third. It can then stop finality, or make nodes halt on conflicting commits.
-- Receipts are verified against two thirds of the weight, so such an attacker can obtain a valid receipt of a block that no node reported final.
+- Receipts are verified against two thirds of the weight, so such an attacker can obtain a valid receipt of a block that no node reported final. For that reason a receipt still states a `signer_risk` of 1 under a key with a third.
 - An attacker that leads most of an epoch's last 31 blocks at consecutive boundaries can shorten the measured time.
-- A node without a signing state knows only the chain's estimates, and no reference rate above that of the genesis and of its snapshot's window.
+- A new or upgraded node knows only the chain's estimates, and no reference rate above that of the genesis and of its snapshot's window.
 - After weeks, miners that are down no longer count. No rule can tell them from miners that have left.
 - The majority rule reuses `δ`, and assumes that hash rates do not move between honest miners during the fork. It has an argument and a test, but no proof of its probability.

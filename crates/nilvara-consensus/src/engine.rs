@@ -76,6 +76,9 @@ pub struct EngineSetup {
     pub seed: [u8; 32],
     /// `None` starts at the genesis block.
     pub snapshot: Option<ChainSnapshot>,
+    /// The signer tables of consecutive epochs, oldest first, that end with the epoch before that of the snapshot's
+    /// children. Those of epochs that end above `final_block` are useful, up to [`MAX_AMBIGUOUS_TABLES`](crate::MAX_AMBIGUOUS_TABLES).
+    pub previous_tables: Vec<SignerTable>,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
     pub final_block: Option<(u64, Hash)>,
     /// The bytes of the last [`Effect::Persist`], if the disk has any.
@@ -95,6 +98,7 @@ impl EngineSetup {
             previous_keyring: None,
             seed,
             snapshot: None,
+            previous_tables: Vec::new(),
             final_block: None,
             signing_state: None,
             is_disk_trusted: true,

@@ -1,6 +1,7 @@
 //! Parallel proof-of-work and certificates as a state machine without I/O. `docs/protocol.md` defines the rules that the
 //! modules cite.
 
+mod ambiguous_boundaries;
 mod certificates;
 pub mod chain;
 mod consensus;
@@ -21,6 +22,7 @@ mod tree;
 mod vote_bound;
 mod vote_expiry;
 
+pub use ambiguous_boundaries::MAX_AMBIGUOUS_TABLES;
 pub use certificates::CertificatePool;
 pub use consensus::*;
 pub use engine::*;

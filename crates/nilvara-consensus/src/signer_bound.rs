@@ -50,8 +50,7 @@ impl InclusionHistory {
     /// Adds the epochs that the snapshot with `state` skips, from the estimates of rule C6. `min_reference` is the
     /// node's reference hash rate before that snapshot.
     pub fn add_skipped_epochs(&mut self, genesis: &Genesis, state: &ChainState, min_reference: f64) {
-        let (epoch, median) =
-            (state.height() / genesis.parameters.epoch_length, state.get_reference_hash_rate(genesis));
+        let epoch = state.height() / genesis.parameters.epoch_length;
         let first_epoch = epoch.saturating_sub(genesis.parameters.window_epochs);
         if self.next_epoch < first_epoch {
             *self = Self { next_epoch: first_epoch, ..Self::default() };
@@ -60,7 +59,7 @@ impl InclusionHistory {
         for index in estimates.len() - epoch.saturating_sub(self.next_epoch) as usize..estimates.len() {
             // A hash rate that grew within the window is no loss in the earlier epochs.
             let peak = estimates[..=index].iter().copied().fold(0.0, f64::max);
-            self.push_rates(genesis, estimates[index], peak.min(median).max(min_reference));
+            self.push_rates(genesis, estimates[index], peak.min(compute_recent_peak(&estimates)).max(min_reference));
             self.last_boundary = None;
         }
     }
@@ -129,6 +128,13 @@ impl InclusionHistory {
     }
 }
 
+/// Returns the upper quartile of a window's hash rates. Unlike the median, it precedes an outage of most of the window.
+pub(crate) fn compute_recent_peak(hash_rates: &[f64]) -> f64 {
+    let mut sorted = hash_rates.to_vec();
+    sorted.sort_by(|first, second| second.total_cmp(first));
+    sorted[sorted.len() / 4]
+}
+
 /// Returns the sum of the shares that keys have gained from `old_table` to `new_table`.
 fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> f64 {
     let [old_total, new_total] = [old_table, new_table].map(|table| table.compute_total_weight() as f64);
@@ -141,15 +147,17 @@ fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> f64 
 }
 
 impl SignerBound {
-    /// Counts a key with a third of `table` as the attacker's. If it has a third of the reference hash rate, the
-    /// assumption `α` does not hold for every miner, and no signers suffice.
+    /// Counts a key with a third of `table` as the attacker's, even if it has more than `α` of the hash rate.
     fn with_largest_key(self, genesis: &Genesis, table: &SignerTable, included_share: f64) -> Self {
         if table.compute_reported_risk(genesis) < 1.0 {
             return self;
         }
         let key_share = table.compute_largest_share();
-        let key_share = if key_share * included_share >= 1.0 / 3.0 { 1.0 } else { key_share };
-        Self { attacker_share: self.attacker_share.max(key_share), ..self }
+        let excess_share = (key_share * included_share - genesis.parameters.attacker_share).max(0.0);
+        Self {
+            attacker_share: self.attacker_share.max(key_share),
+            majority_share: self.majority_share + excess_share / 2.0,
+        }
     }
 
     /// Returns the share above which a set of signers has an honest one in common with every certificate.
@@ -158,7 +166,7 @@ impl SignerBound {
     }
 
     /// Returns the share above which the signers of a commit certificate make it final (rule F1). `is_chain_unique`
-    /// tells whether each boundary since the final block had more than [`Self::get_intersection_share`].
+    /// tells whether no boundary since the final block can have a rival.
     pub fn get_commit_share(&self, is_chain_unique: bool) -> f64 {
         self.get_intersection_share().max(if is_chain_unique { 0.0 } else { self.majority_share })
     }

@@ -1,6 +1,6 @@
 //! Applies the [signer bound](crate::signer_bound) to commit certificates (rule F1).
 
-use nilvara_types::Certificate;
+use nilvara_types::{Certificate, PublicKey};
 
 use super::Consensus;
 use crate::{chain::compute_median, signer_bound::SignerBound};
@@ -20,8 +20,16 @@ impl Consensus {
     /// Records the epoch that ends with the committed block, and whether `certificate` excludes a rival of that block.
     pub(super) fn close_signer_epoch(&mut self, certificate: Option<&Certificate>) {
         let signed_share = certificate.map_or(2.0 / 3.0, |certificate| self.pool.compute_signed_share(certificate));
-        if signed_share <= self.signer_bound().get_intersection_share() {
-            self.ambiguous_boundary_height = self.tree.committed().height();
+        let intersection_share = self.signer_bound().get_intersection_share();
+        self.ambiguous_boundaries.prune_boundaries(self.finality.height);
+        if signed_share <= intersection_share {
+            // A rival's next table differs from this one by the weight of one epoch.
+            let required_share = intersection_share + 1.0 / self.parameters().window_epochs as f64;
+            self.ambiguous_boundaries.add_boundary(
+                self.tree.committed().height(),
+                self.table().clone(),
+                required_share,
+            );
         }
         self.boundary_deadline = None;
         let count = (self.parameters().epoch_length / 4).clamp(1, MAX_TIMESTAMP_COUNT) as usize;
@@ -41,15 +49,23 @@ impl Consensus {
         self.signer_bounds.insert(self.epoch(), bound);
     }
 
-    /// Returns the share of the weight that a commit certificate of `epoch` must exceed to make its block final.
-    pub(super) fn get_required_commit_share(&self, epoch: u64) -> f64 {
-        let first_ambiguous_height = self.ambiguous_boundary_height.min(epoch * self.parameters().epoch_length);
-        self.signer_bounds[&epoch].get_commit_share(first_ambiguous_height <= self.finality.height)
+    /// Returns the share of the weight that a commit certificate of `epoch` by `keys` must exceed to make its block final.
+    pub(super) fn get_required_commit_share(&self, epoch: u64, keys: &[PublicKey]) -> f64 {
+        let start_height = epoch * self.parameters().epoch_length;
+        let is_chain_unique = self.ambiguous_boundaries.excludes_rivals(self.finality.height, start_height, keys);
+        self.signer_bounds[&epoch].get_commit_share(is_chain_unique)
     }
 
     pub(super) fn has_required_weight(&self, certificate: &Certificate) -> bool {
-        let required_share = self.get_required_commit_share(certificate.statement.epoch);
-        required_share <= 2.0 / 3.0 || self.pool.compute_signed_share(certificate) > required_share
+        let epoch = certificate.statement.epoch;
+        if self.get_required_commit_share(epoch, &[]) <= 2.0 / 3.0 {
+            return true;
+        }
+        let Some(checkpoint) = self.pool.find_checkpoint(&certificate.statement) else { return false };
+        let signers =
+            certificate.signatures.iter().filter_map(|entry| checkpoint.table.signers.get(usize::from(entry.0)));
+        let keys = Vec::from_iter(signers.map(|signer| signer.key));
+        self.pool.compute_signed_share(certificate) > self.get_required_commit_share(epoch, &keys)
     }
 
     /// Returns whether the epoch's boundary, which `certificate` commits, waits for further commits. The old signers

@@ -35,6 +35,7 @@ use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSched
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
+    ambiguous_boundaries::AmbiguousBoundaries,
     chain::{ChainState, LeaderDraw},
     delay_monitor::DelayMonitor,
     finality::Finality,
@@ -43,7 +44,7 @@ use crate::{
     orphans::Orphans,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
-    signer_bound::SignerBound,
+    signer_bound::{SignerBound, compute_recent_peak},
     signing::{Position, SigningRules},
     status::ConsensusStatus,
     timing::Timing,
@@ -107,9 +108,8 @@ pub struct Consensus {
     vote_basis: VoteBasis,
     /// By epoch, from that of the stored block's child to the current one.
     signer_bounds: BTreeMap<u64, SignerBound>,
-    /// The highest boundary of which this node has seen too few commits to exclude a rival.
-    ambiguous_boundary_height: u64,
-    /// When the current epoch ends without those commits.
+    ambiguous_boundaries: AmbiguousBoundaries,
+    /// When the current epoch ends although its boundary has too few commits.
     boundary_deadline: Option<Duration>,
     finality: Finality,
     repair: RepairSchedule,
@@ -123,6 +123,7 @@ impl Consensus {
             previous_keyring,
             seed,
             snapshot,
+            previous_tables,
             final_block,
             signing_state,
             is_disk_trusted,
@@ -147,12 +148,16 @@ impl Consensus {
         (first_block.stage, first_block.is_persisted) = (Stage::Prepared(time), true);
         let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
         let is_basis_new = vote_basis.is_none();
-        let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height, final_block.0));
+        let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height));
         vote_basis.inclusion.add_skipped_epochs(&genesis, &first_block.state, vote_basis.reference_hash_rate);
+        if is_basis_new {
+            let recent_peak = compute_recent_peak(&first_block.state.list_epoch_hash_rates(&genesis));
+            vote_basis.reference_hash_rate = vote_basis.reference_hash_rate.max(recent_peak);
+        }
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
             signer_bounds: BTreeMap::new(),
-            ambiguous_boundary_height: checkpoint.epoch * checkpoint.epoch_length,
+            ambiguous_boundaries: AmbiguousBoundaries::new(checkpoint.epoch, checkpoint.epoch_length, previous_tables),
             boundary_deadline: None,
             genesis,
             keyring,

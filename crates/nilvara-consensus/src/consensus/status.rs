@@ -52,8 +52,8 @@ impl Consensus {
         let min_hash_rate =
             nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share() * self.get_reference_hash_rate();
         let is_commit_share_unattainable = self.finality.lacks_commit_weight
-            && self.get_required_commit_share(self.epoch()) >= 1.0
-            && self.table().compute_reported_risk(&self.genesis) < 1.0;
+            && self.get_required_commit_share(self.epoch(), &[]) >= 1.0
+            && self.table().compute_largest_share() < 2.0 / 3.0;
         (self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate) || is_commit_share_unattainable
     }
 

@@ -35,12 +35,8 @@ fn compute_decay(parameters: &Parameters, height_count: u64) -> f64 {
 
 impl VoteBasis {
     /// Returns the basis of a node that has stored none, and starts at `height`.
-    pub fn new(genesis: &Genesis, now: Now, height: u64, final_height: u64) -> Self {
-        // An earlier release has reported `final_height` with the reference hash rate of the chain.
-        if final_height > 0 {
-            return Self { decay_height: height, ..Self::default() };
-        }
-        // Stolen keys can certify a snapshot with any height and rate, so the genesis rate limits the latter.
+    pub fn new(genesis: &Genesis, now: Now, height: u64) -> Self {
+        // The snapshot may date from an outage, and stolen keys can certify one with any height and rate.
         let parameters = &genesis.parameters;
         let max_height = now.wall_ms.saturating_sub(genesis.timestamp_ms) / parameters.block_interval_ms;
         let genesis_rate = parameters.initial_vote_work as f64 * parameters.get_vote_rate();

@@ -8,7 +8,7 @@ use nilvara_consensus::{
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, Genesis, Hash, Parameters, PayloadCommitment, PeerId, Phase,
-    Profile, PublicKey, SecretKey, Signer, Vote,
+    Profile, PublicKey, SecretKey, Signer, SignerTable, Vote,
 };
 
 const STEP: Duration = Duration::from_millis(125);
@@ -22,6 +22,8 @@ pub struct Disk {
     final_block: Option<(u64, Hash)>,
     /// Where a restarted engine starts.
     pub snapshot: Option<ChainSnapshot>,
+    /// Of the epochs from 1 on.
+    pub tables: Vec<SignerTable>,
     pub previous_key: Option<SecretKey>,
 }
 
@@ -95,7 +97,12 @@ impl Cluster {
         clock_offset_ms: i64,
     ) -> Node {
         self.nonce += 1;
+        let epoch =
+            disk.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) / self.genesis.parameters.epoch_length;
+        let tables = [self.genesis.build_signer_table()].into_iter().chain(disk.tables.clone());
+        let previous_tables = Vec::from_iter(tables.take(epoch as usize));
         let setup = EngineSetup {
+            previous_tables: if previous_tables.len() as u64 == epoch { previous_tables } else { Vec::new() },
             signing_state: disk.signing_state.clone(),
             final_block: disk.final_block,
             snapshot: disk.snapshot.clone(),
@@ -258,6 +265,7 @@ impl Cluster {
                 if finalization.is_final {
                     node.disk.final_block = Some((header.height, header.compute_hash()));
                 }
+                node.disk.tables.extend(finalization.next_table);
                 node.disk.stored_blocks.extend(finalization.blocks);
                 node.disk.certificate = Some(finalization.proof.certificate);
             }

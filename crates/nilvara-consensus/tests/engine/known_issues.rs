@@ -2,7 +2,7 @@
 
 use crate::{
     cluster::Cluster,
-    signer_bound::{get_attacker_share, run_epochs, start_cluster},
+    signer_bound::{get_attacker_share, run_epochs, start_cluster, start_small_cluster},
 };
 
 #[test]
@@ -48,4 +48,18 @@ fn copied_keys_that_never_see_their_originals_finalize_no_second_history() {
     let height = [2, 3].map(|index| cluster.get_status(index).final_height).into_iter().min().unwrap() as usize;
     let [first, second] = [2, 3].map(|index| cluster.nodes[index].disk.stored_blocks[height - 1].0.hash());
     assert_eq!(first, second, "known issue: half of the weight signs on both sides of a partition");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn finality_resumes_by_itself_after_a_signer_has_left_a_network_far_below_its_reference_rate() {
+    let mut cluster = start_small_cluster();
+    cluster.nodes[3].is_paused = true;
+    run_epochs(&mut cluster, 4);
+    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
+    cluster.restart_node(0, None);
+    cluster.nodes[0].votes_per_step = 9;
+    cluster.run_seconds(25.0);
+    assert_eq!(cluster.get_status(0).withheld_reason, None, "the operator's setting must end it");
+    assert_eq!(cluster.get_status(1).withheld_reason, None, "known issue: it takes consensus.reference_hash_rate");
 }

@@ -1,8 +1,8 @@
 //! Section W and rules F1 and R2 over several signer windows. Nodes 0 and 1 are the attacker, with 25% of the hash rate.
 
-use nilvara_types::{Parameters, PendingReason, Profile};
+use nilvara_types::{Parameters, PendingReason, Profile, SecretKey};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Disk};
 
 const WINDOW_EPOCHS: u64 = 3;
 
@@ -113,16 +113,68 @@ fn signer_risk_covers_the_weight_that_the_attacker_mines_in_stalls() {
 }
 
 #[test]
-fn nothing_is_final_while_one_key_has_a_third_of_the_hash_rate() {
+fn a_key_with_a_third_of_the_hash_rate_counts_as_the_attackers() {
     let mut cluster = start_cluster();
     cluster.nodes[0].votes_per_step = 48;
     run_epochs(&mut cluster, WINDOW_EPOCHS + 2);
-    assert!(cluster.get_status(2).signing.largest_key_share > 0.4 && !is_finalizing(&mut cluster, 2));
-    assert_eq!(cluster.get_status(2).withheld_reason, Some(PendingReason::InsufficientSigners));
-    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 13);
-    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
-    assert!(is_finalizing(&mut cluster, 2));
+    assert!(cluster.get_status(2).signing.largest_key_share > 0.45 && is_finalizing(&mut cluster, 2));
+    // The remaining 77% are a quorum, of which that key could be all that a rival's shares.
+    cluster.nodes[5..].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(12.0);
+    let status = cluster.get_status(2);
+    assert!(status.withheld_reason.is_some() && status.committed_height > status.final_height + 8, "{status:?}");
     assert!(cluster.nodes[2].disk.stored_blocks.iter().all(|(_, risk)| risk.signer_risk <= 1e-9));
+}
+
+/// Returns four miners with 56% of the genesis rate, of which only node 0 is a founder.
+pub fn start_small_cluster() -> Cluster {
+    let mut cluster = Cluster::with_parameters(1, start_cluster().nodes[0].engine.genesis().parameters.clone());
+    for index in 0..3 {
+        let joiner = cluster.create_node(SecretKey::derive_insecure("joiner", index), Disk::default(), true);
+        cluster.nodes.push(joiner);
+    }
+    cluster.connect_nodes();
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 9);
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    assert!(is_finalizing(&mut cluster, 0));
+    cluster
+}
+
+#[test]
+fn finality_resumes_once_the_signers_of_a_boundary_with_too_few_commits_have_returned() {
+    for is_restarted in [false, true] {
+        let mut cluster = start_small_cluster();
+        cluster.nodes[3].side = 1;
+        run_epochs(&mut cluster, 1);
+        cluster.run_seconds(8.0);
+        assert!(!is_finalizing(&mut cluster, 0));
+        cluster.nodes[3].side = 0;
+        cluster.nodes[3].disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+        cluster.nodes[3].disk.certificate = None;
+        cluster.restart_node(3, None);
+        if is_restarted {
+            cluster.nodes[0].disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+            cluster.restart_node(0, None);
+        }
+        cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 9);
+        cluster.run_seconds(25.0);
+        assert!((0..4).all(|index| is_finalizing(&mut cluster, index)), "is_restarted {is_restarted}");
+    }
+}
+
+#[test]
+fn a_node_that_is_upgraded_during_an_outage_counts_the_lost_work() {
+    let mut cluster = start_cluster_with_outage();
+    // Earlier releases store no reference rate.
+    cluster.nodes[2].disk.signing_state = None;
+    cluster.nodes[2].disk.snapshot = cluster.nodes[2].latest_snapshot.clone();
+    cluster.restart_node(2, None);
+    cluster.nodes[2].votes_per_step = 7;
+    cluster.run_seconds(8.0);
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(12.0);
+    let status = cluster.get_status(2);
+    assert!(status.reference_vote_rate > 450.0 && status.committed_height > status.final_height + 8, "{status:?}");
 }
 
 #[test]

@@ -94,8 +94,10 @@ fn signing_records_have_one_encoding() {
     assert_eq!(nilvara_consensus::decode_lowered_risks(&basis), [(20, 1e-30)]);
     fuzz_decoder("signing state", Format::Binary, &[[basis, sample.clone()].concat(), sample], |bytes| {
         let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
-        let encoding = encode(&(SIGNING_STATE_VERSION, state, evidence));
-        assert!(if bytes[0] == SIGNING_STATE_VERSION { bytes == encoding } else { bytes.ends_with(&encoding) });
+        type Basis = (u8, [u64; 2], f64, bool, (Vec<(f32, f32)>, u64, Option<(u64, u128)>), Vec<(u64, f64)>);
+        let read_basis = || encode(&<Basis as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).unwrap());
+        let basis = if bytes[0] == SIGNING_STATE_VERSION { Vec::new() } else { read_basis() };
+        assert_eq!([basis, encode(&(SIGNING_STATE_VERSION, state, evidence))].concat(), bytes);
         true
     });
 }

@@ -124,6 +124,7 @@ impl Cluster {
         let node = &mut self.nodes[index];
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
         let setup = EngineSetup {
+            previous_tables: Vec::new(),
             previous_keyring: None,
             genesis: self.genesis.clone(),
             keyring: Arc::new(InsecureKeyring(node.key)),
