@@ -1,6 +1,6 @@
 //! A node for tests of the server and its clients: a real ledger, store and server, with consensus left to the test.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroU32, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::{Cursor, PeerView};
@@ -102,6 +102,16 @@ impl TestNode {
         founders: Vec<Signer>,
         further_balances: &[OpeningBalance],
     ) -> Self {
+        Self::start_with_capacity(network_name, config, founders, further_balances, None)
+    }
+
+    pub fn start_with_capacity(
+        network_name: &str,
+        config: ApiConfig,
+        founders: Vec<Signer>,
+        further_balances: &[OpeningBalance],
+        account_capacity: Option<NonZeroU32>,
+    ) -> Self {
         let list_balances =
             |account| (0..3).map(move |asset| OpeningBalance { account, asset, amount: OPENING_BALANCE });
         let balances: Vec<_> =
@@ -109,7 +119,8 @@ impl TestNode {
         let parameters =
             Parameters { epoch_length: EPOCH_LENGTH, snapshot_interval: EPOCH_LENGTH, ..Profile::Fast.to_parameters() };
         let currencies = ["USD", "EUR"].map(|code| Currency { code: code.into(), decimals: 2 });
-        let genesis = Arc::new(Genesis::new(network_name, 0, parameters, &currencies, founders, &balances));
+        let genesis = Genesis::new(network_name, 0, parameters, &currencies, founders, &balances);
+        let genesis = Arc::new(Genesis { account_capacity, ..genesis });
         let ledger = Ledger::from_genesis(genesis.clone(), &balances, MempoolLimits::default()).unwrap();
         let directory = TempDir::new().unwrap();
         let (store, _) =

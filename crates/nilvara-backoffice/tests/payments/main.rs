@@ -1,6 +1,7 @@
 //! Bulk payments and statements, against servers whose blocks each test controls.
 
 mod concurrency;
+mod known_issues;
 mod reruns;
 mod spreadsheets;
 

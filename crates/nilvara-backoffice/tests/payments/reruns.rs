@@ -52,7 +52,7 @@ async fn dry_run_does_not_report_the_state_of_a_partitioned_node() {
     assert!(error.is::<nilvara_backoffice::PendingTransferError>(), "{error}");
 }
 
-async fn prepare_file(node: &TestNode, path: &std::path::Path, predecessors: &Predecessors) -> Result<PaymentRun> {
+pub async fn prepare_file(node: &TestNode, path: &std::path::Path, predecessors: &Predecessors) -> Result<PaymentRun> {
     let file = PaymentFile::read(path, Default::default(), node.genesis())?;
     PaymentRun::prepare(create_client(&[node]), derive_account_key(0), file, create_scope(), predecessors).await
 }

@@ -9,4 +9,5 @@ mod proposals;
 mod repair;
 mod restarts;
 mod signer_bound;
+mod stolen_keys;
 mod vote_expiry;

@@ -354,6 +354,18 @@ fn an_adopted_block_that_is_only_prepared_becomes_final_on_the_old_node() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_successor_that_needs_allow_lost_finality_has_every_final_block() {
+    let fixture = create_fixture();
+    // The only signer loses its disk, and retires from an older backup.
+    let final_height = open_node(&fixture, 3).0.recovered.final_block.0;
+    let (mut backup, _directory) = open_node(&fixture, 1);
+    let successor = derive_own_successor(&mut backup);
+    assert!(successor.finality_risks[0].contains("expected at least a third"));
+    assert!(successor.last_header.height >= final_height, "known issue: no report has the block at {final_height}");
+}
+
+#[test]
 fn a_stopped_node_opens_its_store_with_the_configured_options() {
     let directory = tempfile::tempdir().unwrap();
     let mut config = write_config(&create_fixture(), directory.path());

@@ -211,3 +211,22 @@ fn copies_with_a_quorum_count_while_one_signer_is_absent() {
     (0..3).for_each(|index| node.sign_report(&get_keyring(&checkpoint, index), create_base(1), true, Duration::ZERO));
     assert_eq!(node.list_unreported_signers(1, Duration::ZERO).count(), 0, "known issue: they look like old backups");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn reports_that_are_replayed_to_a_backup_soon_after_the_decision_do_not_count() {
+    let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
+    let (keyring, base) = (get_keyring(&checkpoint, 0), create_base(1));
+    (0..4).for_each(|index| node.sign_report(&get_keyring(&checkpoint, index), base, true, Duration::from_secs(1_000)));
+    let reports = node.ballots.clone();
+    for index in 0..3 {
+        node.merge_ballots(&keyring, sign_ballot(&checkpoint, index, Ballot { step: Step::Accept, round: 0, base }))
+            .unwrap();
+    }
+    assert_eq!(node.find_decision(), Some(base));
+
+    let mut backup = create_agreement(Ballots::default());
+    backup.merge_ballots(&keyring, reports).unwrap();
+    let unreported_count = backup.list_unreported_signers(base.height, Duration::from_secs(1_030)).count();
+    assert_ne!(unreported_count, 0, "known issue: a report counts for 60 s, so the backup signs again");
+}

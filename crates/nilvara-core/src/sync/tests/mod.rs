@@ -440,3 +440,15 @@ fn every_decodable_request_gets_a_response() {
         answer_request(&history.genesis, &history, bytes).is_ok()
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_fork_by_the_keys_of_a_past_epoch_does_not_halt_a_node_without_a_checkpoint() {
+    let (mut own, rival) = (build_history(20), build_history(0).with_blocks(2, Some(2)));
+    // In the stored tables, the key that signs `rival` has no weight after epoch 0.
+    let new_key = nilvara_types::SecretKey::derive_insecure("replacement", 0).public_key();
+    own.epoch_proofs.iter_mut().for_each(|proof| proof.next_table.signers[0].key = new_key);
+    let mut driver = Driver::new(own, vec![create_honest_peer(&rival)], |_| ());
+    driver.run_until(10, |_| false);
+    assert!(driver.conflicts.is_empty(), "known issue: a key without weight halts the node");
+}
