@@ -17,3 +17,6 @@ breaks a stronger promise:
 
 The successor's genesis names the hash of the last adopted block, and `adopted.blocks` holds the blocks that lead to it. So their outcomes
 can be verified against the successor's network id, which `successor history` does. `outcomes.csv` lists them.
+
+An independent, model-run review agrees that the blocks must be adopted, and that old nodes cannot answer `final`. It notes that a receipt is
+impossible only against the old network id. One against the successor's is possible, and was not built.

@@ -23,3 +23,12 @@ node cannot tell apart, in one of which it must finalize.
 | A thief hands a stolen key's weight to its own key | The key is the only proof of ownership, so the thief equals an owner that replaces it. The weight ages out within one window unless the thief mines, as it would under the stolen key |
 
 `crates/nilvara-consensus/tests/engine/known_issues.rs` shows the first and the fifth row. The simulator's `stolen_keys` and `attacks` tests show the second and third.
+
+## An independent, model-run review
+
+It agrees on split keys, a third of the hash rate, too low a configured rate, and copies that never meet. It disagrees on three points, so these
+have a fix left to try:
+
+- The limit of 41% is a trade-off. Tolerated outages leave about 57% to the other miners, so a limit near 50% would cost only latency.
+- The argument on old keys holds only for an eclipsed node, or an attacker with more total work. Cumulative work separates two visible histories.
+- A recovery key that is committed in advance separates an owner from a thief, with new chain rules.

@@ -94,7 +94,9 @@ impl Client {
             transactions.push(TransactionBody { sequence, nonce: None, ..body.clone() }.sign(self.network_id(), key)?);
         }
         let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
-        let outcome = self.wait_for_ids(&[*id], has_won, options).await?.remove(0);
+        // On a retired network, an old cancellation can hold the slot of a payment of the successor.
+        let is_computed = has_won && self.get_account(&body.sender).await?.freshness.withheld_reason.is_none();
+        let outcome = self.wait_for_ids(&[*id], is_computed, options).await?.remove(0);
         let has_lost_shared_slot = (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane)
             && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id());
         if has_lost_shared_slot || outcome.reason == Some(Reason::GuardConflict) {

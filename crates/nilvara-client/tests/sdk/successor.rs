@@ -48,3 +48,15 @@ async fn predecessor_does_not_report_a_payment_of_its_successor_as_cancelled() {
     let client = create_client(&[&predecessor]);
     client.cancel_transaction(&derive_account_key(0), block.payload[0].id(), WAIT).await.unwrap_err();
 }
+
+#[tokio::test]
+async fn old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_successor() {
+    let (predecessor, (_, successor)) = (TestNode::start(), replace_network());
+    let (client, key) = (create_client(&[&predecessor]), derive_account_key(0));
+    let cancelled = predecessor.sign_transfer(0, 0, create_transfer(1, 7));
+    predecessor.finalize_until(client.cancel_transaction(&key, cancelled.id(), WAIT)).await.unwrap();
+    predecessor
+        .update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::InsufficientSigners));
+    let block = successor.finalize_transactions(&[successor.sign_transfer(0, 0, create_transfer(1, 6))]);
+    client.cancel_transaction(&key, block.payload[0].id(), WAIT).await.unwrap_err();
+}

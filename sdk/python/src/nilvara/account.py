@@ -158,7 +158,9 @@ class Account:
         key = key.with_address(self.address)
         fillers = [sign_transaction(self._genesis, key, lane, sequence, MAX_U64, [NOOP_TAG]) for sequence in sequences]
         has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
-        outcome = self._wait_for_outcome(transaction_id.lower(), timeout, is_computed=has_won)
+        # On a retired network, an old cancellation can hold the slot of a payment of the successor.
+        is_computed = has_won and fetch_account(self._pool, self.address)["withheld_reason"] is None
+        outcome = self._wait_for_outcome(transaction_id.lower(), timeout, is_computed)
         has_lost_shared_slot = lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id)
         if has_lost_shared_slot or outcome.reason == "guard_conflict":
             message = (
