@@ -15,7 +15,10 @@ use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::Instant};
 use tokio_util::sync::CancellationToken;
 
-use crate::error::{HttpError, Result};
+use crate::{
+    MAX_CLIENT_BACKLOG_BYTES,
+    error::{HttpError, Result},
+};
 
 /// A client is refused once it holds this multiple of the free amount, which is 3/4 of the capacity if it is alone.
 const CLIENT_SHARE_FACTOR: usize = 3;
@@ -24,6 +27,8 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A client's further jobs wait outside the worker pools, so they do not delay those of others.
 const MAX_CLIENT_JOB_COUNTS: [usize; 2] = [32, 4];
 const MAX_CLIENT_BLOCK_READER_COUNT: usize = 3;
+/// A client's further submissions wait outside the backend, so they do not cause the refusal of those of others.
+const MAX_CLIENT_SUBMISSION_BYTES: usize = MAX_CLIENT_BACKLOG_BYTES / 4 * 3;
 
 tokio::task_local! {
     /// The connection that the current task serves.
@@ -36,6 +41,8 @@ pub struct Client {
     /// By [`Pool`](crate::context::Pool).
     pub job_permits: [Semaphore; 2],
     pub block_reader_permits: Semaphore,
+    /// In the unit of [`compute_backlog_charge`](crate::compute_backlog_charge).
+    pub submission_permits: Arc<Semaphore>,
 }
 
 #[derive(Default)]
@@ -52,6 +59,7 @@ impl ClientTable {
                 address,
                 job_permits: MAX_CLIENT_JOB_COUNTS.map(Semaphore::new),
                 block_reader_permits: Semaphore::new(MAX_CLIENT_BLOCK_READER_COUNT),
+                submission_permits: Semaphore::new(MAX_CLIENT_SUBMISSION_BYTES).into(),
             });
             self.0.retain(|_, client| client.strong_count() > 0);
             self.0.insert(address, Arc::downgrade(&client));

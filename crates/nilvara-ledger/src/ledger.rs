@@ -92,7 +92,7 @@ impl Ledger {
         let (state, mut manifest_builder) = (State::new(initial), ManifestBuilder::default());
         // Hashes the keys now, which keeps that work out of the validation of the first snapshot block.
         let final_manifest = Some(manifest_builder.build_manifest(&state));
-        let mempool = Arc::new(RwLock::new(Mempool::new(limits, genesis.operation_fee)));
+        let mempool = Arc::new(RwLock::new(Mempool::new(limits, &genesis)));
         Self {
             genesis,
             state,
@@ -233,8 +233,7 @@ impl Ledger {
         }
         self.next_congestion_check_time = now + CONGESTION_CHECK_INTERVAL;
         let mempool = self.mempool.read();
-        let is_congested = mempool.is_congested(self.genesis.parameters.max_payload_bytes);
-        let oldest = is_congested.then(|| mempool.find_oldest_executable()).flatten();
+        let oldest = mempool.limits_any_sender().then(|| mempool.find_oldest_executable()).flatten();
         if std::mem::replace(&mut self.oldest_executable, oldest) != oldest || oldest.is_none() {
             return Vec::new();
         }

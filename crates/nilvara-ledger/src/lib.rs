@@ -27,6 +27,7 @@ mod reader;
 mod rows;
 mod selection;
 mod sequence_runs;
+mod shared_budget;
 mod snapshot;
 mod state;
 mod tables;

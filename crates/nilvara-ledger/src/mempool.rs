@@ -19,14 +19,15 @@ use crate::{
     pricing::compute_byte_reserve,
     selection::Candidates,
     sequence_runs::SequenceRuns,
+    shared_budget::SharedBudget,
     state::State,
     tables::Field,
 };
 
-/// A sender may hold this multiple of the free bytes: 80% of the mempool alone, while small senders still find space.
-const SENDER_SHARE_FACTOR: usize = 4;
-/// The multiple for a transaction that precedes a pending one of its lane, which cannot drain without it.
-const GAP_SHARE_FACTOR: usize = 64;
+/// A sender may hold four times the free bytes, so that small senders still find space, and at most half of the mempool.
+const SENDER_SHARE: SenderShare = SenderShare { free_bytes_factor: 4, eighth_count: 4 };
+/// The share for a transaction that precedes a pending one of its lane, which cannot drain without it.
+const GAP_FILL_SHARE: SenderShare = SenderShare { free_bytes_factor: 64, eighth_count: 5 };
 /// A transaction that may never execute may never pay, so it cannot use the last 1/4 of the mempool.
 const EXECUTABLE_RESERVE_DIVISOR: usize = 4;
 /// Once executable transactions fill two blocks or 1/2 of the mempool, a client's sender may hold only 1/4096 of it.
@@ -39,6 +40,13 @@ const GOSSIP_RESERVE_DIVISOR: usize = 3;
 /// A client's transaction may follow a gap only while unexecutable ones fill at most 1/8 of the mempool. They would
 /// otherwise take the space in which reordered gossip waits. See `journal/overload.md`.
 const CLIENT_GAP_DIVISOR: usize = 8;
+
+/// A limit on one sender's waiting bytes, from clients and from peers.
+struct SenderShare {
+    free_bytes_factor: usize,
+    /// In eighths of [`MempoolLimits::max_bytes`].
+    eighth_count: usize,
+}
 
 type EntryIndex = u32;
 type SenderIndex = u32;
@@ -83,7 +91,10 @@ struct Entry {
 #[derive(Default)]
 struct Sender {
     key: PublicKey,
-    waiting_bytes: usize,
+    /// The sender's parts of the budgets of [`Indexes`].
+    executable_bytes: usize,
+    executable_payload_bytes: usize,
+    unexecutable_bytes: usize,
     pending_fees: u128,
     pending_native_payments: u128,
     /// Only the transactions of rival blocks can make this overflow, which merely weakens [`Self::check_funds`].
@@ -95,6 +106,10 @@ struct Sender {
 }
 
 impl Sender {
+    fn get_waiting_bytes(&self) -> usize {
+        self.executable_bytes + self.unexecutable_bytes
+    }
+
     fn is_new_lane(&self, body: &TransactionBody) -> bool {
         body.sequence == 0 && !self.sequences.contains_range(body.lane, 0..1)
     }
@@ -123,14 +138,19 @@ struct Indexes {
     operation_fee: Amount,
     senders: HashedSlab<Sender>,
     waiting: ArrivalOrder,
-    waiting_bytes: usize,
-    /// The part of `waiting_bytes` whose entries have `was_executable`.
-    executable_bytes: usize,
+    /// The estimated memory of the waiting entries that have `was_executable`.
+    executable: SharedBudget,
     /// The encoded length of the same entries.
-    executable_payload_bytes: usize,
+    executable_payload: SharedBudget,
+    /// The estimated memory of the other waiting entries.
+    unexecutable: SharedBudget,
 }
 
 impl Indexes {
+    fn get_waiting_bytes(&self) -> usize {
+        self.executable.total_bytes + self.unexecutable.total_bytes
+    }
+
     /// Returns whether the entry's lane already had a pending sequence at or after its own.
     fn add_entry(&mut self, index: EntryIndex, entry: &Entry) -> bool {
         let body = entry.transaction.body();
@@ -147,9 +167,17 @@ impl Indexes {
         has_successors
     }
 
-    fn add_executable(&mut self, transaction: &Transaction) {
-        self.executable_bytes += estimate_memory(transaction);
-        self.executable_payload_bytes += transaction.encoded_length();
+    /// Adds a waiting entry to the budgets if `sign` is 1, and subtracts it if `sign` is -1.
+    fn charge_budgets(&mut self, entry: &Entry, sign: isize) {
+        let (sender, difference) =
+            (&mut self.senders[entry.sender], sign * estimate_memory(&entry.transaction) as isize);
+        if entry.was_executable {
+            self.executable.change_bytes(&mut sender.executable_bytes, difference);
+            let payload_difference = sign * entry.transaction.encoded_length() as isize;
+            self.executable_payload.change_bytes(&mut sender.executable_payload_bytes, payload_difference);
+        } else {
+            self.unexecutable.change_bytes(&mut sender.unexecutable_bytes, difference);
+        }
     }
 
     fn remove_entry(&mut self, entry: &Entry, is_last_of_slot: bool) {
@@ -168,24 +196,13 @@ impl Indexes {
     }
 
     fn add_waiting(&mut self, index: EntryIndex, entry: &Entry) {
-        let byte_count = estimate_memory(&entry.transaction);
         self.waiting.insert(entry.arrival, index);
-        self.waiting_bytes += byte_count;
-        if entry.was_executable {
-            self.add_executable(&entry.transaction);
-        }
-        self.senders[entry.sender].waiting_bytes += byte_count;
+        self.charge_budgets(entry, 1);
     }
 
     fn remove_waiting(&mut self, entry: &Entry) {
-        let byte_count = estimate_memory(&entry.transaction);
         self.waiting.remove(entry.arrival);
-        self.waiting_bytes -= byte_count;
-        if entry.was_executable {
-            self.executable_bytes -= byte_count;
-            self.executable_payload_bytes -= entry.transaction.encoded_length();
-        }
-        self.senders[entry.sender].waiting_bytes -= byte_count;
+        self.charge_budgets(entry, -1);
     }
 }
 
@@ -205,8 +222,16 @@ pub struct Mempool {
 }
 
 impl Mempool {
-    pub fn new(limits: MempoolLimits, operation_fee: Amount) -> Self {
-        Self { limits, indexes: Indexes { operation_fee, ..Indexes::default() }, ..Self::default() }
+    pub fn new(limits: MempoolLimits, genesis: &Genesis) -> Self {
+        let payload_bytes = genesis.parameters.max_payload_bytes.saturating_mul(CONGESTION_BLOCK_COUNT);
+        let indexes = Indexes {
+            operation_fee: genesis.operation_fee,
+            executable: SharedBudget::new(limits.max_bytes / CONGESTION_DIVISOR),
+            executable_payload: SharedBudget::new(payload_bytes.try_into().unwrap_or(usize::MAX)),
+            unexecutable: SharedBudget::new(limits.max_bytes / CLIENT_GAP_DIVISOR),
+            ..Indexes::default()
+        };
+        Self { limits, indexes, ..Self::default() }
     }
 
     /// Loads the entries of `batch` into the cache, for the reason given in [`crate::prefetch`].
@@ -224,7 +249,7 @@ impl Mempool {
         for sender in senders.into_iter().map(|index| &self.indexes.senders[index]) {
             black_box((
                 sender.key.0[0],
-                sender.waiting_bytes,
+                sender.get_waiting_bytes(),
                 sender.pending_fees,
                 sender.new_lane_count,
                 sender.sequences.is_empty(),
@@ -234,31 +259,56 @@ impl Mempool {
     }
 
     pub fn get_executable_payload_bytes(&self) -> u64 {
-        self.indexes.executable_payload_bytes as u64
+        self.indexes.executable_payload.total_bytes as u64
     }
 
-    pub fn is_congested(&self, max_payload_bytes: u64) -> bool {
-        self.indexes.executable_bytes > self.limits.max_bytes / CONGESTION_DIVISOR
-            || self.indexes.executable_payload_bytes as u64 > max_payload_bytes.saturating_mul(CONGESTION_BLOCK_COUNT)
+    /// Never holds because of one sender alone.
+    pub fn is_congested(&self) -> bool {
+        self.indexes.executable.is_exceeded() || self.indexes.executable_payload.is_exceeded()
+    }
+
+    /// Returns whether [`Self::check_congestion`] refuses some sender.
+    pub fn limits_any_sender(&self) -> bool {
+        self.indexes.executable.limits_any_sender() || self.indexes.executable_payload.limits_any_sender()
     }
 
     /// Refuses clients, those of busy senders first, while there is still space for what other nodes have accepted. A
     /// refused gossip transaction would leave a gap, behind which the rest of its lane could not execute.
-    pub fn check_congestion(&self, transaction: &Transaction, max_payload_bytes: u64) -> Result<(), AdmissionError> {
+    pub fn check_congestion(&self, transaction: &Transaction, follows_gap: bool) -> Result<(), AdmissionError> {
         let (body, max_bytes) = (transaction.body(), self.limits.max_bytes);
-        if !self.is_congested(max_payload_bytes) {
+        if !follows_gap && !self.limits_any_sender() {
             return Ok(());
         }
-        match self.find_sender(&body.sender) {
-            Some(sender) if sender.sequences.contains_at_or_after(body.lane, body.sequence) => Ok(()),
-            Some(sender) if sender.waiting_bytes > max_bytes / CONGESTED_SHARE_DIVISOR => {
-                Err(AdmissionError::SenderLimit)
+        let sender = self.find_sender(&body.sender).unwrap_or(&self.new_sender);
+        if self.is_congested() && !sender.sequences.contains_at_or_after(body.lane, body.sequence) {
+            if sender.get_waiting_bytes() > max_bytes / CONGESTED_SHARE_DIVISOR {
+                return Err(AdmissionError::SenderLimit);
             }
-            _ if self.indexes.executable_bytes > max_bytes - max_bytes / GOSSIP_RESERVE_DIVISOR => {
-                Err(AdmissionError::Full)
+            if self.indexes.executable.get_counted_bytes() > max_bytes - max_bytes / GOSSIP_RESERVE_DIVISOR {
+                return Err(AdmissionError::Full);
             }
-            _ => Ok(()),
         }
+        if follows_gap && self.indexes.unexecutable.is_exceeded() {
+            return Err(AdmissionError::Full);
+        }
+        self.check_client_share(sender, body, || follows_gap)
+    }
+
+    /// Refuses a client's transaction if its sender exceeds its share of a budget.
+    fn check_client_share(
+        &self,
+        sender: &Sender,
+        body: &TransactionBody,
+        follows_gap: impl FnOnce() -> bool,
+    ) -> Result<(), AdmissionError> {
+        let is_busy = self.indexes.executable.exceeds_share(sender.executable_bytes)
+            || self.indexes.executable_payload.exceeds_share(sender.executable_payload_bytes);
+        if (is_busy && !sender.sequences.contains_at_or_after(body.lane, body.sequence))
+            || (self.indexes.unexecutable.exceeds_share(sender.unexecutable_bytes) && follows_gap())
+        {
+            return Err(AdmissionError::SenderLimit);
+        }
+        Ok(())
     }
 
     /// Returns whether a sequence from `next_sequence` up to that of `transaction` has no pending transaction.
@@ -267,10 +317,6 @@ impl Mempool {
         let has_predecessors =
             |sender: &Sender| sender.sequences.contains_range(body.lane, next_sequence..body.sequence);
         body.sequence > next_sequence && !self.find_sender(&body.sender).is_some_and(has_predecessors)
-    }
-
-    pub fn refuses_client_gaps(&self) -> bool {
-        self.indexes.waiting_bytes - self.indexes.executable_bytes > self.limits.max_bytes / CLIENT_GAP_DIVISOR
     }
 
     /// Checks that there is space for a transaction that is not pending. Returns whether it is executable.
@@ -296,7 +342,7 @@ impl Mempool {
             return Err(AdmissionError::TooManyConflicts);
         }
         let byte_count = estimate_memory(transaction);
-        let free_bytes = self.limits.max_bytes.saturating_sub(self.indexes.waiting_bytes);
+        let free_bytes = self.limits.max_bytes.saturating_sub(self.indexes.get_waiting_bytes());
         let required = sender.pending_fees + sender.pending_native_payments + u128::from(body.fee);
         let is_executable = required <= u128::from(state.native_balance)
             && sender.sequences.contains_range(body.lane, state.next_sequence..body.sequence);
@@ -304,9 +350,12 @@ impl Mempool {
         if byte_count + reserved_bytes > free_bytes {
             return Err(AdmissionError::Full);
         }
-        let fits_share = |factor| sender.waiting_bytes + byte_count <= free_bytes.saturating_mul(factor);
+        let fits_share = |share: SenderShare| {
+            sender.get_waiting_bytes() + byte_count <= free_bytes.saturating_mul(share.free_bytes_factor)
+                && sender.get_waiting_bytes() < self.limits.max_bytes / 8 * share.eighth_count
+        };
         let fills_gap = || sender.sequences.contains_at_or_after(body.lane, body.sequence);
-        if fits_share(SENDER_SHARE_FACTOR) || (fits_share(GAP_SHARE_FACTOR) && fills_gap()) {
+        if fits_share(SENDER_SHARE) || (fits_share(GAP_FILL_SHARE) && fills_gap()) {
             Ok(is_executable)
         } else {
             Err(AdmissionError::SenderLimit)
@@ -336,6 +385,11 @@ impl Mempool {
         let sender = sender_index.map_or(&self.new_sender, |index| &self.indexes.senders[index]);
         sender.check_funds(body, state)?;
         let is_executable = self.check_sender_capacity(transaction, sender, rival_count, state)?;
+        if origin == Origin::Local {
+            // The precheck counts neither the rest of the request nor concurrent requests.
+            let follows_gap = || !sender.sequences.contains_range(body.lane, state.next_sequence..body.sequence);
+            self.check_client_share(sender, body, follows_gap)?;
+        }
         let mut arrival_time = now;
         if body.is_cancellation() {
             // Selection is oldest first, so this puts the cancellation before the transactions that it cancels.
@@ -434,7 +488,7 @@ impl Mempool {
         candidates.sort_by_key(|candidate| candidate.0);
         let (arrival_times, transactions) =
             candidates.into_iter().map(|(arrival, transaction)| (arrival.to_time(), transaction)).unzip();
-        Candidates { transactions, arrival_times, backlog_bytes: self.indexes.executable_payload_bytes as u64 }
+        Candidates { transactions, arrival_times, backlog_bytes: self.get_executable_payload_bytes() }
     }
 
     pub fn list_waiting(&self, arrived_by: Duration) -> impl Iterator<Item = &Transaction> {
@@ -522,8 +576,8 @@ impl Mempool {
     }
 
     pub fn get_usage(&self) -> MempoolUsage {
-        let Indexes { waiting, waiting_bytes, .. } = &self.indexes;
-        MempoolUsage { pending_count: self.entries.len(), waiting_count: waiting.len(), waiting_bytes: *waiting_bytes }
+        let (waiting_count, waiting_bytes) = (self.indexes.waiting.len(), self.indexes.get_waiting_bytes());
+        MempoolUsage { pending_count: self.entries.len(), waiting_count, waiting_bytes }
     }
 
     fn find_entry(&self, id: &TransactionId) -> Option<&Entry> {
@@ -597,9 +651,13 @@ impl Mempool {
             let oldest = self.list_entries(slot).min_by_key(|(_, entry)| entry.arrival.serial_number);
             let Some((index, _)) = oldest.filter(|(_, entry)| !entry.was_executable) else { return };
             let entry = &mut self.entries[index];
+            let is_waiting = entry.blocks.is_empty();
+            if is_waiting {
+                self.indexes.charge_budgets(entry, -1);
+            }
             entry.was_executable = true;
-            if entry.blocks.is_empty() {
-                self.indexes.add_executable(&entry.transaction);
+            if is_waiting {
+                self.indexes.charge_budgets(entry, 1);
             }
         }
     }

@@ -206,10 +206,7 @@ impl LedgerReader {
             if fee > balance {
                 return Err(AdmissionError::CannotPayFee { balance, required: fee.into() });
             }
-            mempool.check_congestion(transaction, self.genesis.parameters.max_payload_bytes)?;
-            if follows_gap && mempool.refuses_client_gaps() {
-                return Err(AdmissionError::Full);
-            }
+            mempool.check_congestion(transaction, follows_gap)?;
             let next_sequence = if follows_gap { next_sequence } else { sequence };
             mempool.check_capacity(
                 transaction,
@@ -234,7 +231,12 @@ impl LedgerReader {
 
     /// Returns whether [`Self::precheck_transactions`] refuses busy senders.
     pub fn is_congested(&self) -> bool {
-        self.mempool.read().is_congested(self.genesis.parameters.max_payload_bytes)
+        self.mempool.read().is_congested()
+    }
+
+    /// Like [`Self::is_congested`], but also holds if only one sender is refused.
+    pub fn limits_any_sender(&self) -> bool {
+        self.mempool.read().limits_any_sender()
     }
 
     /// Returns the encoded length of the executable transactions that no validated block contains.

@@ -126,6 +126,6 @@ impl Backend for NodeBackend {
     }
 
     fn encode_metrics(&self) -> String {
-        encode_metrics(&self.context, &self.network, self.is_congested())
+        encode_metrics(&self.context, &self.network, self.is_congested() || self.ledger().limits_any_sender())
     }
 }

@@ -12,7 +12,7 @@ use std::{
 
 use crossbeam_channel::Sender;
 use foldhash::HashMap;
-use nilvara_http::SubmitError;
+use nilvara_http::{MAX_CLIENT_BACKLOG_BYTES, SubmitError, compute_backlog_charge};
 use nilvara_ledger::estimate_memory;
 use nilvara_network::{Rate, TokenBucket};
 use nilvara_types::{Hash, NetworkId, Payload, PeerId, Transaction, verify_transactions};
@@ -37,7 +37,6 @@ const GOSSIP_BATCH_DELAY: Duration = Duration::from_millis(1);
 /// See `journal/network-cpu.md`.
 const SHARED_BATCH_DELAY_FACTOR: u32 = 4;
 /// Clients are refused long before gossip is dropped, so that overload stops where it enters the network.
-const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
 const MAX_GOSSIP_BACKLOG_BYTES: usize = 96 << 20;
 /// One honest peer can relay all the traffic, so its share is large.
 const MAX_PEER_BACKLOG_BYTES: usize = 64 << 20;
@@ -132,11 +131,10 @@ impl VerifierQueue {
 
     /// Returns `false`, and drops the submission, if the backlog or the submitting peer is at its limit.
     pub fn push_submission(&self, submission: Submission) -> bool {
-        let limit = match submission.submitter {
-            Submitter::Peer(_) => MAX_GOSSIP_BACKLOG_BYTES,
-            Submitter::Client(_) => MAX_CLIENT_BACKLOG_BYTES,
+        let (limit, byte_count) = match submission.submitter {
+            Submitter::Peer(_) => (MAX_GOSSIP_BACKLOG_BYTES, submission.transactions.iter().map(estimate_memory).sum()),
+            Submitter::Client(_) => (MAX_CLIENT_BACKLOG_BYTES, compute_backlog_charge(&submission.transactions)),
         };
-        let byte_count = submission.transactions.iter().map(estimate_memory).sum();
         let mut backlog = self.backlog.lock();
         if backlog.byte_count >= limit {
             return false;

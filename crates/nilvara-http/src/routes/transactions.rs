@@ -17,11 +17,12 @@ use nilvara_types::{Transaction, TransactionId, verify_transactions};
 
 use super::SharedContext;
 use crate::{
-    SubmitError,
+    SubmitError, compute_backlog_charge,
     context::{Context, Pool},
     error::{HttpError, Result, build_error_response},
     extract::{Path, Query, RequestBody, check_batch_length},
     history::AccountFilter,
+    limits::{CONNECTION, Permit},
     lookup::{Outcome, Record, find_records, find_typed_records, wait_for_statuses},
     submission_body::decode_submission,
 };
@@ -66,12 +67,12 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
         }
         return Err(HttpError(convert_error(&context, &SubmitError::Overloaded)));
     }
-    let memory_permit = context.decoded_bytes.acquire_permit(0)?;
+    let memory_permit = Arc::new(context.decoded_bytes.acquire_permit(0)?);
     let transactions = decode_submission(&body, &memory_permit)?;
     // A refusal after the submission would state that nothing was submitted.
     let permit = context.reserve_response((transactions.len() + 1) * MAX_STATUS_BYTES)?;
     let ids: Vec<_> = transactions.iter().map(|transaction| *transaction.id()).collect();
-    let answers = admit_transactions(&context, &transactions).await;
+    let answers = admit_transactions(&context, &transactions, memory_permit.clone()).await?;
     let records = find_records(&context, &ids).await?;
     let submissions = transactions.into_iter().zip(answers).zip(records);
     let submissions =
@@ -93,12 +94,21 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
 async fn admit_transactions(
     context: &Context,
     transactions: &[Transaction],
-) -> Vec<std::result::Result<(), SubmitError>> {
+    memory_permit: Arc<Permit>,
+) -> Result<Vec<std::result::Result<(), SubmitError>>> {
+    let permits = CONNECTION.get().client.submission_permits.clone();
+    let backlog_permit = permits.acquire_many_owned(compute_backlog_charge(transactions) as u32).await;
     if context.get_conflict_height().is_some() {
-        return vec![Err(SubmitError::Syncing); transactions.len()];
+        return Ok(vec![Err(SubmitError::Syncing); transactions.len()]);
     }
     let was_recent = context.check_recent().is_ok();
-    let mut answers = context.backend.submit_transactions(transactions.to_vec()).await;
+    let (backend, transactions) = (context.backend.clone(), transactions.to_vec());
+    // The backend keeps the transactions if the client disconnects, so the permits must outlive the request.
+    let submission = tokio::spawn(async move {
+        let _permits = (memory_permit, backlog_permit);
+        backend.submit_transactions(transactions).await
+    });
+    let mut answers = submission.await.map_err(HttpError::from_internal)?;
     let depends_on_state = |answer: &std::result::Result<_, _>| matches!(answer, Err(SubmitError::Admission(error)) if error.depends_on_state());
     if answers.iter().any(depends_on_state) {
         let stored_height = context.backend.store().get_stored_height();
@@ -109,7 +119,7 @@ async fn admit_transactions(
                 .for_each(|answer| *answer = Err(SubmitError::Syncing));
         }
     }
-    answers
+    Ok(answers)
 }
 
 /// The status of one transaction.
@@ -250,5 +260,34 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
             };
             ApiError::new(code, error)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+    use crate::{
+        MAX_CLIENT_BACKLOG_BYTES,
+        limits::ClientTable,
+        test_node::{TestNode, create_transfer},
+    };
+
+    #[tokio::test]
+    async fn one_client_cannot_fill_the_backlog_even_if_it_disconnects() {
+        let node = TestNode::start();
+        let (context, mut clients) = (node.create_context(), ClientTable::default());
+        let transactions = vec![node.sign_transfer(0, 0, create_transfer(1, 1)); 20_000];
+        assert_eq!(compute_backlog_charge(&transactions), MAX_CLIENT_BACKLOG_BYTES / 4);
+        let connections = [1, 1, 1, 1, 2].map(|host| clients.add_connection([192, 0, 2, host].into()));
+        // The test never yields, so the backend completes no submission.
+        let reaches_backend = || {
+            let permit = Arc::new(context.decoded_bytes.acquire_permit(0).unwrap());
+            assert!(admit_transactions(&context, &transactions, permit.clone()).now_or_never().is_none());
+            Arc::strong_count(&permit) == 2
+        };
+        let results = connections.clone().map(|connection| CONNECTION.sync_scope(connection, reaches_backend));
+        assert_eq!(results, [true, true, true, false, true]);
     }
 }

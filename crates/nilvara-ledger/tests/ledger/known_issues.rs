@@ -2,7 +2,6 @@
 
 use std::num::NonZeroU32;
 
-use nilvara_ledger::*;
 use nilvara_types::*;
 
 use crate::fixture::*;
@@ -23,21 +22,4 @@ fn one_account_cannot_use_up_the_capacity_for_new_accounts() {
     }
     let payment = create_transaction(1, 0, 0, &[create_transfer(1_000, NATIVE_ASSET, 1)]);
     assert_eq!(chain.settle_all(&[payment]), [], "known issue");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn one_request_cannot_close_the_mempool_to_other_senders() {
-    let mut setup = Setup::with_two_accounts();
-    setup.limits.max_bytes = 1 << 20;
-    let mut chain = setup.create_chain();
-    let reader = chain.ledger.reader();
-    let request =
-        Vec::from_iter((0..36).map(|sequence| create_transaction(0, 0, sequence, &vec![Operation::Noop; 256])));
-    for (transaction, result) in request.iter().zip(reader.precheck_transactions(&request)) {
-        if result.is_ok() {
-            chain.admit_one(transaction).unwrap();
-        }
-    }
-    assert_eq!(reader.precheck_transactions(&[create_noop(1, 0)]), [Ok(Admission::Admitted)], "known issue");
 }

@@ -7,6 +7,52 @@ use crate::fixture::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 
+fn create_three_senders() -> Setup {
+    Setup::new(&[0, 1, 2].map(|account| (account, NATIVE_ASSET, 1_000_000)))
+}
+
+/// Returns the no-ops with `sequences` of the accounts 0 and 2.
+fn create_busy_lanes(sequences: std::ops::Range<u64>) -> Vec<Transaction> {
+    sequences.flat_map(|sequence| [0, 2].map(|sender| create_noop(sender, sequence))).collect()
+}
+
+#[test]
+fn one_sender_cannot_close_the_mempool_to_other_senders() {
+    let mut setup = Setup::with_two_accounts();
+    setup.limits.max_bytes = 1 << 20;
+    // In order, behind a gap, and as fills of the gap before sequence 999.
+    for sequences in [Vec::from_iter(0..60), Vec::from_iter(1..60), [999].into_iter().chain(0..60).collect()] {
+        let create_large = |&sequence| create_transaction(0, 0, sequence, &vec![Operation::Noop; 256]);
+        let flood = Vec::from_iter(sequences.iter().map(create_large));
+        for (origin, max_payload_bytes) in [(Origin::Local, 1 << 20), (Origin::Peer, 1 << 20), (Origin::Peer, 6_000)] {
+            setup.genesis.parameters.max_payload_bytes = max_payload_bytes;
+            let mut ledger = setup.create_ledger().unwrap();
+            ledger.admit_transactions(&flood, origin, START);
+            for request in (0..20).rev().map(|sequence| [create_noop(1, sequence)]) {
+                assert_eq!(ledger.reader().precheck_transactions(&request), [Ok(Admitted)]);
+                assert_eq!(ledger.admit_transactions(&request, Origin::Local, START), [Ok(Admitted)]);
+            }
+            assert!(!ledger.reader().is_congested());
+        }
+    }
+}
+
+#[test]
+fn peers_have_space_for_all_that_one_request_adds() {
+    let mut setup = Setup::with_two_accounts();
+    setup.limits.max_bytes = 160 * estimate_memory(&create_noop(0, 0));
+    let request = Vec::from_iter((0..160).map(|sequence| create_noop(0, sequence)));
+    let admitted_counts = [Origin::Local, Origin::Peer].map(|origin| {
+        let mut chain = setup.create_chain();
+        chain.ledger.admit_transactions(&request, origin, START);
+        assert!(chain.ledger.reader().limits_any_sender());
+        let admitted_count = chain.append_final(&[], WHOLE_MEMPOOL).transactions.len();
+        assert!(!chain.ledger.reader().limits_any_sender());
+        admitted_count
+    });
+    assert_eq!(admitted_counts, [61, 80]);
+}
+
 #[test]
 fn precheck_and_admission_name_the_cause() {
     let mut chain = Setup::with_two_accounts().create_chain();
@@ -79,13 +125,12 @@ fn transactions_that_may_never_pay_cannot_fill_the_mempool() {
 
 #[test]
 fn a_reordered_lane_counts_as_congestion_and_clients_leave_a_reserve_to_gossip() {
-    let mut setup = Setup::with_two_accounts();
+    let mut setup = create_three_senders();
     setup.limits.max_bytes = 140 * estimate_memory(&create_noop(0, 0));
     let mut ledger = setup.create_ledger().unwrap();
-    let transactions: Vec<_> = (1..100).map(|sequence| create_noop(0, sequence)).collect();
-    ledger.admit_transactions(&transactions, Origin::Peer, START);
+    ledger.admit_transactions(&create_busy_lanes(1..50), Origin::Peer, START);
     assert!(!ledger.reader().is_congested());
-    ledger.admit_transactions(&[create_noop(0, 0)], Origin::Peer, START);
+    ledger.admit_transactions(&create_busy_lanes(0..1), Origin::Peer, START);
     assert!(ledger.reader().is_congested());
     assert_eq!(ledger.reader().precheck_transactions(&[create_noop(1, 0)])[0], Err(AdmissionError::Full));
     assert_eq!(ledger.admit_transactions(&[create_noop(1, 0)], Origin::Peer, START), [Ok(Admitted)]);
@@ -93,7 +138,7 @@ fn a_reordered_lane_counts_as_congestion_and_clients_leave_a_reserve_to_gossip()
 
 #[test]
 fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
-    let mut setup = Setup::with_two_accounts();
+    let mut setup = create_three_senders();
     for (max_bytes, max_payload_bytes, first_sequence, expected) in [
         (130_000, 1 << 20, 0, Err(AdmissionError::SenderLimit)),
         (1 << 20, 5_000, 0, Err(AdmissionError::SenderLimit)),
@@ -103,12 +148,12 @@ fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
     ] {
         (setup.limits.max_bytes, setup.genesis.parameters.max_payload_bytes) = (max_bytes, max_payload_bytes);
         let mut ledger = setup.create_ledger().unwrap();
-        let transactions: Vec<_> = (first_sequence..100).map(|sequence| create_noop(0, sequence)).collect();
+        let transactions = create_busy_lanes(first_sequence..50);
         ledger.admit_transactions(&transactions, Origin::Peer, START);
-        assert_eq!(ledger.reader().precheck_transactions(&[create_noop(0, 100)])[0], expected);
+        assert_eq!(ledger.reader().precheck_transactions(&[create_noop(0, 50)])[0], expected);
         assert_eq!(ledger.reader().precheck_transactions(&[create_noop(1, 0)])[0], Ok(Admitted));
-        assert_eq!(ledger.admit_transactions(&[create_noop(0, 101)], Origin::Peer, START), [Ok(Admitted)]);
-        assert_eq!(ledger.reader().precheck_transactions(&[create_noop(0, 100)])[0], Ok(Admitted));
+        assert_eq!(ledger.admit_transactions(&[create_noop(0, 51)], Origin::Peer, START), [Ok(Admitted)]);
+        assert_eq!(ledger.reader().precheck_transactions(&[create_noop(0, 50)])[0], Ok(Admitted));
     }
 }
 
@@ -116,10 +161,10 @@ fn congestion_refuses_busy_clients_before_gossip_and_gaps_do_not_cause_it() {
 fn a_mempool_full_of_gaps_accepts_a_request_in_order_and_refuses_further_gaps() {
     // At 150 of 200, `check_capacity` too refuses a transaction behind a gap.
     for gap_count in [26, 150] {
-        let mut setup = Setup::with_two_accounts();
+        let mut setup = create_three_senders();
         setup.limits.max_bytes = 200 * estimate_memory(&create_noop(0, 0));
         let mut ledger = setup.create_ledger().unwrap();
-        let transactions: Vec<_> = (10..10 + gap_count).map(|sequence| create_noop(0, sequence)).collect();
+        let transactions = create_busy_lanes(10..10 + gap_count / 2);
         assert!(ledger.admit_transactions(&transactions, Origin::Peer, START).iter().all(Result::is_ok));
         assert!(!ledger.reader().is_congested());
         let request = [(0, 0), (1, 0), (0, 1), (1, 1), (0, 3), (0, 4)];
@@ -246,11 +291,11 @@ fn eviction_removes_only_old_transactions_that_cannot_execute() {
 
 #[test]
 fn transactions_that_lost_their_funds_do_not_keep_the_mempool_congested() {
-    let mut setup = Setup::with_two_accounts();
+    let mut setup = create_three_senders();
     setup.limits.max_bytes = 1 << 20;
     let mut chain = setup.create_chain();
-    for sequence in 0..36 {
-        chain.admit_one(&create_transaction(0, 1, sequence, &vec![Operation::Noop; 256])).unwrap();
+    for (sender, sequence) in (0..18).flat_map(|sequence| [(0, sequence), (2, sequence)]) {
+        chain.admit_one(&create_transaction(sender, 1, sequence, &vec![Operation::Noop; 256])).unwrap();
     }
     let (reader, payment) = (chain.ledger.reader(), create_noop(1, 0));
     let run_eviction = |chain: &mut Chain, seconds: std::ops::Range<u64>| {
@@ -259,8 +304,10 @@ fn transactions_that_lost_their_funds_do_not_keep_the_mempool_congested() {
     assert_eq!(run_eviction(&mut chain, 0..5), 0);
     assert_eq!(reader.precheck_transactions(std::slice::from_ref(&payment)), [Err(AdmissionError::Full)]);
 
-    // Another node has accepted the transaction that takes the funds.
-    chain.settle_all(&[create_transaction(0, 0, 0, &[create_transfer(1, NATIVE_ASSET, 1_000_000 - FEE)])]);
+    // Another node has accepted the transactions that take the funds.
+    chain.settle_all(
+        &[0, 2].map(|sender| create_transaction(sender, 0, 0, &[create_transfer(1, NATIVE_ASSET, 1_000_000 - FEE)])),
+    );
     assert_eq!(run_eviction(&mut chain, 5..8), 36);
     assert_eq!([(); 2].map(|()| chain.ledger.take_evicted().len()), [36, 0]);
     assert_eq!(reader.precheck_transactions(&[payment]), [Ok(Admission::Admitted)]);
