@@ -26,4 +26,5 @@ mod worker_pool;
 
 pub use backend::*;
 pub use descriptors::check_descriptor_limit;
+pub use past_balances::write_closing_state;
 pub use server::serve_api;

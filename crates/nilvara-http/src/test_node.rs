@@ -335,6 +335,7 @@ impl TestNode {
         store
             .install_snapshot(&metadata, [].into_iter(), BLOCK_RISK, &source.certify_block(&block), &epoch_proofs)
             .unwrap();
+        crate::write_closing_state(&self.backend.ledger, &self.backend.store);
         ledger.install_snapshot(importer).unwrap();
         self.report_final_block(ledger);
     }

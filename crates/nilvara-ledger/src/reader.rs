@@ -7,8 +7,8 @@ use std::{
 
 use foldhash::HashSet;
 use nilvara_types::{
-    Amount, AssetId, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET, OpeningBalance, Operation, PublicKey,
-    SigningPolicy, Transaction, TransactionId,
+    Amount, Asset, AssetId, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET, OpeningBalance, Operation,
+    PublicKey, SigningPolicy, Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
@@ -90,6 +90,35 @@ impl LedgerReader {
         account.issued_balances.sort_unstable();
         account.supplies.sort_unstable();
         account
+    }
+
+    /// Returns the index and the asset of each cell that holds a balance of `key`, by ascending index. A cell of the final
+    /// state keeps its index in every later state.
+    pub fn list_balance_cells(&self, key: &PublicKey) -> Vec<(usize, Asset)> {
+        let tables = self.tables.read();
+        let cells = tables.find_account(key).into_iter().flat_map(|index| tables.list_cells(index));
+        let mut balance_cells = Vec::from_iter(cells.filter_map(|cell| {
+            let asset = match cell.get_key().field {
+                Field::Balance(asset) => Asset::Genesis(asset),
+                Field::IssuedBalance(index) => tables.currencies.get_currency(index).into(),
+                Field::Sequence(_) | Field::Attribute(_) => return None,
+            };
+            // An issuer's cell holds the supply.
+            (!asset.is_issued_by(key)).then_some((tables.find_cell(cell.get_key())? as usize, asset))
+        }));
+        drop(tables);
+        balance_cells.sort_unstable_by_key(|cell| cell.0);
+        balance_cells
+    }
+
+    pub fn get_final_height_and_cell_count(&self) -> (u64, usize) {
+        let tables = self.tables.read();
+        (tables.final_height, tables.final_counts.cells)
+    }
+
+    /// Returns the final values of the cells with `indexes`.
+    pub fn list_cell_values(&self, indexes: Range<usize>) -> Vec<u64> {
+        self.tables.read().cells.iter_from(indexes.start).take(indexes.len()).map(|cell| cell.final_value).collect()
     }
 
     /// Returns the opening balances of a network that continues the final state, with its issued currencies and signing

@@ -290,6 +290,7 @@ impl LedgerWorker {
         &mut self,
         VerifiedSnapshot { metadata, importer, .. }: VerifiedSnapshot,
     ) -> anyhow::Result<()> {
+        nilvara_http::write_closing_state(&self.context.ledger, &self.context.store);
         self.ledger.install_snapshot(importer)?;
         tracing::info!(height = metadata.block.height(), "installed a snapshot");
         let snapshot = Some(ChainSnapshot { block: metadata.block, chain_state: metadata.chain_state });

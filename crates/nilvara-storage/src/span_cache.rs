@@ -54,6 +54,16 @@ impl StoreReader {
         }
     }
 
+    /// Deletes each value whose kind starts with `kind_prefix`, if the last height of its span satisfies `predicate`.
+    pub fn remove_span_values(&self, kind_prefix: &str, predicate: impl Fn(u64) -> bool) -> Result<()> {
+        let parse_last_height = |path: &PathBuf| {
+            let (last_height, rest) = path.file_name()?.to_str()?.split_once("-from-")?;
+            rest.split_once('-')?.1.starts_with(kind_prefix).then(|| last_height.parse().ok())?
+        };
+        let paths = list_files(&self.get_span_directory(), SPAN_EXTENSION)?.into_iter();
+        paths.filter(|path| parse_last_height(path).is_some_and(&predicate)).try_for_each(|path| remove_file(&path))
+    }
+
     /// Deletes the values of the spans that end below `height`.
     pub fn remove_span_values_below(&self, height: u64) -> Result<()> {
         let directory = self.get_span_directory();

@@ -1,8 +1,9 @@
 //! An account's balances at a past height: those of a later sample, less the changes in between. Below a gap in
-//! the stored blocks, the opening balances plus the changes since.
+//! the stored blocks without a closing state, the opening balances plus the changes since.
 //!
 //! See `journal/past-balances.md`.
 
+mod closing_state;
 mod maintenance;
 mod opening_state;
 mod rewards;
@@ -11,6 +12,8 @@ mod vote_counts;
 
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
+use closing_state::find_closing_sample;
+pub use closing_state::write_closing_state;
 pub use maintenance::maintain_caches;
 use nilvara_api::list_legs;
 use nilvara_types::{Amount, Asset, PublicKey};
@@ -42,7 +45,11 @@ pub async fn compute_past_balances(
     height: u64,
 ) -> Result<BTreeMap<String, Amount>> {
     context.check_final(height)?;
-    let (mut balances, changes) = match find_next_sample(context, account, height).await? {
+    let mut sample = find_next_sample(context, account, height).await?;
+    if sample.is_none() {
+        sample = find_closing_sample(context, account, height).await?;
+    }
+    let (mut balances, changes) = match sample {
         Some(sample) => {
             let changes = sum_changes(context, account, height + 1..=sample.height).await?;
             (

@@ -19,7 +19,7 @@ const BALANCE_COUNT_PER_HEIGHT: usize = 32;
 /// The positive balances of `account` after the block at `height`.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Sample {
-    account: PublicKey,
+    pub account: PublicKey,
     pub height: u64,
     pub balances: Vec<(String, Amount)>,
 }

@@ -151,14 +151,27 @@ async fn past_balances_count_only_the_rewards_that_the_supply_allowed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn balances_between_two_gaps_are_available() {
-    let ((source, _), (node, client)) = (start_node(), start_node());
+    let ((source, source_client), (node, client)) = (start_node(), start_node());
     (0..EPOCH_LENGTH).for_each(|_| drop(source.finalize_mempool()));
     node.install_snapshot(&source);
-    (0..2).for_each(|_| node.finalize_block(&source.finalize_mempool()));
-    (2..EPOCH_LENGTH).for_each(|_| drop(source.finalize_mempool()));
+    for (sequence, transfer) in (0..).zip(create_unsigned_transfers(EPOCH_LENGTH)) {
+        let asset = nilvara_types::IssuedCurrency::new(&format!("C{sequence}"), derive_address(2)).unwrap().into();
+        let issue = source.sign_transfer(2, sequence, nilvara_types::Transfer { asset, ..create_transfer(1, 7) });
+        let block = source.finalize_transactions(&[transfer, issue]);
+        if sequence < 2 {
+            node.finalize_block(&block);
+        }
+    }
     node.install_snapshot(&source);
-    client.get_block_transactions(EPOCH_LENGTH + 1, Default::default()).await.unwrap();
-    client.get_balances(&derive_address(1), EPOCH_LENGTH + 1).await.expect("known issue");
+    for address in [0, 1, 2, 9].map(derive_address).into_iter().chain([node.genesis().founders[0].key]) {
+        for height in EPOCH_LENGTH..=EPOCH_LENGTH + 2 {
+            let expected = source_client.get_balances(&address, height).await.unwrap().balances;
+            assert_eq!(client.get_balances(&address, height).await.unwrap().balances, expected);
+        }
+        for height in [EPOCH_LENGTH - 1, EPOCH_LENGTH + 3] {
+            let error = client.get_balances(&address, height).await.unwrap_err();
+            assert_eq!(error.get_code(), Some(ErrorCode::HistoryUnavailable));
+        }
+    }
 }
