@@ -25,6 +25,9 @@ pub struct MempoolLimits {
     /// The limit on the estimated memory of the waiting transactions: those that no validated block contains. A
     /// transaction with one transfer counts as about 850 bytes.
     pub max_bytes: usize,
+    /// Once the state has this many cells, `max_bytes` limits clients by all pending transactions, including those of
+    /// tentative blocks. See `journal/bug-ledger-k56-full-state-under-overload.md`.
+    pub large_state_cell_count: usize,
     /// How long a transaction may wait behind a sequence gap, or without the funds for its fee.
     pub stale_timeout: Duration,
     /// How long a transaction waits for the funds of its payments before a leader includes it as rejected.
@@ -33,7 +36,12 @@ pub struct MempoolLimits {
 
 impl Default for MempoolLimits {
     fn default() -> Self {
-        Self { max_bytes: 256 << 20, stale_timeout: Duration::from_secs(300), funding_timeout: Duration::from_secs(3) }
+        Self {
+            max_bytes: 256 << 20,
+            large_state_cell_count: 12_000_000,
+            stale_timeout: Duration::from_secs(300),
+            funding_timeout: Duration::from_secs(3),
+        }
     }
 }
 

@@ -151,6 +151,7 @@ impl Ledger {
         now: Duration,
     ) -> Vec<Result<Admission, AdmissionError>> {
         let tables = self.state.tables.read();
+        self.mempool.write().state_cell_count = tables.final_counts.cells;
         let mut results = Vec::with_capacity(transactions.len());
         for batch in split_batches(transactions) {
             prefetch_senders(&tables, &self.state.tip, batch);

@@ -1,7 +1,8 @@
 //! Every pending transaction: those admitted from clients and peers, and those of validated tentative blocks.
 //!
-//! An admitted transaction is *waiting* while no validated block contains it. Only waiting transactions count against
-//! the limit. An admitted transaction leaves when a final block consumes its slot, or when it is evicted as stale.
+//! An admitted transaction is *waiting* while no validated block contains it. Unless the state is large, only waiting
+//! transactions count against the limit. An admitted transaction leaves when a final block consumes its slot, or when it
+//! is evicted as stale.
 
 use std::{hash::BuildHasher, hint::black_box, num::Wrapping, ops::RangeInclusive, sync::Arc, time::Duration};
 
@@ -40,6 +41,8 @@ const GOSSIP_RESERVE_DIVISOR: usize = 3;
 /// A client's transaction may follow a gap only while unexecutable ones fill at most 1/8 of the mempool. They would
 /// otherwise take the space in which reordered gossip waits. See `journal/overload.md`.
 const CLIENT_GAP_DIVISOR: usize = 8;
+/// Beside a large state, small senders may exceed the limit on all pending transactions by 1/4.
+const PENDING_MARGIN_DIVISOR: usize = 4;
 
 /// A limit on one sender's waiting bytes, from clients and from peers.
 struct SenderShare {
@@ -95,6 +98,7 @@ struct Sender {
     executable_bytes: usize,
     executable_payload_bytes: usize,
     unexecutable_bytes: usize,
+    pending_bytes: usize,
     pending_fees: u128,
     pending_native_payments: u128,
     /// Only the transactions of rival blocks can make this overflow, which merely weakens [`Self::check_funds`].
@@ -144,6 +148,8 @@ struct Indexes {
     executable_payload: SharedBudget,
     /// The estimated memory of the other waiting entries.
     unexecutable: SharedBudget,
+    /// The estimated memory of all entries, including those of tentative blocks.
+    pending: SharedBudget,
 }
 
 impl Indexes {
@@ -155,6 +161,7 @@ impl Indexes {
     fn add_entry(&mut self, index: EntryIndex, entry: &Entry) -> bool {
         let body = entry.transaction.body();
         let sender = &mut self.senders[entry.sender];
+        self.pending.change_bytes(&mut sender.pending_bytes, estimate_memory(&entry.transaction) as isize);
         sender.pending_fees += u128::from(body.fee);
         sender.pending_byte_reserve += compute_byte_reserve(self.operation_fee, &entry.transaction);
         sender.pending_native_payments += sum_native_payments(body);
@@ -186,6 +193,7 @@ impl Indexes {
         }
         let body = entry.transaction.body();
         let sender = &mut self.senders[entry.sender];
+        self.pending.change_bytes(&mut sender.pending_bytes, -(estimate_memory(&entry.transaction) as isize));
         sender.pending_fees -= u128::from(body.fee);
         sender.pending_byte_reserve -= compute_byte_reserve(self.operation_fee, &entry.transaction);
         sender.pending_native_payments -= sum_native_payments(body);
@@ -212,6 +220,8 @@ pub struct Mempool {
     /// Local transactions that arrived at or after this time are no candidates.
     pub unsent_time: Option<Duration>,
     pub dropped_ids: DroppedIds,
+    /// The number of cells of the final state at the last admission.
+    pub state_cell_count: usize,
     /// By the hash of the slot.
     entries: HashedSlab<Entry>,
     hasher: RandomState,
@@ -229,6 +239,7 @@ impl Mempool {
             executable: SharedBudget::new(limits.max_bytes / CONGESTION_DIVISOR),
             executable_payload: SharedBudget::new(payload_bytes.try_into().unwrap_or(usize::MAX)),
             unexecutable: SharedBudget::new(limits.max_bytes / CLIENT_GAP_DIVISOR),
+            pending: SharedBudget::new(limits.max_bytes),
             ..Indexes::default()
         };
         Self { limits, indexes, ..Self::default() }
@@ -262,14 +273,23 @@ impl Mempool {
         self.indexes.executable_payload.total_bytes as u64
     }
 
+    /// Returns whether the state leaves too little memory for full tentative blocks beside a full mempool.
+    fn has_large_state(&self) -> bool {
+        self.state_cell_count >= self.limits.large_state_cell_count
+    }
+
     /// Never holds because of one sender alone.
     pub fn is_congested(&self) -> bool {
-        self.indexes.executable.is_exceeded() || self.indexes.executable_payload.is_exceeded()
+        self.indexes.executable.is_exceeded()
+            || self.indexes.executable_payload.is_exceeded()
+            || (self.has_large_state() && self.indexes.pending.is_exceeded())
     }
 
     /// Returns whether [`Self::check_congestion`] refuses some sender.
     pub fn limits_any_sender(&self) -> bool {
-        self.indexes.executable.limits_any_sender() || self.indexes.executable_payload.limits_any_sender()
+        self.indexes.executable.limits_any_sender()
+            || self.indexes.executable_payload.limits_any_sender()
+            || (self.has_large_state() && self.indexes.pending.limits_any_sender())
     }
 
     /// Refuses clients, those of busy senders first, while there is still space for what other nodes have accepted. A
@@ -294,17 +314,25 @@ impl Mempool {
         self.check_client_share(sender, body, || follows_gap)
     }
 
-    /// Refuses a client's transaction if its sender exceeds its share of a budget.
+    /// Refuses a client's transaction if its sender exceeds its share of a budget, or if no memory remains beside a large state.
     fn check_client_share(
         &self,
         sender: &Sender,
         body: &TransactionBody,
         follows_gap: impl FnOnce() -> bool,
     ) -> Result<(), AdmissionError> {
+        let (pending, max_bytes) = (&self.indexes.pending, self.limits.max_bytes);
+        // Gap fills are not exempt: the waiting transactions alone cannot reach this limit.
+        if self.has_large_state()
+            && pending.get_counted_bytes().saturating_sub(max_bytes) > max_bytes / PENDING_MARGIN_DIVISOR
+        {
+            return Err(AdmissionError::Full);
+        }
         let is_busy = self.indexes.executable.exceeds_share(sender.executable_bytes)
             || self.indexes.executable_payload.exceeds_share(sender.executable_payload_bytes);
         if (is_busy && !sender.sequences.contains_at_or_after(body.lane, body.sequence))
             || (self.indexes.unexecutable.exceeds_share(sender.unexecutable_bytes) && follows_gap())
+            || (self.has_large_state() && pending.exceeds_share(sender.pending_bytes))
         {
             return Err(AdmissionError::SenderLimit);
         }

@@ -312,3 +312,25 @@ fn transactions_that_lost_their_funds_do_not_keep_the_mempool_congested() {
     assert_eq!([(); 2].map(|()| chain.ledger.take_evicted().len()), [36, 0]);
     assert_eq!(reader.precheck_transactions(&[payment]), [Ok(Admission::Admitted)]);
 }
+
+#[test]
+fn tentative_blocks_count_against_the_limit_beside_a_large_state() {
+    let mut setup = Setup::new(&Vec::from_iter((0..200).map(|account| (account, NATIVE_ASSET, 100_000))));
+    setup.limits.max_bytes = 100 * estimate_memory(&create_noop(0, 0));
+    for (large_state_cell_count, sender_count, expected) in
+        [(201, 200, (200, false)), (200, 200, (126, true)), (200, 1, (76, false))]
+    {
+        setup.limits.large_state_cell_count = large_state_cell_count;
+        let mut chain = setup.create_chain();
+        let (reader, mut tip) = (chain.ledger.reader(), chain.final_block.clone());
+        let transactions =
+            Vec::from_iter((0..200).map(|index| create_noop(index % sender_count, (index / sender_count).into())));
+        for request in transactions.chunks(20) {
+            chain.ledger.admit_transactions(request, Origin::Local, START);
+            tip = chain.propose_on(&tip, &[], WHOLE_MEMPOOL).0;
+        }
+        assert_eq!((reader.get_mempool_usage().pending_count, reader.is_congested()), expected);
+        chain.append_final(&[], WHOLE_MEMPOOL);
+        assert!(!reader.limits_any_sender());
+    }
+}
