@@ -1,0 +1,17 @@
+# A withdrawn offer reads `unknown` by its id (open)
+
+**Symptom.** After a withdrawal is final, the id of the offer's acceptance is `unknown`, although it can never move funds.
+
+**Cause.** No block contains that transaction, and the state marks a hash of the terms, which the id does not reveal.
+
+**Tried**, on paper:
+
+| Option | Why it fails |
+|---|---|
+| Index withdrawals by that id, and answer `rejected` at the withdrawal's position | `rejected` is permanent, and says that the sequence number is used. The taker's is not. A later block can contain the acceptance, with a fee and another position, or a rival, which makes the reason `conflict` |
+| `rejected` without a position | A taker would continue with its next sequence number, behind a gap |
+| Let the withdrawal consume the taker's slot | A new chain rule, with which anyone could cancel another account's payment |
+
+`unknown` is the only present status that holds in every continuation. The withdrawal's own id is `final`, and has a receipt.
+
+**Test.** `tests/known_issues/test_withdrawn_offer.py` is expected to fail.
