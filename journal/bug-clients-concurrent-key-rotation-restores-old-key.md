@@ -11,7 +11,9 @@ compare-and-swap. `key rotate` reads again after a conflict.
 
 **Tried.** On paper: lane 0 for every change is exact, but rejects payments, and starves on a busy account. Lane 65535 at any
 price lets a third party block the rotation of a poor account. A guard cannot accompany a policy. An exact fix needs the
-expected policy in the operation, which is a new transaction version.
+expected policy in the operation, which is a new transaction version. A rule of the mempool fails too: a change in lane 65535 has the
+same bytes whether it was prepared before or after one in a reused lane. A no-op that first consumes the reused lane's slot needs a second
+round of signatures, and can reject a payment.
 
 **Test.** `concurrent_rotations_replace_both_keys`, `test_one_of_two_policy_changes_from_one_state_settles`.
 

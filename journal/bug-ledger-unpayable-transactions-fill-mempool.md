@@ -18,5 +18,5 @@ the debited accounts at each block would cover only the first, and cost time in 
 **Cost.** One scan of the mempool per second while it is congested and does not drain. An honest sender whose funds left by
 another route has to resend sooner.
 
-**What remains.** Clients get HTTP 429 from the submission until the eviction, which is a few seconds. A sender can repeat
-that for the price of a few fees and new reserves.
+**What remains.** Clients get HTTP 429 from the submission until the eviction, which is a few seconds. Several senders can repeat
+that for the price of a few fees and new reserves. One cannot: see `bug-ledger-one-sender-closes-mempool.md`.

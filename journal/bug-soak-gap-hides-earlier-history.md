@@ -14,5 +14,4 @@ history. Samples below a gap are kept.
 
 **Cost.** Such a balance takes time in proportion to the account's earlier rows. The first one loads the opening state, which stays in memory.
 
-**What remains.** Between two gaps, or between a pruned start and a gap, events are served but balances only where a sample exists.
-Peers are offered only the range above the last gap.
+**What remains.** Peers are offered only the range above the last gap. For balances between two gaps, see `bug-http-no-balances-between-gaps.md`.
