@@ -134,6 +134,15 @@ impl FinalityState {
     }
 }
 
+/// A backend refuses clients once the transactions that await verification are charged this many bytes.
+pub const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
+
+/// Returns the charge of a client's submission against [`MAX_CLIENT_BACKLOG_BYTES`]: its estimated memory, up to a
+/// quarter of that limit. The server's limit on decoded transactions bounds the remaining memory.
+pub fn compute_backlog_charge(transactions: &[Transaction]) -> usize {
+    transactions.iter().map(nilvara_ledger::estimate_memory).sum::<usize>().min(MAX_CLIENT_BACKLOG_BYTES / 4)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -150,13 +159,4 @@ mod tests {
             }
         }
     }
-}
-
-/// A backend refuses clients once the transactions that await verification are charged this many bytes.
-pub const MAX_CLIENT_BACKLOG_BYTES: usize = 16 << 20;
-
-/// Returns the charge of a client's submission against [`MAX_CLIENT_BACKLOG_BYTES`]: its estimated memory, up to a
-/// quarter of that limit. The server's limit on decoded transactions bounds the remaining memory.
-pub fn compute_backlog_charge(transactions: &[Transaction]) -> usize {
-    transactions.iter().map(nilvara_ledger::estimate_memory).sum::<usize>().min(MAX_CLIENT_BACKLOG_BYTES / 4)
 }
