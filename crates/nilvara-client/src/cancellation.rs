@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
-use nilvara_api::{MAX_BATCH_LENGTH, Reason, Status, TransactionStatus};
-use nilvara_types::{Approvals, LaneKey, Operation, PublicKey, SecretKey, TransactionBody, TransactionId};
+use nilvara_api::{Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus};
+use nilvara_types::{
+    Approvals, LaneKey, Operation, PublicKey, SecretKey, Transaction, TransactionBody, TransactionId, Transfer,
+};
 
 use crate::{
-    Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, Offer, WaitOptions,
-    draft::IMMEDIATE_VALIDITY,
+    Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, Offer, PaymentJournal, WaitOptions,
+    draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
 };
 
 /// The permanent result of a cancellation or a withdrawal.
@@ -41,8 +43,51 @@ pub enum CancellationError {
          cancel the payment's latest transaction id"
     )]
     PaymentMayContinue(TransactionId),
+    #[error(
+        "transaction {id} never moves funds, but the final or pending transaction {other_id} may be another attempt of \
+         the same payment; look up the payment's reference with `nilvara find`"
+    )]
+    OtherAttempt { id: TransactionId, other_id: Box<TransactionId> },
+    #[error(
+        "transaction {0} never moves funds, but no node with advancing finality shows whether another attempt has made \
+         its payment; repeat the cancellation"
+    )]
+    StaleLane(TransactionId),
     #[error("the withdrawal is {0}, so the offer is still open")]
     WithdrawalRejected(String),
+}
+
+/// The parts of a transaction in a shared lane that identify its payments.
+struct Attempt {
+    id: TransactionId,
+    nonce: Option<u64>,
+    rows: Vec<IndexKey>,
+}
+
+impl Attempt {
+    fn new(id: TransactionId, nonce: Option<u64>, transfers: impl Iterator<Item = Transfer>) -> Self {
+        Self { id, nonce, rows: transfers.map(|transfer| IndexKey::from_row(&transfer)).collect() }
+    }
+
+    fn from_transaction(transaction: &Transaction) -> Self {
+        let transfers = transaction.body().operations.iter().filter_map(|operation| match operation {
+            Operation::Transfer(transfer) => Some(transfer.clone()),
+            _ => None,
+        });
+        Self::new(*transaction.id(), transaction.body().nonce, transfers)
+    }
+
+    /// Returns whether this can be an attempt of a payment of the transaction at `sequence`. `target` is its content, if
+    /// that is known.
+    fn may_share_payment(&self, sequence: u64, target: Option<&Self>) -> bool {
+        !self.rows.is_empty()
+            && match target {
+                Some(Self { nonce: Some(nonce), .. }) => self.nonce == Some(*nonce),
+                Some(target) => self.rows.iter().any(|row| target.rows.contains(row)),
+                // Only a transaction with a nonce is signed before the lower sequence numbers are final.
+                None => self.nonce.is_some() || self.id.sequence > sequence,
+            }
+    }
 }
 
 impl Client {
@@ -93,16 +138,65 @@ impl Client {
         for sequence in gaps.into_iter().flatten() {
             transactions.push(TransactionBody { sequence, nonce: None, ..body.clone() }.sign(self.network_id(), key)?);
         }
+        let is_shared_lane = (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane);
+        let mut target = PaymentJournal::default().find_transaction(self.network_id(), id);
+        if is_shared_lane && target.is_none() {
+            // The nodes discard the target's content once it has lost its slot.
+            let pending = self.get_lane_head(&body.sender, body.lane).await?.pending_transactions;
+            target = pending.into_iter().map(|encoded| encoded.0).find(|transaction| transaction.id() == id);
+        }
         let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
+        // Fails for a mistyped id whose original has reached a node during the wait.
+        self.get_transaction(id).await?;
+        let accounts = self.list_account_views(&body.sender).await?;
+        let current_accounts = accounts.iter().filter(|account| account.freshness.withheld_reason.is_none());
+        let current_height = current_accounts.map(|account| account.height).max();
         // On a retired network, an old cancellation can hold the slot of a payment of the successor.
-        let is_computed = has_won && self.get_account(&body.sender).await?.freshness.withheld_reason.is_none();
+        let is_computed = target.is_some() || (has_won && current_height.is_some());
         let outcome = self.wait_for_ids(&[*id], is_computed, options).await?.remove(0);
-        let has_lost_shared_slot = (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane)
-            && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id());
+        let has_lost_shared_slot =
+            is_shared_lane && outcome.conflicting_id.is_some_and(|winner| winner != *cancellation.id());
         if has_lost_shared_slot || outcome.reason == Some(Reason::GuardConflict) {
             return Err(CancellationError::PaymentMayContinue(*id).into());
         }
+        if is_shared_lane && outcome.status == Status::Rejected {
+            let min_height = current_height.ok_or(CancellationError::StaleLane(*id))?;
+            self.check_other_attempts(body, id, target.as_ref().map(Attempt::from_transaction), min_height).await?;
+        }
         Ok(Cancellation::from_target(outcome))
+    }
+
+    /// Fails unless the shared lane of `cancellation`, at `min_height` or above, has no final or pending transaction that
+    /// can be an attempt of a payment of the rejected `id`.
+    async fn check_other_attempts(
+        &self,
+        cancellation: &TransactionBody,
+        id: &TransactionId,
+        mut target: Option<Attempt>,
+        min_height: u64,
+    ) -> Result<(), Error> {
+        let TransactionBody { sender, lane, .. } = cancellation;
+        let head = self.get_lane_head(sender, *lane).await?;
+        if head.final_height < min_height || head.next_sequence <= id.sequence {
+            return Err(CancellationError::StaleLane(*id).into());
+        }
+        let mut attempts: Vec<_> =
+            head.pending_transactions.iter().map(|encoded| Attempt::from_transaction(&encoded.0)).collect();
+        let add_attempt = |event: Event| {
+            let attempt = Attempt::new(event.id, event.nonce, self.list_transfers(&event));
+            if event.id == *id {
+                target = Some(attempt);
+            } else if event.status == Status::Final {
+                attempts.push(attempt);
+            }
+        };
+        // The signer of `id` has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
+        let first_sequence = id.sequence.saturating_sub(MAX_HEAD_LENGTH as u64 - 1);
+        self.scan_lane(sender, *lane, first_sequence..head.next_sequence, 0, add_attempt).await?;
+        match attempts.iter().find(|attempt| attempt.may_share_payment(id.sequence, target.as_ref())) {
+            Some(other) => Err(CancellationError::OtherAttempt { id: *id, other_id: other.id.into() }.into()),
+            None => Ok(()),
+        }
     }
 
     /// Prepares the maker's transaction that withdraws `offer`. If it settles, the offer never does.

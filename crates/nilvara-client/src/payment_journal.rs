@@ -12,7 +12,9 @@ use std::{
 };
 
 use nilvara_api::Encoded;
-use nilvara_types::{Asset, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, Transfer, verify_transactions};
+use nilvara_types::{
+    Asset, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, TransactionId, Transfer, verify_transactions,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -109,6 +111,13 @@ impl PaymentJournal {
     pub(crate) fn has_foreign_entry(&self, network_id: &NetworkId, sender: &PublicKey, key: &PaymentKey) -> bool {
         let own_prefix = format!("{}-{:.16}-", format_prefix(sender, key), network_id.to_string());
         self.list_unresolved_paths(sender, key).iter().any(|path| !path.to_string_lossy().contains(&own_prefix))
+    }
+
+    /// Returns the saved transaction with `id`, if it was signed for `network_id`. Skips unreadable entries.
+    pub(crate) fn find_transaction(&self, network_id: &NetworkId, id: &TransactionId) -> Option<Transaction> {
+        let paths = self.list_paths("", &[".json"]).ok()?;
+        let mut transactions = paths.iter().filter_map(|path| read_transaction(&mut File::open(path).ok()?).ok()?);
+        transactions.find(|saved| saved.id() == id && verify_transactions(network_id, std::slice::from_ref(saved)))
     }
 
     fn list_unresolved_paths(&self, sender: &PublicKey, key: &PaymentKey) -> Vec<PathBuf> {

@@ -219,6 +219,72 @@ def test_cancellation_that_has_lost_does_not_vouch_for_an_unseen_id(devnet: Devn
         Account(client, key.address).cancel_transaction(loser.id, key)
 
 
+def test_old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_successor(
+    devnet: Devnet, client: Client, genesis: Genesis, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key, fetch_from_all = devnet.keys[1], client.pool.fetch_from_all
+    [cancelled] = Wallet(client, key, 143).sign_transfers([Transfer(create_address(), "USD", 1)])
+    assert Account(client, key.address).cancel_transaction(cancelled.id, key)
+
+    def fetch_from_retired_nodes(*arguments: Any) -> list[Any]:
+        return [answer | {"withheld_reason": "insufficient_signers"} for answer in fetch_from_all(*arguments)]
+
+    monkeypatch.setattr(client.pool, "fetch_from_all", fetch_from_retired_nodes)
+    foreign = sign_transaction(genesis, key, 143, 0, 1 << 60, [NOOP_TAG], 7)
+    with pytest.raises(UnresolvedError, match="only the signed transaction"):
+        Account(client, key.address).cancel_transaction(foreign.id, key)
+
+
+def test_journal_entry_resolves_the_cancellation_of_an_unseen_loser(devnet: Devnet, client: Client) -> None:
+    key, transfer, signed = devnet.keys[1], Transfer(create_address(), "USD", 1), []
+    wallet, account = Wallet(client, key, 144), Account(client, key.address)
+
+    def interrupt_call(transaction: Transaction) -> None:
+        signed.append(transaction)
+        raise KeyboardInterrupt
+
+    intercept_first_submission(wallet, interrupt_call)
+    with pytest.raises(KeyboardInterrupt):
+        wallet.send_transfer(transfer)
+    # The gap filler of this cancellation takes the first slot.
+    assert account.cancel_transaction(wallet.sign_transfers([transfer])[0].id, key)
+    with pytest.raises(UnresolvedError, match="only the signed transaction"):
+        account.cancel_transaction(signed[0].id[:-8] + "0" * 8, key)
+    assert account.cancel_transaction(signed[0].id, key)
+
+
+def test_mistyped_id_whose_original_arrives_during_the_cancellation_is_refused(
+    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key = devnet.keys[1]
+    _, original = Wallet(client, key, 145).sign_transfers([Transfer(create_address(), "USD", 1)] * 2)
+    account = Account(client, key.address)
+    settle_transactions = account._settle_transactions
+
+    def settle_with_original(transactions: list[Transaction], timeout: float, max_risk: float) -> Any:
+        return settle_transactions([*transactions, original], timeout, max_risk)
+
+    monkeypatch.setattr(account, "_settle_transactions", settle_with_original)
+    with pytest.raises(InvalidInputError, match="mistyped"):
+        account.cancel_transaction(original.id[:32] + "00" + original.id[34:], key)
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_cancellation_of_an_earlier_attempt_does_not_deny_a_keyed_payment(
+    devnet: Devnet, client: Client, is_in_block: bool
+) -> None:
+    key, transfer = create_funded_key(devnet, client), Transfer(create_address(), "USD", 1)
+    wallet, account = Wallet(client, key), Account(client, key.address)
+    intercept_first_submission(wallet, lambda signed: is_in_block or account.cancel_transaction(signed.id, key))
+    with pytest.raises(RejectedError) as rejection:
+        wallet.send_transfer(transfer, idempotency_key="a")
+    assert account.cancel_transaction(rejection.value.status.id, key)
+    Wallet(client, devnet.keys[1], 130).send_transfer(Transfer(key.address, "USD", 1))
+    outcome = wallet.send_transfer(transfer, idempotency_key="a")
+    with pytest.raises(UnresolvedError, match=outcome.id):
+        account.cancel_transaction(rejection.value.status.id, key)
+
+
 def test_search_finds_a_reference_that_was_paid_as_a_text_formula(devnet: Devnet, client: Client) -> None:
     transfer = Transfer(create_address(), "USD", 1, '="00123"')
     Wallet(client, devnet.keys[1], 142).send_transfer(transfer)

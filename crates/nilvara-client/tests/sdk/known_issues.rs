@@ -1,16 +1,9 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
 
-use nilvara_client::{
-    api::Status,
-    types::{SigningPolicy, TransactionBody},
-};
+use nilvara_client::{api::Status, types::SigningPolicy};
 use nilvara_http::test_node::*;
 
-use crate::{
-    TestWallet, WAIT, create_client, get_balance_change,
-    idempotency::{NO_WAIT, finalize_row, get_unresolved},
-    open_wallet,
-};
+use crate::{TestWallet, WAIT, create_client, get_balance_change, idempotency::finalize_row, open_wallet};
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
@@ -48,18 +41,6 @@ async fn policy_changes_conflict_even_if_only_one_reuses_a_lane() {
         statuses.push(node.finalize_until(client.replace_policy(&key, &account, policy, WAIT)).await.unwrap().status);
     }
     assert_eq!(statuses, [Status::Final, Status::Rejected], "known issue");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn cancelling_a_lost_attempt_does_not_deny_the_payment_of_a_lower_slot() {
-    let (node, key) = (TestNode::start(), derive_account_key(0));
-    let client = create_client(&[&node]);
-    let paid = get_unresolved(open_wallet(&client).await.send_transfer_once(create_transfer(1, 5), "a", NO_WAIT).await);
-    let lost = TransactionBody { sequence: 1, ..paid.body().clone() };
-    node.finalize_transactions(&[paid]);
-    let result = node.finalize_until(client.cancel_transaction(&key, &lost.compute_id(), WAIT)).await;
-    assert!(!result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! The SDK, against servers whose blocks and faults each test controls.
 
+mod cancellation;
 mod exchange;
 mod follower;
 mod idempotency;

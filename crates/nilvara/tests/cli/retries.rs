@@ -247,3 +247,23 @@ async fn running_pay_reports_a_cancelled_row_and_leaves_it_unpaid() {
     assert_eq!(payment.parse_json(1)["cancelled_count"], 1);
     assert_eq!(get_recipient_balance(&directory, &node).await, "0");
 }
+
+#[tokio::test]
+async fn journal_entry_resolves_the_cancellation_of_an_unseen_loser() {
+    let (directory, nodes) = (create_key_directory(), [TestNode::start(), TestNode::start()]);
+    let arguments = format!("{} --timeout 1s", format_transfer_arguments());
+    // Each repetition resumes the journal entry, until the first node has received it.
+    let id = loop {
+        assert_eq!(run_on_node(&directory, &nodes[0], &arguments).await.exit_code, 3);
+        if let Some(transaction) = nodes[0].finalize_mempool().payload.first() {
+            break *transaction.id();
+        }
+    };
+    nodes[1].finalize_transactions(&[nodes[1].sign_transfer(0, 0, nilvara_http::test_node::create_transfer(1, 5))]);
+    let mut mistyped_id = id;
+    mistyped_id.digest.0[0] ^= 1;
+    for (id, exit_code) in [(mistyped_id, 3), (id, 0)] {
+        let output = run_on_node(&directory, &nodes[1], &format!("cancel {id} --key 0.key")).await;
+        assert_eq!(output.exit_code, exit_code, "{}", output.stderr);
+    }
+}

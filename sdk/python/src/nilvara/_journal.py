@@ -163,6 +163,15 @@ class PaymentJournal:
             else:
                 _remove_call_files(entry.path)
 
+    def find_attempt(self, transaction_id: str) -> tuple[Transaction, list[PaymentTerms]] | None:
+        """Returns the saved transaction with this id, if it was signed for this network. Skips unreadable entries."""
+        with suppress(OSError):
+            for path in self._directory.glob("*.json"):
+                with suppress(OSError, InvalidInputError), path.open("rb") as file:
+                    if (attempt := self._read_attempt(file)) and attempt[0].id == transaction_id:
+                        return Transaction.from_hex(attempt[0].to_hex(), self._genesis), attempt[1]
+        return None
+
     def remove_resolved_entries(self, is_resolved: Callable[[Transaction], bool]) -> None:
         """Removes the abandoned entries whose outcome a caller has received in another way."""
         if not any(self._directory.glob("*.json")):

@@ -7,7 +7,9 @@ from itertools import chain, islice, takewhile
 from typing import NamedTuple
 
 from ._address import parse_address
+from ._cancellation import Attempt, check_other_attempts, list_pending_attempts
 from ._encoding import MAX_U64, Reader
+from ._journal import PaymentJournal
 from ._lanes import (
     compute_expiry_height,
     create_unsigned_offer,
@@ -19,7 +21,7 @@ from ._lanes import (
 from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
 from ._payment_key import SHARED_LANES, list_guard_operations
 from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
-from ._shared_lane import ReferenceReuseError, find_concurrent_row
+from ._shared_lane import ReferenceReuseError, fetch_lane_head, find_concurrent_row
 from .client import Client
 from .draft import Draft, DraftKind
 from .errors import InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
@@ -157,10 +159,17 @@ class Account:
             raise InvalidInputError(f"over {MAX_BATCH_LENGTH} earlier sequence numbers are missing; check the id")
         key = key.with_address(self.address)
         fillers = [sign_transaction(self._genesis, key, lane, sequence, MAX_U64, [NOOP_TAG]) for sequence in sequences]
+        transaction_id = transaction_id.lower()
+        # The nodes discard the target's content once it has lost its slot.
+        target = self._find_target(transaction_id, lane)
         has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
+        # Fails for a mistyped id whose original has reached a node during the wait.
+        self._client.get_transaction(transaction_id)
+        accounts = self._pool.fetch_from_all(f"accounts/{self.address}")
+        current_height = max((view["height"] for view in accounts if view["withheld_reason"] is None), default=None)
         # On a retired network, an old cancellation can hold the slot of a payment of the successor.
-        is_computed = has_won and fetch_account(self._pool, self.address)["withheld_reason"] is None
-        outcome = self._wait_for_outcome(transaction_id.lower(), timeout, is_computed)
+        is_computed = target is not None or (has_won and current_height is not None)
+        outcome = self._wait_for_outcome(transaction_id, timeout, is_computed)
         has_lost_shared_slot = lane in SHARED_LANES and outcome.conflicting_id not in (None, cancellation.id)
         if has_lost_shared_slot or outcome.reason == "guard_conflict":
             message = (
@@ -168,7 +177,18 @@ class Account:
                 "payment again; cancel the payment's latest transaction id"
             )
             raise UnresolvedError(message, [outcome], [])
+        if lane in SHARED_LANES and not outcome.is_final:
+            check_other_attempts(self._pool, self.address, cancellation, outcome, target, current_height)
         return Cancellation(not outcome.is_final, outcome)
+
+    def _find_target(self, transaction_id: str, lane: int) -> Attempt | None:
+        """Searches the default journal and, if `lane` is shared, its pending transactions."""
+        if saved := PaymentJournal(None, self._genesis).find_attempt(transaction_id):
+            return Attempt.from_transaction(*saved)
+        if lane not in SHARED_LANES:
+            return None
+        pending = list_pending_attempts(fetch_lane_head(self._pool, self.address, lane), self._genesis)
+        return next((attempt for attempt in pending if attempt.id == transaction_id), None)
 
     def withdraw_offer(self, offer: Offer, key: SecretKey, *, timeout: float = DEFAULT_TIMEOUT) -> Cancellation:
         """Tries to withdraw `offer`, and waits for the result. After a `RejectedError`, the offer is still open."""

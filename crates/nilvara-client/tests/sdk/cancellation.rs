@@ -1,0 +1,81 @@
+//! A cancellation succeeds only if no other attempt can have made the target's payment.
+
+use std::slice::from_ref;
+
+use nilvara_client::{
+    CancellationError, Error,
+    types::{PendingReason, Transaction, TransactionBody, TransactionId},
+};
+use nilvara_http::test_node::*;
+
+use crate::{
+    WAIT, create_client,
+    idempotency::{NO_WAIT, get_unresolved},
+    open_wallet,
+};
+
+/// Returns a keyed transaction that the test's node has not received.
+async fn sign_keyed_payment(amount: u64) -> Transaction {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    get_unresolved(wallet.send_transfer_once(create_transfer(1, amount), "a", NO_WAIT).await)
+}
+
+fn sign_variant(node: &TestNode, original: &Transaction, sequence: u64, nonce: Option<u64>) -> Transaction {
+    let body = TransactionBody { sequence, nonce, ..original.body().clone() };
+    body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()
+}
+
+async fn cancel_id(node: &TestNode, id: &TransactionId) -> Result<bool, Error> {
+    let (client, key) = (create_client(&[node]), derive_account_key(0));
+    Ok(node.finalize_until(client.cancel_transaction(&key, id, WAIT)).await?.is_cancelled)
+}
+
+fn assert_other_attempt<T: std::fmt::Debug>(result: Result<T, Error>, expected: &Transaction) {
+    let Err(Error::Cancellation(CancellationError::OtherAttempt { other_id, .. })) = result else {
+        panic!("expected OtherAttempt: {result:?}")
+    };
+    assert_eq!(*other_id, *expected.id());
+}
+
+#[tokio::test]
+async fn cancelling_a_lost_attempt_does_not_deny_the_payment_of_a_lower_slot() {
+    let (node, paid) = (TestNode::start(), sign_keyed_payment(5).await);
+    let lost = sign_variant(&node, &paid, 1, paid.body().nonce);
+    node.finalize_transactions(from_ref(&paid));
+    assert_other_attempt(cancel_id(&node, lost.id()).await, &paid);
+}
+
+#[tokio::test]
+async fn repeated_cancellation_does_not_deny_a_later_attempt() {
+    let (node, first) = (TestNode::start(), sign_keyed_payment(5).await);
+    assert!(cancel_id(&node, first.id()).await.unwrap());
+    let (client, key) = (create_client(&[&node]), derive_account_key(0));
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    client.cancel_transaction(&key, first.id(), WAIT).await.unwrap_err();
+    node.update_consensus(|status| status.withheld_reason = None);
+    let second = sign_variant(&node, &first, 1, first.body().nonce);
+    client.submit_transactions(from_ref(&second), WAIT.timeout).await.unwrap();
+    for _ in ["pending", "final"] {
+        assert_other_attempt(client.cancel_transaction(&key, first.id(), WAIT).await, &second);
+        node.finalize_mempool();
+    }
+}
+
+#[tokio::test]
+async fn rejected_attempt_is_cancelled_only_if_a_current_node_shows_no_payment_of_its_key() {
+    let (node, rejected) = (TestNode::start(), sign_keyed_payment(OPENING_BALANCE + 1).await);
+    let unrelated = sign_variant(&node, &sign_keyed_payment(5).await, 1, Some(7));
+    node.finalize_transactions(&[rejected.clone(), unrelated]);
+    assert!(cancel_id(&node, rejected.id()).await.unwrap());
+
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    let result = create_client(&[&node]).cancel_transaction(&derive_account_key(0), rejected.id(), WAIT).await;
+    assert!(matches!(result, Err(Error::Cancellation(CancellationError::StaleLane(_)))), "{result:?}");
+    node.update_consensus(|status| status.withheld_reason = None);
+
+    node.finalize_transactions(&[node.sign_transfer(1, 0, create_transfer(0, 6))]);
+    let paid = sign_variant(&node, &rejected, 2, rejected.body().nonce);
+    node.finalize_transactions(from_ref(&paid));
+    assert_other_attempt(cancel_id(&node, rejected.id()).await, &paid);
+}
