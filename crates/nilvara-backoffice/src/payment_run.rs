@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
-use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, WaitOptions};
+use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, PaymentKey, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{Asset, Guard, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody};
 use tokio::time::Instant;
@@ -232,9 +232,13 @@ impl PaymentRun {
     /// A cancellation does not name its rows, and its target may be from an earlier run, so it applies to every unpaid
     /// row of its lane.
     fn mark_cancelled_rows(&mut self, cancellation_times: &HashMap<u16, u64>) {
-        for Payment { lane, result, .. } in &mut self.file.payments {
-            if matches!(result.status, PaymentStatus::Unpaid | PaymentStatus::Pending)
-                && cancellation_times.contains_key(lane)
+        for Payment { lane, nonce, transfer, result, .. } in &mut self.file.payments {
+            // Release `c5a38ba` selected the lane by the reference with its quotation marks.
+            let compute_previous_lane = || PaymentKey::new(transfer.recipient, &transfer.reference).compute_lane();
+            if !cancellation_times.is_empty()
+                && matches!(result.status, PaymentStatus::Unpaid | PaymentStatus::Pending)
+                && (cancellation_times.contains_key(lane)
+                    || (nonce.is_none() && cancellation_times.contains_key(&compute_previous_lane())))
             {
                 result.status = PaymentStatus::Cancelled;
             }

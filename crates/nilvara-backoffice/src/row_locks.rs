@@ -10,9 +10,9 @@ use crate::Payment;
 /// These follow the buckets of references.
 const AMOUNT_BUCKET_COUNT: u64 = 64;
 
-/// A row and its copy with encoding damage, or without its quotation marks, differ in their lanes and references. They
-/// share the recipient, the asset and the amount, and at least one of them is not ASCII or has quotation marks, so that
-/// one takes this lock exclusively.
+/// A row and its copy with encoding damage differ in their lanes and references, and a quoted row had another lane in
+/// release `c5a38ba`. Both copies share the recipient, the asset and the amount, and at least one of them is not ASCII or
+/// has quotation marks, so that one takes this lock exclusively.
 fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transfer) -> Lock {
     let is_exclusive = !reference.is_ascii() || reference.contains('"');
     let bucket = Hash::compute(Domain::BulkPaymentLane, &(recipient, asset, amount)).get_prefix() % AMOUNT_BUCKET_COUNT;

@@ -75,7 +75,8 @@ impl Wallet {
         let is_retry = matches!(deduplication, Deduplication::Retry);
         match deduplication {
             Deduplication::Journal | Deduplication::Retry => {
-                let (key, amount) = (PaymentKey::from_transfer(&transfer), transfer.amount.to_string());
+                let (key, amount) =
+                    (PaymentKey::new(transfer.recipient, &transfer.reference), transfer.amount.to_string());
                 let entry = self.journal.register_call(&self.address(), &key, is_retry.then_some(&amount))?;
                 self.begin_registered_payment(transfer, entry)
             }
@@ -98,7 +99,7 @@ impl Wallet {
     ) -> Result<Payment<'_>, Error> {
         transfer.recipient.check_validity()?;
         if self.from_height.is_none() && self.client.genesis().find_predecessor_hash().is_some() {
-            let (sender, key) = (self.address(), PaymentKey::from_transfer(&transfer));
+            let (sender, key) = (self.address(), PaymentKey::new(transfer.recipient, &transfer.reference));
             if cursor.is_some() || self.journal.has_foreign_entry(self.client.network_id(), &sender, &key) {
                 return Err(Error::ReplacedNetwork);
             }

@@ -192,7 +192,7 @@ impl PaymentJournal {
         sender: &PublicKey,
         transfer: &Transfer,
     ) -> Result<(), Error> {
-        let key_prefix = format_prefix(sender, &PaymentKey::from_transfer(transfer));
+        let key_prefix = format_prefix(sender, &PaymentKey::new(transfer.recipient, &transfer.reference));
         let asset = match &transfer.asset {
             Asset::Genesis(id) => id.to_string(),
             Asset::Issued(currency) => format!("{}_{}", currency.code(), currency.issuer()),

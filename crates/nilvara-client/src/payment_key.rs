@@ -50,8 +50,17 @@ impl PaymentKey {
         Self { recipient, reference: normalize_reference(reference) }
     }
 
+    /// Also removes the quotation marks of a reference such as `="00123"`.
     pub fn from_transfer(transfer: &Transfer) -> Self {
-        Self::new(transfer.recipient, &transfer.reference)
+        Self { recipient: transfer.recipient, reference: unquote_reference(&transfer.reference) }
+    }
+
+    /// Returns the key of `transfer`, and then the one with quotation marks if that differs. The latter selected the lane
+    /// and the lock up to release `c5a38ba`.
+    pub fn list_versions(transfer: &Transfer) -> Vec<Self> {
+        let mut keys = vec![Self::from_transfer(transfer), Self::new(transfer.recipient, &transfer.reference)];
+        keys.dedup();
+        keys
     }
 
     /// Returns the key after a spreadsheet has dropped digits of the reference, if that differs from `self`.
@@ -75,8 +84,7 @@ impl PaymentKey {
 /// Returns the guard that keeps `transfers` and rows with their references from both settling.
 pub(crate) fn create_guard<'a>(transfers: impl IntoIterator<Item = &'a Transfer>, read_height: u64) -> Option<Guard> {
     let transfers = transfers.into_iter().filter(|transfer| !transfer.reference.is_empty());
-    let locks: BTreeSet<_> =
-        transfers.map(|transfer| PaymentKey::from_transfer(transfer).compute_lock(false)).collect();
+    let locks: BTreeSet<_> = transfers.flat_map(PaymentKey::list_versions).map(|key| key.compute_lock(false)).collect();
     (!locks.is_empty()).then(|| Guard { read_height, locks: locks.into_iter().collect(), ..Guard::default() })
 }
 

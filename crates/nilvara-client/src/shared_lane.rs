@@ -239,10 +239,16 @@ impl Wallet {
 
     /// Fails if a row without an idempotency key has paid the reference of `transfer`. Returns the height of that check.
     async fn check_rows(&self, transfer: &Transfer) -> Result<u64, Error> {
-        let lane = PaymentKey::from_transfer(transfer).compute_lane();
-        let head = self.client.get_lane_head(&self.address(), lane).await?;
-        let row = self.find_settled_event(lane, IndexKey::from_row(transfer), head.next_sequence).await?;
-        row.map_or(Ok(head.final_height), |event| Err(Error::ReferenceReuse(event.id)))
+        let mut read_height = u64::MAX;
+        for key in PaymentKey::list_versions(transfer) {
+            let lane = key.compute_lane();
+            let head = self.client.get_lane_head(&self.address(), lane).await?;
+            if let Some(row) = self.find_settled_event(lane, IndexKey::from_row(transfer), head.next_sequence).await? {
+                return Err(Error::ReferenceReuse(row.id));
+            }
+            read_height = read_height.min(head.final_height);
+        }
+        Ok(read_height)
     }
 }
 

@@ -291,6 +291,18 @@ def test_search_finds_a_reference_that_was_paid_as_a_text_formula(devnet: Devnet
     assert client.find_transfers(transfer.recipient, "123").events
 
 
+@pytest.mark.parametrize(("cell", "reference"), [('="00123"', "00123"), ("123", '="00123"')])
+def test_row_excludes_a_transfer_that_differs_in_its_quotation_marks(
+    devnet: Devnet, client: Client, tmp_path: Path, cell: str, reference: str
+) -> None:
+    wallet, transfer = Wallet(client, devnet.keys[1], 146), Transfer(create_address(), "USD", 1, reference)
+    intercept_first_submission(wallet, lambda _: pay_row(devnet, tmp_path, transfer._replace(reference=cell)))
+    wallet.send_transfer(transfer)
+    assert client.get_balances(transfer.recipient)["USD"] == 1
+    with pytest.raises(InvalidInputError, match="a row of"):
+        wallet.send_transfer(transfer, idempotency_key=f"quoted-{cell}")
+
+
 def test_gap_filler_spares_a_call_that_has_not_sent_yet(devnet: Devnet, client: Client) -> None:
     wallet, transfer = Wallet(client, devnet.keys[1], 140), Transfer(create_address(), "USD", 1)
 

@@ -1,7 +1,11 @@
 //! Cells that a spreadsheet rewrites when it saves a payment file.
 
+use nilvara_client::{PaymentKey, Wallet};
+
 use super::*;
 
+/// The cell of a row, and the reference of a transfer.
+const QUOTED_PAIRS: [(&str, &str); 3] = [(r#"="00123""#, "00123"), ("123", r#"="00123""#), (r#"="0123""#, r#""123""#)];
 const QUOTED_CELLS: [&str; 4] = [r#"="00123""#, r#" "00123" "#, r#""=""00123""""#, r#" " 00123 ""#];
 
 #[tokio::test]
@@ -53,12 +57,42 @@ async fn idempotency_key_that_a_spreadsheet_has_rewritten_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn keyed_transfer_does_not_repeat_a_row_whose_reference_has_quotation_marks() {
-    let node = TestNode::start();
-    assert_eq!(pay_rows(&node, &format!("{},USD,1,=\"00123\"\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
-    let wallet = nilvara_client::Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
-    let transfer = Transfer { reference: "00123".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    for (cell, reference) in QUOTED_PAIRS {
+        let node = TestNode::start();
+        assert_eq!(pay_rows(&node, &format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
+        assert_reference_reuse(&node, reference).await;
+    }
+}
+
+async fn assert_reference_reuse(node: &TestNode, reference: &str) {
+    let wallet = Wallet::open(create_client(&[node]), derive_account_key(0), 0).await.unwrap();
+    let transfer = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
     let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
-    assert!(result.is_err(), "known issue");
+    assert!(matches!(result, Err(nilvara_client::Error::ReferenceReuse(_))), "{reference}: {result:?}");
+}
+
+#[tokio::test]
+async fn row_rejects_an_open_transfer_that_differs_in_its_quotation_marks() {
+    for (cell, reference) in QUOTED_PAIRS {
+        let node = TestNode::start();
+        let client = create_client(&[&node]);
+        let wallet = Wallet::open(client.clone(), derive_account_key(0), 0).await.unwrap();
+        let transfer = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+        let signed = wallet.sign_transfers(&[transfer], 1).await.unwrap();
+        assert_eq!(pay_rows(&node, &format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
+        node.finalize_transactions(&signed);
+        let status = client.get_transaction(signed[0].id()).await.unwrap();
+        assert!(client.find_paying_row(&signed[0], &status).await.unwrap().is_some(), "{cell} {reference}");
+    }
+}
+
+#[tokio::test]
+async fn keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release() {
+    let (node, reference) = (TestNode::start(), QUOTED_CELLS[0]);
+    let row = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    let lane = PaymentKey::new(row.recipient, reference).compute_lane();
+    let body = TransactionBody { lane, nonce: None, ..node.sign_transfer(0, 0, row).body().clone() };
+    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
+    assert_reference_reuse(&node, reference).await;
 }

@@ -1,24 +1,29 @@
 """The parts of a transaction that decide whether it is an attempt of a given payment."""
 
-from typing import NamedTuple, Self
+from dataclasses import dataclass, field
+from typing import Self
 
 from ._encoding import Json, convert_errors, decode_hex
-from ._payment_key import encode_payment_key
+from ._payment_key import encode_journal_key, encode_payment_key
 from .genesis import Genesis
 from .transaction import Transaction, Transfer, read_transaction
 
 
-class PaymentTerms(NamedTuple):
+@dataclass(frozen=True)
+class PaymentTerms:
     """Equal for transfers that differ at most in the spelling of their references. `amount` is in minor units."""
 
     key: bytes
     asset: str
     amount: int
+    # Set only by `from_transfer`.
+    journal_key: bytes = field(default=b"", compare=False)
 
     @classmethod
     def from_transfer(cls, transfer: Transfer, genesis: Genesis) -> Self:
         currency, key = genesis.get_currency(transfer.asset), encode_payment_key(transfer.recipient, transfer.reference)
-        return cls(key, currency.code, currency.to_minor_units(transfer.amount))
+        journal_key = encode_journal_key(transfer.recipient, transfer.reference)
+        return cls(key, currency.code, currency.to_minor_units(transfer.amount), journal_key)
 
 
 def list_terms(views: list[Json]) -> list[PaymentTerms]:

@@ -59,7 +59,7 @@ def _try_lock(file: BinaryIO, is_blocking: bool) -> bool:
 
 
 def _format_prefix(sender_key: bytes, terms: PaymentTerms) -> str:
-    return compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.key)[:16].hex()
+    return compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.journal_key)[:16].hex()
 
 
 def _remove_call_files(path: Path) -> None:

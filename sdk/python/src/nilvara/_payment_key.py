@@ -37,31 +37,46 @@ def normalize_reference(reference: str) -> str:
 
 
 def unquote_reference(reference: str) -> str:
-    """Normalizes the text that a spreadsheet shows, as for `="00123"`. Searches use it. Lanes and locks do not."""
+    """Normalizes the text that a spreadsheet shows, as for `="00123"`. Journal names do not use it."""
     text = normalize_reference(reference)
     match = re.fullmatch(r'=? ?"((?:[^"]|"")*)"', text)
     return unquote_reference(match[1].replace('""', '"')) if match else text
 
 
 def encode_payment_key(recipient: str, reference: str) -> bytes:
+    return parse_address(recipient) + encode_string(unquote_reference(reference))
+
+
+def encode_journal_key(recipient: str, reference: str) -> bytes:
+    """Keeps the quotation marks of `reference`, so that the entries of earlier releases keep their names."""
     return parse_address(recipient) + encode_string(normalize_reference(reference))
 
 
 def compute_reference_lane(recipient: str, reference: str) -> int:
     """Returns the lane in which `nilvara pay` signs this payment."""
-    text = normalize_reference(reference)
+    return _compute_text_lane(recipient, unquote_reference(reference))
+
+
+def list_reference_lanes(transfer: Transfer) -> list[int]:
+    """Also lists the lane of release `c5a38ba`, which kept the quotation marks of a reference."""
+    texts = {unquote_reference(transfer.reference), normalize_reference(transfer.reference)}
+    return sorted({_compute_text_lane(transfer.recipient, text) for text in texts})
+
+
+def _compute_text_lane(recipient: str, text: str) -> int:
     if _is_number(text):
         text = text[:SPREADSHEET_DIGIT_COUNT].ljust(len(text), "0")
     return _select_lane(compute_hash(Domain.BULK_PAYMENT_LANE, parse_address(recipient) + encode_string(text)))
 
 
-def compute_lock(transfer: Transfer, is_exclusive: bool = False) -> int:
-    """A row of `nilvara pay` takes the exclusive lock, and any other transfer the shared one."""
-    return 2 * (compute_reference_lane(transfer.recipient, transfer.reference) - SHARED_LANES.start) + is_exclusive
+def compute_lock(lane: int, is_exclusive: bool = False) -> int:
+    """A row of `nilvara pay` takes the exclusive lock of its reference's `lane`, and any other transfer the shared."""
+    return 2 * (lane - SHARED_LANES.start) + is_exclusive
 
 
 def list_locks(transfers: Iterable[Transfer]) -> list[int]:
-    return sorted({compute_lock(transfer) for transfer in transfers if transfer.reference})
+    lanes = {lane for transfer in transfers if transfer.reference for lane in list_reference_lanes(transfer)}
+    return sorted(map(compute_lock, lanes))
 
 
 def list_guard_operations(transfers: Iterable[Transfer], read_height: int) -> list[bytes]:

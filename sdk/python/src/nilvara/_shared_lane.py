@@ -6,6 +6,7 @@ ledger accepts one transaction per sequence number. Each transaction is therefor
 
 import time
 from dataclasses import dataclass, field
+from itertools import chain
 from typing import NamedTuple
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
@@ -13,7 +14,7 @@ from ._guard import FIRST_LINK, LINK_AFTER_TAG, NO_LINK, Guard, encode_link
 from ._history import scan_history, scan_lane
 from ._lane_index import LaneIndex, hash_row
 from ._nodes import NodePool
-from ._payment_key import compute_lock, compute_reference_lane, list_locks
+from ._payment_key import compute_lock, list_locks, list_reference_lanes
 from .errors import InvalidInputError, RequestError
 from .genesis import Genesis
 from .transaction import Transaction, Transfer
@@ -66,8 +67,9 @@ def find_concurrent_row(
     pool: NodePool, sender: str, transfer: Transfer, read_height: int, to_height: int
 ) -> str | None:
     """Returns the transaction of a bulk payment that has paid `transfer` above `read_height`."""
-    terms, lock = PaymentTerms.from_transfer(transfer, pool.genesis), compute_lock(transfer, is_exclusive=True)
-    for event in scan_history(pool, sender, read_height + 1, to_height, lock):
+    terms = PaymentTerms.from_transfer(transfer, pool.genesis)
+    locks = [compute_lock(lane, is_exclusive=True) for lane in list_reference_lanes(transfer)]
+    for event in chain.from_iterable(scan_history(pool, sender, read_height + 1, to_height, lock) for lock in locks):
         for row in list_terms(event["transfers"]) if event["status"] == "final" else []:
             if row == terms:
                 return str(event["id"])
@@ -206,11 +208,13 @@ class LaneCursor:
 
     def _check_rows(self) -> int:
         """Fails if a row without an idempotency key has paid the reference. Returns the height of that check."""
-        lane = compute_reference_lane(self.transfer.recipient, self.transfer.reference)
-        head = fetch_lane_head(self._pool, self._address, lane)
-        if event := self.lane_index.find_settled_event(lane, hash_row(self._terms), head.next_sequence):
-            raise ReferenceReuseError(event["id"])
-        return head.final_height
+        read_heights = []
+        for lane in list_reference_lanes(self.transfer):
+            head = fetch_lane_head(self._pool, self._address, lane)
+            if event := self.lane_index.find_settled_event(lane, hash_row(self._terms), head.next_sequence):
+                raise ReferenceReuseError(event["id"])
+            read_heights.append(head.final_height)
+        return min(read_heights)
 
     def _check_terms(self, terms: list[PaymentTerms], transaction_id: str) -> None:
         if self._terms not in terms:
