@@ -8,6 +8,7 @@ mod pending_transfers;
 mod predecessor;
 mod reference;
 mod reserve_estimate;
+mod row_journal;
 mod row_locks;
 mod sent_history;
 mod statement;

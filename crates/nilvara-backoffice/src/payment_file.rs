@@ -1,6 +1,11 @@
 //! The CSV file of payments, and the CSV file of their results.
 
-use std::{collections::BTreeMap, io::Write, path::Path, time::UNIX_EPOCH};
+use std::{
+    collections::BTreeMap,
+    io::Write,
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
@@ -33,7 +38,8 @@ pub enum PaymentStatus {
     /// Settled on a replaced network, to which the height and the transaction id refer.
     PaidOnPredecessor,
     Rejected,
-    /// The sender has cancelled a transaction of its lane during this run, or since the file was saved.
+    /// The sender has cancelled a slot for which the row was signed, or one of its lane during this run or since the file
+    /// was saved.
     Cancelled,
 }
 
@@ -81,6 +87,8 @@ pub struct PaymentFile {
     pub(crate) decimals: Vec<u8>,
     /// When the file was last saved, in milliseconds since 1970.
     pub(crate) modification_time_ms: u64,
+    pub(crate) state_directory: Option<PathBuf>,
+    pub(crate) ignores_cancellations: bool,
 }
 
 #[derive(Serialize)]
@@ -122,6 +130,16 @@ impl PaymentFile {
             "{path}: the file has {row_count} payments, expected 1 to {MAX_PAYMENT_COUNT}"
         );
         Ok(file)
+    }
+
+    /// Records signed rows in `state_directory`, so that a cancelled row stays unpaid in every file that contains it.
+    pub fn with_state_directory(self, state_directory: &Path) -> Self {
+        Self { state_directory: Some(state_directory.into()), ..self }
+    }
+
+    /// Lets a run pay the rows that were cancelled before its start.
+    pub fn ignore_cancellations(self) -> Self {
+        Self { ignores_cancellations: true, ..self }
     }
 
     fn add_row(&mut self, row: &TableRow, genesis: &Genesis) -> Result<(), String> {

@@ -1,4 +1,4 @@
-//! Settles each payment of a file at most once, with no local state.
+//! Settles each payment of a file at most once, which needs no local state.
 //!
 //! A payment's identity fixes its lane. A run signs only the next sequence number of a lane, and only after it has read
 //! every earlier transaction of that lane from the final history. The ledger accepts one transaction per sequence
@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
     time::Duration,
 };
 
@@ -15,7 +16,9 @@ use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, PaymentKey, WaitOptions};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
-use nilvara_types::{Asset, Guard, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody};
+use nilvara_types::{
+    Asset, Guard, LaneKey, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -23,6 +26,7 @@ use crate::{
     payment_matching::RowErrors,
     pending_transfers::AccountPoller,
     reserve_estimate::estimate_reserve,
+    row_journal::{RoundRecord, RowJournal, SignedRow, hash_row},
     row_locks::{list_row_locks, list_settled_locks},
     sent_history::scan_settled_transactions,
 };
@@ -77,6 +81,8 @@ pub struct PaymentRun {
     read_height: u64,
     /// The locks of the settled rows without an idempotency key.
     used_locks: BTreeSet<Lock>,
+    /// The lane and sequence number of each settled transaction without transfers.
+    cancelled_slots: HashSet<(u16, u64)>,
 }
 
 impl PaymentRun {
@@ -102,6 +108,7 @@ impl PaymentRun {
             next_sequences: HashMap::default(),
             read_height: 0,
             used_locks: BTreeSet::new(),
+            cancelled_slots: HashSet::default(),
         };
         let mut errors = RowErrors::new();
         predecessors.histories.iter().for_each(|history| run.file.record_predecessor(history, &mut errors));
@@ -128,10 +135,14 @@ impl PaymentRun {
                 *last_time_ms = time_ms.max(*last_time_ms);
             }
             cancellation_times.retain(|_, &mut time_ms| time_ms >= run.file.modification_time_ms);
-            run.mark_cancelled_rows(&cancellation_times);
+            if !run.file.ignores_cancellations {
+                run.mark_cancelled_rows(&cancellation_times);
+                run.mark_recorded_cancellations(predecessors);
+            }
             run.check_balances(&account)?;
             run.check_reserves(&account).await?;
         }
+        run.prune_journal();
         Ok(run)
     }
 
@@ -152,6 +163,7 @@ impl PaymentRun {
         while self.file.count_payments(PaymentStatus::Unpaid) > 0 {
             let closed_count = self.file.payments.len() - self.file.count_payments(PaymentStatus::Unpaid);
             let (transactions, batches) = self.sign_round().await?;
+            let record_path = self.record_round(&transactions, &batches);
             let round_count: usize = batches.iter().map(Vec::len).sum();
             let estimate_count = |transaction_count| closed_count + round_count * transaction_count / batches.len();
             let round_options = WaitOptions { timeout: get_timeout(), max_risk: None };
@@ -163,7 +175,11 @@ impl PaymentRun {
                 indexes.iter().for_each(|&index| self.file.payments[index].result = convert_status(status));
             }
             let mut min_height = self.read_height;
-            for (indexes, status) in batches.iter().zip(result?) {
+            let statuses = result?;
+            if let Some(path) = record_path.filter(|_| statuses.iter().all(|status| status.conflicting_id.is_none())) {
+                let _ = std::fs::remove_file(path);
+            }
+            for (indexes, status) in batches.iter().zip(statuses) {
                 if let (Some(Reason::Conflict | Reason::GuardConflict), Some(position)) =
                     (status.reason, status.position)
                 {
@@ -222,6 +238,60 @@ impl PaymentRun {
         Ok((transactions, batches.into_values().collect()))
     }
 
+    fn open_journal(&self) -> Option<RowJournal> {
+        Some(RowJournal::new(self.file.state_directory.as_ref()?, &self.key.address()))
+    }
+
+    /// Saves the slot of each row of a round, and returns the record's path.
+    fn record_round(&self, transactions: &[Transaction], batches: &[Vec<usize>]) -> Option<PathBuf> {
+        let (journal, mut rows) = (self.open_journal()?, Vec::new());
+        for (transaction, indexes) in transactions.iter().zip(batches) {
+            let &TransactionBody { lane, sequence, .. } = transaction.body();
+            let hashes = indexes.iter().map(|&index| hash_row(&self.file.payments[index].transfer));
+            rows.extend(hashes.map(|hash| SignedRow { lane, sequence, hash }));
+        }
+        journal.add_record(&RoundRecord { network_id: *self.client.network_id(), rows }).ok()
+    }
+
+    /// Marks the unpaid rows that an earlier run has signed for a cancelled slot, on this network or a predecessor.
+    fn mark_recorded_cancellations(&mut self, predecessors: &Predecessors) {
+        let Some(journal) = self.open_journal() else { return };
+        let transactions = predecessors.histories.iter().flat_map(|history| &history.transactions);
+        let noops = transactions.filter(|transaction| transaction.transfers.is_empty());
+        let predecessor_slots: HashSet<_> = noops.map(|noop| (noop.id.lane_key, noop.id.sequence)).collect();
+        let (sender, mut hashes) = (self.key.address(), HashSet::default());
+        for (_, record) in journal.list_records() {
+            let is_cancelled = |row: &&SignedRow| {
+                if record.network_id == *self.client.network_id() {
+                    self.cancelled_slots.contains(&(row.lane, row.sequence))
+                } else {
+                    predecessor_slots.contains(&(LaneKey::new(&sender, row.lane), row.sequence))
+                }
+            };
+            hashes.extend(record.rows.iter().filter(is_cancelled).map(|row| row.hash));
+        }
+        for Payment { transfer, result, .. } in &mut self.file.payments {
+            if result.status == PaymentStatus::Unpaid && !hashes.is_empty() && hashes.contains(&hash_row(transfer)) {
+                result.status = PaymentStatus::Cancelled;
+            }
+        }
+    }
+
+    /// Removes the recorded rows whose slots are final and not cancelled. Only the complete history shows that.
+    fn prune_journal(&self) {
+        let Some(journal) = self.open_journal().filter(|_| self.scope.from_height <= 1) else { return };
+        for (path, mut record) in journal.list_records() {
+            let row_count = record.rows.len();
+            record.rows.retain(|&SignedRow { lane, sequence, .. }| {
+                self.next_sequences.get(&lane).is_none_or(|&next_sequence| sequence >= next_sequence)
+                    || self.cancelled_slots.contains(&(lane, sequence))
+            });
+            if record.network_id == *self.client.network_id() && record.rows.len() < row_count {
+                let _ = record.save_file(&path);
+            }
+        }
+    }
+
     /// Reads what has become final during the run.
     async fn read_new_history(&mut self, account: &Account) -> Result<()> {
         let cancellation_times = self.read_history(account, RowErrors::new()).await?;
@@ -266,6 +336,7 @@ impl PaymentRun {
             |transaction, event| {
                 self.file.record_transaction(&transaction, Some(event), &mut errors);
                 if event.transfers.is_empty() {
+                    self.cancelled_slots.insert((event.lane, event.sequence));
                     // A lane is read newest first.
                     cancellation_times.entry(event.lane).or_insert(event.timestamp_ms);
                 }

@@ -54,13 +54,18 @@ pub struct PaymentJournal {
     directory: PathBuf,
 }
 
-/// Uses `$NILVARA_STATE_DIRECTORY`, `$XDG_STATE_HOME/nilvara` or `~/.local/state/nilvara`.
+/// Returns `$NILVARA_STATE_DIRECTORY`, `$XDG_STATE_HOME/nilvara` or `~/.local/state/nilvara`.
+pub fn get_default_state_directory() -> PathBuf {
+    let read_variable = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
+    let state_home =
+        read_variable("XDG_STATE_HOME").unwrap_or_else(|| env::home_dir().unwrap_or_default().join(".local/state"));
+    read_variable("NILVARA_STATE_DIRECTORY").unwrap_or_else(|| state_home.join("nilvara"))
+}
+
+/// Uses [`get_default_state_directory`].
 impl Default for PaymentJournal {
     fn default() -> Self {
-        let read_variable = |name| env::var_os(name).filter(|value| !value.is_empty()).map(PathBuf::from);
-        let state_home =
-            read_variable("XDG_STATE_HOME").unwrap_or_else(|| env::home_dir().unwrap_or_default().join(".local/state"));
-        Self::new(&read_variable("NILVARA_STATE_DIRECTORY").unwrap_or_else(|| state_home.join("nilvara")))
+        Self::new(&get_default_state_directory())
     }
 }
 

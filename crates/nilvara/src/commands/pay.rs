@@ -12,6 +12,7 @@ use nilvara_backoffice::{
     ChecksummedFile, ContradictionError, HistoryScope, PaymentFile, PaymentRun, PaymentStatus, PendingTransferError,
     PredecessorHistory, Predecessors,
 };
+use nilvara_client::get_default_state_directory;
 use nilvara_config::{TextEncoding, read_key_file};
 use nilvara_types::Genesis;
 use serde_json::json;
@@ -51,6 +52,9 @@ pub struct Arguments {
     /// rows. See journal/bulk-payments.md.
     #[arg(long)]
     ignore_other_transfers: bool,
+    /// Also pays the rows that were cancelled before this run. Off because a repeated run would undo a cancellation.
+    #[arg(long)]
+    ignore_cancellations: bool,
     /// On a successor network: the sender's file from `successor history`, once for each replaced network.
     #[arg(long = "predecessor-history", value_name = "FILE")]
     predecessor_files: Vec<PathBuf>,
@@ -78,7 +82,9 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let key = read_key_file(&arguments.key_file)?;
     let client = arguments.nodes.connect_client().await?;
     let file = PaymentFile::read(&arguments.payments_file, arguments.encoding, client.genesis())
-        .context("nothing was sent")?;
+        .context("nothing was sent")?
+        .with_state_directory(&get_default_state_directory());
+    let file = if arguments.ignore_cancellations { file.ignore_cancellations() } else { file };
     let predecessors = Predecessors {
         histories: (arguments.predecessor_files.iter().map(|path| PredecessorHistory::read_file(path)))
             .collect::<Result<_>>()?,
@@ -129,7 +135,7 @@ pub async fn run(mut arguments: Arguments) -> Result<()> {
     let cancelled_count = file.count_payments(PaymentStatus::Cancelled);
     ensure!(
         cancelled_count == 0,
-        "{cancelled_count} rows were cancelled; once the file is saved again, a run pays those that remain in it"
+        "{cancelled_count} rows were cancelled; remove them from the file, or pay them with --ignore-cancellations"
     );
     let reasons: BTreeSet<_> =
         file.payments().iter().filter_map(|payment| payment.result.reason).map(|reason| reason.to_string()).collect();

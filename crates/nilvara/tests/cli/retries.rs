@@ -246,6 +246,20 @@ async fn running_pay_reports_a_cancelled_row_and_leaves_it_unpaid() {
     assert_eq!(cancellation.parse_json(0)["is_cancelled"], true);
     assert_eq!(payment.parse_json(1)["cancelled_count"], 1);
     assert_eq!(get_recipient_balance(&directory, &node).await, "0");
+
+    // The copy is newer than the cancellation, and has a further row in the same lane.
+    let (recipient, reference) = (derive_address(10), crate::unknown_outcomes::find_colliding_reference());
+    let content = format!("recipient,asset,amount,reference\n{recipient},USD,2,{reference}\n{recipient},USD,1,inv-1\n");
+    fs::write(directory.path().join("copy.csv"), content).unwrap();
+    for _ in 0..2 {
+        let summary = run_with_blocks(&directory, &node, "pay copy.csv --key 0.key").await.parse_json(1);
+        assert_eq!(summary["cancelled_count"], 1);
+        assert_eq!(get_recipient_balance(&directory, &node).await, "200");
+    }
+    run_with_blocks(&directory, &node, "pay copy.csv --key 0.key --ignore-cancellations").await.parse_json(0);
+    assert_eq!(get_recipient_balance(&directory, &node).await, "300");
+    let records = fs::read_dir(directory.path().join(format!("rows-v1/{}", derive_address(0)))).unwrap();
+    assert_eq!(records.count(), 1, "only the cancelled round keeps its record");
 }
 
 #[tokio::test]

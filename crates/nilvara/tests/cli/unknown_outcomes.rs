@@ -47,7 +47,7 @@ async fn transaction_that_a_row_has_replaced_does_not_read_as_unpaid() {
 }
 
 /// Returns another reference with the lock of `INV-1`.
-fn find_colliding_reference() -> String {
+pub fn find_colliding_reference() -> String {
     let compute_lane = |reference: &str| nilvara_client::PaymentKey::new(derive_address(10), reference).compute_lane();
     (1..)
         .map(|index: u32| index.to_string())
