@@ -6,10 +6,11 @@ Found on real processes by an independent, model-run test of the ledger. Open.
 transaction still gives its outcome.
 
 **Cause.** A node reports a conflict only for an id that it has seen, or that the client vouches for. `cancel` vouches only
-if its own no-op has won the slot.
+if its own no-op has won the slot, or the journal has the transaction.
 
 **Tried.** Vouching in every lane that is short enough for the node's search of mistyped ids. That gave two wrong answers, and
 was undone: `bug-clients-cancel-on-retired-node-reports-cancelled.md` and `bug-clients-cancel-of-mistyped-id-reports-cancelled.md`.
-An id alone does not prove its network or its spelling, so the answer stays unknown.
+An id alone does not prove its network or its spelling, so the answer stays unknown: an unsent payment's id with a
+wrong sequence number cannot be told from a loser's, and that payment can still settle.
 
 **Test.** `cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict` is expected to fail.

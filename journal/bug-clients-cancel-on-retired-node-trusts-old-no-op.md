@@ -9,6 +9,6 @@ and vouched for the id.
 
 **Fix.** It vouches only while the network advances, which a retired one never does.
 
-**Test.** `old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_successor`. The Python SDK has the same change, without a test of its own.
+**Test.** `old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_successor`, in both SDKs.
 
 **Cost.** One more request. If finality stalls right after the cancellation of an unsent transaction, `cancel` has to be repeated.

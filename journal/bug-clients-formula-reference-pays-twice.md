@@ -18,5 +18,5 @@ normalization would move such references to other lanes and journal names than t
 
 **Cost.** Some files that were accepted are refused.
 
-**Remains.** A formula without text, such as `=1+1`, is paid as it is. A key that has lost its leading zeros looks intact. A
-guard or a keyed transfer matches a row only if both have the quotation marks, or neither.
+**Remains.** A formula without text, such as `=1+1`, is paid as it is. A key that has lost its leading zeros looks intact.
+For guards and keyed transfers, see `bug-clients-quoted-row-does-not-exclude-its-value.md`.

@@ -1,14 +1,21 @@
-# A row with `="00123"` does not exclude a transfer with `00123`
+# A row with `="00123"` did not exclude a transfer with `00123`
 
-Found on real processes by an independent, model-run test of compatibility. Open.
+Found on real processes by an independent, model-run test of compatibility.
 
-**Symptom.** After the row, a keyed transfer with the plain reference pays again. So do two concurrent runs whose copies of the
-row differ in both the quotation marks and the amount.
+**Symptom.** After the row, a keyed transfer with the plain reference paid again. So did two concurrent runs whose copies of the
+row differed in both the quotation marks and the amount.
 
-**Cause.** Lanes and reference locks keep the quotation marks, as in earlier releases.
+**Cause.** Lanes, locks and the wallets' comparisons kept the quotation marks.
 
-**Tried.** Paying the plain text opened the same gap for the quoted text: `bug-clients-unquoted-row-escapes-guard.md`. On paper:
-a row has room for two locks, and uses both. A new normalization would separate these references from the lanes, locks and
-journal entries of earlier releases. Refusing such cells would stop the files of every exporter that writes them.
+**Fix.** A payment's identity omits them, in `pay` and both SDKs. A transfer with a quoted reference also takes the lock and reads the lane of
+earlier releases. Journal entries keep their names.
 
-**Test.** `keyed_transfer_does_not_repeat_a_row_whose_reference_has_quotation_marks` is expected to fail.
+**Tried.** Paying the plain text opened the same gap for the quoted text: `bug-clients-unquoted-row-escapes-guard.md`.
+
+**Test.** `tests/payments/spreadsheets.rs`, and `test_row_excludes_a_transfer_that_differs_in_its_quotation_marks` on real processes.
+
+**Cost.** A quoted transfer has two locks. A row has no room for a third, so it does not exclude an open, quoted transfer that an earlier
+release has signed. The changelog has the upgrade step.
+
+**Remains.** An earlier release's row is in the lane of its exact spelling, which `00123` does not determine. Finding it would make every
+keyed payment read all 1,024 lanes. `plain_keyed_transfer_finds_a_quoted_row_of_the_previous_release` is expected to fail.

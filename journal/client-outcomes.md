@@ -30,10 +30,6 @@ one height, and cannot tell the references in it apart. A fingerprint of the las
 10,000 rows puts ten in each bucket. A client cannot avoid it either: `pay` does not see signed batches, and a transfer without
 its guard can repeat a row. An exact set costs the state computed in `payment-guards.md`.
 
-**`cancel` of a superseded keyed attempt.** If a keyed payment's predecessors are lost, it is signed again at a lower slot.
-If no node has executed the first attempt, cancelling that id exits with 0, which is true of the transaction only. An id
-does not reveal its nonce. Refusing whenever a lower slot holds a keyed payment would refuse nearly every cancellation in a used lane.
-
 The others are in `bug-clients-cancel-of-loser-never-resolves.md`,
 `bug-clients-retry-beside-running-transfer-pays-twice.md` and
 `bug-clients-concurrent-key-rotation-restores-old-key.md`.

@@ -87,12 +87,26 @@ async fn row_rejects_an_open_transfer_that_differs_in_its_quotation_marks() {
     }
 }
 
-#[tokio::test]
-async fn keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release() {
+fn start_node_with_previous_release_row() -> TestNode {
     let (node, reference) = (TestNode::start(), QUOTED_CELLS[0]);
     let row = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
     let lane = PaymentKey::new(row.recipient, reference).compute_lane();
     let body = TransactionBody { lane, nonce: None, ..node.sign_transfer(0, 0, row).body().clone() };
     node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
-    assert_reference_reuse(&node, reference).await;
+    node
+}
+
+#[tokio::test]
+async fn keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release() {
+    assert_reference_reuse(&start_node_with_previous_release_row(), QUOTED_CELLS[0]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn plain_keyed_transfer_finds_a_quoted_row_of_the_previous_release() {
+    let node = start_node_with_previous_release_row();
+    let wallet = Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
+    let transfer = Transfer { reference: "00123".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
+    assert!(result.is_err(), "known issue");
 }

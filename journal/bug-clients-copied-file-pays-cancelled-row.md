@@ -1,0 +1,20 @@
+# A copied or regenerated payment file paid a cancelled row
+
+Found by an independent, model-run test of the clients.
+
+**Symptom.** `pay` of the copy exited with 0, and paid the row.
+
+**Cause.** A cancellation names only a slot, so `pay` applied it only to files with an earlier modification time.
+
+**Fix.** `pay` records the slot of each row before it sends. A row that was signed for a cancelled slot stays unpaid in any file, until
+`--ignore-cancellations`. Records of other final slots are removed.
+
+**Rejected on paper.** Applying a cancellation to its lane for good stops one row in 1,024 of all later files. Naming the rows in the
+cancellation needs the target's content, which an id does not give.
+
+**Test.** `running_pay_reports_a_cancelled_row_and_leaves_it_unpaid`.
+
+**Cost.** One synced file per round, with 18 bytes per row (computed). Saving the file again no longer confirms such a row.
+
+**Remains.** A run without that state directory has only the modification time. `copy_of_a_file_does_not_pay_its_cancelled_row` is
+expected to fail.
