@@ -18,3 +18,5 @@ network would keep losing its links.
 
 **What remains.** One IP address that leads to several nodes, such as a load balancer's, still counts as one node. A node
 without peers dials it again if it has led to the node itself (`a_node_without_peers_dials_a_bootstrap_address_again_that_has_led_to_itself`).
+A node with a peer does not. The expected failure is `a_node_with_one_peer_dials_a_load_balanced_bootstrap_address_again`.
+A fix needs acceptors that keep the first of two links, which older releases do not. It was not attempted.

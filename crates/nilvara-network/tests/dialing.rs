@@ -135,3 +135,32 @@ fn peers_without_an_address_leave_a_third_of_the_inbound_slots_to_others() {
     let peers = protocol.list_peers();
     assert_eq!((peers.len(), peers.iter().filter(|peer| peer.address.is_some()).count()), (18, 6));
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_signer_without_an_address_gets_a_link_although_the_inbound_slots_are_full() {
+    let config = NetworkConfig::default();
+    let mut protocol = Protocol::new(&config, 1 << 20, [0; 32], 0);
+    let signer_index = config.max_inbound_peer_count as u8 + 1;
+    for index in 1..=signer_index {
+        let (peer, ip_address) = (PeerId(index.into()), [10, 0, 0, index].into());
+        protocol.handle_link(Link { peer, node_key: [index; 32], ip_address, address: None, is_outbound: false });
+    }
+    let peers = protocol.list_peers();
+    assert!(peers.len() >= config.max_inbound_peer_count);
+    assert!(peers.iter().any(|peer| peer.id == PeerId(signer_index.into())), "known issue");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_with_one_peer_dials_a_load_balanced_bootstrap_address_again() {
+    let address = "10.0.0.1:7421".to_string();
+    let config = NetworkConfig { bootstrap_addresses: vec![address.clone()], ..NetworkConfig::default() };
+    let (mut protocol, peer) = (Protocol::new(&config, 1 << 20, [0; 32], 0), PeerId(1));
+    let (node_key, ip_address) = ([1; 32], [10, 0, 0, 1].into());
+    protocol.handle_link(Link { peer, node_key, ip_address, address: Some(address.clone()), is_outbound: true });
+    // The peer knows no other founder, so only the load balancer leads to them.
+    protocol.handle_frame(peer, Frame::Control(ControlFrame::Addresses(Vec::new())));
+    assert_eq!(protocol.list_peers().len(), 1);
+    assert!(list_dials(&mut protocol).contains_key(&address), "known issue");
+}
