@@ -41,5 +41,6 @@ pub use first_start::initialize_signing_state;
 pub use model::*;
 pub use nilvara_types::SnapshotMetadata;
 pub use reader::StoreReader;
+pub use signers::MAX_CLOCK_OFFSET;
 pub use snapshot::Snapshot;
 pub use store::Store;

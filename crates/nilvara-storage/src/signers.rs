@@ -11,11 +11,14 @@ use nilvara_types::{Genesis, PublicKey};
 
 use crate::{
     Lookup, Result, StorageError, StoreOptions,
-    directory::IDENTITY_DIRECTORY,
+    directory::{IDENTITY_DIRECTORY, read_legacy_creation_time_ms},
     first_start::is_original,
     identity::{KeyState, MarkerRecord},
     log::{Log, LogState},
 };
+
+/// A block from further in the future shows that the clock is wrong, and with it the time of a restore.
+pub const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct KeyRecord {
@@ -116,6 +119,8 @@ pub struct Signers {
     /// Whether the signing state covers every signature of these keys, or itself records that it may not.
     pub is_trusted: bool,
     pub is_retired: bool,
+    /// Whether the directory has format 1 and a block that is newer than itself, which no copy of a stopped node has.
+    pub is_legacy_original: bool,
 }
 
 impl Signers {
@@ -130,9 +135,24 @@ impl Signers {
     ) -> Result<Self> {
         let last_timestamp =
             log.history.read_entry(log.state.stored_height, |entry, _| Ok(Some(entry.block.layout.timestamp_ms)));
-        let last_timestamp_ms = last_timestamp.ok().and_then(Lookup::into_option).unwrap_or(genesis.timestamp_ms);
-        let last_block_time = SystemTime::UNIX_EPOCH + Duration::from_millis(last_timestamp_ms);
+        let last_timestamp_ms = last_timestamp.ok().and_then(Lookup::into_option);
+        let last_block_time =
+            SystemTime::UNIX_EPOCH + Duration::from_millis(last_timestamp_ms.unwrap_or(genesis.timestamp_ms));
         let (log, network_id) = (&log.state, genesis.compute_network_id());
+        let creation_time_ms = read_legacy_creation_time_ms(data_directory)?;
+        let is_legacy_original = creation_time_ms.is_some()
+            && creation_time_ms < last_timestamp_ms
+            && last_block_time < SystemTime::now() + MAX_CLOCK_OFFSET;
+        // Any commit would replace the format file, whose ctime proves the original.
+        if is_legacy_original
+            && !log.legacy_signing_states.contains_key(&key)
+            && let Some(owner) = log.legacy_signing_states.keys().next()
+        {
+            return Err(StorageError::WrongKeys(format!(
+                "it is the original of the key {owner}, but key_file has {key}; upgrade it with that key, or use an \
+                 empty directory"
+            )));
+        }
         let previous_key = options.previous_key.filter(|previous_key| *previous_key != key);
         let keys = Vec::from_iter([key].into_iter().chain(previous_key));
         let mut record = log.signing.clone().unwrap_or_else(|| log.convert_legacy_signers(&keys));
@@ -149,7 +169,8 @@ impl Signers {
             log.check_keys(&record, key, previous_key)?;
         }
         let drops_state = previous_key.is_some_and(|previous_key| record.add_replacement(previous_key, key));
-        let mut signers = Self { record, key_states: Vec::new(), is_trusted: !drops_state, is_retired: false };
+        let mut signers =
+            Self { record, key_states: Vec::new(), is_trusted: !drops_state, is_retired: false, is_legacy_original };
         for (index, (key, state)) in keys.into_iter().zip(states).enumerate() {
             let record = signers.record.keys.get(&key).copied().unwrap_or_default();
             let (is_replacement, holder) = (index == 0 && previous_key.is_some(), log.find_legacy_holder(key));

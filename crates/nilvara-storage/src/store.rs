@@ -185,9 +185,9 @@ impl Store {
         if self.signers.is_trusted { self.append_signer() } else { Ok(()) }
     }
 
-    /// Returns the keys that have a signing state of storage format 1.
-    pub fn list_legacy_keys(&self) -> impl Iterator<Item = &PublicKey> {
-        self.log.state.legacy_signing_states.keys()
+    /// Returns whether the directory was an original of storage format 1 when it was opened.
+    pub fn is_legacy_original(&self) -> bool {
+        self.signers.is_legacy_original
     }
 
     /// Returns the name of a network that has replaced `genesis`, and on which a key of this store has run.

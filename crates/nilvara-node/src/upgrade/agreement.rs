@@ -10,7 +10,7 @@ use nilvara_types::{
     SignerIndex, Statement, VACANT_KEY, is_quorum,
 };
 
-use super::legacy_disk::MAX_CLOCK_OFFSET;
+use nilvara_storage::MAX_CLOCK_OFFSET;
 
 /// The round of a report is its Unix time in these units.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);

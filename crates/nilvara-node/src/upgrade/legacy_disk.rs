@@ -5,21 +5,16 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
 };
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result};
 use nilvara_config::NodeConfig;
-use nilvara_storage::{Recovered, Store, StoreOptions, read_legacy_creation_time_ms};
+use nilvara_storage::{Recovered, Store, StoreOptions};
 use nilvara_types::{Genesis, PublicKey};
 
 use crate::key_state::list_key_state_directories;
 
-/// A block from further in the future shows that the clock is wrong, and with it the time of a restore.
-pub const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
-
-/// Opens the store. A directory of format 1 gets a disk identity if it has stored a block that is newer than itself, which
-/// no copy of a stopped node has.
+/// Opens the store. An original of format 1 gets a disk identity, unless its key has upgraded with another directory.
 pub fn open_store(
     config: &NodeConfig,
     genesis: &Genesis,
@@ -32,26 +27,15 @@ pub fn open_store(
             format!("cannot create {}; set key_state_directory to a writable, persistent path", directory.display())
         })?;
     }
-    let creation_time_ms = read_legacy_creation_time_ms(&config.data_directory)?;
     let (mut store, mut recovered) =
         Store::open_with_key_state(&directories, &config.data_directory, genesis, key, options)?;
     let marker = UpgradeMarker::new(config, genesis)?;
-    if let Some(creation_time_ms) = creation_time_ms
-        && let Some(header) = store.create_reader().read_header(recovered.stored_height)?.into_option()
-        && creation_time_ms < header.timestamp_ms
-        && SystemTime::UNIX_EPOCH + Duration::from_millis(header.timestamp_ms) < SystemTime::now() + MAX_CLOCK_OFFSET
+    if store.is_legacy_original()
+        && recovered.legacy_signing_state.is_some()
+        && !marker.covers_height(recovered.stored_height)?
     {
-        // The commit would replace the format file, whose ctime proves the original.
-        if let Some(owner) = store.list_legacy_keys().next().filter(|_| recovered.legacy_signing_state.is_none()) {
-            bail!(
-                "data_directory is the original of the key {owner}, but key_file has {key}; upgrade it with that key, or \
-                 use an empty directory"
-            );
-        }
-        if recovered.legacy_signing_state.is_some() && !marker.covers_height(recovered.stored_height)? {
-            store.append_signing_state(&[])?;
-            recovered.is_disk_trusted = true;
-        }
+        store.append_signing_state(&[])?;
+        recovered.is_disk_trusted = true;
     }
     store.commit()?;
     if genesis.version1_parameters.is_some() && (recovered.is_disk_trusted || recovered.signing_state.is_some()) {
@@ -109,6 +93,7 @@ impl UpgradeMarker {
 #[cfg(test)]
 mod tests {
     use nilvara_config::{read_genesis, read_key_file};
+    use nilvara_storage::read_legacy_creation_time_ms;
     use nilvara_types::{Block, BlockHeader, FinalityProof};
 
     use super::*;
@@ -144,8 +129,13 @@ mod tests {
             marker.raise_height(height + 1 - depth).unwrap();
         }
         if offset_ms == 1 {
-            let error = open_store(&config, &genesis, &PublicKey([1; 32]), StoreOptions::default()).err().unwrap();
-            assert!(error.to_string().contains("is the original of the key"), "{error}");
+            let [unmarked_key, marked_key] = [1, 2].map(|seed| PublicKey([seed; 32]));
+            nilvara_storage::initialize_signing_state(&config.data_directory, &marked_key).unwrap();
+            for wrong_key in [unmarked_key, marked_key] {
+                let error = open_store(&config, &genesis, &wrong_key, StoreOptions::default()).err().unwrap();
+                assert!(error.to_string().contains("is the original of the key"), "{error}");
+                assert_eq!(read_legacy_creation_time_ms(&config.data_directory).unwrap(), Some(creation_time_ms));
+            }
         }
         let is_trusted = || open_store(&config, &genesis, &key, StoreOptions::default()).unwrap().1.is_disk_trusted;
         [is_trusted(), is_trusted(), marker.covers_height(height + 1).unwrap()]
