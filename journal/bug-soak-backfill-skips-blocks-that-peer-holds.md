@@ -17,7 +17,4 @@ serving slowly. For the same reason the replay must be twice as fast as the netw
 
 **Cost.** Such a node replays from one peer, which takes longer than a snapshot: at most as long as it was away (computed).
 
-**Remains.** If the snapshot completes before that peer has delivered one block, or the peer connects later, backfill runs newest first
-while the peer prunes oldest first. The start of the gap can then still be lost. Oldest first is unsafe: only the order from the top links each range to the
-snapshot by hashes, so leaked keys of an old epoch could fill the gap with another branch. The expected failure is
-`backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_them`.
+For a holder that connects after the snapshot, see [the order of backfill](bug-storage-backfill-order-loses-pruned-blocks.md).

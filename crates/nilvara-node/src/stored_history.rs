@@ -45,6 +45,10 @@ impl History for StoredHistory<'_> {
         self.0.take_missing_heights()
     }
 
+    fn find_oldest_missing_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {
+        self.0.find_oldest_missing_heights(min_height)
+    }
+
     fn list_damaged_epochs(&self) -> Vec<u64> {
         self.0.list_damaged_epochs()
     }

@@ -34,9 +34,25 @@ impl StoreReader {
         };
         let damaged_height = self.history.damaged_heights.lock().pop_last();
         let height = damaged_height.or_else(|| (gap_height >= min_height && has_space()).then_some(gap_height))?;
+        Some(self.compute_segment_heights(height))
+    }
+
+    /// Returns the heights, from `min_height` on, of the segment with the lowest missing block that lies above a held one
+    /// and that pruning would keep.
+    pub fn find_oldest_missing_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {
+        let kept_height = min_height.max(self.options.get_retained_height(self.get_stored_height()));
+        let height = self
+            .list_held_ranges()
+            .windows(2)
+            .find_map(|pair| (kept_height.max(pair[0].end() + 1)..*pair[1].start()).next())?;
+        let (first_height, last_height) = self.compute_segment_heights(height).into_inner();
+        Some(first_height.max(min_height)..=last_height)
+    }
+
+    fn compute_segment_heights(&self, height: u64) -> RangeInclusive<u64> {
         let first_height = height - (height - 1) % self.epoch_length % SEGMENT_HEIGHT_COUNT;
         let last_height = height.next_multiple_of(self.epoch_length).min(first_height + SEGMENT_HEIGHT_COUNT - 1);
-        Some(first_height..=last_height.min(stored_height))
+        first_height..=last_height.min(self.get_stored_height())
     }
 
     /// Makes the archive's complete segments readable.
@@ -94,7 +110,8 @@ pub struct ArchiveWriter {
 }
 
 impl ArchiveWriter {
-    /// `heights` must be the end of a result of [`StoreReader::take_missing_heights`].
+    /// `heights` must be the end of a result of [`StoreReader::take_missing_heights`], or a result of
+    /// [`StoreReader::find_oldest_missing_heights`].
     pub fn new(reader: StoreReader, heights: RangeInclusive<u64>) -> Result<Self> {
         let segment = SegmentId { number: *heights.end(), first_height: *heights.start() };
         let file = AtomicFile::create(&segment.get_path(&reader.history.archive_files.directory, LOG_EXTENSION))?;

@@ -31,6 +31,12 @@ pub trait History {
         None
     }
 
+    /// Like [`Self::take_missing_heights`], for the lowest missing block from `min_height` on that lies above a held one.
+    /// The result starts at `min_height` or higher.
+    fn find_oldest_missing_heights(&self, _min_height: u64) -> Option<RangeInclusive<u64>> {
+        None
+    }
+
     /// Returns the closed epochs whose proof a read has found missing or damaged.
     fn list_damaged_epochs(&self) -> Vec<u64> {
         Vec::new()

@@ -9,7 +9,7 @@ use std::{
 use nilvara_ledger::{Ledger, MempoolLimits, Selection};
 use nilvara_types::*;
 
-use super::{History, Piece};
+use super::{History, Piece, protocol::MAX_PROOF_HEIGHTS};
 
 /// The one signer, leader and funded account.
 pub fn create_key() -> SecretKey {
@@ -139,6 +139,12 @@ impl History for TestHistory {
         let height = self.get_first_height() - 1;
         (self.fetches_old_blocks && height > 0)
             .then(|| height - (height - 1) % self.genesis.parameters.epoch_length..=height)
+    }
+
+    fn find_oldest_missing_heights(&self, min_height: u64) -> Option<RangeInclusive<u64>> {
+        let mut heights = min_height.max(*self.blocks.keys().next()?)..self.get_first_height();
+        let height = heights.find(|height| !self.blocks.contains_key(height))?;
+        Some(height..=height.next_multiple_of(self.genesis.parameters.epoch_length).min(height + MAX_PROOF_HEIGHTS - 1))
     }
 
     fn read_header(&self, height: u64) -> Option<BlockHeader> {

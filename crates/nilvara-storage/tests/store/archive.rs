@@ -81,6 +81,25 @@ fn the_gaps_of_installed_snapshots_are_filled_from_the_top() {
 }
 
 #[test]
+fn the_gaps_above_held_blocks_are_filled_from_the_bottom() {
+    let fixture = Fixture::new(110, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=25).unwrap();
+    fixture.install_snapshot(&mut store, 50, 2).and_then(|()| fixture.commit_heights(&mut store, 51..=85)).unwrap();
+    fixture.install_snapshot(&mut store, 105, 5).and_then(|()| fixture.commit_heights(&mut store, 106..=110)).unwrap();
+    drop(store);
+    for (min_height, expected) in [(30, 30..=40), (30, 41..=60), (1, 21..=40), (1, 81..=100), (1, 101..=110)] {
+        let (store, _) = fixture.open_store().unwrap();
+        assert_eq!(store.create_reader().find_oldest_missing_heights(min_height), Some(expected.clone()));
+        let mut writer = Some(ArchiveWriter::new(store.create_reader(), expected.clone()).unwrap());
+        for height in expected {
+            writer = writer.unwrap().append_batch(create_batch(&fixture, height)).unwrap();
+        }
+    }
+    assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 110);
+}
+
+#[test]
 fn a_damaged_segment_is_replaced_after_the_first_failed_read() {
     let fixture = Fixture::new(45, 6, SMALL_FILES);
     fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();

@@ -331,7 +331,6 @@ fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_them() {
     let empty = TestHistory::new(50, 16, 1);
     let complete = empty.clone().with_blocks(400, None);
@@ -347,8 +346,24 @@ fn backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_the
     });
     let mut driver = Driver::new(TestHistory { fetches_old_blocks: true, ..driver.history }, vec![holder], |_| ());
     driver.run_until(120, |_| false);
-    assert!(driver.history.get_first_height() <= 60);
-    assert_eq!(driver.history.get_first_height(), 1, "known issue");
+    assert_eq!(driver.history.get_first_height(), 1);
+}
+
+#[test]
+fn backfill_stores_no_certified_branch_that_the_snapshot_does_not_extend() {
+    let empty = TestHistory::new(300, 16, 1);
+    let (mut pruned, rival) = (empty.clone().with_blocks(400, None), empty.clone().with_blocks(300, Some(30)));
+    pruned.prune_below(301);
+    let mut driver = Driver::new(empty.with_blocks(20, None), vec![create_honest_peer(&pruned)], |_| ());
+    driver.reach_height(400, 30);
+    // The peer has the true last epoch, and another branch in the first.
+    let mut forged = pruned.clone();
+    forged.blocks.extend(rival.blocks);
+    forged.proofs.extend(rival.proofs);
+    let history = TestHistory { fetches_old_blocks: true, ..driver.history };
+    let mut driver = Driver::new(history, vec![create_honest_peer(&forged), create_honest_peer(&pruned)], |_| ());
+    driver.run_until(120, |_| false);
+    assert!(driver.history.blocks.keys().copied().eq((1..=20).chain(301..=400)));
 }
 
 #[test]
