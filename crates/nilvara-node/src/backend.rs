@@ -1,13 +1,13 @@
 //! The node as the HTTP server sees it.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
 use nilvara_config::{FileError, read_opening_balances};
 use nilvara_consensus::ConsensusStatus;
 use nilvara_http::{Backend, FinalityState, SubmitError};
-use nilvara_ledger::{Admission, LedgerReader};
+use nilvara_ledger::{Admission, AdmissionError, LedgerReader};
 use nilvara_network::Network;
 use nilvara_storage::StoreReader;
 use nilvara_types::{BackfillState, Block, Genesis, Hash, OpeningBalance, PendingReason, PublicKey, Transaction};
@@ -19,13 +19,61 @@ use crate::{
     verifier::{Submission, Submitter},
 };
 
+/// Half of the SDKs' shortest timeout for a submission.
+const RECHECK_TIMEOUT: Duration = Duration::from_millis(500);
+
 pub struct NodeBackend {
     pub context: Arc<Context>,
     pub network: Network,
     pub is_retired: bool,
 }
 
+/// Refuses a transaction for its sender's funds or keys only if that still holds after a further final block. Without such
+/// a block within `timeout`, the node may be cut off from one in which the sender is funded.
+async fn admit_with_recheck<F: Future<Output = Vec<Result<(), SubmitError>>>>(
+    mut finality: watch::Receiver<FinalityState>,
+    timeout: Duration,
+    transactions: Vec<Transaction>,
+    admit: impl Fn(Vec<Transaction>) -> F,
+) -> Vec<Result<(), SubmitError>> {
+    let height = finality.borrow().height;
+    let mut results = admit(transactions.clone()).await;
+    let indexes = Vec::from_iter((0..results.len()).filter(|&index| match &results[index] {
+        Err(SubmitError::Admission(AdmissionError::SequenceConsumed { .. })) => false,
+        Err(SubmitError::Admission(error)) => error.depends_on_state(),
+        _ => false,
+    }));
+    if indexes.is_empty() {
+        return results;
+    }
+    let next_block = async { finality.wait_for(|state| state.height > height).await.is_ok() };
+    let new_results = match tokio::time::timeout(timeout, next_block).await {
+        Ok(true) => admit(indexes.iter().map(|&index| transactions[index].clone()).collect()).await,
+        _ => vec![Err(SubmitError::Syncing); indexes.len()],
+    };
+    indexes.into_iter().zip(new_results).for_each(|(index, result)| results[index] = result);
+    results
+}
+
 impl NodeBackend {
+    async fn precheck_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
+        // In this state the API refuses account queries, so a client could not see an accepted transaction and
+        // would sign its sequence number again.
+        if self.context.get_current_status().withheld_reason == Some(PendingReason::Syncing) {
+            return vec![Err(SubmitError::Syncing); transactions.len()];
+        }
+        let prechecks = self.ledger().precheck_transactions(&transactions);
+        let new_transactions =
+            transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
+        let mut results = self.verify_and_admit(new_transactions.map(|entry| entry.0).collect()).await.into_iter();
+        let get_result = |precheck| match precheck {
+            Ok(Admission::Admitted) => results.next().unwrap_or(Err(SubmitError::Overloaded)),
+            Ok(Admission::Duplicate) => Ok(()),
+            Err(error) => Err(SubmitError::Admission(error)),
+        };
+        prechecks.into_iter().map(get_result).collect()
+    }
+
     /// Returns no results if the backlog of the network or of the verifier is at its limit.
     async fn verify_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
         let (reply, results) = oneshot::channel();
@@ -87,23 +135,11 @@ impl Backend for NodeBackend {
     }
 
     fn submit_transactions(&self, transactions: Vec<Transaction>) -> BoxFuture<'_, Vec<Result<(), SubmitError>>> {
-        Box::pin(async move {
-            // In this state the API refuses account queries, so a client could not see an accepted transaction and
-            // would sign its sequence number again.
-            if self.context.get_current_status().withheld_reason == Some(PendingReason::Syncing) {
-                return vec![Err(SubmitError::Syncing); transactions.len()];
-            }
-            let prechecks = self.ledger().precheck_transactions(&transactions);
-            let new_transactions =
-                transactions.into_iter().zip(&prechecks).filter(|entry| *entry.1 == Ok(Admission::Admitted));
-            let mut results = self.verify_and_admit(new_transactions.map(|entry| entry.0).collect()).await.into_iter();
-            let get_result = |precheck| match precheck {
-                Ok(Admission::Admitted) => results.next().unwrap_or(Err(SubmitError::Overloaded)),
-                Ok(Admission::Duplicate) => Ok(()),
-                Err(error) => Err(SubmitError::Admission(error)),
-            };
-            prechecks.into_iter().map(get_result).collect()
-        })
+        if Duration::from_millis(self.genesis().parameters.block_interval_ms) > RECHECK_TIMEOUT {
+            return Box::pin(self.precheck_and_admit(transactions));
+        }
+        let admit = |transactions| self.precheck_and_admit(transactions);
+        Box::pin(admit_with_recheck(self.watch_finality(), RECHECK_TIMEOUT, transactions, admit))
     }
 
     fn is_congested(&self) -> bool {
@@ -127,5 +163,31 @@ impl Backend for NodeBackend {
 
     fn encode_metrics(&self) -> String {
         encode_metrics(&self.context, &self.network, self.is_congested() || self.ledger().limits_any_sender())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Operation, Signature, TransactionBody};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_refusal_must_hold_after_a_further_final_block() {
+        let (sender, operations) = (PublicKey::default(), vec![Operation::Noop]);
+        let body = TransactionBody { sender, lane: 0, sequence: 0, expiry_height: 9, fee: 1, operations, nonce: None };
+        let transaction = Transaction::new(body, Signature::ZERO).unwrap();
+        let submit_transaction = async |next_height: u64, funding_height: u64| {
+            let (sender, finality) = watch::channel(FinalityState::new(1, Hash::ZERO));
+            let admit = |_| {
+                let height = sender.send_replace(FinalityState::new(next_height, Hash::ZERO)).height;
+                let refusal = SubmitError::Admission(AdmissionError::CannotPayFee { balance: 0, required: 1 });
+                std::future::ready(vec![if height >= funding_height { Ok(()) } else { Err(refusal) }])
+            };
+            admit_with_recheck(finality, Duration::ZERO, vec![transaction.clone()], admit).await.remove(0)
+        };
+        assert!(matches!(submit_transaction(1, 2).await, Err(SubmitError::Syncing)));
+        assert!(submit_transaction(2, 2).await.is_ok());
+        assert!(matches!(submit_transaction(2, 3).await, Err(SubmitError::Admission(_))));
     }
 }
