@@ -36,6 +36,11 @@ pub enum CancellationError {
          signed for this network, repeat with --ignore-predecessor (`Client::ignore_predecessor`)"
     )]
     ReplacedNetwork(TransactionId),
+    #[error(
+        "no node knows transaction {0}, and no node's finality advances, so it may have settled on a successor of this \
+         network; repeat with a current node"
+    )]
+    StalledNetwork(TransactionId),
     #[error("{0} earlier sequence numbers of the lane are missing, the limit is {MAX_BATCH_LENGTH}; check the id")]
     GapTooLong(u64),
     #[error(
@@ -108,6 +113,14 @@ impl Client {
         if !(is_on_this_network || self.ignores_predecessor || self.genesis().find_predecessor_hash().is_none()) {
             return Err(CancellationError::ReplacedNetwork(*id).into());
         }
+        // On a retired network, the draft can equal an old, final cancellation in the slot of a payment of the successor.
+        if target.status == Status::Unknown
+            && target.conflicting_id.is_some()
+            && PaymentJournal::default().find_transaction(self.network_id(), id).is_none()
+            && self.find_current_height(&sender).await?.is_none()
+        {
+            return Err(CancellationError::StalledNetwork(*id).into());
+        }
         let lane = (0..=u16::MAX).find(|&lane| LaneKey::new(&sender, lane) == id.lane_key);
         let body = TransactionBody::create_cancellation(
             sender,
@@ -148,9 +161,7 @@ impl Client {
         let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
         // Fails for a mistyped id whose original has reached a node during the wait.
         self.get_transaction(id).await?;
-        let accounts = self.list_account_views(&body.sender).await?;
-        let current_accounts = accounts.iter().filter(|account| account.freshness.withheld_reason.is_none());
-        let current_height = current_accounts.map(|account| account.height).max();
+        let current_height = self.find_current_height(&body.sender).await?;
         // On a retired network, an old cancellation can hold the slot of a payment of the successor.
         let is_computed = target.is_some() || (has_won && current_height.is_some());
         let outcome = self.wait_for_ids(&[*id], is_computed, options).await?.remove(0);
@@ -164,6 +175,13 @@ impl Client {
             self.check_other_attempts(body, id, target.as_ref().map(Attempt::from_transaction), min_height).await?;
         }
         Ok(Cancellation::from_target(outcome))
+    }
+
+    /// Returns the highest final height of the nodes whose finality advances.
+    async fn find_current_height(&self, sender: &PublicKey) -> Result<Option<u64>, Error> {
+        let accounts = self.list_account_views(sender).await?;
+        let current_accounts = accounts.iter().filter(|account| account.freshness.withheld_reason.is_none());
+        Ok(current_accounts.map(|account| account.height).max())
     }
 
     /// Fails unless the shared lane of `cancellation`, at `min_height` or above, has no final or pending transaction that

@@ -231,8 +231,10 @@ def test_old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_succe
 
     monkeypatch.setattr(client.pool, "fetch_from_all", fetch_from_retired_nodes)
     foreign = sign_transaction(genesis, key, 143, 0, 1 << 60, [NOOP_TAG], 7)
-    with pytest.raises(UnresolvedError, match="only the signed transaction"):
+    with pytest.raises(UnresolvedError):
         Account(client, key.address).cancel_transaction(foreign.id, key)
+    with pytest.raises(UnresolvedError, match="successor"):
+        Account(client, key.address).prepare_cancellation(foreign.id)
 
 
 def test_journal_entry_resolves_the_cancellation_of_an_unseen_loser(devnet: Devnet, client: Client) -> None:

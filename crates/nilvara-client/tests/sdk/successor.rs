@@ -59,4 +59,5 @@ async fn old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_succe
         .update_consensus(|status| status.withheld_reason = Some(nilvara_types::PendingReason::InsufficientSigners));
     let block = successor.finalize_transactions(&[successor.sign_transfer(0, 0, create_transfer(1, 6))]);
     client.cancel_transaction(&key, block.payload[0].id(), WAIT).await.unwrap_err();
+    client.prepare_cancellation(key.address(), block.payload[0].id()).await.map(drop).unwrap_err();
 }

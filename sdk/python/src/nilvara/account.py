@@ -90,6 +90,18 @@ class Account:
                 "replaced; if it was signed for this network, repeat with Account(..., ignore_predecessor=True)"
             )
             raise UnresolvedError(message, [TransactionStatus(target.id, "unknown", "not_seen")], [])
+        # On a retired network, the draft can equal an old, final cancellation in the slot of a successor's payment.
+        if (
+            target.status == "unknown"
+            and target.conflicting_id
+            and not PaymentJournal(None, self._genesis).find_attempt(target.id)
+            and self._find_current_height() is None
+        ):
+            message = (
+                f"no node knows transaction {target.id}, and no node's finality advances, so it may have settled on a "
+                "successor of this network; repeat with a current node"
+            )
+            raise UnresolvedError(message, [target], [])
         slot = bytes.fromhex(target.id)
         lane = next((lane for lane in range(1 << 16) if slot.startswith(compute_lane_key(self._sender, lane))), None)
         if lane is None:
@@ -165,8 +177,7 @@ class Account:
         has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
         # Fails for a mistyped id whose original has reached a node during the wait.
         self._client.get_transaction(transaction_id)
-        accounts = self._pool.fetch_from_all(f"accounts/{self.address}")
-        current_height = max((view["height"] for view in accounts if view["withheld_reason"] is None), default=None)
+        current_height = self._find_current_height()
         # On a retired network, an old cancellation can hold the slot of a payment of the successor.
         is_computed = target is not None or (has_won and current_height is not None)
         outcome = self._wait_for_outcome(transaction_id, timeout, is_computed)
@@ -180,6 +191,11 @@ class Account:
         if lane in SHARED_LANES and not outcome.is_final:
             check_other_attempts(self._pool, self.address, cancellation, outcome, target, current_height)
         return Cancellation(not outcome.is_final, outcome)
+
+    def _find_current_height(self) -> int | None:
+        """Returns the highest final height of the nodes whose finality advances."""
+        accounts = self._pool.fetch_from_all(f"accounts/{self.address}")
+        return max((int(view["height"]) for view in accounts if view["withheld_reason"] is None), default=None)
 
     def _find_target(self, transaction_id: str, lane: int) -> Attempt | None:
         """Searches the default journal and, if `lane` is shared, its pending transactions."""
