@@ -223,3 +223,13 @@ async fn node_without_the_history_says_so() {
         assert_error(get_json(&node, &format!("/v1/{path}")).await, 410, "history starts at height 5");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn a_refusal_of_a_transaction_that_can_still_settle_is_retryable() {
+    let (node, client) = start_node();
+    let statuses = client.submit_transactions(&[node.sign_transfer(9, 0, create_transfer(1, 1))]).await.unwrap();
+    let error = statuses[0].error.clone().unwrap();
+    assert_eq!(error.code, ErrorCode::UnfundedFee);
+    assert!(error.retryable, "known issue");
+}
