@@ -79,6 +79,9 @@ pub struct EngineSetup {
     /// The signer tables of consecutive epochs, oldest first, that end with the epoch before that of the snapshot's
     /// children. Those of epochs that end above `final_block` are useful, up to [`MAX_AMBIGUOUS_TABLES`](crate::MAX_AMBIGUOUS_TABLES).
     pub previous_tables: Vec<SignerTable>,
+    /// The `vote_work` of consecutive epoch boundaries, oldest first, that end with the last one at or below the snapshot.
+    /// It covers at most [`list_unmeasured_epochs`](crate::list_unmeasured_epochs), and has 0 for an unknown boundary.
+    pub boundary_works: Vec<Work>,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
     pub final_block: Option<(u64, Hash)>,
     /// The bytes of the last [`Effect::Persist`], if the disk has any.
@@ -99,6 +102,7 @@ impl EngineSetup {
             seed,
             snapshot: None,
             previous_tables: Vec::new(),
+            boundary_works: Vec::new(),
             final_block: None,
             signing_state: None,
             is_disk_trusted: true,

@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_risk::{EPOCH_WEIGHT, SecurityBits};
-use nilvara_types::{Genesis, SignerTable};
+use nilvara_risk::{EPOCH_WEIGHT, SecurityBits, WorkHistory};
+use nilvara_types::{Genesis, Parameters, SignerTable, Work};
 
-use crate::chain::ChainState;
+use crate::chain::{ChainState, DEADBAND_DIVISOR};
 
 /// In attempts per second.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,10 @@ pub(crate) struct SignerBound {
 }
 
 impl InclusionHistory {
+    pub fn next_epoch(&self) -> u64 {
+        self.next_epoch
+    }
+
     fn push_rates(&mut self, genesis: &Genesis, included: f64, reference: f64) {
         // A restarted engine replays the last boundary, and then needs the window before it.
         if self.rates.len() as u64 > genesis.parameters.window_epochs {
@@ -48,8 +52,14 @@ impl InclusionHistory {
     }
 
     /// Adds the epochs that the snapshot with `state` skips, from the estimates of rule C6. `min_reference` is the
-    /// node's reference hash rate before that snapshot.
-    pub fn add_skipped_epochs(&mut self, genesis: &Genesis, state: &ChainState, min_reference: f64) {
+    /// node's reference hash rate before that snapshot, and `references` is the result of [`list_past_references`].
+    pub fn add_skipped_epochs(
+        &mut self,
+        genesis: &Genesis,
+        state: &ChainState,
+        min_reference: f64,
+        references: &[f64],
+    ) {
         let epoch = state.height() / genesis.parameters.epoch_length;
         let first_epoch = epoch.saturating_sub(genesis.parameters.window_epochs);
         if self.next_epoch < first_epoch {
@@ -59,7 +69,9 @@ impl InclusionHistory {
         for index in estimates.len() - epoch.saturating_sub(self.next_epoch) as usize..estimates.len() {
             // A hash rate that grew within the window is no loss in the earlier epochs.
             let peak = estimates[..=index].iter().copied().fold(0.0, f64::max);
-            self.push_rates(genesis, estimates[index], peak.min(compute_recent_peak(&estimates)).max(min_reference));
+            let past_reference = references.iter().nth_back(estimates.len() - 1 - index).copied().unwrap_or(0.0);
+            let reference = peak.min(compute_recent_peak(&estimates)).max(min_reference).max(past_reference);
+            self.push_rates(genesis, estimates[index], reference);
             self.last_boundary = None;
         }
     }
@@ -126,6 +138,18 @@ impl InclusionHistory {
         };
         bound.with_largest_key(genesis, table, 1.0 - lost_share)
     }
+}
+
+/// Returns the reference hash rate after each epoch of `boundary_works`. `known_rate` is the highest rate that the node
+/// has from the estimates of rule C6, which are more precise.
+pub(crate) fn list_past_references(parameters: &Parameters, boundary_works: &[Work], known_rate: f64) -> Vec<f64> {
+    let (mut history, max_error) = (WorkHistory::default(), 1.0 + 1.0 / DEADBAND_DIVISOR as f64);
+    let rates = boundary_works.iter().map(|work| {
+        // `vote_work` is rounded to an integer, and follows the hash rate only beyond the deadband.
+        let rate = (history.add_epoch(parameters, *work) - 0.5) * parameters.get_vote_rate();
+        if rate > max_error * known_rate { max_error * rate } else { rate }
+    });
+    rates.collect()
 }
 
 /// Returns the upper quartile of a window's hash rates. Unlike the median, it precedes an outage of most of the window.

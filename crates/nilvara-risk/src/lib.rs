@@ -7,12 +7,14 @@ mod genesis_check;
 mod latency;
 mod signer;
 mod vote_bound;
+mod work_history;
 
 pub use ak::*;
 pub use genesis_check::*;
 pub use latency::*;
 pub use signer::*;
 pub use vote_bound::*;
+pub use work_history::*;
 
 /// Returns the union bound on a failure within one day, if each `interval_seconds` has one with `probability`.
 pub fn compute_daily_risk(probability: f64, interval_seconds: f64) -> f64 {

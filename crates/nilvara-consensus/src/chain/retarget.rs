@@ -14,7 +14,7 @@ const SETTLING_BLOCK_COUNT: usize = 4;
 const INTERVAL_COUNT: usize = 16;
 
 /// A step of less than `1 / DEADBAND_DIVISOR` of the work is skipped, so a steady network keeps one work value.
-const DEADBAND_DIVISOR: u128 = 10;
+pub(crate) const DEADBAND_DIVISOR: u128 = 10;
 
 /// Estimates of the ideal vote work have the unit `1 / WORK_SCALE`.
 pub(super) const WORK_SCALE: u128 = 256;

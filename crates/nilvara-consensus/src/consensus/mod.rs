@@ -30,8 +30,11 @@ use nilvara_types::{
     Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
 };
 
-pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state};
 use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
+pub use self::{
+    attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state},
+    vote_basis::list_unmeasured_epochs,
+};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
@@ -44,7 +47,7 @@ use crate::{
     orphans::Orphans,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
-    signer_bound::{SignerBound, compute_recent_peak},
+    signer_bound::{SignerBound, compute_recent_peak, list_past_references},
     signing::{Position, SigningRules},
     status::ConsensusStatus,
     timing::Timing,
@@ -124,6 +127,7 @@ impl Consensus {
             seed,
             snapshot,
             previous_tables,
+            boundary_works,
             final_block,
             signing_state,
             is_disk_trusted,
@@ -149,11 +153,12 @@ impl Consensus {
         let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
         let is_basis_new = vote_basis.is_none();
         let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height));
-        vote_basis.inclusion.add_skipped_epochs(&genesis, &first_block.state, vote_basis.reference_hash_rate);
-        if is_basis_new {
-            let recent_peak = compute_recent_peak(&first_block.state.list_epoch_hash_rates(&genesis));
-            vote_basis.reference_hash_rate = vote_basis.reference_hash_rate.max(recent_peak);
-        }
+        let recent_peak = compute_recent_peak(&first_block.state.list_epoch_hash_rates(&genesis));
+        let stored_rate = vote_basis.reference_hash_rate;
+        let references = list_past_references(&genesis.parameters, &boundary_works, stored_rate.max(recent_peak));
+        vote_basis.inclusion.add_skipped_epochs(&genesis, &first_block.state, stored_rate, &references);
+        let snapshot_rates = references.last().copied().into_iter().chain(is_basis_new.then_some(recent_peak));
+        vote_basis.reference_hash_rate = snapshot_rates.fold(stored_rate, f64::max);
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
             signer_bounds: BTreeMap::new(),

@@ -1,15 +1,16 @@
 //! The inputs of the vote bound (section V). Only final blocks set them, since stolen keys can commit any block.
 
+use std::ops::Range;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_risk::{MAX_WAITING_SHARE, MIN_WAITING_SHARE, RATE_HEADROOM};
+use nilvara_risk::{MAX_WAITING_SHARE, MIN_WAITING_SHARE, RATE_HEADROOM, REFERENCE_DECAY_WINDOWS};
 use nilvara_types::{Genesis, Parameters, SignerTable};
 
-use super::Consensus;
+use super::{Consensus, attesting::split_vote_basis};
 use crate::{Effect, Now, signer_bound::InclusionHistory};
 
-/// The reference hash rate falls by at most a factor of `e` in this many signer windows. Until then, miners that have
-/// stopped count as down, and the attacker may have `α` of the rate that includes them.
-const REFERENCE_DECAY_WINDOWS: f64 = 64.0;
+/// A reference hash rate from before this many signer windows has decayed to under 2%.
+const MAX_HISTORY_WINDOWS: u64 = 4 * REFERENCE_DECAY_WINDOWS as u64;
 
 /// Anchors at this multiple of `anchor_interval` earn too little weight to enter a signer table.
 const DECAY_ANCHOR_FACTOR: u32 = 32;
@@ -31,6 +32,14 @@ pub(super) struct VoteBasis {
 fn compute_decay(parameters: &Parameters, height_count: u64) -> f64 {
     let window_count = height_count as f64 / (parameters.window_epochs * parameters.epoch_length) as f64;
     (-window_count / REFERENCE_DECAY_WINDOWS).exp()
+}
+
+/// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates `signing_state` lacks.
+pub fn list_unmeasured_epochs(parameters: &Parameters, signing_state: Option<&[u8]>, height: u64) -> Range<u64> {
+    let basis = signing_state.and_then(|bytes| split_vote_basis(bytes).0).unwrap_or_default();
+    let end_epoch = height / parameters.epoch_length;
+    let oldest_epoch = end_epoch.saturating_sub(MAX_HISTORY_WINDOWS * parameters.window_epochs);
+    basis.inclusion.next_epoch().max(oldest_epoch)..end_epoch
 }
 
 impl VoteBasis {

@@ -4,7 +4,7 @@ use std::{mem, sync::Arc, time::Duration};
 
 use nilvara_consensus::{
     ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, EngineOptions, EngineSetup, Input, LOCAL_PEER,
-    MiningJob, Now, PayloadVerdict,
+    MiningJob, Now, PayloadVerdict, list_unmeasured_epochs,
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, Genesis, Hash, Parameters, PayloadCommitment, PeerId, Phase,
@@ -101,7 +101,13 @@ impl Cluster {
             disk.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) / self.genesis.parameters.epoch_length;
         let tables = [self.genesis.build_signer_table()].into_iter().chain(disk.tables.clone());
         let previous_tables = Vec::from_iter(tables.take(epoch as usize));
+        let epoch_length = self.genesis.parameters.epoch_length;
+        let unmeasured_epochs =
+            list_unmeasured_epochs(&self.genesis.parameters, disk.signing_state.as_deref(), epoch * epoch_length);
+        let boundaries = unmeasured_epochs
+            .map(|epoch| disk.stored_blocks.iter().find(|entry| entry.0.height() == (epoch + 1) * epoch_length));
         let setup = EngineSetup {
+            boundary_works: boundaries.map(|entry| entry.map_or(0, |entry| entry.0.header().vote_work)).collect(),
             previous_tables: if previous_tables.len() as u64 == epoch { previous_tables } else { Vec::new() },
             signing_state: disk.signing_state.clone(),
             final_block: disk.final_block,

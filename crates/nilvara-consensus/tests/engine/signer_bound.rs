@@ -177,6 +177,43 @@ fn a_node_that_is_upgraded_during_an_outage_counts_the_lost_work() {
     assert!(status.reference_vote_rate > 450.0 && status.committed_height > status.final_height + 8, "{status:?}");
 }
 
+/// Restarts node `index` from its latest snapshot with `signing_state`, and gives it time to resume.
+pub fn restart_from_snapshot(cluster: &mut Cluster, index: usize, signing_state: Option<Vec<u8>>) {
+    let node = &mut cluster.nodes[index];
+    let votes_per_step = node.votes_per_step;
+    (node.disk.signing_state, node.disk.snapshot) = (signing_state, node.latest_snapshot.clone());
+    cluster.restart_node(index, None);
+    cluster.nodes[index].votes_per_step = votes_per_step;
+    cluster.run_seconds(4.0);
+}
+
+/// Neither the genesis nor the snapshot's window shows the hash rate before the outage.
+#[test]
+fn a_snapshot_from_a_long_outage_does_not_hide_the_lost_work_of_a_grown_network() {
+    let mut cluster = start_cluster();
+    let early_state = cluster.nodes[3].disk.signing_state.clone();
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 80);
+    run_epochs(&mut cluster, 2 * WINDOW_EPOCHS);
+    cluster.nodes[2..6].iter_mut().for_each(|node| node.votes_per_step = 70);
+    cluster.nodes[6..].iter_mut().for_each(|node| node.is_paused = true);
+    run_epochs(&mut cluster, 2 * WINDOW_EPOCHS);
+    assert!(get_attacker_share(&cluster) > 0.35);
+    // Node 2 is upgraded from a release that stores no reference rate, and node 3 has missed the growth.
+    restart_from_snapshot(&mut cluster, 2, None);
+    restart_from_snapshot(&mut cluster, 3, early_state);
+    cluster.run_seconds(8.0);
+    for index in [2, 3] {
+        assert_eq!(cluster.get_status(index).signing.signer_risk, 1.0, "node {index}");
+        assert!(is_finalizing(&mut cluster, index), "node {index}");
+    }
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(16.0);
+    for status in [2, 3].map(|index| cluster.get_status(index)) {
+        assert_eq!(status.withheld_reason, Some(PendingReason::InsufficientSigners), "{status:?}");
+        assert!(status.committed_height > status.final_height + 8, "{status:?}");
+    }
+}
+
 #[test]
 fn an_untrusted_disk_needs_reports_that_cover_the_attackers_weight() {
     let mut cluster = start_cluster_with_outage();

@@ -125,6 +125,7 @@ impl Cluster {
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
         let setup = EngineSetup {
             previous_tables: Vec::new(),
+            boundary_works: Vec::new(),
             previous_keyring: None,
             genesis: self.genesis.clone(),
             keyring: Arc::new(InsecureKeyring(node.key)),
