@@ -1,8 +1,10 @@
 //! Receipts: files that prove offline that a transaction settled.
 
 use nilvara_api::{Encoded, Reason, TransactionProof, TransferView, list_legs};
+use nilvara_risk::{EpochWork, WorkHistory};
 use nilvara_types::{
-    Checkpoint, EpochProof, Genesis, Hash, NetworkId, ProofError, TransactionId, merkle, verify_transactions,
+    Checkpoint, EpochProof, FinalityProof, Genesis, Hash, NetworkId, ProofError, TransactionId, merkle,
+    verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +33,7 @@ pub struct ReceiptSummary {
     pub timestamp_ms: u64,
     /// The network's bound per block. A node's own `vote_risk` is an observation that a receipt cannot prove.
     pub risk_bound: f64,
-    /// Of the signer table that certified the block.
+    /// Of the signer table that certified the block. [`Receipt::verify`] returns 1 if that figure does not apply.
     pub signer_risk: f64,
 }
 
@@ -41,6 +43,9 @@ pub struct TrustAnchor {
     version: u32,
     genesis: Genesis,
     checkpoint: Encoded<Checkpoint>,
+    /// The entries of the [`WorkHistory`] before the checkpoint's epoch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    work_history: Vec<EpochWork>,
 }
 
 impl VersionedFile for Receipt {
@@ -54,6 +59,8 @@ impl VersionedFile for Receipt {
 impl VersionedFile for TrustAnchor {
     const NAME: &str = "checkpoint";
     const VERSION: u32 = 1;
+    /// Version 1 has no `work_history`.
+    const LAST_VERSION: u32 = 2;
     const MAX_BYTES: usize = 16 << 20;
 }
 
@@ -91,7 +98,12 @@ pub enum ReceiptError {
 
 impl TrustAnchor {
     pub fn from_genesis(genesis: Genesis) -> Self {
-        Self { version: Self::VERSION, checkpoint: Encoded(Checkpoint::from_genesis(&genesis)), genesis }
+        Self {
+            version: Self::VERSION,
+            checkpoint: Encoded(Checkpoint::from_genesis(&genesis)),
+            genesis,
+            work_history: Vec::new(),
+        }
     }
 
     pub fn genesis(&self) -> &Genesis {
@@ -107,32 +119,55 @@ impl TrustAnchor {
         check_condition(epoch >= checkpoint_epoch, ReceiptError::BeforeCheckpoint { epoch, checkpoint_epoch })
     }
 
-    /// Returns the checkpoint that `proofs` lead to. The chain must start at, or pass through, the trusted checkpoint.
-    fn verify_epochs(&self, first_epoch: u64, proofs: &[Encoded<EpochProof>]) -> Result<Checkpoint, ReceiptError> {
+    /// Returns whether the verified `proof` of this epoch has enough weight, given the work that the chain has lost.
+    fn excludes_rivals(&self, proof: &FinalityProof, is_chain_unique: bool) -> bool {
+        let history = WorkHistory(self.work_history.clone());
+        // Earlier block versions have other weight rules.
+        proof.headers[0].version < 3
+            || history.excludes_rivals(&self.genesis, self.checkpoint(), &proof.certificate, is_chain_unique)
+    }
+
+    /// Advances by one epoch. Returns [`Self::excludes_rivals`] of its boundary.
+    fn advance_epoch(&mut self, proof: &EpochProof, is_chain_unique: bool) -> Result<bool, ReceiptError> {
+        let checkpoint = self.checkpoint().verify_epoch(proof)?;
+        let is_chain_unique = self.excludes_rivals(&proof.finality, is_chain_unique);
+        let mut history = WorkHistory(std::mem::take(&mut self.work_history));
+        history.add_epoch(&self.genesis.parameters, proof.finality.headers[0].vote_work);
+        (self.version, self.checkpoint, self.work_history) = (Self::LAST_VERSION, Encoded(checkpoint), history.0);
+        Ok(is_chain_unique)
+    }
+
+    /// Returns the anchor that `proofs` lead to, and whether they exclude a rival of it. The chain must start at, or pass
+    /// through, the trusted checkpoint.
+    fn verify_epochs(&self, first_epoch: u64, proofs: &[Encoded<EpochProof>]) -> Result<(Self, bool), ReceiptError> {
         let trusted = self.checkpoint();
         check_condition(trusted.network_id == self.genesis.compute_network_id(), ReceiptError::InconsistentAnchor)?;
-        let mut checkpoint = match first_epoch {
-            epoch if epoch == trusted.epoch => trusted.clone(),
-            0 => Checkpoint::from_genesis(&self.genesis),
+        let mut anchor = match first_epoch {
+            epoch if epoch == trusted.epoch => self.clone(),
+            0 => Self::from_genesis(self.genesis.clone()),
             epoch => return Err(ReceiptError::MissingCheckpoint(epoch)),
         };
+        let mut is_chain_unique = true;
         for Encoded(proof) in proofs {
-            checkpoint = checkpoint.verify_epoch(proof)?;
-            let is_consistent = checkpoint.epoch != trusted.epoch || checkpoint == *trusted;
-            check_condition(is_consistent, ReceiptError::CheckpointMismatch(trusted.epoch))?;
+            is_chain_unique = anchor.advance_epoch(proof, is_chain_unique)?;
+            if anchor.checkpoint().epoch == trusted.epoch {
+                check_condition(anchor.checkpoint() == trusted, ReceiptError::CheckpointMismatch(trusted.epoch))?;
+                is_chain_unique = true;
+            }
         }
-        self.check_epoch(checkpoint.epoch)?;
-        Ok(checkpoint)
+        self.check_epoch(anchor.checkpoint().epoch)?;
+        Ok((anchor, is_chain_unique))
     }
 }
 
 impl Receipt {
-    /// Returns the summary if the proofs show exactly that. Needs no network.
-    pub fn verify(&self, anchor: &TrustAnchor) -> Result<&ReceiptSummary, ReceiptError> {
+    /// Returns the summary if the proofs show exactly that. Needs no network. Its `signer_risk` is 1 if the certificates
+    /// have too little weight for the work that the chain has lost.
+    pub fn verify(&self, anchor: &TrustAnchor) -> Result<ReceiptSummary, ReceiptError> {
         let (actual, expected) = (self.network_id, anchor.checkpoint().network_id);
         check_condition(actual == expected, ReceiptError::WrongNetwork { actual, expected })?;
-        let checkpoint = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs)?;
-        let mut summary = verify_proof(&anchor.genesis, &checkpoint, &self.proof)?;
+        let (anchor, is_chain_unique) = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs)?;
+        let mut summary = verify_proof(&anchor.genesis, anchor.checkpoint(), &self.proof)?;
         if self.version == Self::VERSION {
             summary.risk_bound = anchor.genesis.get_declared_risk_bound();
         }
@@ -141,7 +176,10 @@ impl Receipt {
             ReceiptError::Version(self.version),
         )?;
         check_condition(summary == self.summary, ReceiptError::SummaryMismatch)?;
-        Ok(&self.summary)
+        if !anchor.excludes_rivals(&self.proof.finality.0, is_chain_unique) {
+            summary.signer_risk = 1.0;
+        }
+        Ok(summary)
     }
 }
 
@@ -208,7 +246,7 @@ impl Client {
             check_condition(byte_count <= Receipt::MAX_BYTES / 3, ReceiptError::TooLarge)?;
             epoch_proofs.push(Encoded(proof));
         }
-        let checkpoint = anchor.verify_epochs(first_epoch, &epoch_proofs)?;
+        let Encoded(checkpoint) = anchor.verify_epochs(first_epoch, &epoch_proofs)?.0.checkpoint;
         let summary = verify_proof(&anchor.genesis, &checkpoint, &proof)?;
         Ok(Receipt {
             version: select_version(&anchor.genesis, &summary),
@@ -222,14 +260,14 @@ impl Client {
 
     /// Verifies the epochs after `anchor`, and returns the anchor of `epoch`, or of the current epoch.
     pub async fn advance_anchor(&self, anchor: &TrustAnchor, epoch: Option<u64>) -> Result<TrustAnchor, Error> {
-        let mut checkpoint = anchor.verify_epochs(anchor.checkpoint().epoch, &[])?;
+        let (mut anchor, _) = anchor.verify_epochs(anchor.checkpoint().epoch, &[])?;
         let epoch = self.call_any_node(|node| async move { node.get_checkpoint(epoch).await }).await?.epoch;
         anchor.check_epoch(epoch)?;
-        while checkpoint.epoch < epoch {
-            let proof = self.get_epoch_proof(checkpoint.epoch).await?;
-            checkpoint = checkpoint.verify_epoch(&proof).map_err(ReceiptError::from)?;
+        while anchor.checkpoint().epoch < epoch {
+            let proof = self.get_epoch_proof(anchor.checkpoint().epoch).await?;
+            anchor.advance_epoch(&proof, true)?;
         }
-        Ok(TrustAnchor { checkpoint: Encoded(checkpoint), ..anchor.clone() })
+        Ok(anchor)
     }
 
     async fn get_epoch_proof(&self, epoch: u64) -> Result<EpochProof, Error> {

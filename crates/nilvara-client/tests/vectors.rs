@@ -97,7 +97,7 @@ fn offer_and_receipts_match() {
     let body = parse_file::<Offer>(&offer).verify(&genesis).unwrap();
     assert_eq!(body.sign(&network_id, &SecretKey::from_seed(seed.0)).unwrap(), acceptance.0);
     for receipt in receipts.iter().map(parse_file::<Receipt>) {
-        assert_eq!(receipt.verify(&parse_file(&checkpoint)), Ok(&receipt.summary));
+        assert_eq!(receipt.verify(&parse_file(&checkpoint)), Ok(receipt.summary.clone()));
         assert_eq!(receipt.verify(&TrustAnchor::from_genesis(genesis.clone())).is_ok(), receipt.first_epoch == 0);
     }
 }

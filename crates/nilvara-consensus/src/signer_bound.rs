@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_risk::{EPOCH_WEIGHT, SecurityBits, WorkHistory};
+use nilvara_risk::{EPOCH_WEIGHT, SecurityBits, WorkHistory, compute_moved_share};
 use nilvara_types::{Genesis, Parameters, SignerTable, Work};
 
 use crate::chain::{ChainState, DEADBAND_DIVISOR};
@@ -157,17 +157,6 @@ pub(crate) fn compute_recent_peak(hash_rates: &[f64]) -> f64 {
     let mut sorted = hash_rates.to_vec();
     sorted.sort_by(|first, second| second.total_cmp(first));
     sorted[sorted.len() / 4]
-}
-
-/// Returns the sum of the shares that keys have gained from `old_table` to `new_table`.
-fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> f64 {
-    let [old_total, new_total] = [old_table, new_table].map(|table| table.compute_total_weight() as f64);
-    let gains = new_table.signers.iter().map(|signer| {
-        let old_weight =
-            old_table.find_index(&signer.key).map_or(0, |index| old_table.signers[usize::from(index)].weight);
-        (signer.weight as f64 / new_total - old_weight as f64 / old_total).max(0.0)
-    });
-    gains.sum()
 }
 
 impl SignerBound {

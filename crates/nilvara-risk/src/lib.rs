@@ -5,6 +5,7 @@
 mod ak;
 mod genesis_check;
 mod latency;
+mod proof_bound;
 mod signer;
 mod vote_bound;
 mod work_history;
@@ -12,6 +13,7 @@ mod work_history;
 pub use ak::*;
 pub use genesis_check::*;
 pub use latency::*;
+pub use proof_bound::*;
 pub use signer::*;
 pub use vote_bound::*;
 pub use work_history::*;

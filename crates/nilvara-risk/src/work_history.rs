@@ -13,7 +13,7 @@ pub type EpochWork = [u64; 3];
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WorkHistory(pub Vec<EpochWork>);
 
-fn apply_decay(parameters: &Parameters, work: Work, epoch_count: u64) -> f64 {
+pub(crate) fn apply_decay(parameters: &Parameters, work: Work, epoch_count: u64) -> f64 {
     work as f64 * libm::exp(-(epoch_count as f64) / (parameters.window_epochs as f64 * REFERENCE_DECAY_WINDOWS))
 }
 

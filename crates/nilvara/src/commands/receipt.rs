@@ -104,11 +104,16 @@ async fn connect_with_anchor(nodes: &NodeArguments, anchor: Option<TrustAnchor>)
 
 fn verify_and_print(output: Output, receipt: &Receipt, anchor: &TrustAnchor) -> Result<()> {
     let summary = receipt.verify(anchor).context("the receipt is not valid")?;
+    let signer_risk = match summary.signer_risk {
+        ..1.0 => format!("{:.1e}", summary.signer_risk),
+        _ => "1 (the certificates do not exclude a rival block; confirm the transaction with your own node)".into(),
+    };
     let mut fields = vec![
         ("Receipt", "valid".into()),
         ("Network", format!("{} ({})", summary.network_name.escape_debug(), receipt.network_id)),
         ("Transaction", summary.transaction_id.to_string()),
         ("Final block", format!("height {} ({})", summary.height, summary.block_hash)),
+        ("Signer risk", signer_risk),
     ];
     for transfer in &summary.transfers {
         fields.extend([
@@ -118,5 +123,5 @@ fn verify_and_print(output: Output, receipt: &Receipt, anchor: &TrustAnchor) -> 
             ("  Reference", format!("{:?}", transfer.reference)),
         ]);
     }
-    output.print_result(summary, &format_fields(&fields))
+    output.print_result(&summary, &format_fields(&fields))
 }

@@ -30,6 +30,7 @@ class BlockHeader(NamedTuple):
     height: int
     parent: bytes
     timestamp_ms: int
+    vote_work: int
     transaction_count: int
     transactions_root: bytes
     rejections_hash: bytes
@@ -38,12 +39,14 @@ class BlockHeader(NamedTuple):
     @classmethod
     def from_reader(cls, reader: Reader) -> Self:
         start_offset = reader.offset
-        version, height, parent, timestamp_ms, *_, count, root, rejections_hash = reader.read_fields(
+        version, height, parent, timestamp_ms, vote_work, *_, count, root, rejections_hash = reader.read_fields(
             BLOCK_HEADER_LAYOUT
         )
         _state_root, _chain_state_hash, next_table_hash = (reader.read_optional_hash() for _ in range(3))
         block_hash = compute_hash(Domain.BLOCK_HEADER, reader.get_bytes_since(start_offset))
-        return cls(version, block_hash, height, parent, timestamp_ms, count, root, rejections_hash, next_table_hash)
+        return cls(
+            version, block_hash, height, parent, timestamp_ms, vote_work, count, root, rejections_hash, next_table_hash
+        )
 
 
 class Statement(NamedTuple):

@@ -116,7 +116,7 @@ class Client:
             epoch_proofs.append(self._get_epoch_proof(epoch))
             byte_count += len(epoch_proofs[-1])
             verify_condition(byte_count <= MAX_FILE_BYTES * 2 // 3, "the receipt is too large; use a later anchor")
-        receipt = build_receipt(anchor, proof, first_epoch, epoch_proofs)
+        receipt, _ = build_receipt(anchor, proof, first_epoch, epoch_proofs)
         verify_condition(receipt["summary"]["transaction_id"] == transaction_id, "the proof is of another transaction")
         return format_json(receipt)
 
@@ -125,7 +125,7 @@ class Client:
         anchor = anchor or TrustAnchor.from_genesis(self.genesis)
         last_epoch = self.pool.fetch_from_any("checkpoint")["epoch"] if epoch is None else epoch
         for next_epoch in range(anchor.checkpoint.epoch, last_epoch):
-            anchor = TrustAnchor(anchor.genesis, anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)]))
+            anchor, _ = anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)])
         return anchor
 
     def _get_epoch_proof(self, epoch: int) -> str:

@@ -135,8 +135,17 @@ class Genesis:
 
     def get_risk_bound(self, block_version: int) -> float:
         """Returns the bound in force. An upgraded network of the default profile has another one than its file."""
+        return (
+            1e-9 if block_version >= 3 and self._has_first_default_profile() else float(self.parameters["risk_bound"])
+        )
+
+    def get_votes_per_block(self) -> int:
+        """Returns the value for blocks of version 3."""
+        return 128 if self._has_first_default_profile() else int(self.parameters["votes_per_block"])
+
+    def _has_first_default_profile(self) -> bool:
         profile = self.document["version"], self.parameters["votes_per_block"], self.parameters["block_interval_ms"]
-        return 1e-9 if block_version >= 3 and profile == (1, 512, 1000) else float(self.parameters["risk_bound"])
+        return profile == (1, 512, 1000)
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> Self:

@@ -1,13 +1,14 @@
 """Receipts: files that prove offline that a transaction settled."""
 
 import struct
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Self
 
 from ._encoding import (
     FORMAT_VERSION,
     Domain,
     Json,
+    Reader,
     compute_hash,
     convert_errors,
     decode_hex,
@@ -15,14 +16,16 @@ from ._encoding import (
     is_same_json,
     parse_versioned_json,
 )
-from ._proofs import Checkpoint, is_valid_merkle_path
+from ._proof_bound import WorkHistory, append_epoch, compute_reported_risk, excludes_rivals
+from ._proofs import Checkpoint, FinalityProof, is_valid_merkle_path
 from .errors import VerificationError, verify_condition
 from .genesis import Genesis
 from .transaction import Leg, read_transaction
 
 # Version 1 states the `risk_bound` of the genesis file. This version exists only for blocks under another bound.
 UPGRADED_VERSION = 2
-VACANT_KEY = b"\2" + bytes(31)
+# A checkpoint file of version 1 has no `work_history`.
+WORK_HISTORY_VERSION = 2
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
 # transaction index, reason
 REJECTION_LAYOUT = struct.Struct("<IB")
@@ -30,7 +33,10 @@ REJECTION_LAYOUT = struct.Struct("<IB")
 
 @dataclass(frozen=True, slots=True)
 class ReceiptSummary:
-    """What a receipt proves. `risk_bound` is the network's bound per block."""
+    """What a receipt proves. `risk_bound` is the network's bound per block.
+
+    `signer_risk` is 1 if the certificates have too little weight for the work that the chain has lost.
+    """
 
     network_name: str
     transaction_id: str
@@ -48,6 +54,7 @@ class TrustAnchor:
 
     genesis: Genesis
     checkpoint: Checkpoint
+    work_history: WorkHistory = ()
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
@@ -56,27 +63,46 @@ class TrustAnchor:
     @classmethod
     def from_json(cls, text: str | bytes) -> Self:
         with convert_errors("checkpoint", VerificationError):
-            document = parse_versioned_json(text)
-            anchor = cls(Genesis(document["genesis"]), decode_hex(document["checkpoint"], Checkpoint.from_reader))
+            document = parse_versioned_json(text, (FORMAT_VERSION, WORK_HISTORY_VERSION))
+            history = tuple((int(work), int(peak), int(age)) for work, peak, age in document.get("work_history", ()))
+            checkpoint = decode_hex(document["checkpoint"], Checkpoint.from_reader)
+            anchor = cls(Genesis(document["genesis"]), checkpoint, history)
             anchor.genesis.verify_network_id(anchor.checkpoint.network_id.hex())
             return anchor
 
     def to_json(self) -> str:
         checkpoint = self.checkpoint.to_bytes().hex()
-        return format_json({"version": FORMAT_VERSION, "genesis": self.genesis.document, "checkpoint": checkpoint})
+        document = {"version": FORMAT_VERSION, "genesis": self.genesis.document, "checkpoint": checkpoint}
+        if self.work_history:
+            document |= {"version": WORK_HISTORY_VERSION, "work_history": self.work_history}
+        return format_json(document)
 
-    def verify_epochs(self, first_epoch: int, epoch_proofs: list[str]) -> Checkpoint:
-        """Returns the checkpoint that the proofs lead to. They must start at, or pass through, the trusted one."""
-        trusted = self.checkpoint
+    def excludes_rivals(self, proof: str, is_chain_unique: bool) -> bool:
+        """Returns whether the verified finality or epoch `proof` has enough weight, given the chain's lost work."""
+        finality = _read_finality(proof)
+        # Earlier block versions have other weight rules.
+        if finality.headers[0].version < 3:
+            return True
+        return excludes_rivals(self.genesis, self.work_history, self.checkpoint, finality, is_chain_unique)
+
+    def verify_epochs(self, first_epoch: int, epoch_proofs: list[str]) -> tuple[Self, bool]:
+        """Returns the anchor that the proofs lead to, and whether they exclude a rival of it.
+
+        They must start at, or pass through, the trusted checkpoint.
+        """
+        trusted, is_chain_unique = self.checkpoint, True
         verify_condition(first_epoch in (0, trusted.epoch), f"it needs the checkpoint of epoch {first_epoch}")
-        checkpoint = trusted if first_epoch == trusted.epoch else Checkpoint.from_genesis(self.genesis)
+        anchor = self if first_epoch == trusted.epoch else self.from_genesis(self.genesis)
         for proof in epoch_proofs:
-            checkpoint = decode_hex(proof, checkpoint.verify_epoch)
+            checkpoint = decode_hex(proof, anchor.checkpoint.verify_epoch)
             is_consistent = checkpoint.epoch != trusted.epoch or checkpoint == trusted
             verify_condition(is_consistent, f"its history differs from the checkpoint of epoch {trusted.epoch}")
-        is_covered = checkpoint.epoch >= trusted.epoch
-        verify_condition(is_covered, f"epoch {checkpoint.epoch} precedes the checkpoint of epoch {trusted.epoch}")
-        return checkpoint
+            is_chain_unique = checkpoint.epoch == trusted.epoch or anchor.excludes_rivals(proof, is_chain_unique)
+            history = append_epoch(self.genesis, anchor.work_history, _read_finality(proof).headers[0].vote_work)
+            anchor = replace(anchor, checkpoint=checkpoint, work_history=history)
+        epoch = anchor.checkpoint.epoch
+        verify_condition(epoch >= trusted.epoch, f"epoch {epoch} precedes the checkpoint of epoch {trusted.epoch}")
+        return anchor, is_chain_unique
 
 
 def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> ReceiptSummary:
@@ -85,17 +111,19 @@ def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> Receipt
     with convert_errors("receipt", VerificationError):
         document = parse_versioned_json(text, (FORMAT_VERSION, UPGRADED_VERSION))
         anchor.genesis.verify_network_id(document["network_id"])
-        proven = build_receipt(anchor, document["proof"], int(document["first_epoch"]), list(document["epoch_proofs"]))
+        first_epoch, epoch_proofs = int(document["first_epoch"]), list(document["epoch_proofs"])
+        proven, signer_risk = build_receipt(anchor, document["proof"], first_epoch, epoch_proofs)
         if document["version"] == FORMAT_VERSION:
             proven["version"], proven["summary"]["risk_bound"] = FORMAT_VERSION, anchor.genesis.parameters["risk_bound"]
         verify_condition(is_same_json(document, proven), "a field is unknown or differs from what the proof shows")
     transfers = [Leg.from_json(view, anchor.genesis) for view in proven["summary"]["transfers"]]
-    return ReceiptSummary(**proven["summary"] | {"transfers": transfers})
+    return ReceiptSummary(**proven["summary"] | {"transfers": transfers, "signer_risk": signer_risk})
 
 
-def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proofs: list[str]) -> Json:
-    """Verifies the proofs, and returns the canonical receipt that they yield."""
-    genesis, checkpoint = anchor.genesis, anchor.verify_epochs(first_epoch, epoch_proofs)
+def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proofs: list[str]) -> tuple[Json, float]:
+    """Verifies the proofs. Returns the canonical receipt that they yield, and the `signer_risk` that applies."""
+    anchor, is_chain_unique = anchor.verify_epochs(first_epoch, epoch_proofs)
+    genesis, checkpoint = anchor.genesis, anchor.checkpoint
     header = decode_hex(proof["finality"], checkpoint.verify_finality)
     transaction, transfers = decode_hex(proof["transaction"], lambda reader: read_transaction(reader, genesis))
     index, siblings = int(proof["transaction_index"]), list(proof["merkle_path"])
@@ -108,9 +136,9 @@ def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proo
     is_settled = all(rejected_index != index for rejected_index, _ in rejections)
     verify_condition(is_settled, "the transaction was rejected and moved no funds")
     # Existing receipts of earlier block versions state the table's figure, whatever its largest key.
-    has_dominant_key = header.version >= 3 and _has_third(checkpoint.table.signers) and not _has_third(genesis.founders)
+    signer_risk = compute_reported_risk(genesis, checkpoint) if header.version >= 3 else checkpoint.table.signer_risk
     risk_bound = genesis.get_risk_bound(header.version)
-    return {
+    receipt = {
         "version": FORMAT_VERSION if risk_bound == genesis.parameters["risk_bound"] else UPGRADED_VERSION,
         "network_id": genesis.network_id.hex(),
         "summary": {
@@ -121,14 +149,15 @@ def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proo
             "block_hash": header.hash.hex(),
             "timestamp_ms": header.timestamp_ms,
             "risk_bound": risk_bound,
-            "signer_risk": 1.0 if has_dominant_key else checkpoint.table.signer_risk,
+            "signer_risk": signer_risk,
         },
         "proof": {name: proof[name] for name in PROOF_FIELDS} | {"transaction_index": index, "merkle_path": siblings},
         "first_epoch": first_epoch,
         "epoch_proofs": epoch_proofs,
     }
+    return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], is_chain_unique) else 1.0
 
 
-def _has_third(signers: list[tuple[bytes, int]]) -> bool:
-    total_weight = sum(weight for _, weight in signers)
-    return any(weight / total_weight >= 1 / 3 for key, weight in signers if key != VACANT_KEY)
+def _read_finality(proof: str) -> FinalityProof:
+    """Decodes a finality proof, or the one that an epoch proof starts with."""
+    return FinalityProof.from_reader(Reader(bytes.fromhex(proof)))
