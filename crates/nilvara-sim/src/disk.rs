@@ -17,7 +17,7 @@ pub(crate) struct Disk {
     /// By the height of the last block of each stored batch.
     pub proofs: BTreeMap<u64, FinalityProof>,
     /// By the epoch that they close.
-    epoch_proofs: BTreeMap<u64, EpochProof>,
+    pub epoch_proofs: BTreeMap<u64, EpochProof>,
     /// The height and hash of the last block that the node has reported final.
     pub final_block: Option<(u64, Hash)>,
     pub conflict: Option<Conflict>,

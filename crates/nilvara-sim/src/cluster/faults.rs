@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nilvara_consensus::{Consensus, EngineOptions, EngineSetup, Input, InsecureKeyring};
+use nilvara_consensus::{Consensus, EngineOptions, EngineSetup, Input, InsecureKeyring, list_unmeasured_epochs};
 use nilvara_network::Event;
 use nilvara_types::PeerId;
 use rand::RngExt;
@@ -123,9 +123,12 @@ impl Cluster {
     pub(super) fn start_engine(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
+        let epochs =
+            list_unmeasured_epochs(&self.genesis.parameters, disk.signing_state.as_deref(), disk.get_snapshot_height());
+        let get_work = |epoch| disk.epoch_proofs.get(&epoch).map_or(0, |proof| proof.finality.headers[0].vote_work);
         let setup = EngineSetup {
             previous_tables: Vec::new(),
-            boundary_works: Vec::new(),
+            boundary_works: epochs.map(get_work).collect(),
             previous_keyring: None,
             genesis: self.genesis.clone(),
             keyring: Arc::new(InsecureKeyring(node.key)),
