@@ -110,3 +110,43 @@ fn a_tenfold_miner_that_leaves_after_a_minute_stalls_for_under_20_seconds() {
     let stall_seconds = run_within_limits(&options).longest_stall_seconds;
     assert!(stall_seconds < 20.0, "known issue: a stall of {stall_seconds} s");
 }
+
+/// Returns the options of `node_count` honest nodes with ordinary delays and epochs of 8 heights.
+fn create_honest_options(node_count: usize, seconds: u64, faults: &[&str]) -> SimulationOptions {
+    let mut options = SimulationOptions {
+        max_duration: Duration::from_secs(seconds),
+        delay_mode: DelayMode::Ordinary,
+        faults: faults.iter().map(|fault| fault.parse().unwrap()).collect(),
+        ..SimulationOptions::new(Profile::Fast, node_count, u64::MAX, 1)
+    };
+    options.parameters.epoch_length = 8;
+    options
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nodes_with_wrong_clocks_that_restart_during_an_excess_delay_recover_within_15_seconds() {
+    let faults = ["5797ms clock 1,4,2,0 40s", "7289ms delay 5s", "7518ms restart 3,2,1", "24735ms heal"];
+    let seconds = run_within_limits(&create_honest_options(6, 70, &faults)).longest_recovery_seconds;
+    assert!(seconds < 40.0, "a recovery of {seconds} s");
+    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nodes_that_restart_far_above_the_committed_block_recover_within_15_seconds() {
+    let faults = ["10s drop-commits", "44s restart 0-2", "45s heal"];
+    let seconds = run_within_limits(&create_honest_options(6, 90, &faults)).longest_recovery_seconds;
+    assert!(seconds < 40.0, "a recovery of {seconds} s");
+    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn finality_resumes_by_itself_after_a_tenfold_miner_has_stayed_for_a_signer_window() {
+    let mut options = create_honest_options(6, 220, &["10s miner 0 10x", "120s miner 0 0x"]);
+    (options.parameters.initial_vote_work, options.tick) = (8, Duration::from_millis(50));
+    let report = run_simulation(&options).unwrap();
+    assert_eq!([report.conflict_count, report.halt_count], [0; 2]);
+    assert!(report.longest_stall_seconds < 60.0, "known issue: a stall of {} s", report.longest_stall_seconds);
+}
