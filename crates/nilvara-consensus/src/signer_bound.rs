@@ -70,7 +70,7 @@ impl InclusionHistory {
             // A hash rate that grew within the window is no loss in the earlier epochs.
             let peak = estimates[..=index].iter().copied().fold(0.0, f64::max);
             let past_reference = references.iter().nth_back(estimates.len() - 1 - index).copied().unwrap_or(0.0);
-            let reference = peak.min(compute_recent_peak(&estimates)).max(min_reference).max(past_reference);
+            let reference = peak.min(state.get_reference_hash_rate(genesis)).max(min_reference).max(past_reference);
             self.push_rates(genesis, estimates[index], reference);
             self.last_boundary = None;
         }
@@ -150,13 +150,6 @@ pub(crate) fn list_past_references(parameters: &Parameters, boundary_works: &[Wo
         if rate > max_error * known_rate { max_error * rate } else { rate }
     });
     rates.collect()
-}
-
-/// Returns the upper quartile of a window's hash rates. Unlike the median, it precedes an outage of most of the window.
-pub(crate) fn compute_recent_peak(hash_rates: &[f64]) -> f64 {
-    let mut sorted = hash_rates.to_vec();
-    sorted.sort_by(|first, second| second.total_cmp(first));
-    sorted[sorted.len() / 4]
 }
 
 impl SignerBound {

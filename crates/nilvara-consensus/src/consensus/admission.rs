@@ -144,7 +144,11 @@ impl Consensus {
                 let certificate = certificate.as_ref().or(block.body().certificates.first());
                 let certificate = certificate.expect("a block from sync has a certificate");
                 let own_certificate = self.list_latest_commits().pop().unwrap_or_else(|| certificate.clone());
-                let height = if block.parent() == self.tree.stored().hash() { block.height() } else { 1 };
+                let height = if block.parent() == self.tree.stored().hash() {
+                    block.height()
+                } else {
+                    self.get_lowest_fork_height(certificate)
+                };
                 return self
                     .halt_finality(Conflict { evidence: Box::new([own_certificate, certificate.clone()]), height });
             }

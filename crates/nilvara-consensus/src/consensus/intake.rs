@@ -142,11 +142,18 @@ impl Consensus {
         }
     }
 
+    /// Returns the lowest height at which the history of `certificate` can differ from this node's.
+    pub(super) fn get_lowest_fork_height(&self, certificate: &Certificate) -> u64 {
+        let checkpoint = self.pool.find_checkpoint(&certificate.statement);
+        checkpoint.map_or(0, |checkpoint| checkpoint.epoch * checkpoint.epoch_length) + 1
+    }
+
     /// Stores a verified certificate, halts if it conflicts with another, and returns whether it is new.
     pub(super) fn store_certificate(&mut self, certificate: &Certificate) -> bool {
         let is_new = self.pool.insert_certificate(certificate);
         if is_new && let Some(other) = self.pool.find_conflict(&certificate.statement) {
-            let height = self.tree.find_fork_height(other.statement.block, certificate.statement.block).unwrap_or(1);
+            let height = self.tree.find_fork_height(other.statement.block, certificate.statement.block);
+            let height = height.unwrap_or(self.get_lowest_fork_height(certificate));
             self.halt_finality(Conflict { evidence: Box::new([other.clone(), certificate.clone()]), height });
         }
         is_new

@@ -47,7 +47,7 @@ use crate::{
     orphans::Orphans,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
-    signer_bound::{SignerBound, compute_recent_peak, list_past_references},
+    signer_bound::{SignerBound, list_past_references},
     signing::{Position, SigningRules},
     status::ConsensusStatus,
     timing::Timing,
@@ -104,7 +104,8 @@ pub struct Consensus {
     resume_position: Option<Position>,
     /// When a heartbeat of another process with this key last arrived.
     duplicate_key_time: Option<Duration>,
-    /// Whether another process with this key has answered a request of this one, which then signs nothing until a restart.
+    /// Whether another process with this key signs, or has answered a request of this one. This one then signs nothing
+    /// until a restart.
     is_key_in_use: bool,
 
     vote_bound: VoteRiskTracker,
@@ -153,12 +154,11 @@ impl Consensus {
         let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
         let is_basis_new = vote_basis.is_none();
         let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height));
-        let recent_peak = compute_recent_peak(&first_block.state.list_epoch_hash_rates(&genesis));
+        let median_rate = first_block.state.get_reference_hash_rate(&genesis);
         let stored_rate = vote_basis.reference_hash_rate;
-        let references = list_past_references(&genesis.parameters, &boundary_works, stored_rate.max(recent_peak));
+        let references = list_past_references(&genesis.parameters, &boundary_works, stored_rate.max(median_rate));
         vote_basis.inclusion.add_skipped_epochs(&genesis, &first_block.state, stored_rate, &references);
-        let snapshot_rates = references.last().copied().into_iter().chain(is_basis_new.then_some(recent_peak));
-        vote_basis.reference_hash_rate = snapshot_rates.fold(stored_rate, f64::max);
+        vote_basis.reference_hash_rate = stored_rate.max(references.last().copied().unwrap_or(0.0));
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
             signer_bounds: BTreeMap::new(),

@@ -16,6 +16,7 @@ struct PeerState {
     last_request_time: Duration,
     next_answer_time: Duration,
     next_old_certificate_time: Duration,
+    next_evidence_time: Duration,
 }
 
 #[derive(Default)]
@@ -64,10 +65,18 @@ impl Consensus {
         self.effects.extend(messages.into_iter().map(|message| Effect::Send { peer, message }));
     }
 
+    /// Sends the certificates on which this node has halted, if any.
+    fn send_evidence(&mut self, peer: PeerId) {
+        let Some(conflict) = &self.finality.conflict else { return };
+        self.send_messages(peer, conflict.evidence.clone().map(ConsensusMessage::Certificate));
+        // This interval stays within the peer's rate limit for old certificates.
+        self.repair.peers.entry(peer).or_default().next_evidence_time =
+            self.now.monotonic + 4 * self.timing.delay_bound;
+    }
+
     fn compare_progress(&mut self, peer: PeerId) {
-        let evidence = self.finality.conflict.iter().flat_map(|conflict| conflict.evidence.iter().cloned());
-        let certificates: Vec<_> = self.list_latest_commits().pop().into_iter().chain(evidence).collect();
-        self.send_messages(peer, certificates.into_iter().map(ConsensusMessage::Certificate));
+        self.send_messages(peer, self.list_latest_commits().pop().map(ConsensusMessage::Certificate));
+        self.send_evidence(peer);
         self.send_progress(peer);
         self.repair.peers.entry(peer).or_default().is_compared = true;
     }
@@ -118,6 +127,10 @@ impl Consensus {
             return;
         };
         state.next_answer_time = now + self.timing.delay_bound / 4;
+        // A peer that was in an earlier epoch at the connection could not verify the evidence.
+        if now >= state.next_evidence_time {
+            self.send_evidence(peer);
+        }
         let certificates = self.list_missing_certificates(progress).into_values().cloned();
         let mut messages: Vec<_> = certificates.map(ConsensusMessage::Certificate).collect();
         if (progress.epoch, progress.tip_height) == self.get_position() {

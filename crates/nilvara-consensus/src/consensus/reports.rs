@@ -19,7 +19,7 @@ impl Consensus {
     }
 
     pub(super) fn send_heartbeat(&mut self) {
-        let is_signing = self.is_signing(&self.key) && self.find_signer_index().is_some();
+        let is_signing = self.is_signing(&self.key) && self.find_signer_index().is_some() && !self.is_key_in_use;
         let is_lagging = self.monitor.is_lagging(self.now.monotonic, &self.key);
         let Some((sequence, nonces)) = self.reporter.poll_heartbeat(self.now.monotonic, [is_signing, is_lagging])
         else {
@@ -36,7 +36,8 @@ impl Consensus {
             timestamp_ms: self.now.wall_ms,
             epoch,
             height,
-            is_trusted: self.signing.state().is_trusted,
+            // No node may resume, and then finalize, on the reports of halted ones.
+            is_trusted: self.signing.state().is_trusted && self.finality.conflict.is_none(),
             is_signing,
             is_lagging,
             nonces,
@@ -69,7 +70,7 @@ impl Consensus {
         if heartbeat.key == self.key && (round_trip.is_some() || self.resume_position.is_some_and(is_later)) {
             self.duplicate_key_time = Some(now);
             // The two could not see each other across a later partition, so the pause must outlast the heartbeats.
-            self.is_key_in_use |= round_trip.is_some();
+            self.is_key_in_use |= round_trip.is_some() || heartbeat.is_signing;
         }
         self.monitor.record_heartbeat(self.now, &heartbeat, round_trip);
         self.broadcast_message(source, ConsensusMessage::Heartbeat(heartbeat));

@@ -242,3 +242,47 @@ fn a_configured_reference_rate_ends_a_low_hash_rate_but_does_not_outlast_it() {
     cluster.run_seconds(30.0);
     assert!(cluster.get_status(0).reference_vote_rate > 450.0);
 }
+
+/// Returns a cluster whose first three nodes have halted in epoch 2. Node 3 is cut off.
+fn start_halted_cluster() -> Cluster {
+    let parameters = nilvara_types::Profile::Fast.to_parameters();
+    let parameters =
+        nilvara_types::Parameters { initial_vote_work: 1, epoch_length: 16, snapshot_interval: 16, ..parameters };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    while cluster.get_status(0).final_height < 36 {
+        cluster.run_steps(1);
+    }
+    cluster.nodes[3].side = 1;
+    let certificate = cluster.forge_certificate(36, RIVAL, Phase::Commit);
+    cluster.inject_message(0, ConsensusMessage::Certificate(certificate));
+    cluster.run_seconds(1.0);
+    assert_eq!(cluster.get_status(2).withheld_reason, Some(PendingReason::Halted));
+    cluster
+}
+
+#[test]
+fn a_conflict_with_an_unknown_block_withdraws_no_earlier_epoch() {
+    assert_eq!(start_halted_cluster().get_status(2).conflict_height, Some(33));
+}
+
+#[test]
+fn a_started_node_that_has_lost_the_evidence_does_not_resume_on_halted_peers_and_gets_it_again() {
+    let mut cluster = start_halted_cluster();
+    cluster.nodes[3].side = 0;
+    cluster.restart_node(3, None);
+    let final_height = cluster.get_status(3).final_height;
+    // An installed snapshot replaces the engine, together with the messages that it has deferred.
+    for _ in 0..80 {
+        cluster.nodes[3].inputs.retain(|input| match input {
+            nilvara_consensus::Input::Message { message: ConsensusMessage::Certificate(certificate), .. } => {
+                certificate.statement.block != RIVAL
+            }
+            _ => true,
+        });
+        cluster.run_steps(1);
+    }
+    let status = cluster.get_status(3);
+    assert_eq!((status.withheld_reason, status.final_height), (Some(PendingReason::Syncing), final_height));
+    cluster.run_seconds(12.0);
+    assert_eq!(cluster.get_status(3).withheld_reason, Some(PendingReason::Halted));
+}

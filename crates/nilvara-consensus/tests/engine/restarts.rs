@@ -216,3 +216,18 @@ fn a_node_that_finds_its_key_in_use_signs_nothing_in_a_later_partition() {
     let signing = cluster.get_status(4).signing;
     assert_eq!((signing.last_signed_height, signing.is_key_duplicated), (signed_height, true));
 }
+
+#[test]
+fn a_paused_node_and_the_copy_that_replaced_it_do_not_both_keep_signing() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    cluster.nodes[0].is_paused = true;
+    let duplicate = cluster.create_node(cluster.nodes[0].key.clone(), cluster.nodes[0].disk.clone(), false);
+    cluster.nodes.push(duplicate);
+    cluster.connect_nodes();
+    cluster.run_seconds(12.0);
+    assert!(cluster.get_status(4).signing.is_signing);
+    cluster.nodes[0].is_paused = false;
+    cluster.run_seconds(20.0);
+    assert!([0, 4].into_iter().any(|index| !cluster.get_status(index).signing.is_signing));
+}

@@ -225,3 +225,17 @@ fn an_untrusted_disk_needs_reports_that_cover_the_attackers_weight() {
     cluster.run_seconds(20.0);
     assert!(cluster.get_status(4).signing.is_signing);
 }
+
+#[test]
+fn a_miner_that_stayed_for_under_half_a_window_does_not_raise_the_reference_rate_of_an_upgraded_node() {
+    let mut cluster = start_cluster();
+    run_epochs(&mut cluster, WINDOW_EPOCHS);
+    for (votes_per_step, step_count) in [(32, 80), (8, 0)] {
+        cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = votes_per_step);
+        cluster.run_steps(step_count);
+    }
+    run_epochs(&mut cluster, 2);
+    restart_from_snapshot(&mut cluster, 2, None);
+    let [upgraded_rate, running_rate] = [2, 3].map(|index| cluster.get_status(index).reference_vote_rate);
+    assert!(upgraded_rate < 1.05 * running_rate, "{upgraded_rate} and {running_rate}");
+}

@@ -3,7 +3,7 @@
 use std::task::{Poll, ready};
 
 use nilvara_consensus::Conflict;
-use nilvara_types::{Certificate, PeerId, Phase};
+use nilvara_types::{Certificate, Checkpoint, PeerId, Phase};
 
 use super::{
     SyncSetup,
@@ -68,16 +68,73 @@ pub fn poll_status(downloader: &mut Downloader, peer: PeerId, height: u64) -> Po
     downloader.poll_peer_item(peer, Item::Status { height }, |bytes| Ok(borsh::from_slice(bytes)?))
 }
 
+/// Returns the checkpoint in `history` under which `certificate` validly commits a height of its epoch.
+fn verify_old_certificate(setup: &SyncSetup, history: &dyn History, certificate: &Certificate) -> Option<Checkpoint> {
+    let (genesis, statement) = (&setup.genesis, certificate.statement);
+    let is_commit = statement.phase == Phase::Commit
+        && statement.epoch == statement.height.checked_sub(1)? / genesis.parameters.epoch_length;
+    let checkpoint = is_commit.then(|| read_checkpoint(genesis, history, statement.epoch))??;
+    (checkpoint.boundary == statement.boundary).then_some(())?;
+    verify_certificate(&*setup.keyring, &checkpoint, certificate).ok()?;
+    Some(checkpoint)
+}
+
 /// Returns the conflict if the unverified `certificate` commits another block than `history` has at its height.
 pub fn check_old_certificate(setup: &SyncSetup, history: &dyn History, certificate: Certificate) -> Option<Conflict> {
     let (genesis, statement) = (&setup.genesis, certificate.statement);
-    let epoch_length = genesis.parameters.epoch_length;
-    let is_rival = statement.phase == Phase::Commit
-        && statement.epoch == statement.height.checked_sub(1)? / epoch_length
-        && statement.block != read_hash(genesis, history, statement.height)?;
-    let checkpoint = is_rival.then(|| read_checkpoint(genesis, history, statement.epoch))??;
-    (checkpoint.boundary == statement.boundary).then_some(())?;
-    verify_certificate(&*setup.keyring, &checkpoint, &certificate).ok()?;
+    (statement.block != read_hash(genesis, history, statement.height)?).then_some(())?;
+    let epoch_length = verify_old_certificate(setup, history, &certificate)?.epoch_length;
     let own_certificate = read_proof(genesis, history, statement.height)?.certificate;
     Some(Conflict { evidence: Box::new([own_certificate, certificate]), height: statement.epoch * epoch_length + 1 })
+}
+
+/// Asks the peers for a rival of an old commit certificate whose height lies in a gap of the stored history.
+pub struct GapCheck {
+    pub certificate: Certificate,
+    checkpoint: Checkpoint,
+    /// The peers that may still prove a rival, and whether each has claimed one.
+    peers: Vec<(PeerId, bool)>,
+}
+
+impl GapCheck {
+    /// Returns `None` unless the unverified `certificate` is valid, and its height lies in a gap of `history`.
+    pub fn new(
+        setup: &SyncSetup,
+        history: &dyn History,
+        downloader: &Downloader,
+        certificate: &Certificate,
+    ) -> Option<Self> {
+        let height = certificate.statement.height;
+        (height < history.get_stored_height() && read_hash(&setup.genesis, history, height).is_none()).then_some(())?;
+        let checkpoint = verify_old_certificate(setup, history, certificate)?;
+        let peers = downloader.sources.keys().map(|peer| (*peer, false)).collect();
+        Some(Self { certificate: certificate.clone(), checkpoint, peers })
+    }
+
+    /// Yields `None` if no peer proves a rival.
+    pub fn poll_conflict(&mut self, setup: &SyncSetup, downloader: &mut Downloader) -> Poll<Option<Conflict>> {
+        let (block, height, mut rival) = (self.certificate.statement.block, self.certificate.statement.height, None);
+        self.peers.retain_mut(|(peer, has_claim)| {
+            if !*has_claim {
+                let Poll::Ready(status) = poll_status(downloader, *peer, height) else { return true };
+                let hash = status.filter(|status| status.stored_height >= height).and_then(|status| status.hash);
+                if hash.is_none_or(|hash| hash == block) {
+                    return false;
+                }
+                *has_claim = true;
+            }
+            let item = Item::Proof { first_height: height, last_height: height };
+            let verify_item = |bytes: &[u8]| verify_proof(&*setup.keyring, &self.checkpoint, height, bytes);
+            let Poll::Ready(proof) = downloader.poll_peer_item(*peer, item, verify_item) else { return true };
+            rival = rival.take().or(proof.filter(|proof| proof.headers[0].compute_hash() != block));
+            false
+        });
+        if rival.is_none() && !self.peers.is_empty() {
+            return Poll::Pending;
+        }
+        let height = self.checkpoint.epoch * self.checkpoint.epoch_length + 1;
+        Poll::Ready(
+            rival.map(|proof| Conflict { evidence: Box::new([proof.certificate, self.certificate.clone()]), height }),
+        )
+    }
 }

@@ -14,7 +14,7 @@ use super::{
     backfill::Backfill,
     downloader::Downloader,
     epoch_repair::EpochRepair,
-    fork::check_old_certificate,
+    fork::{GapCheck, check_old_certificate},
     history::{History, read_checkpoint},
     probe::ReplayProbe,
     protocol::PeerStatus,
@@ -36,6 +36,8 @@ const MINORITY_LAG_TIMEOUT: Duration = Duration::from_secs(5);
 /// After this time plus four block intervals without a new height, an empty node stops waiting for a snapshot above its checkpoint.
 const NETWORK_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_OLD_CERTIFICATES: usize = 16;
+/// Each has one open request per peer, which counts toward the network's limit.
+const MAX_GAP_CHECKS: usize = 3;
 
 enum Job {
     Idle,
@@ -57,6 +59,7 @@ pub struct Synchronizer {
     tick_time: Duration,
     retry_time: Duration,
     old_certificates: Vec<Certificate>,
+    gap_checks: Vec<GapCheck>,
     /// The result of [`SyncSetup::find_checkpoint_height`].
     checkpoint_height: Option<u64>,
     /// Whether epoch proofs have led from the stored block to `required_boundary`, so that a replay may head for it.
@@ -96,6 +99,7 @@ impl Synchronizer {
             tick_time: Duration::ZERO,
             retry_time: Duration::ZERO,
             old_certificates: Vec::new(),
+            gap_checks: Vec::new(),
             checkpoint_height: None,
             is_boundary_proven: false,
             awaits_engine: false,
@@ -155,8 +159,7 @@ impl Synchronizer {
             self.tick_time = now + if matches!(self.job, Job::Idle) { IDLE_TICK_INTERVAL } else { BUSY_TICK_INTERVAL };
         }
         let mut conflicts = self.survey.poll_queries(&self.setup, history, &mut self.downloader);
-        let old_certificates = self.old_certificates.drain(..);
-        conflicts.extend(old_certificates.filter_map(|found| check_old_certificate(&self.setup, history, found)));
+        conflicts.extend(self.check_old_certificates(history));
         conflicts.into_iter().for_each(|conflict| self.report_conflict(conflict));
         self.survey.compare_heights(&mut self.downloader, own_height);
         // The first statuses, on which a job starts, may be those of faulty peers.
@@ -234,6 +237,25 @@ impl Synchronizer {
             self.checkpoint_height = self.setup.find_checkpoint_height(history);
             self.awaits_engine |= self.checkpoint_height.is_none();
         }
+    }
+
+    fn check_old_certificates(&mut self, history: &dyn History) -> Vec<Conflict> {
+        let mut conflicts = Vec::new();
+        for certificate in self.old_certificates.drain(..) {
+            if self.gap_checks.len() < MAX_GAP_CHECKS
+                && self.gap_checks.iter().all(|check| check.certificate.statement != certificate.statement)
+            {
+                self.gap_checks.extend(GapCheck::new(&self.setup, history, &self.downloader, &certificate));
+            }
+            conflicts.extend(check_old_certificate(&self.setup, history, certificate));
+        }
+        self.gap_checks.retain_mut(|check| {
+            check
+                .poll_conflict(&self.setup, &mut self.downloader)
+                .map(|conflict| conflicts.extend(conflict))
+                .is_pending()
+        });
+        conflicts
     }
 
     /// The operator's checkpoint overrides the keys of earlier epochs, which may have leaked since.

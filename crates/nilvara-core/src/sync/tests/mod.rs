@@ -467,3 +467,19 @@ fn a_fork_by_the_keys_of_a_past_epoch_does_not_halt_a_node_without_a_checkpoint(
     driver.run_until(10, |_| false);
     assert!(driver.conflicts.is_empty(), "known issue: a key without weight halts the node");
 }
+
+#[test]
+fn an_old_certificate_in_a_gap_is_compared_with_the_proofs_of_peers() {
+    let (mut source, rival) = (build_history(9), build_history(0).with_blocks(9, Some(5)));
+    let certificates = [&source, &rival].map(|history| history.proofs[&5].certificate.clone());
+    source.prune_below(8);
+    let own = TestHistory { pruned_headers: [].into(), ..source.clone() };
+    for (certificate, expected_heights) in certificates.into_iter().zip([&[][..], &[4]]) {
+        let silent_peer: Peer = Box::new(|_| (NEVER, Vec::new()));
+        let mut driver = Driver::new(own.clone(), vec![silent_peer, create_honest_peer(&source)], |_| {});
+        driver.synchronizer.handle_input(driver.now, SyncInput::OldCertificate(certificate));
+        driver.run_until(5, |_| false);
+        assert_eq!(Vec::from_iter(driver.conflicts.iter().map(|conflict| conflict.height)), expected_heights);
+        assert_eq!(driver.penalized_peers, []);
+    }
+}
