@@ -67,8 +67,8 @@ An independent, model-run test of this fix found them on real nodes.
 ## What remains
 
 - The attacker can still gain a third. It can then stop finality, or make nodes halt on conflicting commits.
-- Receipts are verified against two thirds of the weight, so such an attacker can obtain a valid receipt of a block that no node reported final. For that reason a receipt still states a `signer_risk` of 1 under a key with a third.
+- Such an attacker can obtain a valid receipt of a block that no node reported final. Its verification [returns a `signer_risk` of 1](bug-consensus-receipt-ignores-lost-work.md).
 - An attacker that leads most of an epoch's last 31 blocks at consecutive boundaries can shorten the measured time.
-- A new or upgraded node knows only the chain's estimates, and no reference rate above that of the genesis and of its snapshot's window.
+- A new or upgraded node knows only the chain's estimates, which [ignore stalls](bug-consensus-snapshot-hides-long-outage.md).
 - After weeks, miners that are down no longer count. No rule can tell them from miners that have left.
 - The majority rule reuses `δ`, and assumes that hash rates do not move between honest miners during the fork. It has an argument and a test, but no proof of its probability.

@@ -138,3 +138,34 @@ With chosen delays, a restart of all nodes took 30 to 41 s in 29 of 30 seeds, an
 - No strategy forges `is_lagging`. By reading, at most a third of the weight abstains, so the attacker leads at most 37.5% of the heights outside backoff.
 - Five future timestamps among the last nine blocks would still hide an outage.
 - False answers to sync requests, replays against a signer with a slow clock, votes on forged uncles or across an epoch boundary, and real processes.
+
+## Repetition at c4b2ff4
+
+### Random schedules (K42)
+
+`scripts/stall_schedules.py` reports 6 of 500 schedules from seed 730,000, and 1 of 150 from 740,000. All seven were among the earlier ten. None has an attacker,
+a conflict or a halt, and all pass with a limit of 60 s. They stay open, and no fix was tried.
+
+| Seeds | Recovery | Cause |
+|---|---|---|
+| 730,131, 730,165, 730,493 | 26 to 29 s | A restart during a delay over `Δ`. In 730,165 signing resumes `16Δ` after the last report request (computed). Probably a slow round trip leaves part of a clock offset as apparent delay until then |
+| 730,382, 740,052, 730,037 | 23 to 24 s; not isolated for the last | Rule C5. In 730,382 each of the four heights that rule R2 needs takes 4.5 s |
+| 730,203 | 15.8 s | Not traced again |
+
+### A tenfold miner for 110 s (K43)
+
+The original schedule was not recorded, so this one stands in:
+
+    nilvara simulate --nodes 9 --seed 1 --delays ordinary --rate 100 --duration 400s --stall-timeout 250s \
+        --parameter initial_vote_work=8 --parameter epoch_length=8 --fault '30s miner 0 10x' --fault '140s miner 0 0x'
+
+| Code | Longest stall |
+|---|---|
+| c5a38ba | 163 s, and then it recovers |
+| c4b2ff4 | 262 s, to the end of the run |
+| c4b2ff4, epochs of 3,600 heights | 5.2 s, and 23 s beside a silent quarter |
+
+The guess was right: the miner stays for over half of the window of 192 heights, and so becomes the reference rate. Since that falls by only 1/64 per window,
+the stall lasts until operators set `consensus.reference_hash_rate`. A node cannot tell this from an outage of nine tenths of the miners, in which it must not finalize.
+
+`crates/nilvara-sim/tests/simulation/liveness.rs` has an expected failure for this case, and for the first two causes above.

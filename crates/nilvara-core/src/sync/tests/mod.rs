@@ -483,3 +483,13 @@ fn an_old_certificate_in_a_gap_is_compared_with_the_proofs_of_peers() {
         assert_eq!(driver.penalized_peers, []);
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_fork_below_a_checkpoint_that_the_node_has_not_reached_is_ignored() {
+    let (source, rival) = (build_history(20), build_history(0).with_blocks(8, Some(5)));
+    let (boundary, peers) = (Some(source.blocks[&12].block.hash()), [&rival, &source].map(create_honest_peer));
+    let mut driver = Driver::new(build_history(7), peers.into(), |setup| setup.required_boundary = boundary);
+    driver.reach_height(20, 60);
+    assert!(driver.conflicts.is_empty(), "known issue: the checkpoint counts only once the history contains it");
+}
