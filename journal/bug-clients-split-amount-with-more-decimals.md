@@ -12,5 +12,3 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cost.** A file whose amounts are all whole, in a currency with six decimals, before a column of numbers with up to six
 digits, must quote them.
-
-**Remains.** Before `reference`, only the narrower grammar applies, because numeric references are common.

@@ -235,9 +235,9 @@ fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), Str
     let decimals = usize::from(genesis.get_currency(&asset).decimals);
     row.check_joined_amount(|joined| {
         // A longer number in the next cell would read as decimals whenever it ends in zeros.
-        let digit_count =
-            joined.rsplit(',').next().unwrap_or_default().chars().take_while(char::is_ascii_digit).count();
-        digit_count <= decimals && parse_written_amount(genesis, row.get_text("asset"), joined).is_ok()
+        let next_cell = joined.rsplit(',').next().unwrap_or_default().trim_end();
+        let is_longer_number = next_cell.len() > decimals && next_cell.bytes().all(|byte| byte.is_ascii_digit());
+        !is_longer_number && parse_written_amount(genesis, row.get_text("asset"), joined).is_ok()
     });
     let has_all_decimals =
         text.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| decimals > 0 && fraction.len() >= decimals);

@@ -19,18 +19,22 @@ pub enum PendingTransferError {
     NoOutcome { lane: u16, sequence: u64 },
     #[error(
         "the timeout has passed, and no node reports height {min_height} as final, so the nodes may lack a \
-         transfer that has paid a row; check `nilvara status`"
+         transfer that has made the payment; check `nilvara status`"
     )]
     StalledNodes { min_height: u64 },
 }
 
-/// Waits until each transaction of `sender` that a reachable node holds now has an outcome.
+/// Waits for a final block above `read_height`, which a partitioned node never gets, and then until each transaction of
+/// `sender` that a reachable node holds has an outcome.
 pub async fn wait_for_pending_transactions(
     client: &Client,
     sender: PublicKey,
+    read_height: u64,
     timeout: Duration,
 ) -> Result<(), PendingTransferError> {
-    AccountPoller::new(client, sender, 0, timeout).wait_for_pending_transfers(..).await.map(drop)
+    let mut poller = AccountPoller::new(client, sender, read_height, timeout);
+    poller.wait_for_propagation().await?;
+    poller.wait_for_pending_transfers(..).await.map(drop)
 }
 
 /// Polls the sender's account on all nodes. Its waits share one timeout.

@@ -182,7 +182,9 @@ impl<'a> TableFormat<'a> {
                 let may_be_shifted =
                     !self.required_columns.iter().any(|column| header.find_index(column) == Some(index + 1))
                         || reader.record.iter().skip(index + 2).any(|cell| !cell.trim().is_empty());
-                let is_joinable = header.is_ignored(index + 1) && reader.is_unquoted_comma(index, &are_quoted);
+                // A required column further right would receive another column's cell, and fail to parse.
+                let is_joinable = (header.is_ignored(index + 1) || (may_be_shifted && min_cell_count <= index + 2))
+                    && reader.is_unquoted_comma(index, &are_quoted);
                 row.joined_amount = is_joinable.then(|| cells.clone());
                 let result = parse_row(&row);
                 if row.is_amount_split.get() || (may_be_shifted && reader.is_split_number(index, &are_quoted)) {

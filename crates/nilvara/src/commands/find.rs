@@ -15,8 +15,8 @@ use crate::{
 const PENDING_TIMEOUT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
-#[command(after_help = "Lists final and rejected transfers. If none is final, first waits up to 20 s for the \
-    account's own pending transactions. \
+#[command(after_help = "Lists final and rejected transfers. If none is final, first waits up to 20 s for a new \
+    final block and the account's own pending transactions. \
     Exit codes: 0 found, 1 none is final or rejected, 3 not known, as while a transaction is pending or finality is withheld.")]
 pub struct Arguments {
     #[command(flatten)]
@@ -41,7 +41,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let find_transfers = || client.find_transfers(&address, reference, arguments.from_height.unwrap_or(1));
         let (mut matches, mut wait_result) = (find_transfers().await?, Ok(()));
         if !has_final_event(&matches.events) && matches.freshness.withheld_reason.is_none() {
-            wait_result = wait_for_pending_transactions(&client, address, PENDING_TIMEOUT).await;
+            wait_result =
+                wait_for_pending_transactions(&client, address, matches.freshness.final_height, PENDING_TIMEOUT).await;
             matches = find_transfers().await?;
         }
         anyhow::Ok((matches, wait_result, client))

@@ -37,6 +37,9 @@ async fn payment_files_are_read_exactly_or_refused_with_the_cause() {
         ("recipient,asset,reference,amount,note\n@,USD,a,2,400.75,\n", "6 cells, but the header has 5"),
         ("recipient,asset,reference,amount,note\n@,USD,a,$2,400.75\n", "$2,400.75 may be one amount"),
         ("recipient,asset,amount,reference,note\n@,USD,1,250,INV-2\n", "1,250 may be one amount"),
+        ("recipient,asset,amount,reference,note\n@,NIL,12,3450,INV-1\n", "12,3450 may be one amount"),
+        ("recipient,asset,reference,amount,idempotency_key\n@,NIL,a,12,3450\n", "12,3450 may be one amount"),
+        ("recipient,asset,reference,amount,note\n@,USD,a,1,250.00$\n", "1,250.00$ may be one amount"),
         ("recipient,asset,reference,amount,note\n@,NIL,a,12,500000\n", "12,500000 may be one amount"),
         ("recipient,asset,reference,amount,note\n@,USD,a,12,50USD\n", "12,50USD may be one amount"),
         ("recipient,asset,reference,amount\n@,USD,a,\"24", "quotation mark is not closed"),
@@ -126,5 +129,5 @@ async fn transfers_are_selected_by_date_and_by_reference() {
     run("statement --from-date 01/02/1970").await.assert_failure("expected a date");
     let events = &run("find --json --reference GEBU\u{308}HR").await.parse_json(0)["events"];
     assert_eq!((events.as_array().unwrap().len(), &events[0]["transfers"][0]["reference"]), (1, &json!("Gebühr")));
-    run("find --reference missing").await.assert_failure("no transfer");
+    node.finalize_until(run("find --reference missing")).await.assert_failure("no transfer");
 }

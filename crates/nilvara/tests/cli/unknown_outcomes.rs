@@ -72,7 +72,9 @@ async fn keyed_transfer_that_has_lost_to_its_repetition_does_not_read_as_unpaid(
 #[tokio::test]
 async fn find_denies_a_payment_only_with_a_current_history_and_nothing_pending() {
     let (directory, node, find) = (create_key_directory(), TestNode::start(), "find --key 0.key --reference INV-1");
-    assert_eq!(run_on_node(&directory, &node, find).await.exit_code, 1);
+    // A node that was just cut off finalizes nothing, but does not report withheld finality yet.
+    assert_eq!(run_on_node(&directory, &node, find).await.exit_code, 3);
+    assert_eq!(run_with_blocks(&directory, &node, find).await.exit_code, 1);
     node.stop_server();
     assert_eq!(run_on_node(&directory, &node, find).await.exit_code, 3);
     node.start_server();
