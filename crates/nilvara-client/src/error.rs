@@ -61,8 +61,9 @@ pub enum Error {
     #[error("the timeout has passed while the call waited for a node or for its lane")]
     PreparationTimeout,
     #[error(
-        "no new payment was made: this retry repeats either the call that has signed transaction {0}, or an identical \
-         call that crashed before it signed. Retry again for the former, or make a new payment for the latter"
+        "no new payment was made: this retry can repeat either the call that has signed transaction {0}, or another \
+         identical call. Once all of them have ended, compare the account's history with the intended payments, and \
+         send a missing one as a new payment"
     )]
     AmbiguousRetry(TransactionId),
     #[error("a running call with this recipient, asset and reference is about to sign; wait for its result")]

@@ -4,8 +4,10 @@
 //! reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `AMOUNT`
 //! is in minor units. Until the retry has the genesis, it is `x` and the amount's significant digits.
 //!
-//! `CALL.reported` states that some call has reported the payment. Once the entry is unlocked, it counts only while it
-//! has a `retry` marker.
+//! `RETRY` is `ambiguous` if a retry could belong to either `CALL` or another call. No retry withdraws that marker.
+//!
+//! `CALL.reported` states that the call has reported the payment, or that a retry has taken it over. The entry then
+//! counts only while it has a `retry` marker.
 
 use std::{
     fs::{self, File},
@@ -36,6 +38,29 @@ impl<'a> Markers<'a> {
     /// `amount` is in any unit and notation.
     pub fn add_early_retry(&self, amount: &str, retry_path: &Path) -> io::Result<()> {
         self.create_retry_file(&format_significant_digits(amount), retry_path)
+    }
+
+    pub fn mark_ambiguous(&self, amount: Amount) -> io::Result<()> {
+        File::create(self.format_ambiguity_path(amount)).map(drop)
+    }
+
+    pub fn is_ambiguous(&self, amount: Amount) -> io::Result<bool> {
+        self.format_ambiguity_path(amount).try_exists()
+    }
+
+    fn format_ambiguity_path(&self, amount: Amount) -> PathBuf {
+        self.directory.join(format!("{}.{amount}.ambiguous.retry", self.call_id))
+    }
+
+    /// Returns the ids of the retries that have marked the entry, for any amount.
+    pub fn list_retry_ids(&self) -> io::Result<Vec<String>> {
+        let paths = list_paths(self.directory, self.call_id, &[".retry"])?;
+        Ok(paths.iter().filter_map(|path| Some(path.file_stem()?.to_str()?.rsplit('.').next()?.to_owned())).collect())
+    }
+
+    /// Makes the entry of a running call obsolete, because a retry's entry holds its transaction.
+    pub fn mark_superseded(&self) -> io::Result<()> {
+        self.remove_all().and_then(|()| self.mark_reported())
     }
 
     fn create_retry_file(&self, amount: &str, retry_path: &Path) -> io::Result<()> {
@@ -72,7 +97,7 @@ impl<'a> Markers<'a> {
     }
 }
 
-fn format_significant_digits(amount: &str) -> String {
+pub(crate) fn format_significant_digits(amount: &str) -> String {
     format!("x{}", amount.chars().filter(char::is_ascii_digit).collect::<String>().trim_matches('0'))
 }
 

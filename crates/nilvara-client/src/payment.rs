@@ -77,7 +77,8 @@ impl Wallet {
             Deduplication::Journal | Deduplication::Retry => {
                 let (key, amount) =
                     (PaymentKey::new(transfer.recipient, &transfer.reference), transfer.amount.to_string());
-                let entry = self.journal.register_call(&self.address(), &key, is_retry.then_some(&amount))?;
+                let asset = format!("{:?}", transfer.asset);
+                let entry = self.journal.register_call(&self.address(), &key, &asset, &amount, is_retry)?;
                 self.begin_registered_payment(transfer, entry)
             }
             Deduplication::Key(key) => self.create_payment(transfer, Some(LaneCursor::from_key(key)), None, None),
@@ -149,11 +150,7 @@ impl Payment<'_> {
     /// Removes the journal entry if [`Self::settle`] has decided the payment. An identical call is then a new payment.
     pub fn acknowledge_outcome(&mut self) -> Result<(), Error> {
         let Some(entry) = self.entry.take_if(|_| self.is_decided) else { return Ok(()) };
-        entry
-            .journal
-            .clone()
-            .remove_entry(entry, self.is_resumed)
-            .map_err(|cause| Error::UnresolvedPayment(cause.into()))
+        entry.journal.clone().remove_entry(entry).map_err(|cause| Error::UnresolvedPayment(cause.into()))
     }
 
     /// Whether an earlier call has signed this payment, as far as is known yet.
@@ -184,6 +181,10 @@ impl Payment<'_> {
             Ok(status)
         };
         let result = result.await;
+        if let Some(entry) = &mut self.entry {
+            // An error before the signature tells the caller of a plain call that nothing was paid.
+            entry.is_unresolved = entry.is_retry;
+        }
         let is_decided = matches!(result, Ok(_) | Err(Error::ReferenceReuse(_)));
         let is_refused =
             matches!(&result, Err(Error::Settlement(error)) if matches!(error.cause, SettlementFailure::Refused(_)));

@@ -2,8 +2,13 @@
 //!
 //! A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
 //! An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
+//! The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
+//!
+//! Identical calls are interchangeable, so a retry may resume any abandoned payment. It takes a payment that another call
+//! holds or has reported only if it can belong to no other call.
 
 use std::{
+    collections::HashSet,
     env,
     fs::{self, File, TryLockError},
     io::{self, Read, Seek, Write},
@@ -13,13 +18,14 @@ use std::{
 
 use nilvara_api::Encoded;
 use nilvara_types::{
-    Asset, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, TransactionId, Transfer, verify_transactions,
+    Amount, Asset, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, TransactionId, Transfer,
+    verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, PaymentKey, VersionedFile, is_same_payment,
-    journal_markers::{Markers, get_call_id, list_paths},
+    journal_markers::{Markers, format_significant_digits, get_call_id, list_paths},
 };
 
 /// One signed transaction.
@@ -81,14 +87,45 @@ pub struct JournalEntry {
     pub(crate) is_reported: bool,
     /// The entries that existed when a retry began. They stay readable after their calls have removed them.
     earlier_files: Vec<File>,
+    /// How the name of a `call` file starts if a plain call with the same arguments has created it.
+    call_prefix: String,
+    /// Whether the caller may retry, so that the entry stays even without a transaction.
+    pub(crate) is_unresolved: bool,
+}
+
+impl JournalEntry {
+    /// Leaves the entry for a retry, even without a transaction.
+    pub fn abandon_call(mut self) {
+        self.is_unresolved = true;
+    }
 }
 
 impl Drop for JournalEntry {
     fn drop(&mut self) {
-        if self.transaction.is_none() {
+        if self.transaction.is_none()
+            && !self.is_unresolved
+            && let Ok(_directory_lock) = self.journal.lock_directory()
+            && (is_unclaimed_retry(&self.path)
+                || Markers::from_entry(&self.path).list_retry_ids().is_ok_and(|ids| ids.is_empty()))
+        {
             // A later retry removes an empty entry that remains.
-            let _ = self.journal.lock_directory().and_then(|_lock| remove_call_files(&self.path));
+            let _ = remove_call_files(&self.path);
         }
+    }
+}
+
+/// The entry of another call that may be identical.
+struct Candidate {
+    path: PathBuf,
+    transaction: Option<Transaction>,
+    is_running: bool,
+    is_reported: bool,
+    is_ambiguous: bool,
+}
+
+impl Candidate {
+    fn get_id(&self) -> Option<&TransactionId> {
+        self.transaction.as_ref().map(Transaction::id)
     }
 }
 
@@ -109,11 +146,14 @@ impl PaymentJournal {
     /// Returns whether a payment of `sender` with `key` was abandoned, on any network.
     pub fn has_abandoned_entry(&self, sender: &PublicKey, key: &PaymentKey) -> bool {
         let _directory_lock = self.lock_directory();
-        self.list_unresolved_paths(sender, key).iter().any(|path| !matches!(try_lock_file(path), Ok(None)))
+        let is_abandoned =
+            |path: &PathBuf| !matches!(try_lock_file(path), Ok(None)) && !is_permanent(path).unwrap_or(false);
+        self.list_unresolved_paths(sender, key).iter().any(is_abandoned)
     }
 
     /// Returns whether a payment of `sender` with `key` is running or was abandoned on another network.
     pub(crate) fn has_foreign_entry(&self, network_id: &NetworkId, sender: &PublicKey, key: &PaymentKey) -> bool {
+        let _directory_lock = self.lock_directory();
         let own_prefix = format!("{}-{:.16}-", format_prefix(sender, key), network_id.to_string());
         self.list_unresolved_paths(sender, key).iter().any(|path| !path.to_string_lossy().contains(&own_prefix))
     }
@@ -125,8 +165,12 @@ impl PaymentJournal {
         transactions.find(|saved| saved.id() == id && verify_transactions(network_id, std::slice::from_ref(saved)))
     }
 
+    /// Omits the calls that have ended before they signed. Needs the directory's lock.
     fn list_unresolved_paths(&self, sender: &PublicKey, key: &PaymentKey) -> Vec<PathBuf> {
         let mut paths = self.list_paths(&format_prefix(sender, key), &[".json"]).unwrap_or_default();
+        paths.retain(|path| {
+            !(path.metadata().is_ok_and(|file| file.len() == 0) && matches!(try_lock_file(path), Ok(Some(_))))
+        });
         paths.retain(|path| {
             let saved = File::open(path).and_then(|mut file| read_transaction(&mut file));
             !saved.and_then(|saved| is_resolved(path, saved.as_ref())).unwrap_or(false)
@@ -157,39 +201,57 @@ impl PaymentJournal {
         self.directory.join(format!("{sender}-{lane}.sequence"))
     }
 
-    /// Makes a call visible to its retries. It needs no genesis, so it can precede the first request. A retry passes its
-    /// amount in any notation, and the running calls with that amount then keep their entries for it.
+    /// Makes a call visible to its retries. It needs no genesis, so it can precede the first request, and `asset` and
+    /// `amount` can have any notation. With `is_retry`, the running calls with that amount keep their entries for this one.
     pub fn register_call(
         &self,
         sender: &PublicKey,
         key: &PaymentKey,
-        retried_amount: Option<&str>,
+        asset: &str,
+        amount: &str,
+        is_retry: bool,
     ) -> Result<JournalEntry, Error> {
-        let (prefix, is_retry) = (format_prefix(sender, key), retried_amount.is_some());
+        let (prefix, digits) = (format_prefix(sender, key), format_significant_digits(amount));
+        let arguments_hash = Hash::compute(Domain::PaymentJournal, &format!("{asset} {amount}"));
+        let call_prefix = format!("{prefix}-{:.16}", arguments_hash.to_string());
         let create_entry = || {
             let _directory_lock = self.lock_directory()?;
-            let path = self.directory.join(format!("{prefix}-{:016x}.call", rand::random::<u64>()));
+            let own_prefix = if is_retry { format!("{prefix}-retry") } else { call_prefix.clone() };
+            let path = self.directory.join(format!("{own_prefix}-{digits:.40}-{:016x}.call", rand::random::<u64>()));
             let mut earlier_files = Vec::new();
-            if let Some(amount) = retried_amount {
+            if is_retry {
                 for earlier_path in self.list_paths(&prefix, &[".json", ".call"])? {
                     let mut file = File::open(&earlier_path)?;
-                    if try_lock_file(&earlier_path)?.is_none() {
-                        Markers::from_entry(&earlier_path).add_early_retry(amount, &path)?;
-                    } else if is_resolved(&earlier_path, read_transaction(&mut file)?.as_ref())? {
-                        continue;
+                    let is_running = try_lock_file(&earlier_path)?.is_none();
+                    match (is_running, is_resolved(&earlier_path, read_transaction(&mut file)?.as_ref())?) {
+                        (true, false) => Markers::from_entry(&earlier_path).add_early_retry(amount, &path)?,
+                        (false, true) => continue,
+                        _ => {}
                     }
-                    earlier_files.push(file);
+                    if !is_permanent(&earlier_path)? {
+                        earlier_files.push(file);
+                    }
                 }
             }
-            let (journal, file) = (self.clone(), LockedFile(File::create_new(&path)?));
+            let file = LockedFile(File::create_new(&path)?);
             file.0.lock()?;
-            Ok(JournalEntry { journal, path, file, transaction: None, is_retry, is_reported: false, earlier_files })
+            Ok(JournalEntry {
+                journal: self.clone(),
+                path,
+                file,
+                transaction: None,
+                is_retry,
+                is_reported: false,
+                earlier_files,
+                call_prefix,
+                is_unresolved: false,
+            })
         };
         create_entry().map_err(|cause| self.convert_error(cause))
     }
 
-    /// Gives `entry` the transaction of an abandoned payment that equals `transfer`. A retry otherwise gets that of an
-    /// identical call that has run beside it, and fails if a running call may be about to sign that payment.
+    /// Gives `entry` the transaction of an abandoned payment that equals `transfer`. A retry otherwise gets that of the
+    /// only call to which it can belong. It fails if there are several, or if that call is about to sign.
     pub(crate) fn claim_entry(
         &self,
         entry: &mut JournalEntry,
@@ -215,69 +277,102 @@ impl PaymentJournal {
             let mut paths = self.list_paths(if transfer.reference.is_ascii() { &prefix } else { "" }, &[".json"])?;
             paths.retain(|path| path.to_string_lossy().contains(&infix));
             paths.extend(self.list_paths(&key_prefix, &[".call"])?.into_iter().filter(|path| *path != entry.path));
-            let (mut abandoned, mut awaited_paths, mut crashed_path, mut has_unsigned_call) =
-                (Vec::new(), Vec::new(), None, false);
+            let (mut candidates, mut superseded) = (Vec::new(), Vec::new());
             for path in paths {
-                let mut reader = File::open(&path)?;
-                match (try_lock_file(&path)?, read_transaction(&mut reader)?) {
-                    (Some(_), saved) if is_resolved(&path, saved.as_ref())? => remove_call_files(&path)?,
-                    (Some(file), Some(saved)) if is_identical(&saved) => {
-                        let is_reported = Markers::from_entry(&path).is_reported()?;
-                        awaited_paths.extend(is_reported.then(|| path.clone()));
-                        abandoned.push((is_reported, path, file, saved));
+                let is_running = try_lock_file(&path)?.is_none();
+                let transaction = read_transaction(&mut File::open(&path)?)?;
+                if is_resolved(&path, transaction.as_ref())? || (!is_running && is_unclaimed_retry(&path)) {
+                    if is_running {
+                        superseded.extend(transaction.filter(is_identical));
+                    } else {
+                        remove_call_files(&path)?;
                     }
-                    (None, Some(saved)) if entry.is_retry && is_identical(&saved) => {
-                        entry.earlier_files.push(reader);
-                        awaited_paths.push(path);
-                    }
-                    (lock, None) if entry.is_retry && path.to_string_lossy().contains(&key_prefix) => match lock {
-                        Some(_) => crashed_path = Some(path),
-                        None => {
-                            has_unsigned_call = true;
-                            awaited_paths.push(path);
-                        }
-                    },
-                    _ => {}
+                    continue;
+                }
+                let has_matching_name = entry.is_retry
+                    && get_file_name(&path).starts_with(&key_prefix)
+                    && may_have_amount(&path, transfer.amount);
+                if transaction.as_ref().map_or(has_matching_name, is_identical) {
+                    let markers = Markers::from_entry(&path);
+                    let (is_reported, is_ambiguous) = (markers.is_reported()?, markers.is_ambiguous(transfer.amount)?);
+                    candidates.push(Candidate { path, transaction, is_running, is_reported, is_ambiguous });
                 }
             }
+            let is_held = |id| candidates.iter().any(|other| other.is_running && other.get_id() == Some(id));
+            let abandoned = candidates
+                .iter()
+                .filter(|other| other.get_id().is_some_and(|id| !is_held(id)))
+                .filter(|other| !(other.is_reported && (entry.is_retry || other.is_ambiguous)))
+                .min_by_key(|other| other.is_reported);
+            let mut transaction = abandoned.and_then(|other| other.transaction.clone());
+            let later_ids = Markers::from_entry(&entry.path).list_retry_ids()?;
+            let is_later = |other: &Candidate| later_ids.iter().any(|id| id == get_call_id(&other.path));
             if entry.is_retry {
+                let mut signed = superseded;
+                signed.extend(candidates.iter().filter_map(|other| other.transaction.clone()));
+                for mut file in entry.earlier_files.drain(..) {
+                    signed.extend(read_transaction(&mut file)?.filter(is_identical));
+                }
+                let mut unsigned = candidates.iter().filter(|other| other.transaction.is_none());
+                let payment_count = signed.iter().map(Transaction::id).collect::<HashSet<_>>().len()
+                    + unsigned.clone().filter(|other| !is_unclaimed_retry(&other.path)).count();
+                let is_ambiguous = payment_count > 1 || candidates.iter().any(|other| other.is_ambiguous);
                 Markers::from_entry(&entry.path).withdraw_retry()?;
-                for path in awaited_paths {
-                    Markers::from_entry(&path).add_retry(transfer.amount, &entry.path)?;
+                for other in
+                    candidates.iter().filter(|other| (other.is_running || other.is_reported) && !is_later(other))
+                {
+                    let markers = Markers::from_entry(&other.path);
+                    if is_ambiguous {
+                        markers.mark_ambiguous(transfer.amount)?;
+                    } else {
+                        markers.add_retry(transfer.amount, &entry.path)?;
+                    }
+                }
+                if transaction.is_none() {
+                    transaction = match signed.pop() {
+                        Some(other) if is_ambiguous => return Ok(Err(Error::AmbiguousRetry(*other.id()))),
+                        None if unsigned.any(|other| other.is_running) => {
+                            return Ok(Err(Error::UnresolvedPayment(Error::RunningPayment.into())));
+                        }
+                        joined => joined,
+                    };
                 }
             }
-            let own_path = self.directory.join(format!("{prefix}{}.json", get_call_id(&entry.path)));
-            let mut joined = None;
-            match abandoned.into_iter().min_by_key(|(is_reported, ..)| *is_reported) {
-                Some((true, .., saved)) if crashed_path.is_some() => joined = Some(saved),
-                Some((is_reported, path, file, saved)) => {
-                    // The entry keeps this call's id, which later retries have marked.
-                    fs::rename(&path, &own_path)?;
-                    let empty_path = std::mem::replace(&mut entry.path, own_path);
-                    (entry.file, entry.transaction, entry.is_reported) = (file, Some(saved), is_reported);
-                    Markers::from_entry(&path).remove_all()?;
-                    return fs::remove_file(empty_path).map(Ok);
+
+            let own_path =
+                self.directory.join(format!("{prefix}m{}-{}.json", transfer.amount, get_call_id(&entry.path)));
+            let id = transaction.as_ref().map(Transaction::id);
+            let (running, mut ended): (Vec<_>, Vec<_>) =
+                candidates.iter().filter(|other| other.get_id() == id).partition(|other| other.is_running);
+            // Significant digits do not prove that a `call` file belongs to an identical call.
+            ended.retain(|other| {
+                id.is_some()
+                    || [&prefix, &entry.call_prefix].iter().any(|start| get_file_name(&other.path).starts_with(*start))
+            });
+            if let Some(replaced) = ended.pop() {
+                let file = try_lock_file(&replaced.path)?.ok_or(io::ErrorKind::WouldBlock)?;
+                if id.is_none() {
+                    // A crash can have left part of a transaction.
+                    file.0.set_len(0)?;
                 }
-                None => {}
+                // The entry keeps this call's id, which later retries have marked.
+                fs::rename(&replaced.path, &own_path)?;
+                (entry.file, entry.is_unresolved) = (file, true);
+                fs::remove_file(std::mem::replace(&mut entry.path, own_path))?;
+                Markers::from_entry(&replaced.path).remove_all()?;
+            } else {
+                fs::rename(&entry.path, &own_path)?;
+                (entry.path, entry.is_unresolved) = (own_path, true);
+                transaction.iter().try_for_each(|joined| self.write_durably(&entry.file.0, joined))?;
             }
-            for mut file in entry.earlier_files.drain(..) {
-                joined = joined.or(read_transaction(&mut file)?.filter(is_identical));
-            }
-            if joined.is_none() && has_unsigned_call {
-                return Ok(Err(Error::UnresolvedPayment(Error::RunningPayment.into())));
-            }
-            if let Some(path) = crashed_path {
-                remove_call_files(&path)?;
-                if let Some(transaction) = joined {
-                    return Ok(Err(Error::AmbiguousRetry(*transaction.id())));
+            // One entry per transaction counts: that of the latest call.
+            if id.is_some() {
+                ended.iter().try_for_each(|other| remove_call_files(&other.path))?;
+                for other in running {
+                    Markers::from_entry(if is_later(other) { &entry.path } else { &other.path }).mark_superseded()?;
                 }
             }
-            fs::rename(&entry.path, &own_path)?;
-            entry.path = own_path;
-            if let Some(transaction) = &joined {
-                self.write_durably(&entry.file.0, transaction)?;
-            }
-            entry.transaction = joined;
+            (entry.transaction, entry.is_reported) = (transaction, abandoned.is_some_and(|other| other.is_reported));
             Ok(Ok(()))
         };
         claim_entry().map_err(|cause| self.convert_error(cause))?
@@ -307,23 +402,11 @@ impl PaymentJournal {
         if cfg!(unix) { File::open(&self.directory)?.sync_all() } else { Ok(()) }
     }
 
-    /// Records that the payment of `entry` is reported. That also resolves the entries of its other calls, but `entry`
-    /// itself stays for a retry that has started later.
-    pub(crate) fn remove_entry(&self, entry: JournalEntry, is_resumed: bool) -> Result<(), Error> {
+    /// Records that the payment of `entry` is reported. The entry stays for a retry that has started later.
+    pub(crate) fn remove_entry(&self, entry: JournalEntry) -> Result<(), Error> {
         let remove_files = || {
             let (_directory_lock, markers) = (self.lock_directory()?, Markers::from_entry(&entry.path));
             let Some(transaction) = &entry.transaction else { return remove_call_files(&entry.path) };
-            let paths = if is_resumed { self.list_paths("", &[".json"])? } else { Vec::new() };
-            for path in paths.iter().filter(|path| **path != entry.path) {
-                if read_transaction(&mut File::open(path)?)?.is_some_and(|saved| saved.id() == transaction.id()) {
-                    if try_lock_file(path)?.is_some() {
-                        remove_call_files(path)?;
-                    } else {
-                        Markers::from_entry(path).remove_all()?;
-                        Markers::from_entry(path).mark_reported()?;
-                    }
-                }
-            }
             markers.withdraw_retry()?;
             if markers.has_retry(transaction)? { markers.mark_reported() } else { remove_call_files(&entry.path) }
         };
@@ -370,6 +453,30 @@ fn format_prefix(sender: &PublicKey, key: &PaymentKey) -> String {
 fn is_resolved(path: &Path, saved: Option<&Transaction>) -> io::Result<bool> {
     let (markers, Some(saved)) = (Markers::from_entry(path), saved) else { return Ok(false) };
     Ok(markers.is_reported()? && !markers.has_retry(saved)?)
+}
+
+/// Returns whether the entry at `path` is reported and ambiguous. No call takes it over, and it only makes retries fail.
+fn is_permanent(path: &Path) -> io::Result<bool> {
+    let (markers, saved) = (Markers::from_entry(path), read_transaction(&mut File::open(path)?)?);
+    let Some(transfer) = saved.as_ref().and_then(get_sole_transfer) else { return Ok(false) };
+    Ok(markers.is_reported()? && markers.is_ambiguous(transfer.amount)?)
+}
+
+fn get_file_name(path: &Path) -> &str {
+    path.file_name().and_then(|name| name.to_str()).unwrap_or_default()
+}
+
+/// Returns whether `path` belongs to a retry before `claim_entry`, which stands for no payment of its own.
+fn is_unclaimed_retry(path: &Path) -> bool {
+    get_file_name(path).contains("-retry-")
+}
+
+/// The name of an earlier release's entry has no amount, and matches any.
+fn may_have_amount(path: &Path, amount: Amount) -> bool {
+    let part = get_file_name(path).rsplit('-').nth(1).unwrap_or_default();
+    !part.starts_with(['m', 'x'])
+        || part == format!("m{amount}")
+        || part == format_significant_digits(&amount.to_string())
 }
 
 /// Removes the entry at `path` and its markers. Needs the directory's lock.

@@ -37,7 +37,7 @@ pub fn mark_unresolved(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-/// Returns whether the write has succeeded. The exit code must reflect the payment even if standard output is closed.
+/// Returns whether the write has succeeded. A closed standard output must not end the command.
 pub fn print_status(output: Output, status: &TransactionStatus) -> bool {
     output.print_result(status, &format_fields(&list_status_fields(status))).is_ok()
 }

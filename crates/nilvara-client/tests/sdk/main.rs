@@ -4,6 +4,7 @@ mod cancellation;
 mod exchange;
 mod follower;
 mod idempotency;
+mod journal_interleavings;
 mod known_issues;
 mod proxy;
 mod receipt;

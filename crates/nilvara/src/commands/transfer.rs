@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use nilvara_client::{
-    Client, Deduplication, Error, IdempotencyKey, MIN_PREPARATION_TIMEOUT, PaymentJournal, PaymentKey, TransactionFile,
-    WaitOptions, Wallet, get_sole_transfer, is_same_payment,
+    Client, Deduplication, Error, IdempotencyKey, JournalEntry, MIN_PREPARATION_TIMEOUT, PaymentJournal, PaymentKey,
+    TransactionFile, WaitOptions, Wallet, get_sole_transfer, is_same_payment,
 };
 use nilvara_config::{parse_written_amount, read_key_file};
 use nilvara_types::{ParseError, PublicKey, Transaction, Transfer, verify_transactions};
@@ -79,13 +79,32 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let mut is_first_attempt = None;
     send_transfer(&arguments, &mut is_first_attempt).await.map_err(|error| {
+        let has_removed_entry = is_first_attempt.is_none() && !arguments.retry && !error.is::<UnresolvedOutcome>();
         let is_first_attempt = is_first_attempt.unwrap_or_else(|| !may_have_earlier_attempt(&arguments, &error));
         let error = if is_first_attempt { error } else { mark_unresolved(error) };
         if error.is::<UnresolvedOutcome>() {
+            // Every run that asks for a retry leaves an entry for it.
+            if has_removed_entry
+                && let Ok(key) = read_key_file(&arguments.key_file)
+                && let Ok(Some(entry)) = register_call(&arguments, &key.address())
+            {
+                entry.abandon_call();
+            }
             eprintln!("To resume, repeat this command with --retry.");
         }
         error
     })
+}
+
+/// Returns `None` if the run does not use the journal.
+fn register_call(arguments: &Arguments, sender: &PublicKey) -> Result<Option<JournalEntry>, Error> {
+    if arguments.idempotency_key.is_some() || arguments.transaction_file.is_some() {
+        return Ok(None);
+    }
+    let key = PaymentKey::new(arguments.recipient, &arguments.reference);
+    PaymentJournal::default()
+        .register_call(sender, &key, &arguments.asset, &arguments.amount, arguments.retry)
+        .map(Some)
 }
 
 /// Checked after the failure, because a concurrent run can sign and send the payment at any time.
@@ -113,11 +132,9 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     let key = read_key_file(&arguments.key_file)?;
     let (sender, options, start_time) = (key.address(), arguments.wait.to_options(), Instant::now());
     let has_key = arguments.idempotency_key.is_some();
-    let payment_key = PaymentKey::new(arguments.recipient, &arguments.reference);
-    let register_call =
-        || PaymentJournal::default().register_call(&sender, &payment_key, arguments.retry.then_some(&arguments.amount));
-    let entry = (!has_key && arguments.transaction_file.is_none()).then(register_call).transpose()?;
-    let is_journal_retry = arguments.retry && entry.is_some();
+    let entry = register_call(arguments, &sender)?;
+    let uses_journal = entry.is_some();
+    let is_journal_retry = arguments.retry && uses_journal;
     let open_wallet = async {
         let client = arguments.nodes.connect_client().await?;
         let lane_lock = if has_key {
@@ -213,7 +230,9 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
     }
     let report = match result {
         // A retry must find the payment if this run's caller has crashed, and so cannot read the outcome.
-        Some(Ok(status)) if !print_status(arguments.output, &status) => return check_outcome(Ok(vec![status])),
+        Some(Ok(status)) if !print_status(arguments.output, &status) && uses_journal => {
+            bail!(UnresolvedOutcome(anyhow!("cannot write the status of transaction {} to standard output", status.id)))
+        }
         Some(Ok(status)) => check_outcome(Ok(vec![status])),
         Some(Err(Error::Settlement(error))) => report_outcome(arguments.output, Err(error)),
         Some(Err(error @ Error::UnresolvedPayment(_))) => Err(UnresolvedOutcome(error.into()).into()),

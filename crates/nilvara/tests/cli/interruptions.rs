@@ -129,12 +129,14 @@ async fn retry_that_reaches_no_node_keeps_the_entry_of_the_running_transfer() {
 
 #[tokio::test]
 async fn payment_whose_outcome_cannot_be_written_stays_in_the_journal() {
-    let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
-    let mut command = build_command(directory.path(), &format!("{arguments} --node {}", node.url()));
-    command.stdout(fs::File::options().write(true).open("/dev/full").unwrap());
-    assert!(node.finalize_until(command.status()).await.unwrap().success());
-    run_with_blocks(&directory, &node, &format!("{arguments} --retry")).await.parse_json(0);
-    assert_eq!(get_recipient_balance(&directory, &node).await, "100");
+    for options in ["", " --no-wait"] {
+        let (directory, node, arguments) = (create_key_directory(), TestNode::start(), format_transfer_arguments());
+        let mut command = build_command(directory.path(), &format!("{arguments}{options} --node {}", node.url()));
+        command.stdout(fs::File::options().write(true).open("/dev/full").unwrap());
+        assert_eq!(node.finalize_until(command.status()).await.unwrap().code(), Some(3));
+        run_with_blocks(&directory, &node, &format!("{arguments} --retry")).await.parse_json(0);
+        assert_eq!(get_recipient_balance(&directory, &node).await, "100");
+    }
 }
 
 #[tokio::test]

@@ -2,6 +2,10 @@
 
 A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
 An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
+The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
+
+Identical calls are interchangeable, so a retry may resume any abandoned payment. It takes a payment that another call
+holds or has reported only if it can belong to no other call.
 """
 
 import os
@@ -10,7 +14,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 from typing import BinaryIO
 
@@ -18,7 +22,7 @@ from ._attempt import PaymentTerms, decode_attempt
 from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, format_json, parse_versioned_json
 from ._fork import register_fork_handler
 from ._journal_markers import Markers
-from .errors import AmbiguousRetryError, InvalidInputError, UnresolvedError
+from .errors import AmbiguousRetryError, InvalidInputError, NilvaraError, UnresolvedError
 from .genesis import Genesis
 from .transaction import Transaction
 
@@ -68,6 +72,67 @@ def _remove_call_files(path: Path) -> None:
     Markers(path).remove_all()
 
 
+def _is_unclaimed_retry(path: Path) -> bool:
+    """Returns whether `path` belongs to a retry that has selected no entry, and so stands for no payment of its own."""
+    return "-retry-" in path.name
+
+
+def _may_have_amount(path: Path, amount: int) -> bool:
+    """The name of an earlier release's entry has no amount, and matches any."""
+    part = path.name.split("-")[-2]
+    return not part.startswith(("m", "x")) or part in (f"m{amount}", "x" + str(amount).strip("0"))
+
+
+@dataclass
+class _Candidate:
+    """The entry of another call that may be identical."""
+
+    path: Path
+    transaction: Transaction | None
+    is_running: bool
+    is_reported: bool
+    is_ambiguous: bool
+    # Whether a retry has taken over the transaction of this running call.
+    is_superseded: bool
+
+    @property
+    def transaction_id(self) -> str | None:
+        return self.transaction.id if self.transaction else None
+
+
+def _select_candidate(candidates: list[_Candidate], amount: int, own_path: Path, is_retry: bool) -> _Candidate | None:
+    """Returns the entry that the call at `own_path` takes over. A retry marks the calls to which it can belong."""
+    held_ids = {other.transaction_id for other in candidates if other.is_running and not other.is_superseded}
+    signed = [other for other in candidates if other.transaction]
+    abandoned = [
+        other
+        for other in signed
+        if other.transaction_id not in held_ids and not (other.is_reported and (is_retry or other.is_ambiguous))
+    ]
+    selected = min(abandoned, key=lambda other: other.is_reported, default=None)
+    if not is_retry:
+        return selected
+    payments = {other.transaction_id or other.path for other in candidates if not _is_unclaimed_retry(other.path)}
+    is_ambiguous = len(payments) > 1 or any(other.is_ambiguous for other in candidates)
+    awaited = (other for other in candidates if (other.is_running or other.is_reported) and not other.is_superseded)
+    for markers in (Markers(other.path) for other in awaited):
+        if is_ambiguous:
+            markers.mark_ambiguous(amount)
+        else:
+            markers.add_retry(amount, own_path)
+    if selected:
+        return selected
+    if signed:
+        if is_ambiguous:
+            raise AmbiguousRetryError(str(signed[0].transaction_id))
+        return signed[0]
+    if any(other.is_running for other in candidates):
+        cause = "a running call with this recipient, asset and reference is about to sign; wait for its result"
+        raise UnresolvedError(f"the outcome of the payment is unknown: {cause}", [], [])
+    # Significant digits do not prove that a `call` file belongs to an identical call.
+    return next((other for other in candidates if other.path.suffix == ".json"), None)
+
+
 @dataclass
 class JournalEntry:
     """The locked file of one running payment."""
@@ -94,7 +159,10 @@ class PaymentJournal:
         """Returns whether a payment with this recipient and reference is unresolved on another network."""
         paths = self._directory.glob(f"{_format_prefix(sender_key, terms)}-*.json")
         foreign_paths = (path for path in paths if path.name.split("-")[1] != self._genesis.network_id[:8].hex())
-        return any(not Markers(path).is_resolved(terms.amount) for path in foreign_paths)
+        with self._convert_errors(), self._lock_directory():
+            # An empty entry of a call that has ended stands for no transaction.
+            signed_paths = (path for path in foreign_paths if path.stat().st_size or not self._inspect_entry(path)[0])
+            return any(not Markers(path).is_resolved(terms.amount) for path in signed_paths)
 
     @contextmanager
     def claim_entry(
@@ -113,11 +181,12 @@ class PaymentJournal:
                 entry = self._select_entry(sender_key, infix, terms, reference, is_retry, lock)
             try:
                 yield entry
-            finally:
-                if entry.transaction is None:
-                    # A later retry removes an empty entry that remains.
+            except NilvaraError:
+                # Only this error of a plain call tells its caller that nothing was paid. Any other caller may retry.
+                if entry.transaction is None and not is_retry:
                     with suppress(OSError):
                         self.remove_entry(entry)
+                raise
 
     def save_transaction(self, entry: JournalEntry, transaction: Transaction) -> None:
         """Saves only the first transaction of a payment. Its nonce locates any later one."""
@@ -140,28 +209,15 @@ class PaymentJournal:
                 os.close(descriptor)
 
     def remove_entry(self, entry: JournalEntry) -> None:
-        """Records that the payment of `entry` is reported.
-
-        That also resolves the entries of its other calls, but `entry` itself stays for a retry that has started later.
-        """
-        markers, transaction = Markers(entry.path), entry.transaction
+        """Records that the payment of `entry` is reported. The entry stays for a retry that has started later."""
+        markers = Markers(entry.path)
         with self._lock_directory():
-            for path in set(self._directory.glob("*.json")) - {entry.path} if entry.is_resumed else []:
-                is_abandoned, attempt = self._inspect_entry(path)
-                if not (attempt and transaction and attempt[0].id == transaction.id):
-                    continue
-                if is_abandoned:
-                    _remove_call_files(path)
-                else:
-                    Markers(path).remove_all()
-                    Markers(path).mark_reported()
             entry.lock.close()
-            if transaction:
-                markers.withdraw_retry()
-            if transaction and markers.has_retry(entry.amount):
-                markers.mark_reported()
-            else:
+            markers.withdraw_retry()
+            if not markers.has_retry(entry.amount):
                 _remove_call_files(entry.path)
+            elif entry.transaction:
+                markers.mark_reported()
 
     def find_attempt(self, transaction_id: str) -> tuple[Transaction, list[PaymentTerms]] | None:
         """Returns the saved transaction with this id, if it was signed for this network. Skips unreadable entries."""
@@ -194,50 +250,42 @@ class PaymentJournal:
     def _select_entry(
         self, sender_key: bytes, infix: str, terms: PaymentTerms, reference: str, is_retry: bool, lock: ExitStack
     ) -> JournalEntry:
-        def lock_entry(path: Path, transaction: Transaction | None) -> JournalEntry:
-            file = lock.enter_context(_lock_file(path, is_blocking=True))
-            assert file
-            return JournalEntry(path, file, lock, transaction, transaction is not None, terms.amount)
-
-        key_prefix, joined, crashed_path, has_unsigned_call = _format_prefix(sender_key, terms), None, None, False
-        abandoned: list[tuple[bool, Path, Transaction]] = []
-        awaited_paths = []
+        key_prefix, candidates = _format_prefix(sender_key, terms), []
         for path in self._list_candidates(key_prefix, infix, reference):
             is_abandoned, attempt = self._inspect_entry(path, includes_running=is_retry)
-            if attempt and (attempt[0].sender_key, attempt[1]) == (sender_key, [terms]):
-                if not is_abandoned:
-                    joined = attempt[0]
-                    awaited_paths.append(path)
-                elif Markers(path).is_resolved(terms.amount):
-                    _remove_call_files(path)
-                else:
-                    abandoned.append((Markers(path).is_reported(), path, attempt[0]))
-            elif not attempt and is_retry and path.name.startswith(key_prefix):
-                if is_abandoned:
-                    crashed_path = path
-                else:
-                    has_unsigned_call = True
-                    awaited_paths.append(path)
-        own_path = self._directory / f"{key_prefix}{infix}{secrets.token_hex(8)}.json"
-        for path in awaited_paths:
-            Markers(path).add_retry(terms.amount, own_path)
-        if abandoned:
-            is_reported, path, joined = min(abandoned, key=lambda candidate: candidate[0])
-            if not (is_reported and crashed_path):
-                path.rename(own_path)
-                Markers(path).remove_all()
-                return replace(lock_entry(own_path, joined), is_reported=is_reported)
-        if has_unsigned_call and not joined:
-            cause = "a running call with this recipient, asset and reference is about to sign; wait for its result"
-            raise UnresolvedError(f"the outcome of the payment is unknown: {cause}", [], [])
-        if crashed_path:
-            _remove_call_files(crashed_path)
-            if joined:
-                raise AmbiguousRetryError(joined.id)
-        entry = lock_entry(own_path, joined)
-        if joined:
-            self._write_durably(entry.file, joined)
-        return entry
+            if attempt:
+                is_match = (attempt[0].sender_key, attempt[1]) == (sender_key, [terms])
+            else:
+                is_match = is_retry and path.name.startswith(key_prefix) and _may_have_amount(path, terms.amount)
+            if not is_match:
+                continue
+            markers, saved = Markers(path), attempt[0] if attempt else None
+            is_resolved = markers.is_resolved(terms.amount)
+            if is_abandoned and (is_resolved or _is_unclaimed_retry(path)):
+                _remove_call_files(path)
+                continue
+            is_reported, is_ambiguous = markers.is_reported(), markers.is_ambiguous(terms.amount)
+            candidates.append(_Candidate(path, saved, not is_abandoned, is_reported, is_ambiguous, is_resolved))
+        own_path = self._directory / f"{key_prefix}{infix}m{terms.amount}-{secrets.token_hex(8)}.json"
+        selected = _select_candidate(candidates, terms.amount, own_path, is_retry)
+        if selected and not selected.is_running:
+            selected.path.rename(own_path)
+            Markers(selected.path).remove_all()
+        file = lock.enter_context(_lock_file(own_path, is_blocking=True))
+        assert file
+        if not (selected and selected.transaction):
+            # A crash can have left part of a transaction.
+            file.truncate(0)
+            return JournalEntry(own_path, file, lock, None, False, terms.amount)
+        if selected.is_running:
+            self._write_durably(file, selected.transaction)
+        # One entry per transaction counts: that of the latest call.
+        for other in (other for other in candidates if other.transaction_id == selected.transaction_id):
+            if other.is_running:
+                Markers(other.path).mark_superseded()
+            else:
+                _remove_call_files(other.path)
+        return JournalEntry(own_path, file, lock, selected.transaction, True, terms.amount, selected.is_reported)
 
     def _inspect_entry(
         self, path: Path, includes_running: bool = True

@@ -4,8 +4,10 @@
 reported the payment. The caller then no longer listens to `CALL`, whose entry must outlast its own report. `AMOUNT` is
 in minor units. Until the retry has the genesis, it is `x` and the amount's significant digits.
 
-`CALL.reported` states that some call has reported the payment. Once the entry is unlocked, it counts only while it has
-a `retry` marker.
+`RETRY` is `ambiguous` if a retry could belong to either `CALL` or another call. No retry withdraws that marker.
+
+`CALL.reported` states that the call has reported the payment, or that a retry has taken it over. The entry then counts
+only while it has a `retry` marker.
 """
 
 import os
@@ -25,6 +27,20 @@ class Markers:
 
     def add_retry(self, amount: int, retry_path: Path) -> None:
         (self._directory / f"{self._call_id}.{amount}.{_get_call_id(retry_path)}.retry").touch()
+
+    def mark_ambiguous(self, amount: int) -> None:
+        self._format_ambiguity_path(amount).touch()
+
+    def is_ambiguous(self, amount: int) -> bool:
+        return self._format_ambiguity_path(amount).exists()
+
+    def _format_ambiguity_path(self, amount: int) -> Path:
+        return self._directory / f"{self._call_id}.{amount}.ambiguous.retry"
+
+    def mark_superseded(self) -> None:
+        """Makes the entry of a running call obsolete, because a retry's entry holds its transaction."""
+        self.remove_all()
+        self.mark_reported()
 
     def has_retry(self, amount: int) -> bool:
         spellings = (amount, "x" + str(amount).strip("0"))

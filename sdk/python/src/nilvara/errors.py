@@ -50,13 +50,13 @@ class AlreadyPaidError(NilvaraError):
 
 
 class AmbiguousRetryError(NilvaraError):
-    """The retry can belong to either of two identical calls, and has paid nothing."""
+    """The retry can belong to several identical calls, and has paid nothing."""
 
     def __init__(self, transaction_id: str) -> None:
         super().__init__(
-            f"no new payment was made: this retry repeats either the call that has signed transaction {transaction_id}"
-            ", or an identical call that crashed before it signed. Retry again for the former, or make a new payment "
-            "for the latter"
+            "no new payment was made: this retry can repeat either the call that has signed transaction "
+            f"{transaction_id}, or another identical call. Once all of them have ended, compare the account's history "
+            "with the intended payments, and send a missing one as a new payment"
         )
 
 

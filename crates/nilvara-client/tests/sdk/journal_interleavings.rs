@@ -1,0 +1,110 @@
+//! Identical calls without a key that time out, are killed and are retried beside each other.
+
+use std::collections::HashSet;
+
+use nilvara_client::{Deduplication, Error, JournalEntry, Payment, PaymentJournal, PaymentKey, types::TransactionId};
+use nilvara_http::test_node::*;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use crate::{
+    WAIT, create_client,
+    idempotency::{NO_WAIT, get_unresolved},
+    open_wallet,
+};
+
+/// Leaves `payment` running, with its transaction in the journal.
+async fn sign_payment(payment: &mut Payment<'_>) -> TransactionId {
+    *get_unresolved(payment.settle(NO_WAIT, |_| Ok(()), |_| {}).await).id()
+}
+
+async fn report_payment(mut payment: Payment<'_>) -> TransactionId {
+    payment.skip_outcome();
+    payment.settle(WAIT, |_| Ok(()), |_| {}).await.unwrap().id
+}
+
+enum CallState<'a> {
+    Registered(Box<JournalEntry>),
+    Claimed(Box<Payment<'a>>),
+    Ended,
+}
+
+/// An orphan is a call whose caller has started a retry, and no longer reads its result.
+#[tokio::test]
+async fn confirmed_calls_match_payments_one_to_one() {
+    let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
+    let (client, key) = (create_client(&[&node]), PaymentKey::new(transfer.recipient, &transfer.reference));
+    for seed in 0..200 {
+        let wallet = open_wallet(&client).await;
+        let (journal, mut rng) = (PaymentJournal::new(wallet.state_directory.path()), StdRng::seed_from_u64(seed));
+        let register_call = |is_retry| {
+            CallState::Registered(journal.register_call(&wallet.address(), &key, "USD", "5", is_retry).unwrap().into())
+        };
+        let claim_entry = |entry| wallet.begin_registered_payment(transfer.clone(), entry).map(Box::new);
+        let caller_count = rng.random_range(1..4);
+        let begin_call =
+            |_| CallState::Claimed(wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap().into());
+        let mut calls: Vec<_> = (0..caller_count).map(begin_call).map(|state| (state, false)).collect();
+        let (mut signed, mut confirmed) = (HashSet::new(), HashSet::new());
+        while !calls.is_empty() {
+            let (state, mut is_orphan) = calls.swap_remove(rng.random_range(0..calls.len()));
+            let action = rng.random_range(0..5);
+            let next_state = match (state, action) {
+                (CallState::Registered(entry), 0..=2) => match claim_entry(*entry) {
+                    Err(Error::AmbiguousRetry(_)) => {
+                        assert!(caller_count > 1, "seed {seed}: a sole caller's retry is ambiguous");
+                        continue;
+                    }
+                    Err(Error::UnresolvedPayment(_)) => CallState::Ended,
+                    result => CallState::Claimed(result.unwrap()),
+                },
+                (CallState::Claimed(mut payment), 0 | 1) => {
+                    signed.insert(sign_payment(&mut payment).await);
+                    CallState::Claimed(payment)
+                }
+                (CallState::Claimed(payment), 2) => {
+                    let id = report_payment(*payment).await;
+                    signed.insert(id);
+                    assert!(is_orphan || confirmed.insert(id), "seed {seed}: two callers received {id}");
+                    continue;
+                }
+                _ if is_orphan => continue,
+                (_, 3) => CallState::Ended,
+                (state, _) => {
+                    calls.push((register_call(true), false));
+                    is_orphan = true;
+                    state
+                }
+            };
+            calls.push((next_state, is_orphan));
+        }
+        assert!(signed.len() <= caller_count, "seed {seed}: more payments than callers");
+    }
+}
+
+#[tokio::test]
+async fn retry_of_another_amount_keeps_the_entry_of_an_interrupted_call() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let begin_payment = |amount, deduplication| wallet.begin_payment(create_transfer(1, amount), deduplication);
+    drop(begin_payment(5, Deduplication::Journal).unwrap());
+    report_payment(begin_payment(50, Deduplication::Retry).unwrap()).await;
+    let mut running = begin_payment(5, Deduplication::Journal).unwrap();
+    sign_payment(&mut running).await;
+    assert!(matches!(begin_payment(5, Deduplication::Retry), Err(Error::AmbiguousRetry(_))));
+}
+
+#[tokio::test]
+async fn payment_that_ran_beside_the_retry_of_another_confirms_no_later_call() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let begin_payment = |deduplication| wallet.begin_payment(create_transfer(1, 5), deduplication);
+    let mut running = begin_payment(Deduplication::Journal).unwrap();
+    sign_payment(&mut running).await;
+    for deduplication in [Deduplication::Journal, Deduplication::Retry] {
+        sign_payment(&mut begin_payment(deduplication).unwrap()).await;
+    }
+    report_payment(running).await;
+    report_payment(begin_payment(Deduplication::Retry).unwrap()).await;
+    assert!(matches!(begin_payment(Deduplication::Retry), Err(Error::AmbiguousRetry(_))));
+    assert!(!begin_payment(Deduplication::Journal).unwrap().is_resumed());
+}

@@ -1,0 +1,82 @@
+"""Identical calls without a key that time out, are killed and are retried beside each other."""
+
+import random
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+
+from devnet import Devnet, create_address
+from nilvara import AmbiguousRetryError, Client, Transfer, UnresolvedError, Wallet
+from nilvara._attempt import PaymentTerms
+
+
+class JournalCall:
+    """Runs the journal's steps of `send_transfer` one at a time, and sends nothing."""
+
+    def __init__(self, wallet: Wallet, transfer: Transfer, is_retry: bool = False) -> None:
+        self.wallet, self.transfer, self.stack = wallet, transfer, ExitStack()
+        terms = PaymentTerms.from_transfer(transfer, wallet._genesis)
+        claim = wallet._journal.claim_entry(wallet._key.account_key, terms, transfer.reference, is_retry)
+        self.entry = self.stack.enter_context(claim)
+
+    def sign_payment(self) -> str:
+        transaction = self.entry.transaction or self.wallet.sign_transfers([self.transfer])[0]
+        self.wallet._journal.save_transaction(self.entry, transaction)
+        return transaction.id
+
+    def report_payment(self) -> str:
+        with self.stack:
+            transaction_id = self.sign_payment()
+            self.wallet._journal.remove_entry(self.entry)
+        return transaction_id
+
+    def interrupt_call(self) -> None:
+        with pytest.raises(KeyboardInterrupt), self.stack:
+            raise KeyboardInterrupt
+
+
+def check_interleaving(wallet: Wallet, transfer: Transfer, seed: int) -> None:
+    generator, caller_count = random.Random(seed), 1 + seed % 3
+    calls: list[tuple[JournalCall | None, bool]] = [(JournalCall(wallet, transfer), False) for _ in range(caller_count)]
+    signed, confirmed = set(), []
+    while calls:
+        call, is_orphan = calls.pop(generator.randrange(len(calls)))
+        action = generator.choice(["sign", "sign", "report", "interrupt", "retry"])
+        if call and action == "sign":
+            signed.add(call.sign_payment())
+            calls.append((call, is_orphan))
+        elif call and action == "report":
+            signed.add(transaction_id := call.report_payment())
+            confirmed += [] if is_orphan else [transaction_id]
+        elif call and (is_orphan or action == "interrupt"):
+            call.interrupt_call()
+            calls += [] if is_orphan else [(None, False)]
+        else:
+            calls += [(call, True)] if call else []
+            try:
+                calls.append((JournalCall(wallet, transfer, is_retry=True), False))
+            except AmbiguousRetryError:
+                assert caller_count > 1, seed
+            except UnresolvedError:
+                calls.append((None, False))
+    assert len(set(confirmed)) == len(confirmed) and len(signed) <= caller_count, seed
+
+
+def test_confirmed_calls_match_payments_one_to_one(devnet: Devnet, tmp_path: Path) -> None:
+    client, transfer = Client(devnet.urls[0]), Transfer(create_address(), "USD", 1)
+    for seed in range(300):
+        check_interleaving(Wallet(client, devnet.keys[1], state_directory=tmp_path / str(seed)), transfer, seed)
+
+
+def test_retry_of_another_amount_keeps_the_entry_of_an_interrupted_call(devnet: Devnet, tmp_path: Path) -> None:
+    wallet = Wallet(Client(devnet.urls[0]), devnet.keys[1], state_directory=tmp_path)
+    transfer = Transfer(create_address(), "USD", 5)
+    JournalCall(wallet, transfer).interrupt_call()
+    JournalCall(wallet, transfer._replace(amount=50), is_retry=True).report_payment()
+    running = JournalCall(wallet, transfer)
+    for run_step in (running.sign_payment, running.report_payment):
+        run_step()
+        with pytest.raises(AmbiguousRetryError):
+            JournalCall(wallet, transfer, is_retry=True)
+    assert JournalCall(wallet, transfer).report_payment() != running.sign_payment()
