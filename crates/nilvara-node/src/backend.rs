@@ -25,6 +25,7 @@ const RECHECK_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct NodeBackend {
     pub context: Arc<Context>,
     pub network: Network,
+    /// Whether the key has retired with this data directory. An earlier backup lacks blocks, and stays `syncing`.
     pub is_retired: bool,
 }
 

@@ -136,7 +136,9 @@ pub fn run_node(
     let store_options = build_store_options(&config, previous_key.as_ref());
     let min_free_bytes = store_options.min_free_bytes;
     let (store, mut recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
-    recovered.is_retired |= LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
+    let has_retired_log = LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired())
+        || store.has_logged_retirement();
+    recovered.is_retired |= has_retired_log;
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
     if recovered.is_retired {
@@ -230,7 +232,7 @@ pub fn run_node(
     }
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
-    let backend = NodeBackend { context: context.clone(), network: network.clone(), is_retired: recovered.is_retired };
+    let backend = NodeBackend { context: context.clone(), network: network.clone(), is_retired: has_retired_log };
     let result = runtime.block_on(serve_until_stopped(backend.into(), failure_receiver));
     network.stop();
     runtime.shutdown_background();

@@ -11,7 +11,7 @@ use nilvara_core::sync::{SyncInput, VerifiedSnapshot, find_conflict};
 use nilvara_ledger::SnapshotExport;
 use nilvara_network::{Event, Network};
 use nilvara_storage::{Result, SnapshotMetadata, Store};
-use nilvara_types::{CommittedBatch, ConsensusMessage, ExecutedBlock};
+use nilvara_types::{CommittedBatch, ConsensusMessage, ExecutedBlock, PendingReason};
 
 use crate::{
     consensus_worker::ConsensusTask, context::Context, ledger_worker::LedgerTask, stored_history::StoredHistory,
@@ -91,7 +91,13 @@ impl StorageWorker {
         match task {
             StorageTask::Persist { signing_state, blocks, messages } => {
                 blocks.iter().try_for_each(|block| self.store.append_block(block))?;
-                self.store.append_signing_state(&signing_state)?;
+                // A start with a wrong directory must leave the original trusted. An empty state assigns the disk identity.
+                let is_syncing = self.context.consensus_status.read().withheld_reason == Some(PendingReason::Syncing);
+                if is_syncing && messages.is_empty() && !signing_state.is_empty() {
+                    self.store.append_unsigned_state(&signing_state)?;
+                } else {
+                    self.store.append_signing_state(&signing_state)?;
+                }
                 self.held_messages.extend(messages);
             }
             StorageTask::StoreBatch { .. } if self.has_rival_batch => {}

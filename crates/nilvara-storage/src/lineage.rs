@@ -65,15 +65,27 @@ impl KeyState {
 
     /// Returns the name of a later network of the same base name on which the key has run.
     pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
+        Ok(self.list_successors(genesis)?.into_iter().next().map(|record| record.name))
+    }
+
+    /// Returns whether the timestamps confirm such a network. It implies a retirement, which release c5a38ba records only
+    /// in the log.
+    pub fn has_newer_successor(&self, genesis: &Genesis) -> Result<bool> {
+        let min_timestamp_ms = genesis.timestamp_ms.saturating_add(genesis.find_predecessor_hash().is_some().into());
+        Ok(self.list_successors(genesis)?.iter().any(|record| record.timestamp_ms >= min_timestamp_ms))
+    }
+
+    fn list_successors(&self, genesis: &Genesis) -> Result<Vec<SuccessorRecord>> {
         let own_record = read_optional_value_file(&self.directory.join(SUCCESSOR_FILE))?;
         let own_record =
             own_record.unwrap_or(SuccessorRecord { timestamp_ms: genesis.timestamp_ms, ..Default::default() });
         let get_base_name =
             |name: &str| Genesis { name: name.into(), ..genesis.clone() }.format_successor_name(&Hash::ZERO);
         let is_successor = |record: &SuccessorRecord| {
-            record.is_later_than(&own_record) && get_base_name(&record.name) == get_base_name(&genesis.name)
+            (genesis.find_predecessor_hash().is_none() || record.is_later_than(&own_record))
+                && get_base_name(&record.name) == get_base_name(&genesis.name)
         };
-        Ok(self.read_other_successors()?.into_iter().find(is_successor).map(|record| record.name))
+        Ok(self.read_other_successors()?.into_iter().filter(is_successor).collect())
     }
 }
 
@@ -84,11 +96,32 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_key_that_has_run_on_a_successor_is_retired_in_an_empty_directory_of_the_predecessor() {
+        // A network of the same name that is newer than the successor may be unrelated.
+        for (timestamp_ms, expected) in [(4, true), (5, true), (6, false)] {
+            let directory = tempfile::tempdir().unwrap();
+            let first = Genesis::new("test", timestamp_ms, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+            let successor =
+                Genesis { name: first.format_successor_name(&Hash::ZERO), timestamp_ms: 5, ..first.clone() };
+            let open_store = |genesis, name| {
+                let (directories, path) = ([directory.path().join("keys")], directory.path().join(name));
+                crate::Store::open_with_key_state(&directories, &path, genesis, &PublicKey([1; 32]), Default::default())
+                    .unwrap()
+            };
+            drop(open_store(&successor, "successor"));
+            let (store, recovered) = open_store(&first, "first");
+            assert_eq!((recovered.is_retired, store.has_logged_retirement()), (expected, false));
+            assert!(store.find_successor_name(&first).unwrap().is_some());
+            assert!(!open_store(&successor, "successor").1.is_retired);
+        }
+    }
+
+    #[test]
     fn only_the_successor_that_the_key_has_started_last_has_none() {
         // A successor without blocks, an abandoned one with a later last block, and two that an earlier release has run.
         for (starts, last_index) in [([(5, 0), (5, 0)], 1), ([(6, 0), (5, 0)], 1), ([(6, 9), (5, 9)], 0)] {
             let directory = tempfile::tempdir().unwrap();
-            let first = Genesis::new("test", 5, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+            let first = Genesis::new("test", 9, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
             let open_state = |genesis: &Genesis| {
                 KeyState::open(directory.path(), &PublicKey([1; 32]), genesis.compute_network_id(), None).unwrap()
             };

@@ -183,7 +183,7 @@ impl Signers {
             if record.is_retired {
                 state.record_retirement()?;
             }
-            signers.is_retired |= state.is_retired()?;
+            signers.is_retired |= state.is_retired()? || !signers.is_trusted && state.has_newer_successor(genesis)?;
             signers.key_states.push((key, state));
         }
         Ok(signers)
@@ -191,6 +191,12 @@ impl Signers {
 
     pub fn find_signing_state(&self) -> Option<&Vec<u8>> {
         self.record.find_signing_state(self.key_states[0].0)
+    }
+
+    pub fn has_used_marker(&self) -> Result<bool> {
+        self.key_states
+            .iter()
+            .try_fold(false, |is_used, (_, state)| Ok(is_used || state.read_last_use_time()?.is_some()))
     }
 
     pub fn set_signing_state(&mut self, signing_state: &[u8]) {
@@ -263,6 +269,28 @@ mod tests {
         std::fs::write(&log_path, backup).unwrap();
         assert_eq!(open_store(path, &[1], Some(3)), Some((Some(1), false, false)));
         assert_eq!(open_store(path, &[1], None), Some((Some(3), true, false)));
+    }
+
+    #[test]
+    fn an_unsigned_state_in_another_directory_leaves_the_original_trusted() {
+        let directory = tempfile::tempdir().unwrap();
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+        for (name, has_signature, expected) in [
+            ("original", true, (false, false)),
+            ("other", false, (false, false)),
+            ("other", false, (true, false)),
+            ("original", false, (true, true)),
+            ("other", true, (true, false)),
+            ("original", false, (true, false)),
+        ] {
+            let (directories, path) = ([directory.path().join("keys")], directory.path().join(name));
+            let (mut store, recovered) =
+                Store::open_with_key_state(&directories, &path, &genesis, &PublicKey([1; 32]), Default::default())
+                    .unwrap();
+            assert_eq!((recovered.signing_state.is_some(), recovered.is_disk_trusted), expected);
+            let append_state = if has_signature { Store::append_signing_state } else { Store::append_unsigned_state };
+            append_state(&mut store, &[1]).and_then(|()| store.commit()).unwrap();
+        }
     }
 
     #[test]

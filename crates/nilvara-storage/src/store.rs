@@ -204,7 +204,7 @@ impl Store {
         self.reader.clone()
     }
 
-    fn guard_write(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+    fn guard_write<T>(&mut self, write: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.failure.clone().guard_write(|| write(self))
     }
 
@@ -221,6 +221,24 @@ impl Store {
         }
         self.signers.set_signing_state(signing_state);
         self.append_signer()
+    }
+
+    /// Like [`Self::append_signing_state`], for a state without a new signature. An untrusted disk stays untrusted if
+    /// another log has the marker.
+    pub fn append_unsigned_state(&mut self, signing_state: &[u8]) -> Result<()> {
+        if self.signers.is_trusted || self.signers.is_retired || !self.signers.has_used_marker()? {
+            return self.append_signing_state(signing_state);
+        }
+        self.signers.set_signing_state(signing_state);
+        self.guard_write(|store| store.log.append_signing_record(&store.signers.record))
+    }
+
+    /// Returns whether the key has retired with this log, which an earlier backup does not show.
+    pub fn has_logged_retirement(&self) -> bool {
+        self.signers
+            .key_states
+            .iter()
+            .any(|(key, _)| self.signers.record.keys.get(key).is_some_and(|record| record.is_retired))
     }
 
     /// Records that the key and the previous key must never sign on this network again, from any data directory.
@@ -425,7 +443,10 @@ impl Store {
             }
         }
         // Pruning blocks keeps more than this free, unless none are left to prune.
-        if available_bytes < options.min_free_bytes / 2 && archived_end.or(logged_end).is_none() {
+        let snapshot_height = snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
+        if available_bytes < options.min_free_bytes / 2
+            && archived_end.into_iter().chain(logged_end).all(|end| end > snapshot_height)
+        {
             self.reader.remove_header_files(1)?;
         }
         // A rotation needs some space itself.
@@ -435,10 +456,17 @@ impl Store {
         if is_short && can_rotate && has_heights {
             self.guard_write(|store| store.log.rotate_segment())?;
         }
-        self.prune_below(height)?;
-        let options = &self.reader.options;
-        let required_bytes =
-            if options.min_free_bytes == 0 { options.reserved_bytes / STOP_RESERVE_DIVISOR } else { 0 };
+        let first_kept_number = self.prune_segments(height, true)?;
+        let stop_bytes = self.reader.options.reserved_bytes / STOP_RESERVE_DIVISOR;
+        if read_available_bytes(&self.log.history.log_files.directory)? < stop_bytes {
+            // There may be no next call, so the remaining headers are dropped and the files are removed at once.
+            if let Some(number) = self.prune_segments(height, false)?.or(first_kept_number) {
+                self.guard_write(|store| store.log.history.log_files.remove_files_below(number, LOG_EXTENSION))?;
+            }
+        } else if let Some(number) = first_kept_number {
+            self.segment_remover.replace_job(number);
+        }
+        let required_bytes = if self.reader.options.min_free_bytes == 0 { stop_bytes } else { 0 };
         require_available_bytes(&self.log.history.log_files.directory, required_bytes)
     }
 
@@ -446,6 +474,14 @@ impl Store {
     /// before the first snapshot. Cheap when no segment qualifies. A background thread removes the files. The headers are
     /// copied first, which can take several calls.
     pub fn prune_below(&mut self, height: u64) -> Result<()> {
+        if let Some(first_kept_number) = self.prune_segments(height, true)? {
+            self.segment_remover.replace_job(first_kept_number);
+        }
+        Ok(())
+    }
+
+    /// Returns the number below which the caller must remove the log's files, if it has changed.
+    fn prune_segments(&mut self, height: u64, keeps_headers: bool) -> Result<Option<u64>> {
         let snapshot_height = self.reader.snapshot_set.snapshots.read().first().map_or(0, |snapshot| snapshot.height());
         self.guard_write(|store| {
             let view = store.log.history.view.read();
@@ -454,13 +490,13 @@ impl Store {
             let first_height =
                 view.archived_segments.keys().next().map_or(first_height, |first| first_height.min(*first));
             drop(view);
-            store.uncopied_height = store.reader.copy_headers(store.uncopied_height.max(first_height), end_height);
-            let height = end_height.min(store.uncopied_height);
-            store.reader.prune_archive(height)?;
-            if let Some(first_kept_number) = store.log.prune_below(height)? {
-                store.segment_remover.replace_job(first_kept_number);
+            let mut height = end_height;
+            if keeps_headers {
+                store.uncopied_height = store.reader.copy_headers(store.uncopied_height.max(first_height), end_height);
+                height = height.min(store.uncopied_height);
             }
-            Ok(())
+            store.reader.prune_archive(height)?;
+            store.log.prune_below(height)
         })
     }
 }

@@ -16,7 +16,7 @@ pub struct WriteFailure(Arc<OnceLock<String>>);
 
 impl WriteFailure {
     /// Runs `write` unless an earlier write has failed, and records its failure.
-    pub fn guard_write(&self, write: impl FnOnce() -> Result<()>) -> Result<()> {
+    pub fn guard_write<T>(&self, write: impl FnOnce() -> Result<T>) -> Result<T> {
         if let Some(cause) = self.0.get() {
             return Err(StorageError::Poisoned(cause.clone()));
         }

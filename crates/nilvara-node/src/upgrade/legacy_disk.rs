@@ -99,6 +99,9 @@ mod tests {
     use super::*;
     use crate::upgrade::tests::extract_archive;
 
+    /// Selects a marker of release c5a38ba that is older than every block.
+    const EMPTY_MARKER_DEPTH: u64 = u64::MAX;
+
     /// The last block of a format 1 directory is `offset_ms` newer than the directory. The marker, if any, has that block's height
     /// minus `marker_depth`. Returns whether the directory is trusted at two starts, and whether the marker then covers it.
     fn open_legacy_directory(offset_ms: i64, marker_depth: Option<u64>) -> [bool; 3] {
@@ -126,7 +129,12 @@ mod tests {
         let marker = UpgradeMarker::new(&config, &genesis).unwrap();
         if let Some(depth) = marker_depth {
             fs::create_dir(config.key_file.with_file_name("key-state")).unwrap();
-            marker.raise_height(height + 1 - depth).unwrap();
+            match depth {
+                EMPTY_MARKER_DEPTH => {
+                    File::create(&marker.paths[0]).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap()
+                }
+                _ => marker.raise_height(height + 1 - depth).unwrap(),
+            }
         }
         if offset_ms == 1 {
             let [unmarked_key, marked_key] = [1, 2].map(|seed| PublicKey([seed; 32]));
@@ -153,6 +161,12 @@ mod tests {
     #[test]
     fn a_directory_that_has_advanced_since_an_aborted_upgrade_is_an_original() {
         assert_eq!(open_legacy_directory(1, Some(1)), [true; 3]);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_directory_that_has_advanced_since_an_aborted_upgrade_with_c5a38ba_is_an_original() {
+        assert_eq!(open_legacy_directory(1, Some(EMPTY_MARKER_DEPTH)), [true; 3], "known issue");
     }
 
     #[test]

@@ -183,6 +183,26 @@ fn a_full_disk_is_an_error_and_keeps_the_history_by_default() {
 }
 
 #[test]
+fn a_full_disk_is_pruned_before_it_is_an_error() {
+    let options = StoreOptions { reserved_bytes: u64::MAX / 2, retained_heights: Some(0), ..SMALL_FILES };
+    let fixture = Fixture::new(2_100, 6, options);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=30).and_then(|()| fixture.install_snapshot(&mut store, 2_100, 105)).unwrap();
+    assert!(store.prune_history().unwrap_err().is_out_of_space());
+    assert_eq!(fixture.list_files("log", "log").len(), 1);
+}
+
+#[test]
+fn headers_are_deleted_for_space_if_the_snapshot_needs_all_segments() {
+    let fixture = Fixture::new(80, 6, StoreOptions { min_free_bytes: u64::MAX, ..SMALL_FILES });
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=30).and_then(|()| fixture.install_snapshot(&mut store, 40, 2)).unwrap();
+    fixture.commit_heights(&mut store, 41..=80).unwrap();
+    (0..30).try_for_each(|_| store.prune_history()).unwrap();
+    assert!(fixture.list_files("epochs/headers", "headers").is_empty());
+}
+
+#[test]
 fn a_segment_that_starts_late_closes_a_gap_or_is_extended_later() {
     let fixture = Fixture::new(40, 6, SMALL_FILES);
     let (mut store, _) = fixture.open_store().unwrap();
