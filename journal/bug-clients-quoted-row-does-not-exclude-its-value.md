@@ -14,8 +14,7 @@ earlier releases. Journal entries keep their names.
 
 **Test.** `tests/payments/spreadsheets.rs`, and `test_row_excludes_a_transfer_that_differs_in_its_quotation_marks` on real processes.
 
-**Cost.** A quoted transfer has two locks. A row has no room for a third, so it does not exclude an open, quoted transfer that an earlier
-release has signed. The changelog has the upgrade step.
+**Cost.** A quoted transfer has two locks. For a row's locks, see `bug-clients-quoted-row-pays-beside-previous-release.md`.
 
 **Remains.** An earlier release's row is in the lane of its exact spelling, which `00123` does not determine. Finding it would make every
 keyed payment read all 1,024 lanes. `plain_keyed_transfer_finds_a_quoted_row_of_the_previous_release` is expected to fail.

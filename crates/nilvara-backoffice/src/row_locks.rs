@@ -22,8 +22,14 @@ fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transf
 pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_references: bool) -> Vec<Lock> {
     let mut locks = BTreeSet::new();
     for row in rows {
-        locks.insert(compute_amount_lock(&row.transfer));
-        locks.extend(locks_references.then(|| PaymentKey::from_transfer(&row.transfer).compute_lock(true)));
+        let mut keys = if locks_references { PaymentKey::list_versions(&row.transfer) } else { Vec::new() };
+        // A row has room for two locks. The lock of earlier releases always stays, and so does the amount's lock of a
+        // reference that an encoding can damage.
+        if keys.len() > 1 && !row.transfer.reference.is_ascii() {
+            keys.remove(0);
+        }
+        locks.extend((keys.len() < 2).then(|| compute_amount_lock(&row.transfer)));
+        locks.extend(keys.iter().map(|key| key.compute_lock(true)));
     }
     locks.into_iter().collect()
 }

@@ -110,3 +110,28 @@ async fn plain_keyed_transfer_finds_a_quoted_row_of_the_previous_release() {
     let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
     assert!(result.is_err(), "known issue");
 }
+
+/// Returns whether the row with `cell` rejects an open transfer that has only the lock of `reference` as it is spelled.
+async fn is_transfer_excluded(cell: &str, reference: &str) -> bool {
+    let node = TestNode::start();
+    let transfer = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    let locks = vec![PaymentKey::new(transfer.recipient, reference).compute_lock(false)];
+    let mut body = node.sign_transfer(0, 0, transfer).body().clone();
+    body.operations.push(nilvara_types::Operation::Guard(nilvara_types::Guard { locks, ..Default::default() }));
+    assert_eq!(pay_rows(&node, &format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
+    let signed = body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
+    !node.finalize_transactions(&[signed]).rejections.0.is_empty()
+}
+
+#[tokio::test]
+async fn quoted_row_excludes_an_open_transfer_of_the_previous_release() {
+    for cell in [r#"="00123""#, r#"="Zürich""#] {
+        assert!(is_transfer_excluded(cell, cell).await, "{cell}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn quoted_non_ascii_row_excludes_an_open_plain_transfer() {
+    assert!(is_transfer_excluded(r#"="Zürich""#, "Zürich").await, "known issue");
+}

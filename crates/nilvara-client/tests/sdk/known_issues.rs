@@ -52,3 +52,14 @@ async fn cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict() 
     let result = create_client(&[&node]).cancel_transaction(&derive_account_key(0), loser.id(), WAIT).await;
     assert!(result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn cancelling_an_unsent_transfer_does_not_deny_the_row_that_has_paid_it() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let client = create_client(&[&node]);
+    let unsent = open_wallet(&client).await.sign_transfers(&[create_transfer(1, 5)], 1).await.unwrap();
+    finalize_row(&node, create_transfer(1, 5));
+    let result = node.finalize_until(client.cancel_transaction(&key, unsent[0].id(), WAIT)).await;
+    assert!(!result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
+}
