@@ -8,8 +8,11 @@ Found by an independent, model-run test of the operator's tools.
 
 **Fix.** It does so only if the log itself records the retirement.
 
-**Test.** `a_key_that_has_run_on_a_successor_is_retired_in_an_empty_directory_of_the_predecessor` covers the store's part.
+**Test.** `a_key_that_has_run_on_a_successor_is_retired_in_an_empty_directory_of_the_predecessor` covers the store's part, and
+`test_retired_node_serves_no_balance_of_an_earlier_backup` a real node. Both fail without the fix.
 
 **Cost.** Such a node answers no account query.
 
-**Remains.** It stays `syncing` after it has fetched all blocks, because no quorum reports any more. That has no test, and no fix was attempted.
+**Remains.** It stays `syncing` after it has fetched all blocks, because no quorum reports any more. No fix was attempted: the node
+does not know which height it had reported, and its peers can be behind that, so ending `syncing` at their height would bring the bug back.
+`test_restored_retired_node_answers_once_it_has_caught_up` is the expected failure.

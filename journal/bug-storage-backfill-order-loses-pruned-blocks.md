@@ -18,3 +18,4 @@ Rejected: a holder that postpones pruning while it serves. Any peer could then f
 per request (computed). The newest missed blocks arrive last. A peer that alone claims the oldest blocks and serves them slowly delays the rest.
 
 **Limit.** Blocks that the holder prunes before their request arrives, as during the download of the headers, stay missing.
+`backfill_fetches_blocks_that_their_only_holder_prunes_during_the_header_download` is the expected failure.

@@ -10,7 +10,7 @@ use nilvara_core::sync::{
     test_history::{TestHistory, create_key},
 };
 use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
-use nilvara_network::NetworkSetup;
+use nilvara_network::{Network, NetworkSetup};
 use nilvara_storage::{Store, StoreOptions};
 use nilvara_types::*;
 
@@ -58,6 +58,13 @@ fn gate_queue<T: Send + 'static>(tasks: Receiver<T>) -> (Arc<parking_lot::Mutex<
     (gate, receiver)
 }
 
+fn start_network(context: &Context) -> Network {
+    let (mut config, network_id) = (context.config.network.clone(), context.network_id);
+    config.listen_address = ([127, 0, 0, 1], 0).into();
+    let setup = NetworkSetup { config, network_id, max_payload_bytes: 1 << 20, address_file: None };
+    nilvara_network::start(setup, |_| true).unwrap()
+}
+
 struct Node {
     context: Arc<Context>,
     history: TestHistory,
@@ -79,13 +86,10 @@ impl Node {
         let genesis = history.genesis.clone();
         let (store, recovered) = Store::open(directory.path(), &genesis, &key, StoreOptions::default()).unwrap();
         let ledger = Ledger::from_genesis(genesis.clone(), &history.balances, MempoolLimits::default()).unwrap();
-        let mut config = NodeConfig::default();
-        config.network.listen_address = ([127, 0, 0, 1], 0).into();
+        let config = NodeConfig::default();
         let (context, queues) =
             Context::new(config, genesis.clone(), key, store.create_reader(), ledger.reader(), recovered.final_block);
-        let (config, network_id) = (context.config.network.clone(), context.network_id);
-        let setup = NetworkSetup { config, network_id, max_payload_bytes: 1 << 20, address_file: None };
-        let network = nilvara_network::start(setup, |_| true).unwrap();
+        let network = start_network(&context);
 
         let ((input_sender, inputs), (effects, effect_receiver)) = (unbounded(), unbounded());
         let engine = ScriptedEngine(input_sender, effect_receiver, Arc::default());
@@ -198,6 +202,36 @@ async fn syncing_lasts_until_clients_see_the_block_that_ended_it() {
     [1, 2].into_iter().for_each(|height| node.finalize_block(height, true));
     node.wait_for_final_height(2).await;
     assert_eq!(node.publish_status(3, None), None);
+}
+
+#[test]
+fn a_wrong_directory_takes_the_marker_only_with_a_signature_or_after_syncing() {
+    let (history, key) = (build_history(1, None), create_key().public_key());
+    let (genesis, syncing) = (&history.genesis, Some(PendingReason::Syncing));
+    let message = ConsensusMessage::Certificate(history.proofs[&1].certificate.clone());
+    for (withheld_reason, messages, is_original_trusted) in
+        [(syncing, vec![], true), (syncing, vec![message], false), (None, vec![], false)]
+    {
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = |name| {
+            let (directories, path) = ([directory.path().join("keys")], directory.path().join(name));
+            Store::open_with_key_state(&directories, &path, genesis, &key, StoreOptions::default()).unwrap()
+        };
+        let mut original = open_store("original").0;
+        original.append_signing_state(&[1]).and_then(|()| original.commit()).unwrap();
+        drop(original);
+
+        let (store, recovered) = open_store("other");
+        let ledger = Ledger::from_genesis(genesis.clone(), &history.balances, MempoolLimits::default()).unwrap();
+        let config = NodeConfig::default();
+        let (context, queues) =
+            Context::new(config, genesis.clone(), key, store.create_reader(), ledger.reader(), recovered.final_block);
+        *context.consensus_status.write() = ConsensusStatus { withheld_reason, ..ConsensusStatus::default() }.into();
+        context.send_to_storage(StorageTask::Persist { signing_state: vec![2], blocks: Vec::new(), messages });
+        context.send_to_storage(StorageTask::Stop);
+        StorageWorker::new(context.clone(), start_network(&context), store).run_tasks(&queues.storage).unwrap();
+        assert_eq!(open_store("original").1.is_disk_trusted, is_original_trusted, "{withheld_reason:?}");
+    }
 }
 
 #[test]

@@ -330,23 +330,36 @@ fn backfill_fetches_once_what_a_peer_holds_of_a_range() {
     assert_eq!(driver.synchronizer.get_backfill_state(), nilvara_types::BackfillState::NoSource);
 }
 
-#[test]
-fn backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_them() {
+/// Returns the first height of a returning node after backfill. The only holder of its oldest missed blocks connects after the
+/// snapshot, and prunes them once it has served `item_count` items for which `is_counted` holds.
+fn backfill_from_pruning_holder(item_count: u32, is_counted: fn(Item) -> bool) -> u64 {
     let empty = TestHistory::new(50, 16, 1);
     let complete = empty.clone().with_blocks(400, None);
     let mut pruned = complete.clone();
     pruned.prune_below(60);
     let mut driver = Driver::new(empty.with_blocks(20, None), vec![create_honest_peer(&pruned)], |_| ());
     driver.reach_height(400, 30);
-    // The holder connects after the snapshot, and prunes once it has served 100 blocks.
     let served_count = std::cell::Cell::new(0);
     let holder: Peer = Box::new(|request| {
-        served_count.update(|count| count + u32::from(matches!(request.item, Item::Block { .. })));
-        (ROUND_TRIP, read_response(if served_count.get() <= 100 { &complete } else { &pruned }, request))
+        served_count.update(|count| count + u32::from(is_counted(request.item)));
+        (ROUND_TRIP, read_response(if served_count.get() <= item_count { &complete } else { &pruned }, request))
     });
     let mut driver = Driver::new(TestHistory { fetches_old_blocks: true, ..driver.history }, vec![holder], |_| ());
     driver.run_until(120, |_| false);
-    assert_eq!(driver.history.get_first_height(), 1);
+    driver.history.get_first_height()
+}
+
+#[test]
+fn backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_them() {
+    assert_eq!(backfill_from_pruning_holder(100, |item| matches!(item, Item::Block { .. })), 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn backfill_fetches_blocks_that_their_only_holder_prunes_during_the_header_download() {
+    let first_height = backfill_from_pruning_holder(3, |item| matches!(item, Item::Proof { .. }));
+    assert!(first_height <= 60, "first_height is {first_height}");
+    assert_eq!(first_height, 1, "known issue");
 }
 
 #[test]

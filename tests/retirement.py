@@ -1,0 +1,53 @@
+"""Runs a retired node on a backup from before its retirement."""
+
+import shutil
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+import urllib3
+from processes import start_process, stop_process
+
+from devnet import Devnet, run_command, run_devnet, wait_until
+
+
+def query_account(devnet: Devnet, index: int) -> dict:
+    """Returns the body of node `index`'s response, which is empty if the node does not listen."""
+    with suppress(urllib3.exceptions.HTTPError):
+        url = f"{devnet.urls[index]}/v1/accounts/{devnet.keys[0].address}"
+        return urllib3.request("GET", url, retries=False).json()
+    return {}
+
+
+def wait_for_height(devnet: Devnet, index: int, min_height: int, timeout: float = 180) -> int:
+    """Returns the height of node `index`'s first account response at `min_height` or above."""
+    heights = []
+
+    def has_height() -> bool:
+        heights.append(query_account(devnet, index).get("height", 0))
+        return heights[-1] >= min_height
+
+    wait_until(has_height, timeout)
+    return heights[-1]
+
+
+@contextmanager
+def run_restored_node(directory: Path) -> Iterator[tuple[Devnet, int]]:
+    """Yields a retired network in which only node 0 runs, and a height above the backup that this node has reported."""
+    with run_devnet(directory) as devnet, ExitStack() as stack:
+        node, data_directory = devnet.nodes[0], devnet.directory / "nodes/0/data"
+        wait_for_height(devnet, 0, 2)
+        stop_process(node["pid"])
+        shutil.copytree(data_directory, directory / "backup")
+        node["pid"] = start_process(stack, node["command"]).pid
+        reported_height = wait_for_height(devnet, 0, wait_for_height(devnet, 0, 2) + 5)
+        wait_for_height(devnet, 1, reported_height)
+        for index, entry in enumerate(devnet.nodes):
+            stop_process(entry["pid"])
+            report_file = directory / f"{index}.report"
+            run_command("successor", "retire", "--config", entry["config_file"], "--output", report_file)
+        data_directory.rename(directory / "original")
+        (directory / "backup").rename(data_directory)
+        start_process(stack, node["command"])
+        wait_until(lambda: query_account(devnet, 0))
+        yield devnet, reported_height
