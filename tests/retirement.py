@@ -1,6 +1,7 @@
 """Runs a retired node on a backup from before its retirement."""
 
 import shutil
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
@@ -31,8 +32,21 @@ def wait_for_height(devnet: Devnet, index: int, min_height: int, timeout: float 
     return heights[-1]
 
 
+def retire_node(node: dict, report_file: Path) -> None:
+    run_command("successor", "retire", "--config", node["config_file"], "--output", report_file)
+
+
+def assert_syncing(devnet: Devnet) -> None:
+    for _ in range(20):
+        response = query_account(devnet, 0)
+        assert response.get("error", {}).get("code") == "syncing", response
+        time.sleep(0.1)
+
+
 @contextmanager
-def run_restored_node(directory: Path) -> Iterator[tuple[Devnet, int]]:
+def run_restored_node(
+    directory: Path, *, retires_original: bool = True, retires_backup: bool = False
+) -> Iterator[tuple[Devnet, int]]:
     """Yields a retired network in which only node 0 runs, and a height above the backup that this node has reported."""
     with run_devnet(directory) as devnet, ExitStack() as stack:
         node, data_directory = devnet.nodes[0], devnet.directory / "nodes/0/data"
@@ -44,10 +58,12 @@ def run_restored_node(directory: Path) -> Iterator[tuple[Devnet, int]]:
         wait_for_height(devnet, 1, reported_height)
         for index, entry in enumerate(devnet.nodes):
             stop_process(entry["pid"])
-            report_file = directory / f"{index}.report"
-            run_command("successor", "retire", "--config", entry["config_file"], "--output", report_file)
+            if index > 0 or retires_original:
+                retire_node(entry, directory / f"{index}.report")
         data_directory.rename(directory / "original")
         (directory / "backup").rename(data_directory)
+        if retires_backup:
+            retire_node(node, directory / "backup.report")
         start_process(stack, node["command"])
         wait_until(lambda: query_account(devnet, 0))
         yield devnet, reported_height

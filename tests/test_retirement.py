@@ -1,12 +1,10 @@
-import time
 from pathlib import Path
 
-from retirement import query_account, run_restored_node
+import pytest
+from retirement import assert_syncing, run_restored_node
 
 
-def test_retired_node_serves_no_balance_of_an_earlier_backup(tmp_path: Path) -> None:
-    with run_restored_node(tmp_path) as (devnet, _):
-        for _ in range(20):
-            response = query_account(devnet, 0)
-            assert response.get("error", {}).get("code") == "syncing", response
-            time.sleep(0.1)
+@pytest.mark.parametrize("retires_backup", [False, True])
+def test_retired_node_serves_no_balance_of_an_earlier_backup(tmp_path: Path, retires_backup: bool) -> None:
+    with run_restored_node(tmp_path, retires_backup=retires_backup) as (devnet, _):
+        assert_syncing(devnet)

@@ -244,10 +244,12 @@ impl Store {
     /// Records that the key and the previous key must never sign on this network again, from any data directory.
     pub fn retire_key(&mut self) -> Result<()> {
         self.guard_write(|store| {
+            // An untrusted log can lack blocks of the log with which the key has already retired.
+            let is_logged = store.signers.is_trusted || !store.signers.is_retired || store.has_logged_retirement();
             store.signers.is_retired = true;
             for (key, state) in &store.signers.key_states {
                 state.record_retirement()?;
-                store.signers.record.keys.entry(*key).or_default().is_retired = true;
+                store.signers.record.keys.entry(*key).or_default().is_retired |= is_logged;
             }
             store.log.append_signing_record(&store.signers.record)
         })
