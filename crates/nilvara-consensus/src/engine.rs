@@ -88,6 +88,8 @@ pub struct EngineSetup {
     pub signing_state: Option<Vec<u8>>,
     /// Whether the disk passes the identity check that a copy fails, or the key has never signed under these rules.
     pub is_disk_trusted: bool,
+    /// The `is_key_in_use` in the status of this process's previous engine. If true, this engine signs nothing either.
+    pub is_key_in_use: bool,
     pub options: EngineOptions,
 }
 
@@ -106,6 +108,7 @@ impl EngineSetup {
             final_block: None,
             signing_state: None,
             is_disk_trusted: true,
+            is_key_in_use: false,
             options,
         }
     }

@@ -63,6 +63,8 @@ pub struct SigningStatus {
     pub reported_weight_share: Option<f64>,
     /// Whether another process has recently sent a heartbeat with this node's key, or has stopped this one from signing.
     pub is_key_duplicated: bool,
+    /// Whether another process with this key has stopped this one from signing until a restart.
+    pub is_key_in_use: bool,
     /// Whether the node still signs with its previous key.
     pub is_handover_pending: bool,
     /// The height of this node's latest signature since start-up.

@@ -178,6 +178,8 @@ impl ConsensusWorker {
                 self.applied_height =
                     self.applied_height.max(snapshot.as_ref().map_or(0, |found| found.block.height()));
                 self.engine_height = self.applied_height;
+                self.launcher.setup.is_key_in_use |=
+                    self.core.engine().is_some_and(|engine| engine.get_status(now).signing.is_key_in_use);
                 let engine = self.launcher.launch_engine(&self.context, now, snapshot, self.applied_height)?;
                 self.core.start_engine(now, engine);
                 self.built_payloads.clear();

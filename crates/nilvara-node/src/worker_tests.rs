@@ -69,6 +69,7 @@ struct Node {
     context: Arc<Context>,
     history: TestHistory,
     inputs: Receiver<Input>,
+    engine_setups: Receiver<EngineSetup>,
     effects: Sender<Effect>,
     engine_status: Arc<parking_lot::Mutex<ConsensusStatus>>,
     submissions: Sender<Vec<Submission>>,
@@ -94,8 +95,12 @@ impl Node {
         let ((input_sender, inputs), (effects, effect_receiver)) = (unbounded(), unbounded());
         let engine = ScriptedEngine(input_sender, effect_receiver, Arc::default());
         let engine_status = engine.2.clone();
+        let (setup_sender, engine_setups) = unbounded();
         let launcher = EngineLauncher {
-            create_engine: Box::new(move |_, _| Ok(Box::new(engine.clone()))),
+            create_engine: Box::new(move |setup, _| {
+                setup_sender.send(setup).ok();
+                Ok(Box::new(engine.clone()))
+            }),
             setup: EngineSetup::new(genesis, Arc::new(create_key()), [0; 32]),
             conflict: None,
         };
@@ -113,6 +118,7 @@ impl Node {
             context,
             history,
             inputs,
+            engine_setups,
             effects,
             engine_status,
             submissions,
@@ -231,6 +237,17 @@ fn a_wrong_directory_takes_the_marker_only_with_a_signature_or_after_syncing() {
         context.send_to_storage(StorageTask::Stop);
         StorageWorker::new(context.clone(), start_network(&context), store).run_tasks(&queues.storage).unwrap();
         assert_eq!(open_store("original").1.is_disk_trusted, is_original_trusted, "{withheld_reason:?}");
+    }
+}
+
+#[test]
+fn a_new_engine_inherits_the_signing_pause_of_a_duplicated_key() {
+    let node = Node::start();
+    assert!(!node.engine_setups.recv_timeout(TIMEOUT).unwrap().is_key_in_use);
+    for is_key_in_use in [false, true] {
+        node.engine_status.lock().signing.is_key_in_use = is_key_in_use;
+        node.context.send_to_consensus(ConsensusTask::StartEngine(None));
+        assert_eq!(node.engine_setups.recv_timeout(TIMEOUT).unwrap().is_key_in_use, is_key_in_use);
     }
 }
 

@@ -132,6 +132,7 @@ impl Consensus {
             final_block,
             signing_state,
             is_disk_trusted,
+            is_key_in_use,
             options,
         } = setup;
         let (mut timing, key, time) = (Timing::new(&genesis.parameters), keyring.public_key(), now.monotonic);
@@ -200,7 +201,7 @@ impl Consensus {
             report_collector: ReportCollector::new(timing),
             resume_position: None,
             duplicate_key_time: None,
-            is_key_in_use: false,
+            is_key_in_use,
             vote_bound,
             vote_basis,
             repair: RepairSchedule::default(),

@@ -112,6 +112,7 @@ impl Consensus {
             is_disk_trusted: self.signing.state().is_trusted,
             reported_weight_share: (!self.signing.is_resumed()).then(|| to_share(self.sum_reported_weight())),
             is_handover_pending: self.is_handover_pending(),
+            is_key_in_use: self.is_key_in_use,
             is_key_duplicated: self.is_key_in_use
                 || self.duplicate_key_time.is_some_and(|time| now < time + 8 * self.timing.heartbeat_interval),
             last_signed_height: self.last_signed_height,

@@ -231,3 +231,12 @@ fn a_paused_node_and_the_copy_that_replaced_it_do_not_both_keep_signing() {
     cluster.run_seconds(20.0);
     assert!([0, 4].into_iter().any(|index| !cluster.get_status(index).signing.is_signing));
 }
+
+#[test]
+fn an_engine_keeps_the_inherited_is_key_in_use() {
+    let cluster = Cluster::new(4);
+    let (genesis, key) = (cluster.nodes[0].engine.genesis().clone(), cluster.nodes[0].key.clone());
+    let setup = EngineSetup { is_key_in_use: true, ..EngineSetup::new(genesis, std::sync::Arc::new(key), [0; 32]) };
+    let signing = Consensus::new(setup, Now::default()).unwrap().get_status(Now::default()).signing;
+    assert!(signing.is_key_in_use && signing.is_key_duplicated);
+}

@@ -137,6 +137,7 @@ impl Cluster {
             seed: self.random.random(),
             final_block: disk.final_block,
             is_disk_trusted: disk.is_trusted,
+            is_key_in_use: false,
             options: EngineOptions { variant: self.options.variant, ..Default::default() },
         };
         let process = node.process.as_mut().expect("the node is running");
