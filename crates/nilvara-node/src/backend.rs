@@ -30,12 +30,13 @@ pub struct NodeBackend {
 }
 
 /// Refuses a transaction for its sender's funds or keys only if that still holds after a further final block. Without such
-/// a block within `timeout`, the node may be cut off from one in which the sender is funded.
+/// a block within `timeout`, or if `has_commit_gap`, the node may lack one in which the sender is funded.
 async fn admit_with_recheck<F: Future<Output = Vec<Result<(), SubmitError>>>>(
     mut finality: watch::Receiver<FinalityState>,
     timeout: Duration,
     transactions: Vec<Transaction>,
     admit: impl Fn(Vec<Transaction>) -> F,
+    has_commit_gap: impl Fn() -> bool,
 ) -> Vec<Result<(), SubmitError>> {
     let height = finality.borrow().height;
     let mut results = admit(transactions.clone()).await;
@@ -49,7 +50,9 @@ async fn admit_with_recheck<F: Future<Output = Vec<Result<(), SubmitError>>>>(
     }
     let next_block = async { finality.wait_for(|state| state.height > height).await.is_ok() };
     let new_results = match tokio::time::timeout(timeout, next_block).await {
-        Ok(true) => admit(indexes.iter().map(|&index| transactions[index].clone()).collect()).await,
+        Ok(true) if !has_commit_gap() => {
+            admit(indexes.iter().map(|&index| transactions[index].clone()).collect()).await
+        }
         _ => vec![Err(SubmitError::Syncing); indexes.len()],
     };
     indexes.into_iter().zip(new_results).for_each(|(index, result)| results[index] = result);
@@ -57,6 +60,13 @@ async fn admit_with_recheck<F: Future<Output = Vec<Result<(), SubmitError>>>>(
 }
 
 impl NodeBackend {
+    /// Returns false if `block_interval_ms` exceeds a quarter of `delay_bound_ms`, because such gaps are then normal.
+    fn has_commit_gap(&self) -> bool {
+        let (parameters, now) = (&self.genesis().parameters, self.context.read_clocks().monotonic);
+        parameters.block_interval_ms <= parameters.delay_bound_ms / 4
+            && self.context.status_age.read().has_commit_gap(now, Duration::from_millis(parameters.delay_bound_ms))
+    }
+
     async fn precheck_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
         // In this state the API refuses account queries, so a client could not see an accepted transaction and
         // would sign its sequence number again.
@@ -140,7 +150,9 @@ impl Backend for NodeBackend {
             return Box::pin(self.precheck_and_admit(transactions));
         }
         let admit = |transactions| self.precheck_and_admit(transactions);
-        Box::pin(admit_with_recheck(self.watch_finality(), RECHECK_TIMEOUT, transactions, admit))
+        Box::pin(admit_with_recheck(self.watch_finality(), RECHECK_TIMEOUT, transactions, admit, || {
+            self.has_commit_gap()
+        }))
     }
 
     fn is_congested(&self) -> bool {
@@ -178,17 +190,20 @@ mod tests {
         let (sender, operations) = (PublicKey::default(), vec![Operation::Noop]);
         let body = TransactionBody { sender, lane: 0, sequence: 0, expiry_height: 9, fee: 1, operations, nonce: None };
         let transaction = Transaction::new(body, Signature::ZERO).unwrap();
-        let submit_transaction = async |next_height: u64, funding_height: u64| {
+        let submit_transaction = async |next_height: u64, funding_height: u64, has_commit_gap: bool| {
             let (sender, finality) = watch::channel(FinalityState::new(1, Hash::ZERO));
             let admit = |_| {
                 let height = sender.send_replace(FinalityState::new(next_height, Hash::ZERO)).height;
                 let refusal = SubmitError::Admission(AdmissionError::CannotPayFee { balance: 0, required: 1 });
                 std::future::ready(vec![if height >= funding_height { Ok(()) } else { Err(refusal) }])
             };
-            admit_with_recheck(finality, Duration::ZERO, vec![transaction.clone()], admit).await.remove(0)
+            admit_with_recheck(finality, Duration::ZERO, vec![transaction.clone()], admit, || has_commit_gap)
+                .await
+                .remove(0)
         };
-        assert!(matches!(submit_transaction(1, 2).await, Err(SubmitError::Syncing)));
-        assert!(submit_transaction(2, 2).await.is_ok());
-        assert!(matches!(submit_transaction(2, 3).await, Err(SubmitError::Admission(_))));
+        assert!(matches!(submit_transaction(1, 2, false).await, Err(SubmitError::Syncing)));
+        assert!(submit_transaction(2, 2, false).await.is_ok());
+        assert!(matches!(submit_transaction(2, 3, false).await, Err(SubmitError::Admission(_))));
+        assert!(matches!(submit_transaction(2, 3, true).await, Err(SubmitError::Syncing)));
     }
 }

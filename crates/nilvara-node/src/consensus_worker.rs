@@ -315,6 +315,8 @@ impl ConsensusWorker {
         let (reason, final_height) = (status.withheld_reason, status.final_height);
         let (status, reported_height) = (Arc::new(status), self.context.finality.borrow().height);
         let previous = std::mem::replace(&mut *self.context.consensus_status.write(), status.clone());
+        let delay_bound = Duration::from_millis(self.context.genesis.parameters.delay_bound_ms);
+        self.context.status_age.write().record_commits(now.monotonic, &status, delay_bound);
         self.context.status_age.write().record_status(now.monotonic, &status, reported_height);
         if status.conflict_height != previous.conflict_height {
             self.context.finality.send_modify(|_| {});

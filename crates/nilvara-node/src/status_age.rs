@@ -12,9 +12,39 @@ pub struct StatusAge {
     publication_time: Duration,
     /// The engine's final heights that clients do not see yet, ascending, with the time of their first status.
     unreported_heights: VecDeque<(u64, Duration)>,
+    /// The committed height of the last status.
+    committed_height: u64,
+    /// When `committed_height` last rose. `None` if it has not risen since the node was `syncing`.
+    commit_time: Option<Duration>,
+    /// Until then, the node may be catching up after an interval without a commit.
+    catch_up_deadline: Duration,
 }
 
 impl StatusAge {
+    /// Records the committed height of a status that is published at the monotonic time `now`.
+    pub fn record_commits(&mut self, now: Duration, status: &ConsensusStatus, delay_bound: Duration) {
+        let previous_height = std::mem::replace(&mut self.committed_height, status.committed_height);
+        if status.withheld_reason == Some(PendingReason::Syncing) {
+            self.commit_time = None;
+        } else if status.committed_height > previous_height {
+            if self.is_commit_overdue(now, delay_bound) {
+                self.catch_up_deadline = now + 2 * delay_bound;
+            }
+            self.commit_time = Some(now);
+        }
+    }
+
+    /// Returns whether commits have recently paused for so long that other nodes can have finalized a block meanwhile.
+    /// The final height does not show that, because a partitioned node keeps finalizing the blocks that it has committed.
+    pub fn has_commit_gap(&self, now: Duration, delay_bound: Duration) -> bool {
+        now < self.catch_up_deadline || self.is_commit_overdue(now, delay_bound)
+    }
+
+    /// A block is final at least `delay_bound` after its prepare certificate. A quarter of that is the margin.
+    fn is_commit_overdue(&self, now: Duration, delay_bound: Duration) -> bool {
+        self.commit_time.is_some_and(|time| now > time + delay_bound * 3 / 4)
+    }
+
     /// Records a status that is published at the monotonic time `now`, while clients see the blocks up to `reported_height`.
     pub fn record_status(&mut self, now: Duration, status: &ConsensusStatus, reported_height: u64) {
         self.publication_time = now;
@@ -64,6 +94,22 @@ mod tests {
             !is_current(&age, seconds)
         };
         (1..=30).filter(is_stale).collect()
+    }
+
+    #[test]
+    fn a_commit_gap_lasts_until_two_delay_bounds_after_the_next_commit() {
+        let list_gap_seconds = |withheld_reason| {
+            let (mut age, delay_bound) = (StatusAge::default(), Duration::from_secs(2));
+            Vec::from_iter((1..=20).filter(|&seconds| {
+                let (committed_height, withheld_reason) =
+                    if (6..8).contains(&seconds) { (5, withheld_reason) } else { (seconds, None) };
+                let status = ConsensusStatus { committed_height, withheld_reason, ..ConsensusStatus::default() };
+                age.record_commits(Duration::from_secs(seconds), &status, delay_bound);
+                age.has_commit_gap(Duration::from_secs(seconds), delay_bound)
+            }))
+        };
+        assert_eq!(list_gap_seconds(None), Vec::from_iter(7..12));
+        assert!(list_gap_seconds(Some(PendingReason::Syncing)).is_empty());
     }
 
     #[test]
