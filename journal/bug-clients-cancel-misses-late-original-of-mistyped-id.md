@@ -13,3 +13,4 @@ Found by a model-run reading of the code, and reproduced on real processes.
 **Cost.** One more request.
 
 **Remains.** An original that no node has received by then cannot be found. Only a checksum in the id could reveal that mistake.
+`unsent_id_with_a_mistyped_sequence_number_does_not_read_as_cancelled` is expected to fail.

@@ -63,3 +63,13 @@ async fn cancelling_an_unsent_transfer_does_not_deny_the_row_that_has_paid_it() 
     let result = node.finalize_until(client.cancel_transaction(&key, unsent[0].id(), WAIT)).await;
     assert!(!result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn unsent_id_with_a_mistyped_sequence_number_does_not_read_as_cancelled() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let mut id = *node.sign_transfer(0, 1, create_transfer(1, 5)).id();
+    id.sequence = 0;
+    let result = node.finalize_until(create_client(&[&node]).cancel_transaction(&key, &id, WAIT)).await;
+    assert!(!result.is_ok_and(|cancellation| cancellation.is_cancelled), "known issue");
+}
