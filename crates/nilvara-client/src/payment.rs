@@ -101,7 +101,8 @@ impl Wallet {
         transfer.recipient.check_validity()?;
         if self.from_height.is_none() && self.client.genesis().find_predecessor_hash().is_some() {
             let (sender, key) = (self.address(), PaymentKey::new(transfer.recipient, &transfer.reference));
-            if cursor.is_some() || self.journal.has_foreign_entry(self.client.network_id(), &sender, &key) {
+            let is_retry = entry.as_ref().is_some_and(|entry| entry.is_retry);
+            if cursor.is_some() || self.journal.has_foreign_entry(self.client.network_id(), &sender, &key, is_retry) {
                 return Err(Error::ReplacedNetwork);
             }
         }
@@ -110,7 +111,14 @@ impl Wallet {
             return Err(Error::ReplacedNetwork);
         }
         if let Some(entry) = &mut entry {
-            entry.journal.clone().claim_entry(entry, self.client.network_id(), &self.address(), &transfer)?;
+            let currency = self.client.genesis().find_currency(&transfer.asset);
+            entry.journal.clone().claim_entry(
+                entry,
+                self.client.network_id(),
+                &self.address(),
+                &transfer,
+                currency.as_deref(),
+            )?;
             transaction = entry.transaction.clone();
         }
         let is_resumed = transaction.is_some();

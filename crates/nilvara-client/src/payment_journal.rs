@@ -3,9 +3,10 @@
 //! A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
 //! An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 //! The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
+//! A `call` file of the command line has `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
 //!
-//! Identical calls are interchangeable, so a retry may resume any abandoned payment. It takes a payment that another call
-//! holds or has reported only if it can belong to no other call.
+//! Identical calls are interchangeable, so a retry may resume any abandoned payment of an earlier call. It takes a
+//! later call's payment, or one that another call holds or has reported, only if it can belong to no other call.
 
 use std::{
     collections::HashSet,
@@ -18,7 +19,7 @@ use std::{
 
 use nilvara_api::Encoded;
 use nilvara_types::{
-    Amount, Asset, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, TransactionId, Transfer,
+    Amount, Asset, Currency, Domain, Hash, NetworkId, Operation, PublicKey, Transaction, TransactionId, Transfer,
     verify_transactions,
 };
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ use crate::{
     Error, PaymentKey, VersionedFile, is_same_payment,
     journal_markers::{Markers, format_significant_digits, get_call_id, list_paths},
 };
+
+/// Keeps the name of a `call` file below 255 bytes.
+const MAX_TERMS_TAG_BYTES: usize = 64;
 
 /// One signed transaction.
 #[derive(Serialize, Deserialize)]
@@ -152,10 +156,19 @@ impl PaymentJournal {
     }
 
     /// Returns whether a payment of `sender` with `key` is running or was abandoned on another network.
-    pub(crate) fn has_foreign_entry(&self, network_id: &NetworkId, sender: &PublicKey, key: &PaymentKey) -> bool {
+    /// A permanent entry counts only if `is_retry`.
+    pub(crate) fn has_foreign_entry(
+        &self,
+        network_id: &NetworkId,
+        sender: &PublicKey,
+        key: &PaymentKey,
+        is_retry: bool,
+    ) -> bool {
         let _directory_lock = self.lock_directory();
         let own_prefix = format!("{}-{:.16}-", format_prefix(sender, key), network_id.to_string());
-        self.list_unresolved_paths(sender, key).iter().any(|path| !path.to_string_lossy().contains(&own_prefix))
+        self.list_unresolved_paths(sender, key).iter().any(|path| {
+            !path.to_string_lossy().contains(&own_prefix) && (is_retry || !is_permanent(path).unwrap_or(false))
+        })
     }
 
     /// Returns the saved transaction with `id`, if it was signed for `network_id`. Skips unreadable entries.
@@ -211,12 +224,38 @@ impl PaymentJournal {
         amount: &str,
         is_retry: bool,
     ) -> Result<JournalEntry, Error> {
+        self.create_call_entry(sender, key, asset, amount, None, is_retry)
+    }
+
+    /// Like [`Self::register_call`], for a currency name and an `amount` in major units. Retries of another currency code
+    /// or amount ignore this call.
+    pub fn register_decimal_call(
+        &self,
+        sender: &PublicKey,
+        key: &PaymentKey,
+        asset: &str,
+        amount: &str,
+        is_retry: bool,
+    ) -> Result<JournalEntry, Error> {
+        self.create_call_entry(sender, key, asset, amount, format_terms_tag(asset, amount), is_retry)
+    }
+
+    fn create_call_entry(
+        &self,
+        sender: &PublicKey,
+        key: &PaymentKey,
+        asset: &str,
+        amount: &str,
+        terms_tag: Option<String>,
+        is_retry: bool,
+    ) -> Result<JournalEntry, Error> {
         let (prefix, digits) = (format_prefix(sender, key), format_significant_digits(amount));
         let arguments_hash = Hash::compute(Domain::PaymentJournal, &format!("{asset} {amount}"));
         let call_prefix = format!("{prefix}-{:.16}", arguments_hash.to_string());
         let create_entry = || {
             let _directory_lock = self.lock_directory()?;
             let own_prefix = if is_retry { format!("{prefix}-retry") } else { call_prefix.clone() };
+            let own_prefix = terms_tag.map(|tag| format!("{own_prefix}-{tag}")).unwrap_or(own_prefix);
             let path = self.directory.join(format!("{own_prefix}-{digits:.40}-{:016x}.call", rand::random::<u64>()));
             let mut earlier_files = Vec::new();
             if is_retry {
@@ -258,7 +297,10 @@ impl PaymentJournal {
         network_id: &NetworkId,
         sender: &PublicKey,
         transfer: &Transfer,
+        currency: Option<&Currency>,
     ) -> Result<(), Error> {
+        let terms_tag =
+            currency.and_then(|currency| format_terms_tag(&currency.code, &currency.format_amount(transfer.amount)));
         let key_prefix = format_prefix(sender, &PaymentKey::new(transfer.recipient, &transfer.reference));
         let asset = match &transfer.asset {
             Asset::Genesis(id) => id.to_string(),
@@ -279,6 +321,9 @@ impl PaymentJournal {
             paths.extend(self.list_paths(&key_prefix, &[".call"])?.into_iter().filter(|path| *path != entry.path));
             let (mut candidates, mut superseded) = (Vec::new(), Vec::new());
             for path in paths {
+                if !entry.is_retry && is_permanent(&path)? {
+                    continue;
+                }
                 let is_running = try_lock_file(&path)?.is_none();
                 let transaction = read_transaction(&mut File::open(&path)?)?;
                 if is_resolved(&path, transaction.as_ref())? || (!is_running && is_unclaimed_retry(&path)) {
@@ -291,7 +336,8 @@ impl PaymentJournal {
                 }
                 let has_matching_name = entry.is_retry
                     && get_file_name(&path).starts_with(&key_prefix)
-                    && may_have_amount(&path, transfer.amount);
+                    && may_have_amount(&path, transfer.amount)
+                    && terms_tag.as_deref().zip(get_terms_tag(&path)).is_none_or(|(own, other)| own == other);
                 if transaction.as_ref().map_or(has_matching_name, is_identical) {
                     let markers = Markers::from_entry(&path);
                     let (is_reported, is_ambiguous) = (markers.is_reported()?, markers.is_ambiguous(transfer.amount)?);
@@ -299,9 +345,15 @@ impl PaymentJournal {
                 }
             }
             let is_held = |id| candidates.iter().any(|other| other.is_running && other.get_id() == Some(id));
+            let mut earlier_transactions = Vec::new();
+            for mut file in entry.earlier_files.drain(..) {
+                earlier_transactions.extend(read_transaction(&mut file)?.filter(is_identical));
+            }
+            // The payment of a call that began after this retry must stay for that call's own retry.
+            let may_resume = |id| !entry.is_retry || earlier_transactions.iter().any(|earlier| earlier.id() == id);
             let abandoned = candidates
                 .iter()
-                .filter(|other| other.get_id().is_some_and(|id| !is_held(id)))
+                .filter(|other| other.get_id().is_some_and(|id| !is_held(id) && may_resume(id)))
                 .filter(|other| !(other.is_reported && (entry.is_retry || other.is_ambiguous)))
                 .min_by_key(|other| other.is_reported);
             let mut transaction = abandoned.and_then(|other| other.transaction.clone());
@@ -310,9 +362,7 @@ impl PaymentJournal {
             if entry.is_retry {
                 let mut signed = superseded;
                 signed.extend(candidates.iter().filter_map(|other| other.transaction.clone()));
-                for mut file in entry.earlier_files.drain(..) {
-                    signed.extend(read_transaction(&mut file)?.filter(is_identical));
-                }
+                signed.extend(earlier_transactions);
                 let mut unsigned = candidates.iter().filter(|other| other.transaction.is_none());
                 let payment_count = signed.iter().map(Transaction::id).collect::<HashSet<_>>().len()
                     + unsigned.clone().filter(|other| !is_unclaimed_retry(&other.path)).count();
@@ -457,7 +507,11 @@ fn is_resolved(path: &Path, saved: Option<&Transaction>) -> io::Result<bool> {
 
 /// Returns whether the entry at `path` is reported and ambiguous. No call takes it over, and it only makes retries fail.
 fn is_permanent(path: &Path) -> io::Result<bool> {
-    let (markers, saved) = (Markers::from_entry(path), read_transaction(&mut File::open(path)?)?);
+    let markers = Markers::from_entry(path);
+    if let Some(amount) = get_amount_part(path).strip_prefix('m').and_then(|digits| digits.parse().ok()) {
+        return Ok(markers.is_reported()? && markers.is_ambiguous(amount)?);
+    }
+    let saved = read_transaction(&mut File::open(path)?)?;
     let Some(transfer) = saved.as_ref().and_then(get_sole_transfer) else { return Ok(false) };
     Ok(markers.is_reported()? && markers.is_ambiguous(transfer.amount)?)
 }
@@ -471,9 +525,27 @@ fn is_unclaimed_retry(path: &Path) -> bool {
     get_file_name(path).contains("-retry-")
 }
 
+/// Returns `None` unless `asset` starts with a currency code, and `amount` is digits with an optional decimal point.
+fn format_terms_tag(asset: &str, amount: &str) -> Option<String> {
+    let (code, (whole, fraction)) = (asset.split(':').next()?, amount.split_once('.').unwrap_or((amount, "")));
+    let is_valid = code.bytes().all(|byte| byte.is_ascii_alphanumeric())
+        && whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
+    let tag =
+        format!("t{}_{}_{}", code.to_ascii_uppercase(), whole.trim_start_matches('0'), fraction.trim_end_matches('0'));
+    (is_valid && tag.len() <= MAX_TERMS_TAG_BYTES).then_some(tag)
+}
+
+fn get_terms_tag(path: &Path) -> Option<&str> {
+    get_file_name(path).strip_suffix(".call")?.rsplit('-').nth(2).filter(|part| part.starts_with('t'))
+}
+
+fn get_amount_part(path: &Path) -> &str {
+    get_file_name(path).rsplit('-').nth(1).unwrap_or_default()
+}
+
 /// The name of an earlier release's entry has no amount, and matches any.
 fn may_have_amount(path: &Path, amount: Amount) -> bool {
-    let part = get_file_name(path).rsplit('-').nth(1).unwrap_or_default();
+    let part = get_amount_part(path);
     !part.starts_with(['m', 'x'])
         || part == format!("m{amount}")
         || part == format_significant_digits(&amount.to_string())

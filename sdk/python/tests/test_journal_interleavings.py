@@ -80,3 +80,34 @@ def test_retry_of_another_amount_keeps_the_entry_of_an_interrupted_call(devnet: 
         with pytest.raises(AmbiguousRetryError):
             JournalCall(wallet, transfer, is_retry=True)
     assert JournalCall(wallet, transfer).report_payment() != running.sign_payment()
+
+
+@pytest.mark.parametrize("tag", ["tEUR_5_", "tUSD_50_", "tUSD__05", "tUSD_5_"])
+def test_retry_ignores_an_interrupted_command_with_other_terms(devnet: Devnet, tmp_path: Path, tag: str) -> None:
+    wallet = Wallet(Client(devnet.urls[0]), devnet.keys[1], state_directory=tmp_path)
+    running = JournalCall(wallet, transfer := Transfer(create_address(), "USD", "5.00"))
+    transaction_id, path = running.sign_payment(), running.entry.path
+    path.with_name(f"{path.name[:32]}-{'0' * 16}-{tag}-x5-{'1' * 16}.call").touch()
+    with running.stack:
+        if tag == "tUSD_5_":
+            with pytest.raises(AmbiguousRetryError):
+                JournalCall(wallet, transfer, is_retry=True)
+        else:
+            assert JournalCall(wallet, transfer, is_retry=True).report_payment() == transaction_id
+
+
+def test_plain_call_skips_permanent_entries(devnet: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    wallet = Wallet(Client(devnet.urls[0]), devnet.keys[1], state_directory=tmp_path)
+    transfer = Transfer(create_address(), "USD", 5)
+    calls = [JournalCall(wallet, transfer) for _ in range(2)]
+    calls[0].sign_payment()
+    with pytest.raises(AmbiguousRetryError):
+        JournalCall(wallet, transfer, is_retry=True)
+    reported_ids = [call.report_payment() for call in calls]
+    monkeypatch.setattr(wallet._journal, "_read_attempt", lambda _: pytest.fail("a plain call read a permanent entry"))
+    assert JournalCall(wallet, transfer).report_payment() not in reported_ids
+
+    path, terms = calls[0].entry.path, PaymentTerms.from_transfer(transfer, wallet._genesis)
+    path.rename(path.with_name(path.name.replace(wallet._genesis.network_id[:8].hex(), "0" * 16)))
+    for is_retry in (False, True):
+        assert wallet._journal.has_foreign_entry(wallet._key.account_key, terms, is_retry) == is_retry

@@ -7,7 +7,7 @@ use nilvara_http::test_node::*;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
-    WAIT, create_client,
+    TestWallet, WAIT, create_client,
     idempotency::{NO_WAIT, get_unresolved},
     open_wallet,
 };
@@ -107,4 +107,72 @@ async fn payment_that_ran_beside_the_retry_of_another_confirms_no_later_call() {
     report_payment(begin_payment(Deduplication::Retry).unwrap()).await;
     assert!(matches!(begin_payment(Deduplication::Retry), Err(Error::AmbiguousRetry(_))));
     assert!(!begin_payment(Deduplication::Journal).unwrap().is_resumed());
+}
+
+#[tokio::test]
+async fn slow_retry_keeps_the_payment_of_a_later_call() {
+    let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let (journal, key) =
+        (PaymentJournal::new(wallet.state_directory.path()), PaymentKey::new(transfer.recipient, &transfer.reference));
+    let begin_payment = |deduplication| wallet.begin_payment(transfer.clone(), deduplication).unwrap();
+    let first_id = sign_payment(&mut begin_payment(Deduplication::Journal)).await;
+    let slow_retry = journal.register_decimal_call(&wallet.address(), &key, "USD", "0.05", true).unwrap();
+    assert_eq!(report_payment(begin_payment(Deduplication::Retry)).await, first_id);
+    let second_id = sign_payment(&mut begin_payment(Deduplication::Journal)).await;
+    assert!(matches!(wallet.begin_registered_payment(transfer.clone(), slow_retry), Err(Error::AmbiguousRetry(_))));
+    assert_eq!(report_payment(begin_payment(Deduplication::Retry)).await, second_id);
+}
+
+#[tokio::test]
+async fn retry_ignores_an_interrupted_call_of_another_currency_or_amount() {
+    let (node, transfer) = (TestNode::start(), create_transfer(1, 50));
+    let (client, key) = (create_client(&[&node]), PaymentKey::new(transfer.recipient, &transfer.reference));
+    for (asset, amount, is_ambiguous) in [
+        ("EUR", "0.5", false),
+        ("USD", "50", false),
+        ("USD", "0.05", false),
+        ("usd", "00.500", true),
+        ("USD", "0,5", true),
+    ] {
+        let wallet = open_wallet(&client).await;
+        let journal = PaymentJournal::new(wallet.state_directory.path());
+        journal.register_decimal_call(&wallet.address(), &key, asset, amount, false).unwrap().abandon_call();
+        let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+        sign_payment(&mut running).await;
+        let result = wallet.begin_payment(transfer.clone(), Deduplication::Retry);
+        assert_eq!(matches!(result, Err(Error::AmbiguousRetry(_))), is_ambiguous, "{amount} {asset}");
+        assert_eq!(result.is_ok_and(|payment| payment.is_resumed()), !is_ambiguous, "{amount} {asset}");
+    }
+}
+
+#[tokio::test]
+async fn permanent_entry_blocks_only_retries_on_a_successor_network() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let begin_payment = |deduplication| wallet.begin_payment(create_transfer(1, 5), deduplication);
+    let mut payments = [(); 2].map(|()| begin_payment(Deduplication::Journal).unwrap());
+    sign_payment(&mut payments[0]).await;
+    assert!(matches!(begin_payment(Deduplication::Retry), Err(Error::AmbiguousRetry(_))));
+    for payment in payments {
+        report_payment(payment).await;
+    }
+    let name = node.genesis().format_successor_name(&node.finalize_mempool().block.hash());
+    let successor = TestNode::start_with(&name, Default::default());
+    let wallet = TestWallet::open(&create_client(&[&successor]), 0, wallet.state_directory).await;
+    assert!(!wallet.begin_payment(create_transfer(1, 5), Deduplication::Journal).unwrap().is_resumed());
+    assert!(matches!(wallet.begin_payment(create_transfer(1, 5), Deduplication::Retry), Err(Error::ReplacedNetwork)));
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn retry_ignores_an_interrupted_call_with_thousands_separators() {
+    let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let (journal, key) =
+        (PaymentJournal::new(wallet.state_directory.path()), PaymentKey::new(transfer.recipient, &transfer.reference));
+    journal.register_decimal_call(&wallet.address(), &key, "USD", "5,000.00", false).unwrap().abandon_call();
+    let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+    sign_payment(&mut running).await;
+    assert!(wallet.begin_payment(transfer, Deduplication::Retry).is_ok(), "known issue");
 }

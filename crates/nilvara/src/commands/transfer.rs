@@ -103,7 +103,7 @@ fn register_call(arguments: &Arguments, sender: &PublicKey) -> Result<Option<Jou
     }
     let key = PaymentKey::new(arguments.recipient, &arguments.reference);
     PaymentJournal::default()
-        .register_call(sender, &key, &arguments.asset, &arguments.amount, arguments.retry)
+        .register_decimal_call(sender, &key, &arguments.asset, &arguments.amount, arguments.retry)
         .map(Some)
 }
 

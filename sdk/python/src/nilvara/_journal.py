@@ -3,6 +3,7 @@
 A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
 An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
+A `call` file of the command line has `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
 
 Identical calls are interchangeable, so a retry may resume any abandoned payment. It takes a payment that another call
 holds or has reported only if it can belong to no other call.
@@ -23,7 +24,7 @@ from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, for
 from ._fork import register_fork_handler
 from ._journal_markers import Markers
 from .errors import AmbiguousRetryError, InvalidInputError, NilvaraError, UnresolvedError
-from .genesis import Genesis
+from .genesis import Currency, Genesis
 from .transaction import Transaction
 
 if sys.platform == "win32":
@@ -81,6 +82,22 @@ def _may_have_amount(path: Path, amount: int) -> bool:
     """The name of an earlier release's entry has no amount, and matches any."""
     part = path.name.split("-")[-2]
     return not part.startswith(("m", "x")) or part in (f"m{amount}", "x" + str(amount).strip("0"))
+
+
+def _has_other_terms(path: Path, currency: Currency, amount: int) -> bool:
+    """Returns whether `path` is a `call` file whose name states another currency code or amount."""
+    if path.suffix != ".call" or not (tag := path.name.rsplit("-", 2)[0].partition("-t")[2]):
+        return False
+    whole, fraction = divmod(amount, 10**currency.decimals)
+    code = currency.code.partition(":")[0].upper()
+    return tag != f"{code}_{whole or ''}_{str(fraction).zfill(currency.decimals).rstrip('0')}"
+
+
+def _is_permanent(path: Path, default_amount: int) -> bool:
+    """Returns whether the entry is reported and ambiguous. `default_amount` applies if its name has no minor units."""
+    part, markers = path.name.split("-")[-2], Markers(path)
+    amount = int(part[1:]) if part.startswith("m") and part[1:].isdecimal() else default_amount
+    return markers.is_reported() and markers.is_ambiguous(amount)
 
 
 @dataclass
@@ -155,14 +172,15 @@ class PaymentJournal:
         state_directory = state_directory or os.environ.get("NILVARA_STATE_DIRECTORY") or Path(state_home, "nilvara")
         self._directory, self._genesis = Path(state_directory, "payments-v1").absolute(), genesis
 
-    def has_foreign_entry(self, sender_key: bytes, terms: PaymentTerms) -> bool:
+    def has_foreign_entry(self, sender_key: bytes, terms: PaymentTerms, is_retry: bool) -> bool:
         """Returns whether a payment with this recipient and reference is unresolved on another network."""
         paths = self._directory.glob(f"{_format_prefix(sender_key, terms)}-*.json")
         foreign_paths = (path for path in paths if path.name.split("-")[1] != self._genesis.network_id[:8].hex())
         with self._convert_errors(), self._lock_directory():
             # An empty entry of a call that has ended stands for no transaction.
             signed_paths = (path for path in foreign_paths if path.stat().st_size or not self._inspect_entry(path)[0])
-            return any(not Markers(path).is_resolved(terms.amount) for path in signed_paths)
+            relevant_paths = (path for path in signed_paths if is_retry or not _is_permanent(path, terms.amount))
+            return any(not Markers(path).is_resolved(terms.amount) for path in relevant_paths)
 
     @contextmanager
     def claim_entry(
@@ -251,7 +269,10 @@ class PaymentJournal:
         self, sender_key: bytes, infix: str, terms: PaymentTerms, reference: str, is_retry: bool, lock: ExitStack
     ) -> JournalEntry:
         key_prefix, candidates = _format_prefix(sender_key, terms), []
+        currency = self._genesis.get_currency(terms.asset)
         for path in self._list_candidates(key_prefix, infix, reference):
+            if _has_other_terms(path, currency, terms.amount) or (not is_retry and _is_permanent(path, terms.amount)):
+                continue
             is_abandoned, attempt = self._inspect_entry(path, includes_running=is_retry)
             if attempt:
                 is_match = (attempt[0].sender_key, attempt[1]) == (sender_key, [terms])

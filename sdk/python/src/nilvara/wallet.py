@@ -100,7 +100,7 @@ class Wallet:
         transfer.to_operation(self._genesis)
         terms, deadline = PaymentTerms.from_transfer(transfer, self._genesis), time.monotonic() + timeout
         if self._needs_predecessor and (
-            idempotency_key or self._journal.has_foreign_entry(self._key.account_key, terms)
+            idempotency_key or self._journal.has_foreign_entry(self._key.account_key, terms, is_retry)
         ):
             raise InvalidInputError(
                 "this network has replaced another, on which the payment may have been made; check that, and set "
