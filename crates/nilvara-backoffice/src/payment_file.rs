@@ -143,6 +143,9 @@ impl PaymentFile {
     }
 
     fn add_row(&mut self, row: &TableRow, genesis: &Genesis) -> Result<(), String> {
+        if is_joined_row_a_payment(row, genesis) {
+            row.report_split_amount();
+        }
         let reference = row.get_text("reference");
         let transfer = match (self.parse_recipient(row), parse_funds(row, genesis), check_reference(reference)) {
             (Ok(recipient), Ok((asset, amount)), Ok(())) => {
@@ -228,17 +231,23 @@ impl PaymentFile {
     }
 }
 
+/// Returns whether `row` has a recipient, an asset, an amount and a reference if the comma after its amount is no separator.
+fn is_joined_row_a_payment(row: &TableRow, genesis: &Genesis) -> bool {
+    let amount = row.get_joined_text("amount");
+    let Some((left, right)) = amount.split_once(',') else { return false };
+    let is_amount = |text: &str| parse_written_amount(genesis, row.get_joined_text("asset"), text).is_ok();
+    // `1,250` does not parse, because it has two values.
+    let may_be_thousands = right.bytes().take_while(u8::is_ascii_digit).count() == 3;
+    !row.get_joined_text("reference").is_empty()
+        && (is_amount(amount) || (may_be_thousands && is_amount(&format!("{left} {right}"))))
+        && row.get_joined_text("recipient").parse::<PublicKey>().is_ok()
+}
+
 fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), String> {
     let text = row.get_text("amount");
     let (asset, amount) =
         parse_written_amount(genesis, row.get_text("asset"), text).map_err(|error| error.to_string())?;
     let decimals = usize::from(genesis.get_currency(&asset).decimals);
-    row.check_joined_amount(|joined| {
-        // A longer number in the next cell would read as decimals whenever it ends in zeros.
-        let next_cell = joined.rsplit(',').next().unwrap_or_default().trim_end();
-        let is_longer_number = next_cell.len() > decimals && next_cell.bytes().all(|byte| byte.is_ascii_digit());
-        !is_longer_number && parse_written_amount(genesis, row.get_text("asset"), joined).is_ok()
-    });
     let has_all_decimals =
         text.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| decimals > 0 && fraction.len() >= decimals);
     if row.may_be_truncated("amount") && !has_all_decimals {

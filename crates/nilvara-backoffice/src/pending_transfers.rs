@@ -24,8 +24,11 @@ pub enum PendingTransferError {
     StalledNodes { min_height: u64 },
 }
 
-/// Waits for a final block above `read_height`, which a partitioned node never gets, and then until each transaction of
-/// `sender` that a reachable node holds has an outcome.
+/// Waits for the delay bound, then for a final block above `read_height` and every node's tip, and then until each
+/// transaction of `sender` that a reachable node holds has an outcome.
+///
+/// A partitioned node can still finalize the blocks up to its tip. Only a later one proves that the node was connected
+/// when the transactions that other nodes had accepted were due.
 pub async fn wait_for_pending_transactions(
     client: &Client,
     sender: PublicKey,
@@ -33,7 +36,8 @@ pub async fn wait_for_pending_transactions(
     timeout: Duration,
 ) -> Result<(), PendingTransferError> {
     let mut poller = AccountPoller::new(client, sender, read_height, timeout);
-    poller.wait_for_propagation().await?;
+    sleep(Duration::from_millis(client.genesis().parameters.delay_bound_ms)).await;
+    poller.min_height = poller.poll_tip_height().await?.max(read_height) + 1;
     poller.wait_for_pending_transfers(..).await.map(drop)
 }
 
@@ -69,7 +73,8 @@ impl<'a> AccountPoller<'a> {
         }
     }
 
-    /// Waits until a node finalizes another block, which a partitioned node cannot, and then for the delay bound.
+    /// Waits until a node finalizes another block, and then for the delay bound. A node that was partitioned within
+    /// the last delay bound can pass; the guards of the rows cover that case.
     pub async fn wait_for_propagation(&mut self) -> Result<(), PendingTransferError> {
         self.min_height += 1;
         self.poll_current_views().await?;
@@ -113,6 +118,17 @@ impl<'a> AccountPoller<'a> {
                 return Ok(accounts);
             }
             self.wait_for_next_poll(PendingTransferError::StalledNodes { min_height: self.min_height }).await?;
+        }
+    }
+
+    /// Returns the highest `tip_height` of the reachable nodes, once one answers.
+    async fn poll_tip_height(&self) -> Result<u64, PendingTransferError> {
+        loop {
+            let statuses = self.client.list_node_statuses().await.unwrap_or_default();
+            if let Some(tip_height) = statuses.iter().map(|status| status.tip_height).max() {
+                return Ok(tip_height);
+            }
+            self.wait_for_next_poll(PendingTransferError::StalledNodes { min_height: self.min_height + 1 }).await?;
         }
     }
 

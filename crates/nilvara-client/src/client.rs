@@ -123,6 +123,11 @@ impl Client {
         self.call_any_node(|node| async move { node.get_status().await }).await
     }
 
+    /// Returns the status of each reachable node, and at least one.
+    pub async fn list_node_statuses(&self) -> Result<Vec<NodeStatus>> {
+        self.call_all_nodes(|node| async move { node.get_status().await }).await
+    }
+
     /// Returns the answer of each reachable node, and at least one.
     pub async fn list_account_views(&self, address: &PublicKey) -> Result<Vec<Account>> {
         self.call_all_nodes(|node| async move { node.get_account(address).await }).await

@@ -51,8 +51,8 @@ pub struct TableRow<'a> {
     pub number: usize,
     reader: &'a RowReader<'a>,
     header: &'a Header<'a>,
-    /// The amount and the next cell, joined by their comma, if that can be a part of the amount.
-    joined_amount: Option<String>,
+    /// The index of the amount, and its text joined with the next cell, if an unquoted comma separates them.
+    joined_amount: Option<(usize, String)>,
     is_amount_split: Cell<bool>,
 }
 
@@ -99,10 +99,22 @@ impl TableRow<'_> {
         self.reader.is_unterminated() && self.header.find_index(column) == Some(self.reader.record.len() - 1)
     }
 
-    /// Reports the amount as ambiguous if it and the next cell also read as one amount, as `is_amount` decides. The table
-    /// finds the forms that are amounts in every currency itself.
-    pub fn check_joined_amount(&self, is_amount: impl FnOnce(&str) -> bool) {
-        self.is_amount_split.set(self.joined_amount.as_deref().is_some_and(is_amount));
+    /// Like [`Self::get_text`], but reads the comma after the amount as a part of it, which shifts all later cells left.
+    /// Every cell is empty if no unquoted comma follows the amount.
+    pub fn get_joined_text(&self, column: &str) -> &str {
+        match (&self.joined_amount, self.header.find_index(column)) {
+            (Some((amount_index, amount)), Some(index)) if index == *amount_index => amount.trim(),
+            (Some((amount_index, _)), Some(index)) => {
+                self.reader.record.get(index + usize::from(index > *amount_index)).unwrap_or_default().trim()
+            }
+            _ => "",
+        }
+    }
+
+    /// Reports that the cells of [`Self::get_joined_text`] also form a row. The table finds the forms that are amounts in
+    /// every currency itself.
+    pub fn report_split_amount(&self) {
+        self.is_amount_split.set(true);
     }
 
     /// Yields the name and the cell of each column that the format does not list.
@@ -182,15 +194,15 @@ impl<'a> TableFormat<'a> {
                 let may_be_shifted =
                     !self.required_columns.iter().any(|column| header.find_index(column) == Some(index + 1))
                         || reader.record.iter().skip(index + 2).any(|cell| !cell.trim().is_empty());
-                // A required column further right would receive another column's cell, and fail to parse.
-                let is_joinable = (header.is_ignored(index + 1) || (may_be_shifted && min_cell_count <= index + 2))
-                    && reader.is_unquoted_comma(index, &are_quoted);
-                row.joined_amount = is_joinable.then(|| cells.clone());
+                row.joined_amount = reader.is_unquoted_comma(index, &are_quoted).then(|| (index, cells.clone()));
                 let result = parse_row(&row);
                 if row.is_amount_split.get() || (may_be_shifted && reader.is_split_number(index, &are_quoted)) {
                     let cause = format!("{cells} may be one amount or two cells; quote the amount");
                     if !header.is_ignored(index + 1) {
                         return Err(cause);
+                    }
+                    if let Err(error) = result {
+                        return Err(format!("{cause}; {error}"));
                     }
                     split_amounts.add_error(row.number, cause);
                 } else {

@@ -13,10 +13,12 @@ use crate::{
 };
 
 const PENDING_TIMEOUT: Duration = Duration::from_secs(20);
+/// The wait spans two finality latencies: that of a new block, and that of the transactions that are pending then.
+const TIMEOUT_BLOCK_COUNT: u32 = 20;
 
 #[derive(clap::Args)]
-#[command(after_help = "Lists final and rejected transfers. If none is final, first waits up to 20 s for a new \
-    final block and the account's own pending transactions. \
+#[command(after_help = "Lists final and rejected transfers. If none is final, first waits for a new block to become \
+    final and for the account's own pending transactions, up to the longer of 20 s and 20 block intervals. \
     Exit codes: 0 found, 1 none is final or rejected, 3 not known, as while a transaction is pending or finality is withheld.")]
 pub struct Arguments {
     #[command(flatten)]
@@ -41,8 +43,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let find_transfers = || client.find_transfers(&address, reference, arguments.from_height.unwrap_or(1));
         let (mut matches, mut wait_result) = (find_transfers().await?, Ok(()));
         if !has_final_event(&matches.events) && matches.freshness.withheld_reason.is_none() {
+            let timeout = compute_timeout(client.genesis().parameters.block_interval_ms);
             wait_result =
-                wait_for_pending_transactions(&client, address, matches.freshness.final_height, PENDING_TIMEOUT).await;
+                wait_for_pending_transactions(&client, address, matches.freshness.final_height, timeout).await;
             matches = find_transfers().await?;
         }
         anyhow::Ok((matches, wait_result, client))
@@ -89,4 +92,21 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 fn has_final_event(events: &[Event]) -> bool {
     events.iter().any(|event| event.status == Status::Final)
+}
+
+fn compute_timeout(block_interval_ms: u64) -> Duration {
+    PENDING_TIMEOUT.max(Duration::from_millis(block_interval_ms) * TIMEOUT_BLOCK_COUNT)
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::Profile;
+
+    use super::*;
+
+    #[test]
+    fn timeout_scales_with_the_block_interval() {
+        let timeouts = Profile::ALL.map(|profile| compute_timeout(profile.to_parameters().block_interval_ms).as_secs());
+        assert_eq!(timeouts, [20, 300, 300]);
+    }
 }

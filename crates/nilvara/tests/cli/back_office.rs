@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use nilvara_backoffice::PaymentFile;
 use nilvara_http::test_node::{TestNode, create_transfer, derive_address};
 use nilvara_types::{PendingReason, PublicKey, Transfer};
 use serde_json::json;
@@ -49,6 +50,68 @@ async fn payment_files_are_read_exactly_or_refused_with_the_cause() {
     ] {
         run_pay(content, "").await.assert_failure(expected);
     }
+}
+
+/// Returns the amounts of the payment file `content`, in which `@` stands for an address.
+fn read_amounts(node: &TestNode, content: &str) -> Result<Vec<i128>, String> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, content.replace('@', &derive_address(10).to_string())).unwrap();
+    let file =
+        PaymentFile::read(file.path(), Default::default(), node.genesis()).map_err(|error| format!("{error:#}"))?;
+    Ok(file.payments().iter().map(|payment| payment.transfer.amount.into()).collect())
+}
+
+fn list_permutations<'a>(columns: &[&'a str]) -> Vec<Vec<&'a str>> {
+    let Some((first, rest)) = columns.split_first() else { return vec![Vec::new()] };
+    let insert_first = |order: Vec<&'a str>| {
+        (0..=order.len()).map(move |index| [&order[..index], &[*first], &order[index..]].concat())
+    };
+    list_permutations(rest).into_iter().flat_map(insert_first).collect()
+}
+
+#[tokio::test]
+async fn split_amount_is_refused_in_every_column_order() {
+    let node = TestNode::start();
+    let columns = ["idempotency_key", "recipient", "asset", "amount", "reference", "note"];
+    for order in [&columns[1..5], &columns[..5], &columns[1..], &columns].into_iter().flat_map(list_permutations) {
+        let required_count = order.iter().rposition(|column| columns[1..5].contains(column)).unwrap() + 1;
+        for cell_count in required_count..=order.len() {
+            let create_content = |asset: &str, amount: &str| {
+                let row = order[..cell_count].join(",").replace("recipient", "@");
+                format!("{}\n{}\n", order.join(","), row.replace("asset", asset).replace("amount", amount))
+            };
+            let expected = if cell_count < order.len() { "may be one amount" } else { "cells, but the header has" };
+            let usd_amounts = ["12,50", "12,5000", "12,50USD", "1,250", "1,250USD", "$1,250", "1,250.00$", "1.250,50"];
+            let nil_cases = ["12,3450", "12,345NIL", "12,500000"].map(|amount| ("NIL", amount));
+            for (asset, amount) in usd_amounts.map(|amount| ("USD", amount)).into_iter().chain(nil_cases) {
+                let content = create_content(asset, amount);
+                let result = read_amounts(&node, &content);
+                assert!(result.as_ref().is_err_and(|error| error.contains(expected)), "{content}{result:?}");
+            }
+            for (amount, expected) in [("\"12,3450\"", 12_345_000), ("12.3450", 12_345_000), ("12", 12_000_000)] {
+                let content = create_content("NIL", amount);
+                assert_eq!(read_amounts(&node, &content), Ok(vec![expected]), "{content}");
+            }
+        }
+    }
+    for content in [
+        "recipient,asset,amount,reference,idempotency_key\n@,NIL,12,3450,\n",
+        "recipient,asset,amount,idempotency_key,reference\n@,NIL,12,3450,INV-1\n",
+        "asset,amount,reference,recipient,note\nNIL,12,3450,@,a\n",
+        "recipient,amount,reference,asset,note\n@,12,3450,NIL,a\n",
+    ] {
+        assert_eq!(read_amounts(&node, content), Ok(vec![12_000_000]), "{content}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn split_amount_is_refused_before_an_ignored_numeric_column() {
+    let content = "recipient,asset,reference,amount,branch\n@,USD,a,3.00,7\n@,USD,b,12,50\n";
+    assert!(
+        read_amounts(&TestNode::start(), content).is_err(),
+        "known issue: 12,50 is read as amount 12 and branch 50"
+    );
 }
 
 #[tokio::test]

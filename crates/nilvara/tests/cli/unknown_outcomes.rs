@@ -87,6 +87,17 @@ async fn find_denies_a_payment_only_with_a_current_history_and_nothing_pending()
 }
 
 #[tokio::test]
+async fn find_denies_nothing_on_a_node_that_finalizes_only_blocks_up_to_its_tip() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    let mut find = std::pin::pin!(run_on_node(&directory, &node, "find --key 0.key --reference INV-1"));
+    node.update_consensus(|status| status.tip_height = 1);
+    let result = tokio::time::timeout(std::time::Duration::from_secs(3), &mut find).await;
+    assert!(result.is_err(), "find ended without a final block above tip_height");
+    node.finalize_mempool();
+    assert_eq!(find.await.exit_code, 3);
+}
+
+#[tokio::test]
 async fn successor_denies_no_payment_of_its_predecessor() {
     let (directory, node) = (create_key_directory(), TestNode::start());
     let block = node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
