@@ -105,7 +105,7 @@ pub fn erase_marks(data_directory: &Path, key: &PublicKey) -> Result<()> {
 mod tests {
     use std::time::Duration;
 
-    use nilvara_types::{Genesis, Profile};
+    use nilvara_types::*;
 
     use super::*;
     use crate::{Recovered, Store, StoreOptions, directory::LOG_DIRECTORY, log::Log, record::RecordKind};
@@ -147,6 +147,87 @@ mod tests {
 
     fn get_marker_directory(root: &Path, genesis: &Genesis) -> std::path::PathBuf {
         root.join(format!("keys/{}-{:.16}", KEYS[0], genesis.compute_network_id().to_string()))
+    }
+
+    #[test]
+    fn an_original_stays_trusted_after_a_first_start_with_a_wrong_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, genesis) = (directory.path(), create_genesis());
+        create_original(&root.join("data"), &genesis, &KEYS[..1]);
+        let mut store = open_network(root, "wrong", &genesis, &KEYS[0]).0;
+        store.append_unsigned_state(&[1]).and_then(|()| store.commit()).unwrap();
+        drop(store);
+        assert!(!open_store(root, "wrong", None).unwrap().is_disk_trusted);
+        assert!(open_store(root, "data", None).unwrap().is_disk_trusted);
+    }
+
+    fn open_network(root: &Path, name: &str, genesis: &Genesis, key: &PublicKey) -> (Store, Recovered) {
+        Store::open_with_key_state(&[root.join("keys")], &root.join(name), genesis, key, Default::default()).unwrap()
+    }
+
+    fn create_successor(predecessor: Genesis) -> Genesis {
+        Genesis { name: predecessor.format_successor_name(&predecessor.build_block().hash()), ..predecessor }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_successor_of_another_network_with_the_same_name_retires_no_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let successor = create_successor(Genesis { timestamp_ms: 1, ..create_genesis() });
+        drop(open_network(directory.path(), "successor", &successor, &KEYS[0]));
+        assert!(!open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_key_that_retired_in_a_copy_under_c5a38ba_is_retired_in_the_original() {
+        let directory = tempfile::tempdir().unwrap();
+        create_original(&directory.path().join("data"), &create_genesis(), &KEYS[..1]);
+        drop(open_network(directory.path(), "successor", &create_successor(create_genesis()), &KEYS[0]));
+        assert!(open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_key_that_ran_on_a_successor_only_under_c5a38ba_is_retired_in_an_empty_directory() {
+        let (directory, successor) = (tempfile::tempdir().unwrap(), create_successor(create_genesis()));
+        create_original(&directory.path().join("successor"), &successor, &KEYS);
+        drop(open_network(directory.path(), "successor", &successor, &KEYS[1]));
+        assert!(open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn an_original_of_format_1_survives_a_start_with_its_former_key() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, path, genesis) = (directory.path(), directory.path().join("data"), create_genesis());
+        drop(open_network(root, "data", &genesis, &PublicKey([9; 32])));
+        fs::write(path.join(FORMAT_FILE), "nilvara-storage 1\n").unwrap();
+        let timestamp_ms = crate::read_legacy_creation_time_ms(&path).unwrap().unwrap() + 1;
+        let parent = genesis.build_block();
+        let header = BlockHeader { height: 1, parent: parent.hash(), timestamp_ms, ..parent.header().clone() };
+        let statement = Statement {
+            epoch: 0,
+            boundary: parent.hash(),
+            height: 1,
+            block: header.compute_hash(),
+            phase: Phase::Commit,
+        };
+        let block = Block::from_header(header.clone()).into();
+        let executed = ExecutedBlock { block, payload: Default::default(), rejections: Default::default() };
+        let certificate = Certificate { statement, signatures: Default::default() };
+        let proof = FinalityProof { headers: vec![header], certificate };
+        let mut log = Log::open(path.join(LOG_DIRECTORY), genesis.compute_network_id()).unwrap();
+        log.append_finalization(&[(executed, BlockRisk { vote_risk: None, signer_risk: 0.0 })], &proof).unwrap();
+        for key in KEYS {
+            log.segment.append_record(RecordKind::LegacySigningState, &encode(&(key, vec![1_u8]))).unwrap();
+        }
+        log.segment.commit_group().unwrap();
+        drop(log);
+        let is_original = || open_network(root, "data", &genesis, &KEYS[1]).0.is_legacy_original();
+        assert!(is_original());
+        open_store(root, "data", None).ok();
+        assert!(is_original(), "known issue");
     }
 
     #[test]

@@ -193,12 +193,6 @@ impl Signers {
         self.record.find_signing_state(self.key_states[0].0)
     }
 
-    pub fn has_used_marker(&self) -> Result<bool> {
-        self.key_states
-            .iter()
-            .try_fold(false, |is_used, (_, state)| Ok(is_used || state.read_last_use_time()?.is_some()))
-    }
-
     pub fn set_signing_state(&mut self, signing_state: &[u8]) {
         self.record.signing_states.insert(self.record.get_holder(self.key_states[0].0), signing_state.to_vec());
     }

@@ -223,10 +223,9 @@ impl Store {
         self.append_signer()
     }
 
-    /// Like [`Self::append_signing_state`], for a state without a new signature. An untrusted disk stays untrusted if
-    /// another log has the marker.
+    /// Like [`Self::append_signing_state`], for a state without a new signature. An untrusted disk stays untrusted.
     pub fn append_unsigned_state(&mut self, signing_state: &[u8]) -> Result<()> {
-        if self.signers.is_trusted || self.signers.is_retired || !self.signers.has_used_marker()? {
+        if self.signers.is_trusted || self.signers.is_retired {
             return self.append_signing_state(signing_state);
         }
         self.signers.set_signing_state(signing_state);
