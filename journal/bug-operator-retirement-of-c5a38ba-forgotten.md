@@ -7,7 +7,7 @@ Found by an independent, model-run test of the operator's tools.
 **Cause.** `c5a38ba` records a retirement only in the old log, which an upgrade of the successor never opens.
 
 **Fix.** On an untrusted disk, a key counts as retired if `key-state` shows that it has run on a newer successor of the network.
-A trusted disk has the key's whole history, and needs no such inference.
+A trusted disk needs the inference only [if the key has run with format 2](bug-retire-c5a38ba-retirement-still-forgotten.md).
 
 **Test.** `a_key_that_has_run_on_a_successor_is_retired_in_an_empty_directory_of_the_predecessor`.
 

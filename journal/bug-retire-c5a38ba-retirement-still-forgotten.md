@@ -1,13 +1,19 @@
-# A key that retired under `c5a38ba` still signs on the old network in two cases (open)
+# A key that retired under `c5a38ba` still signed on the old network in two cases
 
 Found on real processes by an independent, model-run test of the fixes to retirement and disk trust.
 
 **Symptom.** The lost nodes returned, a survivor ran its old configuration, and the same funds were final on both networks.
 
-**Cause.** [The inference](bug-operator-retirement-of-c5a38ba-forgotten.md) skips a trusted original, although `retire` may have run in a copy.
-It also misses a key that was replaced on the successor before the upgrade, because only configured keys get a `successor` record.
+**Cause.** [The inference](bug-operator-retirement-of-c5a38ba-forgotten.md) skipped a trusted original, although `retire` may have run in a copy.
+It also missed a key that was replaced on the successor before the upgrade, because only configured keys got a `successor` record.
 
-**Not attempted.** A wider inference would also [retire more live keys](bug-retire-same-name-successor-retires-live-key.md).
+**Fix.** `key-state` records that a key has run with storage format 2, and the inference then applies at every start, on a trusted disk too.
+A start on a successor writes the record for every key of its log.
 
-**Tests.** `a_key_that_retired_in_a_copy_under_c5a38ba_is_retired_in_the_original` and
-`a_key_that_ran_on_a_successor_only_under_c5a38ba_is_retired_in_an_empty_directory` are expected to fail.
+**Tests.** `a_key_that_retired_in_a_copy_under_c5a38ba_is_retired_in_the_original`,
+`a_key_that_ran_on_a_successor_only_under_c5a38ba_is_retired_in_an_empty_directory` and
+`an_original_that_is_upgraded_before_its_successor_is_retired_at_every_later_start`.
+
+**Cost.** For such a key, [a wrong inference](bug-retire-same-name-successor-retires-live-key.md) needs only a restart, and no restore.
+
+**Limit.** This release must have opened the successor's directory, or the retired one, with the same `key-state`. The changelog has the upgrade step.

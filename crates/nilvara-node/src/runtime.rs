@@ -139,6 +139,12 @@ pub fn run_node(
     let has_retired_log = LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired())
         || store.has_logged_retirement();
     recovered.is_retired |= has_retired_log;
+    if let Some(path) = store.get_successor_path() {
+        tracing::warn!(
+            "the key counts as retired, because {} records that it has run on a newer successor with this network's name",
+            path.display()
+        );
+    }
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
     if recovered.is_retired {

@@ -170,6 +170,36 @@ mod tests {
     }
 
     #[test]
+    fn a_successor_with_a_recorded_lineage_retires_the_key_only_from_that_lineage() {
+        // Only timestamp 0 is the network of `open_store`. The key runs on the successor of a successor.
+        for (timestamp_ms, has_first_link, expected) in [(1, true, false), (1, false, true), (0, true, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let (root, first) = (directory.path(), Genesis { timestamp_ms, ..create_genesis() });
+            let second = create_successor(first.clone());
+            let store = open_network(root, "third", &create_successor(second.clone()), &KEYS[0]).0;
+            for genesis in [&second].into_iter().chain(has_first_link.then_some(&first)) {
+                store.record_predecessor(genesis, &genesis.build_block().hash()).unwrap();
+            }
+            let (store, recovered) = open_network(root, "data", &create_genesis(), &KEYS[0]);
+            assert_eq!(recovered.is_retired, expected);
+            assert_eq!(store.get_successor_path().is_some_and(Path::is_file), expected);
+        }
+    }
+
+    #[test]
+    fn an_original_that_is_upgraded_before_its_successor_is_retired_at_every_later_start() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
+        assert!(!open_store(root, "data", None).unwrap().is_retired);
+        drop(open_network(root, "successor", &create_successor(create_genesis()), &KEYS[0]));
+        for _ in 0..2 {
+            let recovered = open_store(root, "data", None).unwrap();
+            assert!(recovered.is_retired && recovered.is_disk_trusted);
+        }
+    }
+
+    #[test]
     #[should_panic(expected = "known issue")]
     fn a_successor_of_another_network_with_the_same_name_retires_no_key() {
         let directory = tempfile::tempdir().unwrap();
@@ -179,21 +209,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_key_that_retired_in_a_copy_under_c5a38ba_is_retired_in_the_original() {
         let directory = tempfile::tempdir().unwrap();
         create_original(&directory.path().join("data"), &create_genesis(), &KEYS[..1]);
         drop(open_network(directory.path(), "successor", &create_successor(create_genesis()), &KEYS[0]));
-        assert!(open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+        assert!(open_store(directory.path(), "data", None).unwrap().is_retired);
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_key_that_ran_on_a_successor_only_under_c5a38ba_is_retired_in_an_empty_directory() {
         let (directory, successor) = (tempfile::tempdir().unwrap(), create_successor(create_genesis()));
         create_original(&directory.path().join("successor"), &successor, &KEYS);
         drop(open_network(directory.path(), "successor", &successor, &KEYS[1]));
-        assert!(open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+        assert!(open_store(directory.path(), "data", None).unwrap().is_retired);
     }
 
     #[test]

@@ -85,10 +85,13 @@ pub struct KeyState {
 }
 
 impl KeyState {
-    pub fn open(root: &Path, key: &PublicKey, network_id: NetworkId, record: Option<MarkerRecord>) -> Result<Self> {
+    pub fn open_unlocked(root: &Path, key: &PublicKey, network_id: NetworkId) -> Result<Self> {
         let root = std::path::absolute(root).with_path(root)?;
-        let mut state =
-            Self { directory: root.join(format!("{key}-{:.16}", network_id.to_string())), marker: None, lock: None };
+        Ok(Self { directory: root.join(format!("{key}-{:.16}", network_id.to_string())), marker: None, lock: None })
+    }
+
+    pub fn open(root: &Path, key: &PublicKey, network_id: NetworkId, record: Option<MarkerRecord>) -> Result<Self> {
+        let mut state = Self::open_unlocked(root, key, network_id)?;
         state.acquire_lock()?;
         let Some(record) = record.filter(|_| state.has_lock()) else { return Ok(state) };
         for token in [record.previous_token, record.token] {

@@ -6,16 +6,27 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Genesis, Hash};
+use nilvara_types::{Genesis, Hash, NetworkId};
 
 use crate::{
     Result,
+    directory::create_directory,
     error::PathContext,
     identity::KeyState,
     record::{read_optional_value_file, write_value_file},
 };
 
 const SUCCESSOR_FILE: &str = "successor";
+const LEGACY_USE_FILE: &str = "format-2";
+const PREDECESSOR_EXTENSION: &str = "predecessor";
+
+/// The network of the block whose hash is in the file's name, and in the name of a successor.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct PredecessorRecord {
+    network_id: NetworkId,
+    /// `None` unless that network is a successor itself.
+    predecessor_hash: Option<Hash>,
+}
 
 fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
     fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()).with_path(directory)
@@ -41,22 +52,58 @@ impl SuccessorRecord {
 }
 
 impl KeyState {
+    pub fn get_root(&self) -> &Path {
+        self.directory.parent().expect("the directory is below its root")
+    }
+
+    fn get_predecessor_path(&self, last_hash: &Hash) -> PathBuf {
+        self.get_root().join(format!("{last_hash}.{PREDECESSOR_EXTENSION}"))
+    }
+
+    pub fn record_predecessor(&self, genesis: &Genesis, last_hash: &Hash) -> Result<()> {
+        let (network_id, predecessor_hash) = (genesis.compute_network_id(), genesis.find_predecessor_hash());
+        write_value_file(&self.get_predecessor_path(last_hash), &PredecessorRecord { network_id, predecessor_hash })
+    }
+
+    /// Returns the id of the first network in the lineage of `genesis`, or `None` if a link has no record.
+    fn find_first_network(&self, genesis: &Genesis) -> Result<Option<NetworkId>> {
+        let (network_id, predecessor_hash) = (genesis.compute_network_id(), genesis.find_predecessor_hash());
+        let mut record = Some(PredecessorRecord { network_id, predecessor_hash });
+        while let Some(hash) = record.as_ref().and_then(|record| record.predecessor_hash) {
+            record = read_optional_value_file(&self.get_predecessor_path(&hash))?;
+        }
+        Ok(record.map(|record| record.network_id))
+    }
+
+    /// Returns whether the key has run with storage format 2, in which a copy of the log can hold its only retirement.
+    pub fn has_legacy_use(&self) -> Result<bool> {
+        self.directory.join(LEGACY_USE_FILE).try_exists().with_path(&self.directory)
+    }
+
+    pub fn record_legacy_use(&self) -> Result<()> {
+        if self.has_legacy_use()? { Ok(()) } else { write_value_file(&self.directory.join(LEGACY_USE_FILE), &true) }
+    }
+
     /// Returns the records of this key on other networks.
-    fn read_other_successors(&self) -> Result<Vec<SuccessorRecord>> {
+    fn read_other_successors(&self) -> Result<Vec<(PathBuf, SuccessorRecord)>> {
         let get_key = |path: &Path| Some(path.file_name()?.to_str()?.rsplit_once('-')?.0.to_owned());
-        let directories = list_entries(self.directory.parent().expect("the directory is below its root"))?;
+        let directories = list_entries(self.get_root())?;
         let is_other =
             |path: &&PathBuf| **path != self.directory && path.is_dir() && get_key(path) == get_key(&self.directory);
-        let read_record = |path: &PathBuf| read_optional_value_file(&path.join(SUCCESSOR_FILE)).transpose();
+        let read_record = |directory: &PathBuf| {
+            let path = directory.join(SUCCESSOR_FILE);
+            Some(read_optional_value_file(&path).transpose()?.map(|record| (path, record)))
+        };
         directories.iter().filter(is_other).filter_map(read_record).collect()
     }
 
-    pub fn record_successor(&self, genesis: &Genesis, stored_height: u64) -> Result<()> {
+    pub fn record_successor(&self, genesis: &Genesis, is_first_start: bool) -> Result<()> {
         let path = self.directory.join(SUCCESSOR_FILE);
         if genesis.find_predecessor_hash().is_none() || path.try_exists().with_path(&path)? {
             return Ok(());
         }
-        let start_index = (stored_height == 0).then_some(self.read_other_successors()?.len() as u64);
+        create_directory(&self.directory)?;
+        let start_index = is_first_start.then_some(self.read_other_successors()?.len() as u64);
         write_value_file(
             &path,
             &SuccessorRecord { timestamp_ms: genesis.timestamp_ms, name: genesis.name.clone(), start_index },
@@ -65,17 +112,19 @@ impl KeyState {
 
     /// Returns the name of a later network of the same base name on which the key has run.
     pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
-        Ok(self.list_successors(genesis)?.into_iter().next().map(|record| record.name))
+        Ok(self.list_successors(genesis)?.into_iter().next().map(|(_, record)| record.name))
     }
 
-    /// Returns whether the timestamps confirm such a network. It implies a retirement, which release c5a38ba records only
-    /// in the log.
-    pub fn has_newer_successor(&self, genesis: &Genesis) -> Result<bool> {
+    /// Returns the record of such a network that the timestamps confirm. It implies a retirement, which release c5a38ba
+    /// records only in the log.
+    pub fn find_newer_successor(&self, genesis: &Genesis) -> Result<Option<PathBuf>> {
         let min_timestamp_ms = genesis.timestamp_ms.saturating_add(genesis.find_predecessor_hash().is_some().into());
-        Ok(self.list_successors(genesis)?.iter().any(|record| record.timestamp_ms >= min_timestamp_ms))
+        let mut successors = self.list_successors(genesis)?.into_iter();
+        Ok(successors.find(|(_, record)| record.timestamp_ms >= min_timestamp_ms).map(|(path, _)| path))
     }
 
-    fn list_successors(&self, genesis: &Genesis) -> Result<Vec<SuccessorRecord>> {
+    /// Omits a successor of the same base name only if both lineages are recorded, and have different first networks.
+    fn list_successors(&self, genesis: &Genesis) -> Result<Vec<(PathBuf, SuccessorRecord)>> {
         let own_record = read_optional_value_file(&self.directory.join(SUCCESSOR_FILE))?;
         let own_record =
             own_record.unwrap_or(SuccessorRecord { timestamp_ms: genesis.timestamp_ms, ..Default::default() });
@@ -85,7 +134,14 @@ impl KeyState {
             (genesis.find_predecessor_hash().is_none() || record.is_later_than(&own_record))
                 && get_base_name(&record.name) == get_base_name(&genesis.name)
         };
-        Ok(self.read_other_successors()?.into_iter().filter(is_successor).collect())
+        let mut successors = Vec::new();
+        for (path, record) in self.read_other_successors()?.into_iter().filter(|(_, record)| is_successor(record)) {
+            let other_id = self.find_first_network(&Genesis { name: record.name.clone(), ..genesis.clone() })?;
+            if self.find_first_network(genesis)?.zip(other_id).is_none_or(|(id, other_id)| id == other_id) {
+                successors.push((path, record));
+            }
+        }
+        Ok(successors)
     }
 }
 
@@ -132,7 +188,7 @@ mod tests {
                     timestamp_ms,
                     ..first.clone()
                 };
-                open_state(&genesis).record_successor(&genesis, stored_height).unwrap();
+                open_state(&genesis).record_successor(&genesis, stored_height == 0).unwrap();
                 genesis
             });
             let has_successor = |genesis| open_state(genesis).find_successor_name(genesis).unwrap().is_some();

@@ -119,6 +119,8 @@ pub struct Signers {
     /// Whether the signing state covers every signature of these keys, or itself records that it may not.
     pub is_trusted: bool,
     pub is_retired: bool,
+    /// The `successor` file from which `is_retired` is inferred.
+    pub successor_path: Option<PathBuf>,
     /// Whether the directory has format 1 and a block that is newer than itself, which no copy of a stopped node has.
     pub is_legacy_original: bool,
 }
@@ -169,8 +171,14 @@ impl Signers {
             log.check_keys(&record, key, previous_key)?;
         }
         let drops_state = previous_key.is_some_and(|previous_key| record.add_replacement(previous_key, key));
-        let mut signers =
-            Self { record, key_states: Vec::new(), is_trusted: !drops_state, is_retired: false, is_legacy_original };
+        let mut signers = Self {
+            record,
+            key_states: Vec::new(),
+            is_trusted: !drops_state,
+            is_retired: false,
+            successor_path: None,
+            is_legacy_original,
+        };
         for (index, (key, state)) in keys.into_iter().zip(states).enumerate() {
             let record = signers.record.keys.get(&key).copied().unwrap_or_default();
             let (is_replacement, holder) = (index == 0 && previous_key.is_some(), log.find_legacy_holder(key));
@@ -183,8 +191,17 @@ impl Signers {
             if record.is_retired {
                 state.record_retirement()?;
             }
-            signers.is_retired |= state.is_retired()? || !signers.is_trusted && state.has_newer_successor(genesis)?;
+            if log.signers.contains_key(&key) {
+                state.record_legacy_use()?;
+            }
+            signers.is_retired |= state.is_retired()?;
             signers.key_states.push((key, state));
+        }
+        for (_, state) in &signers.key_states {
+            if !signers.is_retired && (!signers.is_trusted || state.has_legacy_use()?) {
+                signers.successor_path = state.find_newer_successor(genesis)?;
+                signers.is_retired = signers.successor_path.is_some();
+            }
         }
         Ok(signers)
     }

@@ -19,6 +19,7 @@ use crate::{
         SNAPSHOT_DIRECTORY, read_available_bytes, require_available_bytes,
     },
     first_start::{erase_marks, preserve_original},
+    identity::KeyState,
     index::Index,
     index_maintenance::IndexWriter,
     log::{Log, ReportingState, initialize_log},
@@ -147,7 +148,7 @@ impl Store {
             failure,
             directory,
         };
-        store.signers.key_states.iter().try_for_each(|(_, state)| state.record_successor(genesis, stored_height))?;
+        store.record_successor(genesis)?;
         store.register_keys()?;
         let (state, signers) = (&store.log.state, &store.signers);
         let recovered = Recovered {
@@ -161,6 +162,29 @@ impl Store {
             conflict: state.evidence.clone().map(|evidence| (evidence, state.reporting.conflict_height.max(1))),
         };
         Ok((store, recovered))
+    }
+
+    /// Records a successor network for the configured keys, and beside them for every other key of the log.
+    fn record_successor(&self, genesis: &Genesis) -> Result<()> {
+        let Signers { key_states, record, .. } = &self.signers;
+        let network_id = genesis.compute_network_id();
+        for (_, state) in key_states {
+            state.record_successor(genesis, self.log.state.stored_height == 0)?;
+            for key in record.keys.keys().filter(|key| key_states.iter().all(|(configured, _)| configured != *key)) {
+                KeyState::open_unlocked(state.get_root(), key, network_id)?.record_successor(genesis, false)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records that a successor which starts from the block `last_hash` continues `genesis`.
+    pub fn record_predecessor(&self, genesis: &Genesis, last_hash: &Hash) -> Result<()> {
+        self.signers.key_states.iter().try_for_each(|(_, state)| state.record_predecessor(genesis, last_hash))
+    }
+
+    /// Returns the `successor` file from which the key's retirement is inferred, unless the retirement is recorded.
+    pub fn get_successor_path(&self) -> Option<&Path> {
+        self.signers.successor_path.as_deref()
     }
 
     /// Stores a changed replacement, and gives trusted keys their markers. The mark of a new key then ends.

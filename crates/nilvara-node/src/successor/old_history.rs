@@ -9,6 +9,7 @@ impl StoppedNode {
     /// Stores the adopted blocks for which `reports` have a commit certificate, and reports all stored blocks final. The
     /// ledger serves only the state of the last stored block, so any unreported one would block all account queries.
     pub fn finalize_adopted_blocks(mut self, successor: &Successor, reports: &[RetirementReport]) -> Result<()> {
+        self.store.record_predecessor(&self.genesis, &successor.last_header.compute_hash())?;
         if self.recovered.conflict.is_some() || reports.iter().any(|report| report.is_halted) {
             return Ok(());
         }
