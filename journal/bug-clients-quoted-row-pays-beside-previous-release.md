@@ -12,4 +12,4 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 
 **Cost.** The ledger allows two locks per row, and three are needed. A quoted ASCII row does not exclude a concurrent run's copy in another
 lane that differs by dropped characters, or takes no reference lock. A quoted row that is not ASCII does not exclude an open, plain transfer.
-`clean_and_damaged_copies_of_a_quoted_row_that_run_together_pay_once` and `quoted_non_ascii_row_excludes_an_open_plain_transfer` are expected to fail.
+`quoted_ascii_row_excludes_a_concurrent_copy_without_encoding_damage` and `quoted_non_ascii_row_excludes_an_open_plain_transfer` are expected to fail.

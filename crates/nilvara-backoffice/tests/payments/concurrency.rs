@@ -47,17 +47,6 @@ async fn clean_and_damaged_copies_that_run_together_pay_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn clean_and_damaged_copies_of_a_quoted_row_that_run_together_pay_once() {
-    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
-    let mut run = prepare_run(&[&node], &format!(r#"{recipient},USD,1,="Mrz""#)).await.unwrap();
-    assert_eq!(pay_rows(&node, &format!(r#"{recipient},USD,1,="März""#)).await, [1, 0, 0]);
-    let _ = node.finalize_until(run.settle_payments(WaitOptions::default(), |_, _| {})).await;
-    let account = create_client(&[&node]).get_account(&recipient).await.unwrap();
-    assert_eq!(account.balances["USD"], 100, "known issue");
-}
-
-#[tokio::test]
 async fn rows_of_one_run_with_one_exclusive_lock_settle_in_one_block() {
     let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
     let rows: String = (0..50).map(|index| format!("{recipient},USD,0.02,März {index}\n")).collect();
