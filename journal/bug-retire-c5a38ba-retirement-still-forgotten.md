@@ -17,3 +17,4 @@ A start on a successor writes the record for every key of its log.
 **Cost.** For such a key, [a wrong inference](bug-retire-same-name-successor-retires-live-key.md) needs only a restart, and no restore.
 
 **Limit.** This release must have opened the successor's directory, or the retired one, with the same `key-state`. The changelog has the upgrade step.
+`a_key_is_retired_before_the_upgrade_of_its_successor_directory` is expected to fail.

@@ -217,6 +217,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_key_is_retired_before_the_upgrade_of_its_successor_directory() {
+        let directory = tempfile::tempdir().unwrap();
+        create_original(&directory.path().join("successor"), &create_successor(create_genesis()), &KEYS[..1]);
+        assert!(open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+    }
+
+    #[test]
     fn a_key_that_ran_on_a_successor_only_under_c5a38ba_is_retired_in_an_empty_directory() {
         let (directory, successor) = (tempfile::tempdir().unwrap(), create_successor(create_genesis()));
         create_original(&directory.path().join("successor"), &successor, &KEYS);
