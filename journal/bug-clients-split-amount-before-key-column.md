@@ -12,3 +12,4 @@ and a reference, the row is ambiguous. This replaces the rule of `bug-clients-sp
 **Test.** `split_amount_is_refused_in_every_column_order`, over 984 headers.
 
 **Cost.** More whole amounts need quotation marks or decimals: `USD,12,5000,order-1` can also mean 12.50 with the reference `order-1`.
+That also refuses such a file if an earlier release has paid it.

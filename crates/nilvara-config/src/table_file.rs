@@ -111,6 +111,11 @@ impl TableRow<'_> {
         }
     }
 
+    /// Returns whether the cell that [`Self::get_joined_text`] appends to the amount is in an ignored column.
+    pub fn is_joined_cell_ignored(&self) -> bool {
+        self.joined_amount.as_ref().is_some_and(|(amount_index, _)| self.header.is_ignored(amount_index + 1))
+    }
+
     /// Reports that the cells of [`Self::get_joined_text`] also form a row. The table finds the forms that are amounts in
     /// every currency itself.
     pub fn report_split_amount(&self) {

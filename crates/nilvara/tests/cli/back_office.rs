@@ -105,6 +105,12 @@ async fn split_amount_is_refused_in_every_column_order() {
 }
 
 #[tokio::test]
+async fn split_amount_is_refused_before_an_ignored_column_in_a_row_without_a_reference() {
+    let result = read_amounts(&TestNode::start(), "recipient,asset,amount,note,reference\n@,NIL,12,3450,rent\n");
+    assert!(result.as_ref().is_err_and(|error| error.contains("may be one amount")), "{result:?}");
+}
+
+#[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn split_amount_is_refused_before_an_ignored_numeric_column() {
     let content = "recipient,asset,reference,amount,branch\n@,USD,a,3.00,7\n@,USD,b,12,50\n";
