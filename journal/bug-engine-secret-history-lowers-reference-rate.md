@@ -21,3 +21,5 @@ A node with over a tenth or under 1/2,000 of the weight still finalizes without 
 follows the rule above, so a secret history cannot change it. The limits stay (computed). The bound counts only other nodes' votes, and needs 41% of the
 reference rate. One of four equal nodes, with a second one down, has 50%, and with a silent attacker beside that 25%: it would stall on faults that the
 signers tolerate. The smallest nodes would each have to mine. A caller that needs the bound sets `max_risk`.
+
+`tests/scenarios/test_secret_history.py` repeats the case on real nodes. It fails with the binary of `c5a38ba`.

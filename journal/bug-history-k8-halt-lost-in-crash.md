@@ -12,3 +12,5 @@ double-spent payment, was killed, and answered `final` again after its restart.
 - **Cost:** `halted` appears one fsync later. No format changes.
 - **Remains:** A node that is killed before the fsync has no record of the conflict. It serves its stored outcomes, as it did before the
   conflict arrived, until a peer repeats the evidence. Withholding them after every crash would break the promise that they survive it.
+
+`tests/scenarios/test_fork_evidence.py` repeats the case on real nodes. It fails with the binary of `c5a38ba`.

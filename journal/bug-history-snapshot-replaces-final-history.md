@@ -26,3 +26,5 @@ If no peer has them, because all pruned them with `c5a38ba` or joined later, it 
 empty directory.
 
 **Remains.** A gap that `c5a38ba` left between two histories is not examined afterwards.
+
+`tests/scenarios/test_fork_evidence.py` repeats the case on real nodes. It fails with the binary of `c5a38ba`.

@@ -11,3 +11,5 @@ Found by an independent, model-run test of the disk identity.
 **Cost.** The first container is untrusted too, since nothing distinguishes it from the second.
 
 **Test.** `tests/test_mounts.py`, which needs root.
+
+`tests/scenarios/test_containers.py` repeats the case on real nodes. It fails with the binary of `c5a38ba`.

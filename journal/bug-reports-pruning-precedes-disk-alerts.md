@@ -11,3 +11,5 @@ Found by an independent, model-run test of the monitoring.
 **Cost.** Finality stops if a third of the weight ignores the alerts.
 
 **Test.** `a_full_disk_is_an_error_and_keeps_the_history_by_default`.
+
+`tests/scenarios/test_filling_disk.py` repeats the case on real nodes. It fails with the binary of `c5a38ba`.

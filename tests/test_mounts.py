@@ -1,6 +1,5 @@
 """A single founder on a container's layer, on ramfs, on a full disk and after a power loss."""
 
-import os
 import shutil
 import socket
 import subprocess
@@ -11,16 +10,11 @@ from typing import Any
 import pytest
 import urllib3
 from processes import start_process
+from volumes import mount_file_system, requires_root
 
 from devnet import BINARY, run_command, wait_until
 
-pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounts file systems")
-
-
-def mount_file_system(stack: ExitStack, kind: str, options: str, directory: Path) -> None:
-    directory.mkdir()
-    subprocess.run(["mount", "-t", kind, "-o", options, kind, directory], check=True)
-    stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+pytestmark = requires_root
 
 
 def found_network(directory: Path) -> str:
