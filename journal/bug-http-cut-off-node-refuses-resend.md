@@ -14,6 +14,4 @@ payment. The first answered the same bytes with `unfunded_fee`, not retryable, i
 **Cost.** A request with such a refusal takes up to 500 ms longer. While blocks are slower than that, the refusal needs retries.
 
 **What remains.** A network whose block interval exceeds 500 ms keeps the earlier rule, because the SDKs abandon a request after 1 s. On any
-network, a refused transaction can settle once it is funded. Marking the refusal as retryable was rejected on paper: deployed clients would
-resend every unfunded transfer until their timeout, and report it as unknown.
-`a_refusal_of_a_transaction_that_can_still_settle_is_retryable` is expected to fail.
+network, a refused transaction can settle once it is funded. It is therefore retryable: see `bug-http-state-refusal-reads-as-permanent.md`.

@@ -63,9 +63,15 @@ impl ErrorCode {
         }
     }
 
-    /// Returns whether the same request can succeed later without any action by the caller.
+    /// Returns whether the same request can succeed later.
     pub fn is_retryable(self) -> bool {
-        matches!(self.to_http_status(), 408 | 409 | 429 | 500..)
+        self.depends_on_state() || matches!(self.to_http_status(), 408 | 409 | 429 | 500..)
+    }
+
+    /// Returns whether the cause is the sender's account on this node. The transaction can still settle, but usually only
+    /// after an action of the sender.
+    pub fn depends_on_state(self) -> bool {
+        matches!(self, Self::UnfundedFee | Self::StateFull | Self::UnauthorizedSigner)
     }
 }
 

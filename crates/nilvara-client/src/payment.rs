@@ -194,8 +194,8 @@ impl Payment<'_> {
             entry.is_unresolved = entry.is_retry;
         }
         let is_decided = matches!(result, Ok(_) | Err(Error::ReferenceReuse(_)));
-        let is_refused =
-            matches!(&result, Err(Error::Settlement(error)) if matches!(error.cause, SettlementFailure::Refused(_)));
+        let is_refused = matches!(&result, Err(Error::Settlement(error))
+                if matches!(&error.cause, SettlementFailure::Refused(refusal) if !refusal.retryable));
         self.is_decided = is_decided || (is_refused && !self.is_resumed);
         if !self.defers_acknowledgement {
             self.acknowledge_outcome()?;

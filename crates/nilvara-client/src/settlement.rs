@@ -59,7 +59,8 @@ pub struct SettlementError {
 pub enum SettlementFailure {
     #[error("the timeout has passed{}", .last_error.as_ref().map(|error| format!("; {error}")).unwrap_or_default())]
     Timeout { last_error: Option<Box<RequestError>> },
-    /// No node accepted the transaction from this call, and a retry would not change that.
+    /// No node accepted the transaction from this call. If the error is `retryable`, its cause is the sender's funds, keys
+    /// or lanes, and the transaction can still settle.
     #[error("the node refused it: {0}")]
     Refused(ApiError),
     #[error(
@@ -186,7 +187,7 @@ struct Settlement<'a> {
     response_timeout: Duration,
     transport_failure_count: usize,
     last_error: Option<RequestError>,
-    /// The first permanent refusal of a transaction that no node holds, and the rounds left before it is reported.
+    /// The first refusal that needs an action of the sender, and the rounds left before it is reported.
     refusal: Option<(usize, ApiError, usize)>,
 }
 
@@ -326,8 +327,10 @@ impl<'a> Settlement<'a> {
             for (&index, status) in indexes.iter().zip(statuses) {
                 if let Some(error) = &status.error {
                     first_refusal.get_or_insert_with(|| error.clone());
-                    if !error.retryable {
-                        self.refusal.get_or_insert_with(|| (index, error.clone(), self.client.count_nodes()));
+                    if !error.retryable || error.code.depends_on_state() {
+                        // Earlier releases mark these errors as not retryable.
+                        let error = ApiError { retryable: error.code.depends_on_state(), ..error.clone() };
+                        self.refusal.get_or_insert((index, error, self.client.count_nodes()));
                     }
                 }
                 self.entries[index].record_status(status);
@@ -380,7 +383,7 @@ impl<'a> Settlement<'a> {
         })
     }
 
-    /// Reports a permanent refusal once every node has had a round, since a lagging node may not see the fee's funds.
+    /// Reports `refusal` once every node has had a round, since a lagging node may not see the fee's funds.
     fn advance_refusal(&mut self) -> Option<(usize, SettlementFailure)> {
         let (index, error, round_count) =
             self.refusal.take().filter(|refusal| !self.entries[refusal.0].may_be_delivered)?;

@@ -66,7 +66,7 @@ pub fn check_outcome(result: Result<Vec<TransactionStatus>, SettlementError>) ->
     }
     match result {
         Ok(_) => Ok(()),
-        Err(SettlementError { cause: SettlementFailure::Refused(error), .. }) => {
+        Err(SettlementError { cause: SettlementFailure::Refused(error), .. }) if !error.retryable => {
             bail!("no node accepted the transaction: {error}")
         }
         Err(error) => Err(UnresolvedOutcome(error.into()).into()),

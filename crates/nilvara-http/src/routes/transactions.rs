@@ -246,7 +246,10 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
             ApiError::new(ErrorCode::InvalidSignature, format!("invalid signature for network {}", context.network_id))
         }
         SubmitError::Overloaded => ApiError::new(ErrorCode::Overloaded, "the node is overloaded; retry later"),
-        SubmitError::Syncing => context.create_unavailable_error().0,
+        // A consumed sequence number is a refusal only while the node cannot report the block that has consumed it.
+        SubmitError::Syncing | SubmitError::Admission(AdmissionError::SequenceConsumed { .. }) => {
+            context.create_unavailable_error().0
+        }
         SubmitError::Admission(error) => {
             let code = match error {
                 AdmissionError::CannotPayFee { .. } | AdmissionError::CannotCoverReserve { .. } => {

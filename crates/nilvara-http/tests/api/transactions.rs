@@ -128,7 +128,7 @@ async fn invalid_signature_is_refused_before_and_after_its_id_is_known() {
     assert_error(post_json(&node, json!({ "transaction": invalid })).await, 400, "invalid signature");
     let unfunded = node.sign_transfer(9, 0, create_transfer(1, 5));
     let error = client.submit_transactions(&[unfunded]).await.unwrap().remove(0).error.unwrap();
-    assert_eq!((error.code, error.retryable), (ErrorCode::UnfundedFee, false));
+    assert_eq!((error.code, error.retryable), (ErrorCode::UnfundedFee, true));
 }
 
 #[tokio::test]
@@ -225,11 +225,10 @@ async fn node_without_the_history_says_so() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_refusal_of_a_transaction_that_can_still_settle_is_retryable() {
     let (node, client) = start_node();
     let statuses = client.submit_transactions(&[node.sign_transfer(9, 0, create_transfer(1, 1))]).await.unwrap();
     let error = statuses[0].error.clone().unwrap();
     assert_eq!(error.code, ErrorCode::UnfundedFee);
-    assert!(error.retryable, "known issue");
+    assert!(error.retryable);
 }

@@ -228,7 +228,7 @@ impl Tracker {
         };
         match result {
             SubmitResult::Failed | SubmitResult::Refused(ErrorCode::Syncing) => self.resend_transaction(id, true),
-            SubmitResult::Refused(code) if code.is_retryable() => {
+            SubmitResult::Refused(code) if code.is_retryable() && !code.depends_on_state() => {
                 entry.refusal_count = (entry.refusal_count + 1) % REFUSALS_PER_FAILOVER;
                 let is_failover = entry.refusal_count == 0;
                 self.resend_transaction(id, is_failover);

@@ -30,6 +30,8 @@ MIN_BACKOFF, MAX_BACKOFF = 0.025, 1.0
 MIN_REQUEST_TIMEOUT = 1.0
 # A node that gives another reason cannot report outcomes now.
 ORDINARY_REASONS = {"awaiting_block", "awaiting_certificate", "awaiting_votes", "not_seen", "rival_votes"}
+# These errors are retryable, but usually last until the sender acts, so a call reports them before its timeout.
+STATE_ERROR_CODES = {"unfunded_fee", "state_full", "unauthorized_signer"}
 HALT_MESSAGE = (
     "a node has halted on conflicting certificates, so no outcome is reliable until its operator resolves that"
 )
@@ -140,7 +142,8 @@ class Settlement:
                 self._delivered_ids.update(batch_ids)
                 raise
             if refused := next((view for view in views if "error" in view), None):
-                if not refused["error"]["retryable"] and refused["id"] not in self._delivered_ids:
+                needs_action = not refused["error"]["retryable"] or refused["error"]["code"] in STATE_ERROR_CODES
+                if needs_action and refused["id"] not in self._delivered_ids:
                     self._refusing_nodes.add(node)
                 return node.convert_refusal(refused["error"])
         return None

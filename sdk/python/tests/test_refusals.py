@@ -1,0 +1,27 @@
+"""A refusal that depends on the sender's account is no outcome."""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from devnet import BINARY, Devnet, create_address, run_command
+from nilvara import SecretKey, Transfer, UnresolvedError, Wallet
+
+
+def test_unfunded_transfer_is_unresolved_and_settles_once_after_the_funding(devnet: Devnet, tmp_path: Path) -> None:
+    key_file, recipient = tmp_path / "empty.key", create_address()
+    run_command("key", "generate", "--output", key_file)
+    key, funder = SecretKey.from_file(key_file), Wallet(devnet.client, devnet.keys[0], lane=402)
+    with pytest.raises(UnresolvedError, match="native balance is 0") as failure:
+        Wallet(devnet.client, key, lane=1).send_transfer(Transfer(create_address(), "USD", 1))
+    assert "timeout" not in str(failure.value)
+
+    payment = ["--to", recipient, "--amount", "1", "--asset", "USD"]
+    arguments = ["transfer", "--key", str(key_file), *payment, "--json", "--devnet", str(devnet.directory)]
+    refused = subprocess.run([BINARY, *arguments], capture_output=True, text=True, check=False)
+    assert refused.returncode == 3 and "native balance is 0" in refused.stderr and "timeout" not in refused.stderr
+    funder.settle_transactions(funder.sign_transfers([Transfer(key.address, asset, 2) for asset in ("USD", "NIL")], 2))
+    status = json.loads(run_command(*arguments, "--retry"))
+    assert (status["id"], status["status"]) == (json.loads(refused.stdout)["id"], "final")
