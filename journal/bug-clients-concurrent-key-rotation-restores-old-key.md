@@ -19,6 +19,19 @@ round of signatures, and can reject a payment.
 
 **Cost.** Policy drafts no longer settle in any order.
 
-**Remains.** An account that cannot afford lane 65535 in a crowded ledger uses its highest lane. Two changes that disagree on
-that both settle: `policy_changes_conflict_even_if_only_one_reuses_a_lane` is expected to fail. So do a change by an earlier
-release and one by this.
+## In a nearly full ledger
+
+**Symptom.** An account for which lane 65535 was expensive used its highest lane. Two changes that disagreed on that both settled.
+
+**Cause.** The choice depended on a price and a balance, so the lane that was not chosen stayed usable.
+
+**Fix.** The node names the lane, as `policy_lane`. It is 65535 until the account can never open that lane, because the pool is full and
+it has no prepaid cell. Its lanes in that pool are fixed from then on, and the highest replaces 65535. No block rule changes.
+
+**Tests.** `policy_changes_conflict_even_if_only_one_reuses_a_lane`, `policy_lane_changes_only_once_the_previous_one_cannot_be_opened`, and
+`test_policy_changes_conflict_while_the_lanes_fill_up` on a real node.
+
+**Cost.** In a nearly full pool, an account's first change locks the price of a lane, up to 32.768 NIL at the default fee (computed). The objection
+above was too strong: with the same funds, a third party can raise the price of the new key's account to four times that.
+
+**Limit.** A change by an earlier release takes a random lane, so it conflicts with no other.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use nilvara_types::{Amount, IssuedCurrency, PublicKey, SigningPolicy};
+use nilvara_types::{Amount, IssuedCurrency, POLICY_LANE, PublicKey, SigningPolicy};
 use serde::{Deserialize, Serialize};
 use serde_with::{DisplayFromStr, serde_as};
 use utoipa::{IntoParams, ToSchema};
@@ -42,8 +42,16 @@ pub struct Account {
     pub lanes: Vec<Lane>,
     /// Whether the ledger is so full that a new lane is impossible, or would lock over half of the unreserved native balance.
     pub should_reuse_lanes: bool,
+    /// The lane whose `next_sequence` a policy change takes, so that concurrent changes conflict.
+    #[serde(default = "get_default_policy_lane")]
+    pub policy_lane: u16,
     #[serde(flatten)]
     pub freshness: Freshness,
+}
+
+/// For the responses of earlier releases.
+fn get_default_policy_lane() -> u16 {
+    POLICY_LANE
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, IntoParams)]

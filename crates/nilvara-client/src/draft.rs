@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use nilvara_api::{Account, Encoded, TransactionStatus, list_legs};
 use nilvara_types::{
-    ApprovalList, Approvals, Genesis, Hash, Operation, PublicKey, SecretKey, SigningPolicy, Transaction,
+    ApprovalList, Approvals, Genesis, Hash, Operation, POLICY_LANE, PublicKey, SecretKey, SigningPolicy, Transaction,
     TransactionBody,
 };
 use rand::seq::IteratorRandom;
@@ -14,8 +14,6 @@ use crate::{Client, Error, FIRST_EXCHANGE_LANE, Offer, VersionedFile, WaitOption
 
 /// For a draft that is signed and sent in the call that prepares it.
 pub(crate) const IMMEDIATE_VALIDITY: Duration = Duration::from_secs(3_600);
-
-const POLICY_LANE: u16 = u16::MAX;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -170,15 +168,10 @@ fn find_signing_account(kind: DraftKind, body: &TransactionBody) -> PublicKey {
     body.find_exchange().filter(|_| kind == DraftKind::Offer).map_or(body.sender, |exchange| exchange.terms.maker)
 }
 
-/// Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`. In a
-/// full ledger, the account's highest lane replaces `POLICY_LANE`.
+/// Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`.
 fn select_policy_slot(account: &Account) -> (u16, u64) {
-    let highest = account.lanes.iter().filter(|view| view.next_sequence > 0).max_by_key(|view| view.lane);
-    match highest {
-        Some(view) if view.lane == POLICY_LANE || account.should_reuse_lanes => (view.lane, view.next_sequence),
-        None if account.should_reuse_lanes => (0, 0),
-        _ => (POLICY_LANE, 0),
-    }
+    let view = account.lanes.iter().find(|view| view.lane == account.policy_lane);
+    (account.policy_lane, view.map_or(0, |view| view.next_sequence))
 }
 
 impl Client {

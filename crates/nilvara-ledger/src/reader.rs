@@ -8,7 +8,7 @@ use std::{
 use foldhash::HashSet;
 use nilvara_types::{
     Amount, Asset, AssetId, Genesis, InvalidKey, IssuedCurrency, LaneKey, NATIVE_ASSET, OpeningBalance, Operation,
-    PublicKey, SigningPolicy, Transaction, TransactionId,
+    POLICY_LANE, PublicKey, SigningPolicy, Transaction, TransactionId,
 };
 use parking_lot::RwLock;
 
@@ -23,7 +23,7 @@ use crate::{
     policy::Policies,
     prefetch::{prefetch_execution, split_batches},
     pricing::{PriceSchedule, StatePrices},
-    tables::{Field, Tables},
+    tables::{CellKey, Field, Tables},
 };
 
 /// One account after the final block at `final_height`.
@@ -161,6 +161,26 @@ impl LedgerReader {
             && tables
                 .find_account(key)
                 .is_some_and(|account| tables.count_unused_prepaid_cells(account, schedule.counts) == 0)
+    }
+
+    /// Returns [`POLICY_LANE`], unless no later block can open that lane for `key`. The account's lanes in the full pool are
+    /// then fixed, and the result is the highest of them, or 0. So policy changes in two different results cannot both settle.
+    pub fn select_policy_lane(&self, key: &PublicKey) -> u16 {
+        let tables = self.tables.read();
+        let schedule = PriceSchedule::from_final_state(&self.genesis, &tables);
+        // The first block can raise the capacity.
+        let is_full = tables.final_height > 0 && schedule.compute_row_price(Pool::SenderCells).is_none();
+        match tables.find_account(key) {
+            Some(account) if is_full && tables.count_unused_prepaid_cells(account, schedule.counts) == 0 => {
+                let find_lane = |key: CellKey| match key.field {
+                    Field::Sequence(lane) if Pool::from_cell(key) == Pool::SenderCells => Some(lane),
+                    _ => None,
+                };
+                let cells = tables.list_cells(account).filter(|cell| cell.final_value > 0);
+                cells.filter_map(|cell| find_lane(cell.get_key())).max().unwrap_or(0)
+            }
+            _ => POLICY_LANE,
+        }
     }
 
     /// Returns the lowest sequence of a lane that no final block has consumed.

@@ -21,6 +21,8 @@ const VERSION_WITH_NONCE: u8 = 2;
 /// Precedes a body of version 1 or 2 that has [`Approvals`].
 const VERSION_WITH_APPROVALS: u8 = 3;
 pub const MAX_OPERATIONS: usize = 256;
+/// The lane in which clients sign policy changes, unless the account can never open it.
+pub const POLICY_LANE: u16 = u16::MAX;
 /// A no-op has one encoded byte but takes as much memory as a transfer, so bytes alone do not bound a block's memory.
 pub const PAYLOAD_BYTES_PER_OPERATION: u64 = 32;
 

@@ -7,7 +7,17 @@ from pathlib import Path
 import pytest
 
 from devnet import create_address, run_command, run_devnet
-from nilvara import Account, PoolUsage, RejectedError, Transfer, UnresolvedError, Wallet
+from nilvara import (
+    Account,
+    Draft,
+    PoolUsage,
+    RejectedError,
+    SecretKey,
+    SigningPolicy,
+    Transfer,
+    UnresolvedError,
+    Wallet,
+)
 from nilvara._encoding import MAX_U64
 from nilvara._operations import NOOP_TAG
 from nilvara.transaction import sign_transaction
@@ -46,3 +56,37 @@ def test_full_ledger_refuses_new_state_and_existing_accounts_still_pay(tmp_path:
         run_command("draft", "transfer", "--account", key.address, "--to", recipient, "--output", draft_file, *payment)
         run_command("draft", "sign", draft_file, "--key", devnet.key_files[0])
         run_command("draft", "submit", draft_file, *node)
+
+
+def test_policy_changes_conflict_while_the_lanes_fill_up(tmp_path: Path) -> None:
+    with run_devnet(tmp_path, 1, "--account-capacity", 8) as devnet:
+        client, (key, filler, *others) = devnet.client, devnet.keys
+        wallet, account, filler_account = (
+            Wallet(client, key),
+            Account(client, key.address),
+            Account(client, filler.address),
+        )
+
+        def open_lanes(sender: SecretKey, lanes: range) -> None:
+            wallet.settle_transactions(
+                sign_transaction(client.genesis, sender, lane, 0, MAX_U64, [NOOP_TAG]) for lane in lanes
+            )
+
+        def prepare_change(sender: SecretKey, index: int) -> Draft:
+            policy = SigningPolicy(1, [sender.address, others[index].address])
+            return Account(client, sender.address).prepare_policy(policy).add_signature(sender)
+
+        # The account keeps 3 NIL and no prepaid cell, so a new lane will cost over half of its funds.
+        open_lanes(key, range(1, 6))
+        wallet.send_transfer(Transfer(filler.address, "NIL", client.get_balances(key.address)["NIL"] - 3))
+        early_change, early_filler_change = prepare_change(key, 0), prepare_change(filler, 0)
+        open_lanes(filler, range(1, 35))
+        assert client.get_prices().sender_cells == PoolUsage(29, 32, Decimal("2.048"))
+        account.submit_draft(prepare_change(key, 1))
+        with pytest.raises(RejectedError, match="conflict"):
+            account.submit_draft(early_change)
+
+        open_lanes(filler, range(35, 37))
+        filler_account.submit_draft(prepare_change(filler, 1))
+        with pytest.raises(UnresolvedError, match="no capacity for the new lane 65535"):
+            filler_account.submit_draft(early_filler_change)

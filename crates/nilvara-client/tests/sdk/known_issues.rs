@@ -1,6 +1,6 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
 
-use nilvara_client::{api::Status, types::SigningPolicy};
+use nilvara_client::api::Status;
 use nilvara_http::test_node::*;
 
 use crate::{TestWallet, WAIT, create_client, get_balance_change, idempotency::finalize_row, open_wallet};
@@ -26,21 +26,6 @@ async fn retry_recognizes_a_process_that_is_still_opening_its_wallet() {
     let delayed = TestWallet::open(&client, 0, retrying.state_directory).await;
     let _ = node.finalize_until(delayed.send_transfer(create_transfer(1, 5), WAIT)).await;
     assert_eq!(get_balance_change(&client, 1, "USD").await, 5, "known issue");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn policy_changes_conflict_even_if_only_one_reuses_a_lane() {
-    let (node, key) = (TestNode::start(), derive_account_key(0));
-    let client = create_client(&[&node]);
-    let mut account = client.get_account(&key.address()).await.unwrap();
-    let mut statuses = Vec::new();
-    for index in [1, 2] {
-        account.should_reuse_lanes = index == 2;
-        let policy = SigningPolicy::new(1, vec![key.address(), derive_address(index)]).unwrap();
-        statuses.push(node.finalize_until(client.replace_policy(&key, &account, policy, WAIT)).await.unwrap().status);
-    }
-    assert_eq!(statuses, [Status::Final, Status::Rejected], "known issue");
 }
 
 #[tokio::test]

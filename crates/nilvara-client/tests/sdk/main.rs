@@ -6,6 +6,7 @@ mod follower;
 mod idempotency;
 mod journal_interleavings;
 mod known_issues;
+mod policy_changes;
 mod proxy;
 mod receipt;
 mod repetitions;

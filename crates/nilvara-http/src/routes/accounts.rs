@@ -58,6 +58,7 @@ pub async fn get_account(
         signing_policy: state.policy.unwrap_or_else(|| SigningPolicy::from_key(address)),
         lanes: lanes.into_values().collect(),
         should_reuse_lanes: context.backend.ledger().should_reuse_lanes(&address),
+        policy_lane: context.backend.ledger().select_policy_lane(&address),
         freshness,
     }))
 }

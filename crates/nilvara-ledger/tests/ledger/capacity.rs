@@ -104,6 +104,22 @@ fn existing_accounts_pay_each_other_in_a_full_ledger() {
 }
 
 #[test]
+fn policy_lane_changes_only_once_the_previous_one_cannot_be_opened() {
+    let mut chain = create_setup().create_chain();
+    let reader = chain.ledger.reader();
+    let list_lanes = || [0, 511, 512].map(|account| reader.select_policy_lane(&derive_key(account)));
+    assert_eq!(list_lanes(), [POLICY_LANE; 3]);
+    fill_state(&mut chain);
+    let expected = [chain.get_account(0).next_sequences.last().unwrap().0, 0, 0];
+    for (sender, guaranteed_lane) in [(0, 31_744), (511, 31_744), (512, 0)] {
+        let noop = create_transaction(sender, POLICY_LANE, 0, &[Operation::Noop]);
+        assert_eq!(chain.admit_one(&noop), Err(AdmissionError::LaneCapacity(POLICY_LANE)));
+        assert_eq!(settle_operations(&mut chain, sender, guaranteed_lane, &[Operation::Noop]), None);
+        assert_eq!(list_lanes(), expected);
+    }
+}
+
+#[test]
 fn guard_in_a_full_ledger_settles_and_still_rejects_a_repeated_payment() {
     let mut chain = create_setup().create_chain();
     fill_state(&mut chain);

@@ -47,13 +47,9 @@ def select_draft_lane(pool: NodePool, address: str) -> int | None:
 
 
 def select_policy_slot(account: Json) -> tuple[int, int]:
-    """Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`.
-
-    In a full ledger, the account's highest lane replaces `POLICY_LANE`.
-    """
-    slots = ((int(view["lane"]), int(view["next_sequence"])) for view in account["lanes"] if view["next_sequence"])
-    slot = max(slots, default=(0, 0))
-    return slot if slot[0] == POLICY_LANE or account["should_reuse_lanes"] else (POLICY_LANE, 0)
+    """Returns the lane and sequence number that make a policy change a compare-and-swap on the state in `account`."""
+    lane = account.get("policy_lane", POLICY_LANE)
+    return lane, next((view["next_sequence"] for view in account["lanes"] if view["lane"] == lane), 0)
 
 
 def compute_expiry_height(pool: NodePool, validity: float) -> int:
