@@ -2,6 +2,8 @@
 
 mod backend;
 mod balances;
+mod chain_clock;
+mod clock_cache;
 mod context;
 mod cursor;
 mod dashboard;

@@ -79,6 +79,7 @@ pub struct TestNode {
     shutdown: CancellationToken,
     is_reporting: Mutex<bool>,
     block_risk: Mutex<BlockRisk>,
+    timestamp_function: Mutex<fn(u64) -> u64>,
 }
 
 impl TestNode {
@@ -150,6 +151,7 @@ impl TestNode {
             shutdown: CancellationToken::new(),
             is_reporting: Mutex::new(true),
             block_risk: Mutex::new(BLOCK_RISK),
+            timestamp_function: Mutex::new(|height| height * 1_000),
         };
         node.start_server();
         node
@@ -229,6 +231,11 @@ impl TestNode {
         *self.block_risk.lock() = risk;
     }
 
+    /// `function` maps the height of each further block to its `timestamp_ms`.
+    pub fn set_timestamp_function(&self, function: fn(u64) -> u64) {
+        *self.timestamp_function.lock() = function;
+    }
+
     pub fn set_report_time(&self, time: std::time::Instant) {
         self.backend.finality.send_modify(|state| state.record_report(time, &self.backend.genesis().parameters));
     }
@@ -274,7 +281,7 @@ impl TestNode {
             version: BLOCK_VERSION,
             height,
             parent,
-            timestamp_ms: height * 1_000,
+            timestamp_ms: self.timestamp_function.lock()(height),
             body_hash: body.compute_hash(),
             payload: built.commitment(),
             next_table_hash: get_next_table(height).map(|table| table.compute_hash()),
