@@ -15,3 +15,13 @@
 `unknown` is the only present status that holds in every continuation. The withdrawal's own id is `final`, and has a receipt.
 
 **Test.** `tests/known_issues/test_withdrawn_offer.py` is expected to fail.
+
+## Why no fix is possible
+
+An offer's id hashes the maker's signature, which a withdrawal does not contain and no node can compute. Let a maker sign offers A and B for
+one slot of the taker, and withdraw A. Both ids have the same lane key and sequence number, and a digest of bytes that no node has seen. A node
+cannot tell which one it is asked for, and B can still settle. So `rejected` for A implies a wrong answer for B. That holds for every stored
+withdrawal of an offer that the maker's address key has signed.
+
+A new operation could include the signature. Its offer would still lack a permanent outcome, because a later block can contain the acceptance or
+a rival, which decides the fee, the position and the reason.

@@ -13,11 +13,11 @@ and names this network in its `nilvara-network-id` header. Any other id is `unkn
 is signed for another network also had `rejected` beside its `invalid_signature`; it is `unknown`.
 
 **Rejected options.** Answering `conflict` only to a submission would turn every accepted loser from `pending` into `unknown`.
-Storing the losers is unpaid state.
+Storing all losers is unpaid state; for the latest, see `bug-http-conflict-loser-unknown-after-restart.md`.
 
 **Test.** `an_unseen_id_is_not_rejected` in `crates/nilvara-http/tests/api/mistakes.rs`.
 
-**Cost.** About 7 MB (computed). After a restart, or on a node that never received the loser, a look-up by id alone gives `unknown`
+**Cost.** About 7 MB (computed). On a node that never received the loser, a look-up by id alone gives `unknown`
 with `conflicting_id` where it gave `rejected`. A program that sets `are_computed` must add the header, or resend.
 
 **What remains.** A client that names the network in the header is believed.

@@ -17,7 +17,7 @@ use nilvara_types::{
 };
 use tokio::sync::watch;
 
-/// No method but [`Self::read_opening_balances`] may block: the server calls them on its runtime threads.
+/// No method but [`Self::read_opening_balances`] and [`Self::save_dropped_ids`] may block: the server calls them on its runtime threads.
 pub trait Backend: Send + Sync + 'static {
     fn genesis(&self) -> &Genesis;
 
@@ -30,6 +30,9 @@ pub trait Backend: Send + Sync + 'static {
 
     /// The ledger finalizes a block only after the store has committed it.
     fn ledger(&self) -> &LedgerReader;
+
+    /// Makes [`LedgerReader::is_dropped`] hold after a restart for the ids for which it holds now.
+    fn save_dropped_ids(&self);
 
     /// The state advances only after the ledger has finalized the block. The store and the ledger can be far ahead of it
     /// while the node is syncing. The server reports nothing that derives from a block above it.

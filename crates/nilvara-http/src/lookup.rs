@@ -169,6 +169,11 @@ pub async fn find_records(context: &Arc<Context>, ids: &[TransactionId]) -> Resu
             let was_pending = matches!(records[index], Record::Pending { .. });
             records[index] = read_outcome(context, &id, was_pending || context.backend.ledger().is_dropped(&id))?;
         }
+        let is_seen_loser =
+            |record: &Record| matches!(record, Record::Outcome(Outcome { conflicting_id: Some(_), is_seen: true, .. }));
+        if records.iter().any(is_seen_loser) {
+            context.backend.save_dropped_ids();
+        }
         Ok(records)
     };
     let records = context.run_blocking(Pool::PointReads, read_outcomes).await?;

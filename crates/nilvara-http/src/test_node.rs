@@ -419,6 +419,9 @@ impl Backend for TestBackend {
         &self.ledger
     }
 
+    /// The ledger outlives every restart of the server.
+    fn save_dropped_ids(&self) {}
+
     fn watch_finality(&self) -> watch::Receiver<FinalityState> {
         self.finality.subscribe()
     }

@@ -35,6 +35,7 @@ mod value_capture;
 
 pub use admission::{Admission, AdmissionError, MempoolLimits, Origin, estimate_memory};
 pub use block_tree::ExecutedPayload;
+pub use dropped_ids::MAX_DROPPED_ID_COUNT;
 pub use error::{GenesisError, InclusionError, PayloadError, SnapshotError};
 pub use ledger::{BuiltPayload, Ledger};
 pub use mempool::{MempoolUsage, PendingTransaction};

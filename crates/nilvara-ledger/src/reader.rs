@@ -202,6 +202,16 @@ impl LedgerReader {
         self.mempool.write().dropped_ids.insert(id);
     }
 
+    /// Returns the ids for which [`Self::is_dropped`] holds, oldest first.
+    pub fn list_dropped_ids(&self) -> Vec<TransactionId> {
+        self.mempool.read().dropped_ids.list_latest_ids(usize::MAX)
+    }
+
+    /// Returns those of [`Self::list_dropped_ids`] that were dropped since the last call.
+    pub fn take_new_dropped_ids(&self) -> Vec<TransactionId> {
+        self.mempool.write().dropped_ids.take_new_ids()
+    }
+
     /// Returns the pending transactions of one slot, in no order.
     pub fn list_slot_candidates(&self, lane_key: LaneKey, sequence: u64) -> Vec<Transaction> {
         self.mempool.read().list_slot_candidates((lane_key, sequence))

@@ -15,6 +15,7 @@ use tokio::sync::{oneshot, watch};
 
 use crate::{
     context::Context,
+    dropped_id_file::DroppedIdFile,
     metrics::encode_metrics,
     verifier::{Submission, Submitter},
 };
@@ -25,6 +26,7 @@ const RECHECK_TIMEOUT: Duration = Duration::from_millis(500);
 pub struct NodeBackend {
     pub context: Arc<Context>,
     pub network: Network,
+    pub dropped_id_file: DroppedIdFile,
     /// Whether the key has retired with this data directory. An earlier backup lacks blocks, and stays `syncing`.
     pub is_retired: bool,
 }
@@ -117,6 +119,10 @@ impl Backend for NodeBackend {
 
     fn ledger(&self) -> &LedgerReader {
         &self.context.ledger
+    }
+
+    fn save_dropped_ids(&self) {
+        self.dropped_id_file.save_new_ids();
     }
 
     fn watch_finality(&self) -> watch::Receiver<FinalityState> {

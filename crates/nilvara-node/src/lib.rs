@@ -5,6 +5,7 @@ mod boundary_table;
 mod consensus_worker;
 mod context;
 mod disk_monitor;
+mod dropped_id_file;
 mod engine_launcher;
 mod key_state;
 mod ledger_worker;

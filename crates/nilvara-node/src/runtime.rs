@@ -22,6 +22,7 @@ use crate::{
     consensus_worker::{ConsensusTask, ConsensusWorker},
     context::Context,
     disk_monitor::monitor_disk_space,
+    dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
     ledger_worker::LedgerWorker,
     recovery::recover_state,
@@ -238,7 +239,14 @@ pub fn run_node(
     }
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
-    let backend = NodeBackend { context: context.clone(), network: network.clone(), is_retired: has_retired_log };
+    let dropped_id_file =
+        DroppedIdFile::open(&config.data_directory, context.genesis.compute_network_id(), context.ledger.clone());
+    let backend = NodeBackend {
+        context: context.clone(),
+        network: network.clone(),
+        dropped_id_file,
+        is_retired: has_retired_log,
+    };
     let result = runtime.block_on(serve_until_stopped(backend.into(), failure_receiver));
     network.stop();
     runtime.shutdown_background();

@@ -22,6 +22,7 @@ pub async fn maintain_caches(context: Arc<Context>) {
     while finality.wait_for(|state| state.height > progress.sampled_height).await.is_ok() {
         let context = context.clone();
         let update_caches = move || {
+            context.backend.save_dropped_ids();
             // An error is already logged, and queries fall back to the blocks.
             let _ = progress.update_caches(&context);
             progress

@@ -78,6 +78,7 @@ pub async fn submit_transactions(State(context): SharedContext, body: RequestBod
     let submissions =
         submissions.map(|((transaction, answer), record)| Submission { transaction, error: answer.err(), record });
     let submissions = verify_remaining_signatures(&context, submissions.collect()).await?;
+    record_losers(&context, &submissions).await?;
     let results: Vec<_> = submissions.into_iter().map(|submission| submission.into_status(&context)).collect();
 
     let refusal_count = results.iter().filter(|result| result.error.is_some()).count();
@@ -211,6 +212,24 @@ async fn verify_remaining_signatures(
     context.run_blocking(Pool::Scans, verify_signatures).await
 }
 
+/// Makes later look-ups of the verified transactions that have lost a conflict report it.
+async fn record_losers(context: &Arc<Context>, submissions: &[Submission]) -> Result<()> {
+    let losers = submissions.iter().filter(|submission| {
+        submission.get_refusal().is_none()
+            && matches!(submission.record, Record::Outcome(Outcome { is_seen: false, .. }))
+    });
+    let ids = Vec::from_iter(losers.map(|submission| *submission.transaction.id()));
+    if ids.is_empty() {
+        return Ok(());
+    }
+    let save_ids = move |context: &Context| {
+        ids.into_iter().for_each(|id| context.backend.ledger().record_dropped(id));
+        context.backend.save_dropped_ids();
+        Ok(())
+    };
+    context.run_blocking(Pool::PointReads, save_ids).await
+}
+
 impl Submission {
     /// Returns the error to report. A transaction that is already pending or final is not refused, unless its
     /// signature is invalid.
@@ -233,8 +252,6 @@ impl Submission {
         let (id, mut record) = (*self.transaction.id(), self.record);
         if error.is_some() {
             record = record.hide_unseen_conflict();
-        } else if matches!(record, Record::Outcome(Outcome { is_seen: false, .. })) {
-            context.backend.ledger().record_dropped(id);
         }
         TransactionStatus { error, ..record.to_status(context, id) }
     }

@@ -3,7 +3,6 @@
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-import pytest
 import urllib3
 from processes import start_process, stop_process
 
@@ -17,7 +16,6 @@ def get_status(url: str, transaction_id: str) -> str | None:
     return None
 
 
-@pytest.mark.xfail(reason="a node keeps the ids of transactions that are in no block only in memory")
 def test_loser_of_a_conflict_stays_rejected_after_a_restart(tmp_path: Path) -> None:
     with run_devnet(tmp_path) as devnet, ExitStack() as stack:
         genesis, url, node = devnet.client.genesis, devnet.urls[0], devnet.nodes[0]
