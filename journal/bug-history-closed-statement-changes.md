@@ -37,7 +37,7 @@ timestamps. Its state is cached every 256 heights, which also carries it past pr
 **Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours`, `pruning_and_fetching_old_blocks_give_no_second_closed_boundary`.
 
 **Cost.** An outage looks like a run of false timestamps, so periods close later after one. On `fast`, each minute of a majority with false
-timestamps can end a period up to 31 minutes early (computed). The first query after an upgrade reads every block summary that the background task
+timestamps can end a period up to 31 minutes early (computed), and without a limit in the first 128 blocks, which cannot be told from a late launch. The first query after an upgrade reads every block summary that the background task
 has not reached. A node needs the blocks from a multiple of 256 heights before the period's end.
 
 ## Why no fix is possible

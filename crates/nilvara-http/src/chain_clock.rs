@@ -197,7 +197,7 @@ mod tests {
     fn a_run_of_false_timestamps_does_not_affect_much_later_periods() {
         for false_timestamp_ms in [0, u64::MAX] {
             let read_timestamp =
-                |height| Ok(if (1..100).contains(&height) { false_timestamp_ms } else { height * INTERVAL_MS });
+                |height| Ok(if (100..200).contains(&height) { false_timestamp_ms } else { height * INTERVAL_MS });
             let boundary = find_boundary(1..=1_000, 900 * INTERVAL_MS, &read_timestamp).unwrap();
             assert_eq!(boundary, Some(Boundary { height: 899, closing_height: Some(902) }));
         }

@@ -55,11 +55,14 @@ fn create_clock(context: &Context, heights: RangeInclusive<u64>) -> ChainClock<i
     ChainClock::new(heights, context.backend.genesis().parameters.block_interval_ms, read_timestamp)
 }
 
-/// Ignores a state that was computed before the node fetched the blocks from `first_height` on.
+/// Ignores a state that derives from fewer blocks than the node has held by now.
 fn read_cached_state(context: &Context, first_height: u64, span_count: u64) -> Option<ClockState> {
-    let state: ClockState =
-        context.backend.store().read_span_value(VALUE_KIND, &get_span(span_count * SPAN_LENGTH, SPAN_LENGTH))?;
-    (state.origin_height <= first_height).then_some(state)
+    let read_state = |count| {
+        context.backend.store().read_span_value::<ClockState>(VALUE_KIND, &get_span(count * SPAN_LENGTH, SPAN_LENGTH))
+    };
+    let first_state = read_state(first_height / SPAN_LENGTH + 1);
+    let origin_height = first_state.map_or(first_height, |state| state.origin_height.min(first_height));
+    read_state(span_count).filter(|state| state.origin_height <= origin_height)
 }
 
 /// Returns the state after `span_count` spans, or the initial state if that is later.

@@ -12,7 +12,7 @@ from nilvara import SecretKey, Transfer, UnresolvedError, Wallet
 
 def test_unfunded_transfer_is_unresolved_and_settles_once_after_the_funding(devnet: Devnet, tmp_path: Path) -> None:
     key_file, recipient = tmp_path / "empty.key", create_address()
-    run_command("key", "generate", "--output", key_file)
+    run_command("key", "generate", key_file)
     key, funder = SecretKey.from_file(key_file), Wallet(devnet.client, devnet.keys[0], lane=402)
     with pytest.raises(UnresolvedError, match="native balance is 0") as failure:
         Wallet(devnet.client, key, lane=1).send_transfer(Transfer(create_address(), "USD", 1))
