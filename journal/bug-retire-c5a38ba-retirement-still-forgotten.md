@@ -16,5 +16,12 @@ A start on a successor writes the record for every key of its log.
 
 **Cost.** For such a key, [a wrong inference](bug-retire-same-name-successor-retires-live-key.md) needs only a restart, and no restore.
 
-**Limit.** This release must have opened the successor's directory, or the retired one, with the same `key-state`. The changelog has the upgrade step.
+**A successor that is not upgraded yet.** Each start looks for successors of format 2 beside the key, the genesis file and the data directory, where
+the manual creates them (`a_founder_of_a_successor_that_only_c5a38ba_has_run_is_retired_in_an_empty_directory`).
+
+## Why no fix is possible
+
+For a successor elsewhere: `retire` of `c5a38ba` changes only the data directory and writes a report to a path of the operator's choice. With an empty
+or earlier directory, every file that the configuration leads to is the same as if the key had never retired, and the returning lost nodes know
+nothing of it. A key that has only lost its disk must sign again. The changelog has the upgrade step, and
 `a_key_is_retired_before_the_upgrade_of_its_successor_directory` is expected to fail.

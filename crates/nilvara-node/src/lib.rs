@@ -31,7 +31,7 @@ pub use key_state::list_key_state_directories;
 use nilvara_consensus::{Consensus, Engine, EngineSetup, Now};
 pub use nilvara_network::ActionHook;
 pub use runtime::run_node;
-pub use successor::{CertifiedRange, RetirementReport, StoppedNode, Successor};
+pub use successor::{CertifiedRange, RestartRequest, RetirementReport, StoppedNode, Successor};
 
 /// Creates the consensus participant, at start-up and again after the node has installed a snapshot.
 pub type EngineFactory = Box<dyn Fn(EngineSetup, Now) -> anyhow::Result<Box<dyn Engine>> + Send>;

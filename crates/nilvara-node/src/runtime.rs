@@ -28,6 +28,7 @@ use crate::{
     recovery::recover_state,
     storage_worker::{StorageTask, StorageWorker},
     stored_history::StoredHistory,
+    successor::wait_for_restart,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
     upgrade::{LegacyRecord, UpgradeWorker, open_store},
@@ -140,10 +141,11 @@ pub fn run_node(
     let has_retired_log = LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired())
         || store.has_logged_retirement();
     recovered.is_retired |= has_retired_log;
-    if let Some(path) = store.get_successor_path() {
+    if let Some(inferred) = store.get_inferred_retirement() {
         tracing::warn!(
-            "the key counts as retired, because {} records that it has run on a newer successor with this network's name",
-            path.display()
+            "the key counts as retired, because {} records that it has run on a newer successor with this network's name; \
+             that ends if this network commits a newer block",
+            inferred.path.display()
         );
     }
     let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
@@ -200,6 +202,7 @@ pub fn run_node(
     let launcher = EngineLauncher { create_engine, setup, conflict };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
     let ledger = LedgerWorker::new(context.clone(), network.clone(), state.ledger, state.snapshots);
+    let restart_request = wait_for_restart(&store);
     let storage = StorageWorker::new(context.clone(), network.clone(), store);
 
     let (failures, failure_receiver) = mpsc::unbounded_channel();
@@ -238,6 +241,8 @@ pub fn run_node(
         spawn_worker("upgrade", &failures, move || upgrade.run_upgrade(&network, &runtime))?;
     }
     runtime.spawn(serve_requests(context.clone(), network.clone(), request_receiver));
+    let restart_sender = failures.clone();
+    runtime.spawn(async move { restart_request.await.map(|request| restart_sender.send(request.into())) });
     runtime.spawn(monitor_disk_space(config.data_directory.clone(), min_free_bytes));
     let dropped_id_file =
         DroppedIdFile::open(&config.data_directory, context.genesis.compute_network_id(), context.ledger.clone());

@@ -182,7 +182,7 @@ mod tests {
             }
             let (store, recovered) = open_network(root, "data", &create_genesis(), &KEYS[0]);
             assert_eq!(recovered.is_retired, expected);
-            assert_eq!(store.get_successor_path().is_some_and(Path::is_file), expected);
+            assert_eq!(store.get_inferred_retirement().is_some_and(|inferred| inferred.path.is_file()), expected);
         }
     }
 
@@ -196,6 +196,50 @@ mod tests {
         for _ in 0..2 {
             let recovered = open_store(root, "data", None).unwrap();
             assert!(recovered.is_retired && recovered.is_disk_trusted);
+        }
+    }
+
+    fn commit_first_block(path: &Path, timestamp_ms: u64) -> Log {
+        let parent = create_genesis().build_block();
+        let header = BlockHeader { height: 1, parent: parent.hash(), timestamp_ms, ..parent.header().clone() };
+        let statement = Statement {
+            epoch: 0,
+            boundary: parent.hash(),
+            height: 1,
+            block: header.compute_hash(),
+            phase: Phase::Commit,
+        };
+        let block = Block::from_header(header.clone()).into();
+        let executed = ExecutedBlock { block, payload: Default::default(), rejections: Default::default() };
+        let certificate = Certificate { statement, signatures: Default::default() };
+        let proof = FinalityProof { headers: vec![header], certificate };
+        let mut log = Log::open(path.join(LOG_DIRECTORY), create_genesis().compute_network_id()).unwrap();
+        log.append_finalization(&[(executed, BlockRisk { vote_risk: None, signer_risk: 0.0 })], &proof).unwrap();
+        log.segment.commit_group().unwrap();
+        log
+    }
+
+    #[test]
+    fn a_successor_retires_no_key_from_a_network_that_has_committed_a_block_since_its_founding() {
+        // The first block is newer than the successor's last one, as after `--allow-lost-finality`.
+        for (timestamp_ms, expected) in [(2, true), (1 << 42, false)] {
+            for is_damaged in [false, true] {
+                let directory = tempfile::tempdir().unwrap();
+                let (root, successor) =
+                    (directory.path(), create_successor(Genesis { timestamp_ms: 1, ..create_genesis() }));
+                create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
+                drop(commit_first_block(&root.join("data"), timestamp_ms));
+                drop(open_network(root, "successor", &successor, &KEYS[0]));
+                if is_damaged {
+                    let hash = successor.find_predecessor_hash().unwrap();
+                    fs::write(root.join(format!("keys/{hash}.predecessor")), "damaged").unwrap();
+                    assert_eq!(open_store(root, "data", None).unwrap().is_retired, expected);
+                    fs::write(get_marker_directory(root, &successor).join("successor"), "damaged").unwrap();
+                }
+                let recovered = open_store(root, "data", None).unwrap();
+                assert_eq!((recovered.is_retired, recovered.is_disk_trusted), (expected, true));
+                assert!(!open_network(root, "successor", &successor, &KEYS[0]).1.is_retired);
+            }
         }
     }
 
@@ -240,21 +284,7 @@ mod tests {
         drop(open_network(root, "data", &genesis, &PublicKey([9; 32])));
         fs::write(path.join(FORMAT_FILE), "nilvara-storage 1\n").unwrap();
         let timestamp_ms = crate::read_legacy_creation_time_ms(&path).unwrap().unwrap() + 1;
-        let parent = genesis.build_block();
-        let header = BlockHeader { height: 1, parent: parent.hash(), timestamp_ms, ..parent.header().clone() };
-        let statement = Statement {
-            epoch: 0,
-            boundary: parent.hash(),
-            height: 1,
-            block: header.compute_hash(),
-            phase: Phase::Commit,
-        };
-        let block = Block::from_header(header.clone()).into();
-        let executed = ExecutedBlock { block, payload: Default::default(), rejections: Default::default() };
-        let certificate = Certificate { statement, signatures: Default::default() };
-        let proof = FinalityProof { headers: vec![header], certificate };
-        let mut log = Log::open(path.join(LOG_DIRECTORY), genesis.compute_network_id()).unwrap();
-        log.append_finalization(&[(executed, BlockRisk { vote_risk: None, signer_risk: 0.0 })], &proof).unwrap();
+        let mut log = commit_first_block(&path, timestamp_ms);
         for key in KEYS {
             log.segment.append_record(RecordKind::LegacySigningState, &encode(&(key, vec![1_u8]))).unwrap();
         }

@@ -38,6 +38,7 @@ pub use archive::ArchiveWriter;
 pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, read_legacy_creation_time_ms};
 pub use error::{Result, StorageError};
 pub use first_start::initialize_signing_state;
+pub use lineage::{InferredRetirement, record_legacy_successor};
 pub use model::*;
 pub use nilvara_types::SnapshotMetadata;
 pub use reader::StoreReader;

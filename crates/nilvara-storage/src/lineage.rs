@@ -3,14 +3,15 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::SystemTime,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Genesis, Hash, NetworkId};
+use nilvara_types::{Genesis, Hash, NetworkId, PublicKey};
 
 use crate::{
     Result,
-    directory::create_directory,
+    directory::{IDENTITY_DIRECTORY, create_directory, has_previous_format, list_files},
     error::PathContext,
     identity::KeyState,
     record::{read_optional_value_file, write_value_file},
@@ -28,6 +29,22 @@ struct PredecessorRecord {
     predecessor_hash: Option<Hash>,
 }
 
+/// A retirement that only a `successor` file suggests. Release c5a38ba records neither the retirement nor the successor's
+/// predecessor beside the key, so the successor may continue another network of the same name.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct InferredRetirement {
+    founding_time_ms: u64,
+    pub path: PathBuf,
+}
+
+impl InferredRetirement {
+    /// A successor extends every committed block of its predecessor. So it has not replaced a network that has committed a
+    /// block after its founding.
+    pub fn is_refuted_by(&self, committed_timestamp_ms: u64) -> bool {
+        committed_timestamp_ms > self.founding_time_ms
+    }
+}
+
 fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
     fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()).with_path(directory)
 }
@@ -36,12 +53,48 @@ fn list_entries(directory: &Path) -> Result<Vec<PathBuf>> {
 struct SuccessorRecord {
     /// Of the genesis, and so of the predecessor's last block.
     timestamp_ms: u64,
-    name: String,
+    /// `None` if the file is damaged.
+    name: Option<String>,
+    /// A Unix time at which the successor existed, so its founders had retired.
+    founding_time_ms: u64,
     /// Orders the key's first starts. `None` if the network already had blocks in the data directory.
     start_index: Option<u64>,
 }
 
+pub fn to_unix_ms(time: SystemTime) -> u64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+}
+
+/// Records the successor `genesis` for `key` if release c5a38ba has run it in `data_directory`, with `key` as a founder or
+/// as its key. Only reads that directory.
+pub fn record_legacy_successor(
+    key_state_directory: &Path,
+    key: &PublicKey,
+    genesis: &Genesis,
+    data_directory: &Path,
+    founding_time: SystemTime,
+) -> Result<()> {
+    let has_key = genesis.founders.iter().any(|founder| founder.key == *key)
+        || list_files(&data_directory.join(IDENTITY_DIRECTORY), &key.to_string()).is_ok_and(|paths| !paths.is_empty());
+    if !has_key || !has_previous_format(data_directory) {
+        return Ok(());
+    }
+    let state = KeyState::open_unlocked(key_state_directory, key, genesis.compute_network_id())?;
+    state.record_successor(genesis, false, &[to_unix_ms(founding_time)])
+}
+
 impl SuccessorRecord {
+    /// A damaged file counts as a successor of any name, from the time at which it was written.
+    fn read_file(path: &Path) -> Result<Option<Self>> {
+        match read_optional_value_file(path) {
+            Err(error) if error.is_damage() => {
+                let time_ms = to_unix_ms(fs::metadata(path).and_then(|metadata| metadata.modified()).with_path(path)?);
+                Ok(Some(Self { timestamp_ms: time_ms, founding_time_ms: time_ms, ..Self::default() }))
+            }
+            result => result,
+        }
+    }
+
     fn is_later_than(&self, other: &Self) -> bool {
         match self.start_index.zip(other.start_index) {
             Some((index, other_index)) => index > other_index,
@@ -65,12 +118,15 @@ impl KeyState {
         write_value_file(&self.get_predecessor_path(last_hash), &PredecessorRecord { network_id, predecessor_hash })
     }
 
-    /// Returns the id of the first network in the lineage of `genesis`, or `None` if a link has no record.
+    /// Returns the id of the first network in the lineage of `genesis`, or `None` if a link has no readable record.
     fn find_first_network(&self, genesis: &Genesis) -> Result<Option<NetworkId>> {
         let (network_id, predecessor_hash) = (genesis.compute_network_id(), genesis.find_predecessor_hash());
         let mut record = Some(PredecessorRecord { network_id, predecessor_hash });
         while let Some(hash) = record.as_ref().and_then(|record| record.predecessor_hash) {
-            record = read_optional_value_file(&self.get_predecessor_path(&hash))?;
+            record = match read_optional_value_file(&self.get_predecessor_path(&hash)) {
+                Err(error) if error.is_damage() => None,
+                result => result?,
+            };
         }
         Ok(record.map(|record| record.network_id))
     }
@@ -92,51 +148,63 @@ impl KeyState {
             |path: &&PathBuf| **path != self.directory && path.is_dir() && get_key(path) == get_key(&self.directory);
         let read_record = |directory: &PathBuf| {
             let path = directory.join(SUCCESSOR_FILE);
-            Some(read_optional_value_file(&path).transpose()?.map(|record| (path, record)))
+            Some(SuccessorRecord::read_file(&path).transpose()?.map(|record| (path, record)))
         };
         directories.iter().filter(is_other).filter_map(read_record).collect()
     }
 
-    pub fn record_successor(&self, genesis: &Genesis, is_first_start: bool) -> Result<()> {
+    /// `times_ms` are Unix times of the successor's files or blocks.
+    pub fn record_successor(&self, genesis: &Genesis, is_first_start: bool, times_ms: &[u64]) -> Result<()> {
         let path = self.directory.join(SUCCESSOR_FILE);
-        if genesis.find_predecessor_hash().is_none() || path.try_exists().with_path(&path)? {
+        if genesis.find_predecessor_hash().is_none()
+            || SuccessorRecord::read_file(&path)?.is_some_and(|record| record.name.is_some())
+        {
             return Ok(());
         }
         create_directory(&self.directory)?;
-        let start_index = is_first_start.then_some(self.read_other_successors()?.len() as u64);
-        write_value_file(
-            &path,
-            &SuccessorRecord { timestamp_ms: genesis.timestamp_ms, name: genesis.name.clone(), start_index },
-        )
+        // An earlier time is that of a reused volume, or of a slow clock.
+        let later_times_ms = times_ms.iter().copied().filter(|time_ms| *time_ms > genesis.timestamp_ms);
+        let record = SuccessorRecord {
+            timestamp_ms: genesis.timestamp_ms,
+            name: Some(genesis.name.clone()),
+            founding_time_ms: later_times_ms.fold(to_unix_ms(SystemTime::now()).max(genesis.timestamp_ms), u64::min),
+            start_index: is_first_start.then_some(self.read_other_successors()?.len() as u64),
+        };
+        write_value_file(&path, &record)
     }
 
-    /// Returns the name of a later network of the same base name on which the key has run.
+    /// Returns the name of a later network of the same base name on which the key has run, or the path of a damaged record.
     pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
-        Ok(self.list_successors(genesis)?.into_iter().next().map(|(_, record)| record.name))
+        let successor = self.list_successors(genesis)?.into_iter().next();
+        Ok(successor.map(|(path, record)| record.name.unwrap_or_else(|| path.display().to_string())))
     }
 
-    /// Returns the record of such a network that the timestamps confirm. It implies a retirement, which release c5a38ba
-    /// records only in the log.
-    pub fn find_newer_successor(&self, genesis: &Genesis) -> Result<Option<PathBuf>> {
+    /// Returns the last founded of such networks that the timestamps confirm.
+    pub fn infer_retirement(&self, genesis: &Genesis) -> Result<Option<InferredRetirement>> {
         let min_timestamp_ms = genesis.timestamp_ms.saturating_add(genesis.find_predecessor_hash().is_some().into());
-        let mut successors = self.list_successors(genesis)?.into_iter();
-        Ok(successors.find(|(_, record)| record.timestamp_ms >= min_timestamp_ms).map(|(path, _)| path))
+        Ok((self.list_successors(genesis)?.into_iter())
+            .filter(|(_, record)| record.timestamp_ms >= min_timestamp_ms)
+            .map(|(path, record)| InferredRetirement { path, founding_time_ms: record.founding_time_ms })
+            .max())
     }
 
     /// Omits a successor of the same base name only if both lineages are recorded, and have different first networks.
     fn list_successors(&self, genesis: &Genesis) -> Result<Vec<(PathBuf, SuccessorRecord)>> {
-        let own_record = read_optional_value_file(&self.directory.join(SUCCESSOR_FILE))?;
+        let own_record = SuccessorRecord::read_file(&self.directory.join(SUCCESSOR_FILE))?;
         let own_record =
             own_record.unwrap_or(SuccessorRecord { timestamp_ms: genesis.timestamp_ms, ..Default::default() });
         let get_base_name =
             |name: &str| Genesis { name: name.into(), ..genesis.clone() }.format_successor_name(&Hash::ZERO);
         let is_successor = |record: &SuccessorRecord| {
             (genesis.find_predecessor_hash().is_none() || record.is_later_than(&own_record))
-                && get_base_name(&record.name) == get_base_name(&genesis.name)
+                && record.name.as_ref().is_none_or(|name| get_base_name(name) == get_base_name(&genesis.name))
         };
         let mut successors = Vec::new();
         for (path, record) in self.read_other_successors()?.into_iter().filter(|(_, record)| is_successor(record)) {
-            let other_id = self.find_first_network(&Genesis { name: record.name.clone(), ..genesis.clone() })?;
+            let other_id = match record.name.clone() {
+                Some(name) => self.find_first_network(&Genesis { name, ..genesis.clone() })?,
+                None => None,
+            };
             if self.find_first_network(genesis)?.zip(other_id).is_none_or(|(id, other_id)| id == other_id) {
                 successors.push((path, record));
             }
@@ -147,7 +215,7 @@ impl KeyState {
 
 #[cfg(test)]
 mod tests {
-    use nilvara_types::{Profile, PublicKey};
+    use nilvara_types::Profile;
 
     use super::*;
 
@@ -188,7 +256,7 @@ mod tests {
                     timestamp_ms,
                     ..first.clone()
                 };
-                open_state(&genesis).record_successor(&genesis, stored_height == 0).unwrap();
+                open_state(&genesis).record_successor(&genesis, stored_height == 0, &[]).unwrap();
                 genesis
             });
             let has_successor = |genesis| open_state(genesis).find_successor_name(genesis).unwrap().is_some();

@@ -14,6 +14,7 @@ use crate::{
     directory::{IDENTITY_DIRECTORY, read_legacy_creation_time_ms},
     first_start::is_original,
     identity::{KeyState, MarkerRecord},
+    lineage::InferredRetirement,
     log::{Log, LogState},
 };
 
@@ -119,8 +120,8 @@ pub struct Signers {
     /// Whether the signing state covers every signature of these keys, or itself records that it may not.
     pub is_trusted: bool,
     pub is_retired: bool,
-    /// The `successor` file from which `is_retired` is inferred.
-    pub successor_path: Option<PathBuf>,
+    /// The cause of `is_retired`, unless the retirement is recorded.
+    pub inferred_retirement: Option<InferredRetirement>,
     /// Whether the directory has format 1 and a block that is newer than itself, which no copy of a stopped node has.
     pub is_legacy_original: bool,
 }
@@ -176,7 +177,7 @@ impl Signers {
             key_states: Vec::new(),
             is_trusted: !drops_state,
             is_retired: false,
-            successor_path: None,
+            inferred_retirement: None,
             is_legacy_original,
         };
         for (index, (key, state)) in keys.into_iter().zip(states).enumerate() {
@@ -199,10 +200,12 @@ impl Signers {
         }
         for (_, state) in &signers.key_states {
             if !signers.is_retired && (!signers.is_trusted || state.has_legacy_use()?) {
-                signers.successor_path = state.find_newer_successor(genesis)?;
-                signers.is_retired = signers.successor_path.is_some();
+                let inferred = (state.infer_retirement(genesis)?)
+                    .filter(|inferred| !inferred.is_refuted_by(last_timestamp_ms.unwrap_or(0)));
+                signers.inferred_retirement = signers.inferred_retirement.max(inferred);
             }
         }
+        signers.is_retired |= signers.inferred_retirement.is_some();
         Ok(signers)
     }
 

@@ -3,6 +3,7 @@
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
+    time::SystemTime,
 };
 
 use crossbeam_channel::Sender;
@@ -22,6 +23,7 @@ use crate::{
     identity::KeyState,
     index::Index,
     index_maintenance::IndexWriter,
+    lineage::{InferredRetirement, to_unix_ms},
     log::{Log, ReportingState, initialize_log},
     record::write_value_file,
     segment::LOG_EXTENSION,
@@ -166,12 +168,21 @@ impl Store {
 
     /// Records a successor network for the configured keys, and beside them for every other key of the log.
     fn record_successor(&self, genesis: &Genesis) -> Result<()> {
+        if genesis.find_predecessor_hash().is_none() {
+            return Ok(());
+        }
         let Signers { key_states, record, .. } = &self.signers;
         let network_id = genesis.compute_network_id();
+        // A moved directory is newer than its blocks, and a pruned one older.
+        let birth_time = self.directory.path.metadata().and_then(|metadata| metadata.created());
+        let block_times_ms = ([1, self.reader.get_first_contiguous_height()].into_iter())
+            .filter_map(|height| Some(self.reader.read_summary(height).ok()?.into_option()?.timestamp_ms));
+        let times_ms = Vec::from_iter(block_times_ms.chain(birth_time.map(to_unix_ms)));
         for (_, state) in key_states {
-            state.record_successor(genesis, self.log.state.stored_height == 0)?;
+            state.record_successor(genesis, self.log.state.stored_height == 0, &times_ms)?;
             for key in record.keys.keys().filter(|key| key_states.iter().all(|(configured, _)| configured != *key)) {
-                KeyState::open_unlocked(state.get_root(), key, network_id)?.record_successor(genesis, false)?;
+                let other_state = KeyState::open_unlocked(state.get_root(), key, network_id)?;
+                other_state.record_successor(genesis, false, &times_ms)?;
             }
         }
         Ok(())
@@ -182,9 +193,9 @@ impl Store {
         self.signers.key_states.iter().try_for_each(|(_, state)| state.record_predecessor(genesis, last_hash))
     }
 
-    /// Returns the `successor` file from which the key's retirement is inferred, unless the retirement is recorded.
-    pub fn get_successor_path(&self) -> Option<&Path> {
-        self.signers.successor_path.as_deref()
+    /// Returns why the key counts as retired, unless its retirement is recorded.
+    pub fn get_inferred_retirement(&self) -> Option<&InferredRetirement> {
+        self.signers.inferred_retirement.as_ref()
     }
 
     /// Stores a changed replacement, and gives trusted keys their markers. The mark of a new key then ends.

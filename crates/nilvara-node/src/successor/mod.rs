@@ -7,6 +7,7 @@
 mod founders;
 mod old_history;
 mod report;
+mod restart;
 mod retirement;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ use nilvara_types::{
 };
 use report::Rank;
 pub use report::{CertifiedRange, RetirementReport};
+pub use restart::{RestartRequest, wait_for_restart};
 
 use crate::{
     boundary_table::compute_next_table, key_state::list_key_state_directories, recovery::recover_state,

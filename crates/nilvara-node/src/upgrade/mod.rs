@@ -6,6 +6,7 @@ mod agreement;
 mod exchange;
 mod legacy;
 mod legacy_disk;
+mod legacy_successors;
 mod legacy_weights;
 #[cfg(test)]
 pub mod tests;

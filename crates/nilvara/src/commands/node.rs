@@ -9,7 +9,7 @@ use std::{
 };
 
 use nilvara_config::NodeConfig;
-use nilvara_node::{ActionHook, EngineFactory};
+use nilvara_node::{ActionHook, EngineFactory, RestartRequest};
 use nilvara_storage::{StorageError, read_available_bytes};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_appender::non_blocking::NonBlockingBuilder;
@@ -45,6 +45,11 @@ pub fn run(
         .init();
     let config = edit_config(NodeConfig::read(&arguments.config)?);
     if let Err(error) = nilvara_node::run_node(config.clone(), create_engine, action_hook) {
+        if error.is::<RestartRequest>() {
+            tracing::warn!("{error}");
+            drop(flush_guard);
+            return restart_process();
+        }
         // A direct write to a full pipe would keep the failed process alive.
         writer.write_all(format!("error: {error:#}\n").as_bytes())?;
         // A node that prunes for space frees it only while it runs, so it must not wait.
@@ -80,6 +85,10 @@ async fn restart_with_space(config: &NodeConfig) -> anyhow::Result<()> {
             () = tokio::time::sleep(Duration::from_secs(1)) => {}
         }
     }
+    restart_process()
+}
+
+fn restart_process() -> anyhow::Result<()> {
     let path = std::env::current_exe()?;
     // If the file has been replaced, Linux appends " (deleted)". The new one must not start an unplanned upgrade.
     let program = if path.exists() { &path } else { Path::new("/proc/self/exe") };

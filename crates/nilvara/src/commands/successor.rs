@@ -134,7 +134,7 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         finality_risks.join("; ")
     );
     let directory = &arguments.output_directory;
-    write_successor(directory, &node, &successor, &reports)
+    let config = write_successor(directory, &node, &successor, &reports)
         .with_context(|| format!("cannot create {}", directory.display()))?;
 
     let (network_id, last_hash) = (genesis.compute_network_id(), last_header.compute_hash());
@@ -157,15 +157,18 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
     ];
     fields.extend(weightless_reporters.iter().map(|key| ("Reporter without weight", key.to_string())));
     node.finalize_adopted_blocks(&successor, &reports)?;
+    // Last, so that no successor can start whose predecessor is not recorded.
+    config.write(&directory.join("node.toml"))?;
     output.print_result(&result, &format_fields(&fields))
 }
 
+/// Writes every file except the configuration, which it returns.
 fn write_successor(
     directory: &Path,
     node: &StoppedNode,
     successor: &Successor,
     reports: &[RetirementReport],
-) -> Result<()> {
+) -> Result<NodeConfig> {
     let config = node.build_successor_config(reports)?;
     fs::create_dir(directory)?;
     write_genesis(&directory.join(&config.genesis_file), &successor.genesis, &successor.balances)?;
@@ -177,7 +180,7 @@ fn write_successor(
     };
     create_file(&directory.join("adopted.blocks"), &adopted.encode_file())?;
     initialize_signing_state(&directory.join(&config.data_directory), &node.key.public_key())?;
-    Ok(config.write(&directory.join("node.toml"))?)
+    Ok(config)
 }
 
 fn format_outcomes(blocks: &[ExecutedBlock]) -> String {

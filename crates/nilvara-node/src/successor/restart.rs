@@ -1,0 +1,35 @@
+//! Restarts a retired node once the blocks from its peers change what its start has decided.
+
+use std::{fmt, time::Duration};
+
+use nilvara_storage::Store;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The error of [`run_node`](crate::run_node) after which the process must be started again.
+#[derive(Debug)]
+pub struct RestartRequest(&'static str);
+
+impl fmt::Display for RestartRequest {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "the node restarts, because {}", self.0)
+    }
+}
+
+impl std::error::Error for RestartRequest {}
+
+/// Returns `None` at once if no block can require a restart.
+pub fn wait_for_restart(store: &Store) -> impl Future<Output = Option<RestartRequest>> + use<> {
+    let (reader, inferred) = (store.create_reader(), store.get_inferred_retirement().cloned());
+    async move {
+        let inferred = inferred?;
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            let Ok(lookup) = reader.read_summary(reader.get_stored_height()) else { continue };
+            let Some(last) = lookup.into_option() else { continue };
+            if inferred.is_refuted_by(last.timestamp_ms) {
+                return Some(RestartRequest("a committed block shows that the key has not retired"));
+            }
+        }
+    }
+}
