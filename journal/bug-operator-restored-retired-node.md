@@ -6,13 +6,11 @@ Found by an independent, model-run test of the operator's tools.
 
 **Cause.** The API replaced `syncing` for any retired key, but `key-state` also retires a key in an old copy of the directory.
 
-**Fix.** It does so only if the log itself records the retirement.
+**Fix.** `retire` on a trusted disk, and `create`, record the reported block in `key-state`. A node answers only from that block on. A restored
+one fetches it from the other old nodes, restarts itself, and reports it final again. Its peers' height would not do, because they can be behind.
 
-**Test.** `a_key_that_has_run_on_a_successor_is_retired_in_an_empty_directory_of_the_predecessor` covers the store's part, and
-`test_retired_node_serves_no_balance_of_an_earlier_backup` a real node. Both fail without the fix.
+A first fix answered only if the log itself recorded the retirement, which left a restored node `syncing` for good.
 
-**Cost.** Such a node answers no account query.
+**Tests.** `test_retired_node_serves_no_balance_of_an_earlier_backup` and `test_restored_retired_node_answers_once_it_has_caught_up`.
 
-**Remains.** It stays `syncing` after it has fetched all blocks, because no quorum reports any more. No fix was attempted: the node
-does not know which height it had reported, and its peers can be behind that, so ending `syncing` at their height would bring the bug back.
-`test_restored_retired_node_answers_once_it_has_caught_up` is the expected failure.
+**Cost.** One file. As on any old node, committed blocks above those of the reports keep it `syncing` until `create` is repeated.

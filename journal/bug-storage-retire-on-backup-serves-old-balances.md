@@ -6,12 +6,10 @@ Found while testing the fix of [the restored retired node](bug-operator-restored
 
 **Cause.** A log that records the retirement answers queries, and `retire` recorded it in any log.
 
-**Fix.** An untrusted log does not record the retirement of a key that has already retired. `key-state` keeps that key from signing.
+**Fix.** [The last reported block](bug-operator-restored-retired-node.md) decides instead. A key's first `retire` on an untrusted disk records it as unknown.
+`create` adds the blocks of the other reports and makes it known, so a network whose signers have lost their disks still answers.
 
-**Test.** `test_retired_node_serves_no_balance_of_an_earlier_backup` with `retires_backup`.
+**Tests.** `test_retired_node_serves_no_balance_of_an_earlier_backup` with `retires_backup`, and
+`test_node_that_first_retires_on_a_backup_serves_no_old_balance`.
 
-**Cost.** Such a node answers no account query.
-
-**Remains.** A key's first `retire` on a backup has the same symptom: `test_node_that_first_retires_on_a_backup_serves_no_old_balance`.
-Rejected without a trial: answering only from trusted disks. A network that ended because its signers lost their disks, or whose old
-directories were moved, would then answer no account query at all.
+**Cost.** Such a node answers no account query between `retire` and `create`.

@@ -36,6 +36,12 @@ def retire_node(node: dict, report_file: Path) -> None:
     run_command("successor", "retire", "--config", node["config_file"], "--output", report_file)
 
 
+def create_successor(node: dict, output_directory: Path) -> None:
+    """Uses the reports beside `output_directory`."""
+    options = ["--config", node["config_file"], "--output-directory", output_directory]
+    run_command("successor", "create", *options, *output_directory.parent.glob("*.report"))
+
+
 def assert_syncing(devnet: Devnet) -> None:
     for _ in range(20):
         response = query_account(devnet, 0)
@@ -45,7 +51,7 @@ def assert_syncing(devnet: Devnet) -> None:
 
 @contextmanager
 def run_restored_node(
-    directory: Path, *, retires_original: bool = True, retires_backup: bool = False
+    directory: Path, *, retires_original: bool = True, retires_backup: bool = False, has_successor: bool = False
 ) -> Iterator[tuple[Devnet, int]]:
     """Yields a retired network in which only node 0 runs, and a height above the backup that this node has reported."""
     with run_devnet(directory) as devnet, ExitStack() as stack:
@@ -60,10 +66,13 @@ def run_restored_node(
             stop_process(entry["pid"])
             if index > 0 or retires_original:
                 retire_node(entry, directory / f"{index}.report")
+        if has_successor:
+            for index, entry in enumerate(devnet.nodes):
+                create_successor(entry, directory / f"successor-{index}")
         data_directory.rename(directory / "original")
         (directory / "backup").rename(data_directory)
         if retires_backup:
             retire_node(node, directory / "backup.report")
-        start_process(stack, node["command"])
+        node["pid"] = start_process(stack, node["command"]).pid
         wait_until(lambda: query_account(devnet, 0))
         yield devnet, reported_height

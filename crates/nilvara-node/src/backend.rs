@@ -27,7 +27,7 @@ pub struct NodeBackend {
     pub context: Arc<Context>,
     pub network: Network,
     pub dropped_id_file: DroppedIdFile,
-    /// Whether the key has retired with this data directory. An earlier backup lacks blocks, and stays `syncing`.
+    /// Whether the key has retired, and this data directory reports every block that its node has reported final.
     pub is_retired: bool,
 }
 

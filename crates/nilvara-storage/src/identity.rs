@@ -13,17 +13,19 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{NetworkId, PublicKey};
+use nilvara_types::{Hash, NetworkId, PublicKey};
 use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
 
 use crate::{
     Result,
     directory::{FileLock, create_directory, list_files, sync_path},
     error::PathContext,
+    record::{read_optional_value_file, write_value_file},
 };
 
 const MARKER_EXTENSION: &str = "marker";
 const RETIREMENT_FILE: &str = "retired";
+const LAST_BLOCK_FILE: &str = "last-block";
 /// The token of a marker under which no signature has left.
 const UNUSED_TOKEN: u64 = 0;
 
@@ -73,6 +75,14 @@ pub struct MarkerRecord {
     token: u64,
     /// The marker's token until this record is durable.
     previous_token: u64,
+}
+
+/// The highest block that a retired key's node has reported final, with any data directory.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum LastBlock {
+    /// The key has retired with a directory that may be an old backup.
+    Unknown,
+    Known(u64, Hash),
 }
 
 /// The files of one key on one network.
@@ -187,6 +197,17 @@ impl KeyState {
 
     pub fn is_retired(&self) -> Result<bool> {
         self.directory.join(RETIREMENT_FILE).try_exists().with_path(&self.directory)
+    }
+
+    pub fn read_last_block(&self) -> Result<Option<LastBlock>> {
+        match read_optional_value_file(&self.directory.join(LAST_BLOCK_FILE)) {
+            Err(error) if error.is_damage() => Ok(Some(LastBlock::Unknown)),
+            result => result,
+        }
+    }
+
+    pub fn write_last_block(&self, block: LastBlock) -> Result<()> {
+        write_value_file(&self.directory.join(LAST_BLOCK_FILE), &block)
     }
 
     pub fn record_retirement(&self) -> Result<()> {

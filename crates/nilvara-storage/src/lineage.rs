@@ -234,7 +234,7 @@ mod tests {
             };
             drop(open_store(&successor, "successor"));
             let (store, recovered) = open_store(&first, "first");
-            assert_eq!((recovered.is_retired, store.has_logged_retirement()), (expected, false));
+            assert_eq!((recovered.is_retired, store.get_retirement_height()), (expected, None));
             assert!(store.find_successor_name(&first).unwrap().is_some());
             assert!(!open_store(&successor, "successor").1.is_retired);
         }

@@ -13,7 +13,7 @@ use crate::{
     Lookup, Result, StorageError, StoreOptions,
     directory::{IDENTITY_DIRECTORY, read_legacy_creation_time_ms},
     first_start::is_original,
-    identity::{KeyState, MarkerRecord},
+    identity::{KeyState, LastBlock, MarkerRecord},
     lineage::InferredRetirement,
     log::{Log, LogState},
 };
@@ -122,6 +122,8 @@ pub struct Signers {
     pub is_retired: bool,
     /// The cause of `is_retired`, unless the retirement is recorded.
     pub inferred_retirement: Option<InferredRetirement>,
+    /// `None` before the retirement.
+    pub last_block: Option<LastBlock>,
     /// Whether the directory has format 1 and a block that is newer than itself, which no copy of a stopped node has.
     pub is_legacy_original: bool,
 }
@@ -178,6 +180,7 @@ impl Signers {
             is_trusted: !drops_state,
             is_retired: false,
             inferred_retirement: None,
+            last_block: None,
             is_legacy_original,
         };
         for (index, (key, state)) in keys.into_iter().zip(states).enumerate() {
@@ -196,6 +199,7 @@ impl Signers {
                 state.record_legacy_use()?;
             }
             signers.is_retired |= state.is_retired()?;
+            signers.last_block = signers.last_block.max(state.read_last_block()?);
             signers.key_states.push((key, state));
         }
         for (_, state) in &signers.key_states {
@@ -207,6 +211,15 @@ impl Signers {
         }
         signers.is_retired |= signers.inferred_retirement.is_some();
         Ok(signers)
+    }
+
+    /// Does nothing unless the retirement is recorded.
+    pub fn raise_last_block(&mut self, block: LastBlock) -> Result<()> {
+        if self.is_retired && self.inferred_retirement.is_none() && self.last_block < Some(block) {
+            self.key_states.iter().try_for_each(|(_, state)| state.write_last_block(block))?;
+            self.last_block = Some(block);
+        }
+        Ok(())
     }
 
     pub fn find_signing_state(&self) -> Option<&Vec<u8>> {

@@ -3,7 +3,6 @@
 use std::{
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
-    time::SystemTime,
 };
 
 use crossbeam_channel::Sender;
@@ -20,7 +19,7 @@ use crate::{
         SNAPSHOT_DIRECTORY, read_available_bytes, require_available_bytes,
     },
     first_start::{erase_marks, preserve_original},
-    identity::KeyState,
+    identity::{KeyState, LastBlock},
     index::Index,
     index_maintenance::IndexWriter,
     lineage::{InferredRetirement, to_unix_ms},
@@ -152,6 +151,7 @@ impl Store {
         };
         store.record_successor(genesis)?;
         store.register_keys()?;
+        store.restore_last_block()?;
         let (state, signers) = (&store.log.state, &store.signers);
         let recovered = Recovered {
             signing_state: signers.find_signing_state().cloned(),
@@ -267,24 +267,49 @@ impl Store {
         self.guard_write(|store| store.log.append_signing_record(&store.signers.record))
     }
 
-    /// Returns whether the key has retired with this log, which an earlier backup does not show.
-    pub fn has_logged_retirement(&self) -> bool {
-        self.signers
-            .key_states
-            .iter()
-            .any(|(key, _)| self.signers.record.keys.get(key).is_some_and(|record| record.is_retired))
+    /// Returns the height of the highest block that the node of this retired key has reported final, if that is known.
+    pub fn get_retirement_height(&self) -> Option<u64> {
+        let LastBlock::Known(height, _) = self.signers.last_block? else { return None };
+        Some(height)
+    }
+
+    /// Commits, and records for a retired key that no directory may answer from below the reported block.
+    pub fn record_last_block(&mut self) -> Result<()> {
+        self.commit()?;
+        let (height, hash) = self.log.state.get_reported_block();
+        self.signers.raise_last_block(LastBlock::Known(height, hash))
+    }
+
+    /// Brings a retired key's last block and the log's reported block to the higher of the two, as far as the log holds it.
+    fn restore_last_block(&mut self) -> Result<()> {
+        let Signers { key_states, record, last_block, .. } = &self.signers;
+        let is_logged = key_states.iter().any(|(key, _)| record.keys.get(key).is_some_and(|record| record.is_retired));
+        // Release c5a38ba records no last block, and `key-state` can be lost.
+        let is_latest_log = self.signers.is_trusted || (is_logged && last_block.is_none());
+        if let Some(LastBlock::Known(height, hash)) = *last_block
+            && self.log.state.evidence.is_none()
+            && self.log.find_stored_hash(height).is_ok_and(|stored| stored == Some(hash))
+        {
+            self.append_reported_block(height, hash)?;
+            self.commit()?;
+        }
+        if self.signers.is_retired && is_latest_log { self.record_last_block() } else { Ok(()) }
     }
 
     /// Records that the key and the previous key must never sign on this network again, from any data directory.
     pub fn retire_key(&mut self) -> Result<()> {
         self.guard_write(|store| {
-            // An untrusted log can lack blocks of the log with which the key has already retired.
-            let is_logged = store.signers.is_trusted || !store.signers.is_retired || store.has_logged_retirement();
-            store.signers.is_retired = true;
+            // Without `key-state`, a log with the retirement counts as the latest.
+            let is_logged = store.signers.is_trusted || !store.signers.is_retired;
+            (store.signers.is_retired, store.signers.inferred_retirement) = (true, None);
             for (key, state) in &store.signers.key_states {
                 state.record_retirement()?;
                 store.signers.record.keys.entry(*key).or_default().is_retired |= is_logged;
             }
+            if store.signers.is_trusted {
+                store.record_last_block()?;
+            }
+            store.signers.raise_last_block(LastBlock::Unknown)?;
             store.log.append_signing_record(&store.signers.record)
         })
     }

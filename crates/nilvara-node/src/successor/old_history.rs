@@ -35,6 +35,6 @@ impl StoppedNode {
             }
         }
         self.store.append_reported_block(reader.get_stored_height(), self.store.get_last_hash())?;
-        Ok(self.store.commit()?)
+        Ok(self.store.record_last_block()?)
     }
 }

@@ -21,13 +21,19 @@ impl std::error::Error for RestartRequest {}
 /// Returns `None` at once if no block can require a restart.
 pub fn wait_for_restart(store: &Store) -> impl Future<Output = Option<RestartRequest>> + use<> {
     let (reader, inferred) = (store.create_reader(), store.get_inferred_retirement().cloned());
+    let missing_height = store.get_retirement_height().filter(|height| *height > reader.get_stored_height());
     async move {
-        let inferred = inferred?;
+        if inferred.is_none() && missing_height.is_none() {
+            return None;
+        }
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
             let Ok(lookup) = reader.read_summary(reader.get_stored_height()) else { continue };
             let Some(last) = lookup.into_option() else { continue };
-            if inferred.is_refuted_by(last.timestamp_ms) {
+            if missing_height.is_some_and(|height| height <= last.height) {
+                return Some(RestartRequest("it has fetched the blocks that it had reported final before its restore"));
+            }
+            if inferred.as_ref().is_some_and(|inferred| inferred.is_refuted_by(last.timestamp_ms)) {
                 return Some(RestartRequest("a committed block shows that the key has not retired"));
             }
         }
