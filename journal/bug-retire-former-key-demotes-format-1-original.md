@@ -1,4 +1,4 @@
-# A former key turns an original of `9b2e6f3` into a copy (open)
+# A former key turned an original of `9b2e6f3` into a copy
 
 Found on real processes by an independent, model-run test of the fixes to retirement and disk trust.
 
@@ -6,6 +6,9 @@ Found on real processes by an independent, model-run test of the fixes to retire
 
 **Cause.** The store refuses only a key without a signing state in the log. Any commit then replaces the format file that proves the original.
 
-**Not attempted**, for lack of time.
+**Fix.** Before that commit, every other key of the log gets a mark with the mark's own inode and birth time, and the key's signing state.
+It stands for the format file until the key has a marker.
 
-**Test.** `an_original_of_format_1_survives_a_start_with_its_former_key` is expected to fail.
+**Test.** `an_original_of_format_1_survives_a_start_with_its_former_key`.
+
+**Cost.** One file per former key.

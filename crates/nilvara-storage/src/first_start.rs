@@ -1,10 +1,10 @@
 //! The two cases in which a key without a marker is trusted: the mark of a new key, and an original of storage format 2.
-//! Both are files `identity/SEQUENCE.KEY` in the data directory.
+//! Both are files `identity/SEQUENCE.KEY` in the data directory. `identity/KEY.format-1` keeps the proof of an original of format 1.
 
 use std::{
     fs::{self, File},
     os::unix::fs::MetadataExt,
-    path::Path,
+    path::{Path, PathBuf},
     time::SystemTime,
 };
 
@@ -13,7 +13,9 @@ use nilvara_types::{PublicKey, encode};
 
 use crate::{
     Result,
-    directory::{DataDirectory, FORMAT_FILE, IDENTITY_DIRECTORY, create_directory, list_files, sync_path},
+    directory::{
+        DataDirectory, FORMAT_FILE, IDENTITY_DIRECTORY, create_directory, list_files, sync_parent_directory, sync_path,
+    },
     error::PathContext,
     identity::{FileIdentity, erase_marker},
 };
@@ -28,11 +30,15 @@ pub fn initialize_signing_state(data_directory: &Path, key: &PublicKey) -> Resul
 }
 
 fn write_mark(directory: &Path, key: &PublicKey) -> Result<()> {
-    let path = directory.join(format!("0.{key}"));
-    File::create(&path).with_path(&path)?;
-    fs::write(&path, encode(&FileIdentity::read_birth(&path)?)).with_path(&path)?;
-    sync_path(&path)?;
-    sync_path(directory)
+    write_mark_file(&directory.join(format!("0.{key}")), &[])
+}
+
+/// Writes the file's own identity, followed by `content`.
+fn write_mark_file(path: &Path, content: &[u8]) -> Result<()> {
+    File::create(path).with_path(path)?;
+    fs::write(path, [&encode(&FileIdentity::read_birth(path)?), content].concat()).with_path(path)?;
+    sync_path(path)?;
+    sync_parent_directory(path)
 }
 
 /// Turns the proof that the directory is an original of `key` into a mark, which outlasts the upgrade of the format.
@@ -45,6 +51,27 @@ pub fn preserve_original(data_directory: &Path, key: &PublicKey, record: &Signer
         fs::rename(&path, directory.join(format!("0.{key}"))).with_path(&path)?;
     }
     write_mark(&directory, key)
+}
+
+fn get_legacy_mark_path(data_directory: &Path, key: &PublicKey) -> PathBuf {
+    data_directory.join(IDENTITY_DIRECTORY).join(format!("{key}.format-1"))
+}
+
+/// Like [`preserve_original`], for an original of format 1 in which `key` has `signing_state`.
+pub fn write_legacy_mark(data_directory: &Path, key: &PublicKey, signing_state: &[u8]) -> Result<()> {
+    write_mark_file(&get_legacy_mark_path(data_directory, key), signing_state)
+}
+
+/// A copy of the mark has no effect, and neither has the mark beside a restored log with another `signing_state`.
+pub fn has_legacy_mark(data_directory: &Path, key: &PublicKey, signing_state: &[u8]) -> Result<bool> {
+    let path = get_legacy_mark_path(data_directory, key);
+    Ok(path.exists()
+        && fs::read(&path).with_path(&path)? == [&encode(&FileIdentity::read_birth(&path)?), signing_state].concat())
+}
+
+pub fn erase_legacy_mark(data_directory: &Path, key: &PublicKey) -> Result<()> {
+    let path = get_legacy_mark_path(data_directory, key);
+    if path.exists() { erase_marker(&path) } else { Ok(()) }
 }
 
 /// What a log of storage format 2 holds for one key.
@@ -145,7 +172,7 @@ mod tests {
         store.commit().map(|()| recovered)
     }
 
-    fn get_marker_directory(root: &Path, genesis: &Genesis) -> std::path::PathBuf {
+    fn get_marker_directory(root: &Path, genesis: &Genesis) -> PathBuf {
         root.join(format!("keys/{}-{:.16}", KEYS[0], genesis.compute_network_id().to_string()))
     }
 
@@ -277,7 +304,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn an_original_of_format_1_survives_a_start_with_its_former_key() {
         let directory = tempfile::tempdir().unwrap();
         let (root, path, genesis) = (directory.path(), directory.path().join("data"), create_genesis());
@@ -293,7 +319,17 @@ mod tests {
         let is_original = || open_network(root, "data", &genesis, &KEYS[1]).0.is_legacy_original();
         assert!(is_original());
         open_store(root, "data", None).ok();
-        assert!(is_original(), "known issue");
+        assert!(is_original());
+
+        assert!(
+            std::process::Command::new("cp").arg("-a").args([&path, &root.join("copy")]).status().unwrap().success()
+        );
+        assert!(!open_network(root, "copy", &genesis, &KEYS[1]).0.is_legacy_original());
+        let mut store = open_network(root, "data", &genesis, &KEYS[1]).0;
+        store.append_signing_state(&[]).and_then(|()| store.commit()).unwrap();
+        drop(store);
+        fs::remove_dir_all(root.join("keys")).unwrap();
+        assert!(!is_original());
     }
 
     #[test]

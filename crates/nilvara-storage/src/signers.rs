@@ -12,7 +12,7 @@ use nilvara_types::{Genesis, PublicKey};
 use crate::{
     Lookup, Result, StorageError, StoreOptions,
     directory::{IDENTITY_DIRECTORY, read_legacy_creation_time_ms},
-    first_start::is_original,
+    first_start::{has_legacy_mark, is_original},
     identity::{KeyState, LastBlock, MarkerRecord},
     lineage::InferredRetirement,
     log::{Log, LogState},
@@ -124,7 +124,8 @@ pub struct Signers {
     pub inferred_retirement: Option<InferredRetirement>,
     /// `None` before the retirement.
     pub last_block: Option<LastBlock>,
-    /// Whether the directory has format 1 and a block that is newer than itself, which no copy of a stopped node has.
+    /// Whether the directory has format 1 and a block that is newer than itself, which no copy of a stopped node has,
+    /// or had both when another key upgraded it.
     pub is_legacy_original: bool,
 }
 
@@ -167,6 +168,12 @@ impl Signers {
             KeyState::open(root, key, network_id, record.keys.get(key).and_then(|record| record.marker))
         };
         let states: Vec<_> = keys.iter().enumerate().map(open_state).collect::<Result<_>>()?;
+        let is_legacy_original = match log.legacy_signing_states.get(&key) {
+            Some(signing_state) if creation_time_ms.is_none() && states[0].read_last_use_time()?.is_none() => {
+                has_legacy_mark(data_directory, &key, signing_state)?
+            }
+            _ => is_legacy_original,
+        };
         // A restored log lacks the later replacements.
         if !states[0].is_current() && states[0].read_last_use_time()?.is_some() {
             record.keys.entry(key).or_default().is_replaced = false;

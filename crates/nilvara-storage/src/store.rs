@@ -16,9 +16,9 @@ use crate::{
     compaction::Compactor,
     directory::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, HEADER_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY,
-        SNAPSHOT_DIRECTORY, read_available_bytes, require_available_bytes,
+        SNAPSHOT_DIRECTORY, read_available_bytes, read_legacy_creation_time_ms, require_available_bytes,
     },
-    first_start::{erase_marks, preserve_original},
+    first_start::{erase_legacy_mark, erase_marks, preserve_original, write_legacy_mark},
     identity::{KeyState, LastBlock},
     index::Index,
     index_maintenance::IndexWriter,
@@ -203,6 +203,15 @@ impl Store {
         for (key, record) in self.log.state.signers.iter().filter(|_| self.directory.has_legacy_format) {
             if self.signers.key_states.iter().all(|(configured_key, _)| configured_key != key) {
                 preserve_original(&self.directory.path, key, record)?;
+            }
+        }
+        if read_legacy_creation_time_ms(&self.directory.path)?.is_some() {
+            for (key, signing_state) in &self.log.state.legacy_signing_states {
+                if self.signers.is_legacy_original && *key != self.signers.key_states[0].0 {
+                    write_legacy_mark(&self.directory.path, key, signing_state)?;
+                } else {
+                    erase_legacy_mark(&self.directory.path, key)?;
+                }
             }
         }
         self.signers.advance_markers()?;
@@ -408,6 +417,9 @@ impl Store {
             // The old format file proves an original directory until its first markers are durable.
             store.directory.upgrade_format()?;
             store.signers.advance_markers()?;
+            if store.signers.is_legacy_original && store.signers.is_trusted {
+                erase_legacy_mark(&store.directory.path, &store.signers.key_states[0].0)?;
+            }
             for (height, payload) in store.uncommitted_payloads.drain(..) {
                 store.index_writer.add_block(height, payload);
             }
