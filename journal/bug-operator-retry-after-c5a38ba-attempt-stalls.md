@@ -1,4 +1,4 @@
-# An upgrade from `9b2e6f3` that was aborted with `c5a38ba` cannot be repeated (open)
+# An upgrade from `9b2e6f3` that was aborted with `c5a38ba` could not be repeated
 
 Found by an independent, model-run test of the operator's tools.
 
@@ -6,6 +6,10 @@ Found by an independent, model-run test of the operator's tools.
 
 **Cause.** The empty `node.key.upgraded-*` of `c5a38ba` does not say whether the upgrade completed, so it covers all heights.
 
-**Fix.** None. Comparing its time with the last block's [would trust a backup](bug-operator-upgrade-retry-after-rollback-never-completes.md) after a clock error.
+**Fix.** A directory whose last block is newer than that file counts as a copy. Counting it as an original
+[would trust a backup](bug-operator-upgrade-retry-after-rollback-never-completes.md) after a clock error. A copy waits for every signer's report. After a completed
+upgrade, a signer that started it after the last old block never reports, unless its clock was slow too.
 
-**Test.** The expected failure `a_directory_that_has_advanced_since_an_aborted_upgrade_with_c5a38ba_is_an_original`.
+**Test.** `a_directory_that_has_advanced_since_an_aborted_upgrade_with_c5a38ba_is_a_copy`.
+
+**Cost.** With a third of the weight in that state, the upgrade needs every signer.

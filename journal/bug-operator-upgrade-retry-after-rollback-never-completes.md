@@ -17,7 +17,7 @@ would count again.
 **Tests.** `a_directory_that_has_advanced_since_an_aborted_upgrade_is_an_original` and
 `the_proposals_of_an_aborted_upgrade_are_not_accepted_below_a_committed_block`.
 
-**Remains.** The empty file of an attempt with `c5a38ba` still excludes all heights. The log names it.
+An attempt with `c5a38ba` has [its own fix](bug-operator-retry-after-c5a38ba-attempt-stalls.md).
 
 ## An upgrade with a third on copies and an absent signer (K48)
 

@@ -5,6 +5,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context as _, Result};
@@ -54,13 +55,20 @@ pub struct UpgradeMarker {
     pub paths: [PathBuf; 2],
 }
 
-/// A file without a height, which release c5a38ba writes, covers all heights.
-fn read_height(path: &Path) -> Result<Option<u64>> {
+enum MarkerContent {
+    Missing,
+    Height(u64),
+    /// Release c5a38ba has written the file at this time. It does not say whether the signers have agreed.
+    Empty(SystemTime),
+}
+
+fn read_content(path: &Path) -> io::Result<MarkerContent> {
     match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        bytes => {
-            Ok(Some(bytes.with_context(|| path.display().to_string())?.try_into().map_or(u64::MAX, u64::from_le_bytes)))
-        }
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(MarkerContent::Missing),
+        bytes => Ok(match bytes?.try_into() {
+            Ok(bytes) => MarkerContent::Height(u64::from_le_bytes(bytes)),
+            Err(_) => MarkerContent::Empty(fs::metadata(path)?.modified()?),
+        }),
     }
 }
 
@@ -79,16 +87,33 @@ impl UpgradeMarker {
         Ok(Self { paths: [path, state_path] })
     }
 
+    fn read_contents(&self) -> Result<Vec<MarkerContent>> {
+        self.paths.iter().map(|path| read_content(path).with_context(|| path.display().to_string())).collect()
+    }
+
+    /// Returns whether a directory that ends at `height` cannot count as an original. An empty file covers all heights.
     pub fn covers_height(&self, height: u64) -> Result<bool> {
-        Ok(read_height(&self.paths[0])?.max(read_height(&self.paths[1])?) >= Some(height))
+        self.covers_block(height, 0)
+    }
+
+    /// Returns whether a directory that ends at this block cannot even count as a copy. An empty file covers the blocks up to
+    /// its time. A copy needs every signer's report, so one correct clock keeps a completed upgrade from being repeated.
+    pub fn covers_block(&self, height: u64, timestamp_ms: u64) -> Result<bool> {
+        Ok(self.read_contents()?.iter().any(|content| match *content {
+            MarkerContent::Missing => false,
+            MarkerContent::Height(marked_height) => marked_height >= height,
+            MarkerContent::Empty(time) => time >= SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms),
+        }))
     }
 
     pub fn raise_height(&self, height: u64) -> Result<()> {
-        let [path, state_path] = &self.paths;
-        if self.covers_height(height)? {
+        let ([path, state_path], contents) = (&self.paths, self.read_contents()?);
+        if contents.iter().any(|content| matches!(content, MarkerContent::Height(marked) if *marked >= height)) {
             return Ok(());
         }
-        write_height(path, height).ok();
+        if height == u64::MAX || !matches!(contents[0], MarkerContent::Empty(_)) {
+            write_height(path, height).ok();
+        }
         write_height(state_path, height).with_context(|| format!("cannot write {}", state_path.display()))
     }
 }
@@ -167,9 +192,19 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
-    fn a_directory_that_has_advanced_since_an_aborted_upgrade_with_c5a38ba_is_an_original() {
-        assert_eq!(open_legacy_directory(1, Some(EMPTY_MARKER_DEPTH)), [true; 3], "known issue");
+    fn a_directory_that_has_advanced_since_an_aborted_upgrade_with_c5a38ba_is_a_copy() {
+        assert_eq!(open_legacy_directory(1, Some(EMPTY_MARKER_DEPTH)), [false, false, true]);
+        let directory = tempfile::tempdir().unwrap();
+        let marker = UpgradeMarker { paths: ["marker", "state"].map(|name| directory.path().join(name)) };
+        File::create(&marker.paths[0]).unwrap().set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(1)).unwrap();
+        let list_coverage = || {
+            [(8, 1_000), (7, 1_001), (8, 1_001)].map(|(height, time_ms)| marker.covers_block(height, time_ms).unwrap())
+        };
+        assert_eq!(list_coverage(), [true, false, false]);
+        for (height, expected) in [(7, [true, true, false]), (u64::MAX, [true; 3])] {
+            marker.raise_height(height).unwrap();
+            assert_eq!(list_coverage(), expected);
+        }
     }
 
     #[test]
