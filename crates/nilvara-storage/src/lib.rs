@@ -42,6 +42,5 @@ pub use lineage::{InferredRetirement, record_legacy_successor};
 pub use model::*;
 pub use nilvara_types::SnapshotMetadata;
 pub use reader::StoreReader;
-pub use signers::MAX_CLOCK_OFFSET;
 pub use snapshot::Snapshot;
 pub use store::Store;

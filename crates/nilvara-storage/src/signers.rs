@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// A block from further in the future shows that the clock is wrong, and with it the time of a restore.
-pub const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
+const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct KeyRecord {

@@ -10,8 +10,6 @@ use nilvara_types::{
     SignerIndex, Statement, VACANT_KEY, is_quorum,
 };
 
-use nilvara_storage::MAX_CLOCK_OFFSET;
-
 /// The round of a report is its Unix time in these units.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -234,7 +232,8 @@ impl Agreement {
     /// Returns the signers that have no report at or below `height` since the Unix time `start_time`. An older report may be
     /// the replay of a signer that has upgraded since.
     pub fn list_unreported_signers(&self, height: u64, start_time: Duration) -> impl Iterator<Item = &Signer> {
-        let min_round = to_report_round(start_time.saturating_sub(MAX_CLOCK_OFFSET));
+        // The first round that begins at or after `start_time`.
+        let min_round = to_report_round(start_time + REPORT_INTERVAL - Duration::from_nanos(1));
         (0..).zip(&self.checkpoint.table.signers).filter_map(move |(index, signer)| {
             let report = self.find_ballot(index, Step::Report);
             let has_report = report.is_some_and(|report| report.base.height <= height && report.round >= min_round);

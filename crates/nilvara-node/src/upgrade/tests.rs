@@ -179,7 +179,8 @@ fn reports_from_before_the_start_do_not_count_and_none_follows_the_decision() {
         node.list_unreported_signers(1, Duration::from_secs(start_seconds)).count()
     };
     assert_eq!(count_after_reports(&mut node, 1_000, 2_000), 4);
-    assert_eq!(count_after_reports(&mut node, 1_950, 2_000), 0);
+    assert_eq!(count_after_reports(&mut node, 1_991, 1_992), 4);
+    assert_eq!(count_after_reports(&mut node, 2_000, 1_992), 0);
     for index in 0..3 {
         let ballots = sign_ballot(&checkpoint, index, Ballot { step: Step::Accept, round: 0, base: create_base(1) });
         node.merge_ballots(&get_keyring(&checkpoint, 0), ballots).unwrap();
@@ -213,7 +214,6 @@ fn copies_with_a_quorum_count_while_one_signer_is_absent() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn reports_that_are_replayed_to_a_backup_soon_after_the_decision_do_not_count() {
     let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
     let (keyring, base) = (get_keyring(&checkpoint, 0), create_base(1));
@@ -228,5 +228,5 @@ fn reports_that_are_replayed_to_a_backup_soon_after_the_decision_do_not_count() 
     let mut backup = create_agreement(Ballots::default());
     backup.merge_ballots(&keyring, reports).unwrap();
     let unreported_count = backup.list_unreported_signers(base.height, Duration::from_secs(1_030)).count();
-    assert_ne!(unreported_count, 0, "known issue: a report counts for 60 s, so the backup signs again");
+    assert_ne!(unreported_count, 0);
 }
