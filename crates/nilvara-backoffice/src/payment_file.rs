@@ -234,14 +234,8 @@ impl PaymentFile {
 /// Returns whether `row` has a recipient, an asset, an amount and a reference if the comma after its amount is no separator.
 /// The reference may be missing if the other reading discards the digits after the comma.
 fn is_joined_row_a_payment(row: &TableRow, genesis: &Genesis) -> bool {
-    let amount = row.get_joined_text("amount");
-    let Some((left, right)) = amount.split_once(',') else { return false };
-    let is_amount = |text: &str| parse_written_amount(genesis, row.get_joined_text("asset"), text).is_ok();
-    // `1,250` does not parse, because it has two values.
-    let may_be_thousands = right.bytes().take_while(u8::is_ascii_digit).count() == 3;
     (row.is_joined_cell_ignored() || !row.get_joined_text("reference").is_empty())
-        && (is_amount(amount) || (may_be_thousands && is_amount(&format!("{left} {right}"))))
-        && row.get_joined_text("recipient").parse::<PublicKey>().is_ok()
+        && row.has_joined_amount("recipient", genesis)
 }
 
 fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), String> {

@@ -12,6 +12,17 @@ impl TableRow<'_> {
         let address: PublicKey = self.parse_cell(column)?;
         address.check_validity().map(|()| address).map_err(|error| error.to_string())
     }
+
+    /// Returns whether [`Self::get_joined_text`] gives an amount, its asset, and an address in `address_column`.
+    pub fn has_joined_amount(&self, address_column: &str, genesis: &Genesis) -> bool {
+        let amount = self.get_joined_text("amount");
+        let Some((left, right)) = amount.split_once(',') else { return false };
+        let is_amount = |text: &str| parse_written_amount(genesis, self.get_joined_text("asset"), text).is_ok();
+        // `1,250` does not parse, because it has two values.
+        let may_be_thousands = right.bytes().take_while(u8::is_ascii_digit).count() == 3;
+        (is_amount(amount) || (may_be_thousands && is_amount(&format!("{left} {right}"))))
+            && self.get_joined_text(address_column).parse::<PublicKey>().is_ok()
+    }
 }
 
 /// Reads the columns `address` and `weight`. Without that column and any other numeric one, each weight is 1.
@@ -48,6 +59,9 @@ pub fn read_balances_table(
         (&["address", "asset", "amount"], &[("asset", "currency"), ("amount", "balance")]);
     let format = TableFormat { required_columns, optional_columns: &[], aliases, encoding };
     let mut balances = format.read_file(path, |row| {
+        if row.has_joined_amount("address", genesis) {
+            row.report_split_amount();
+        }
         let (account, code) = (row.parse_address("address")?, row.get_text("asset"));
         let (asset, amount) =
             parse_written_amount(genesis, code, row.get_text("amount")).map_err(|error| error.to_string())?;

@@ -175,8 +175,6 @@ impl<'a> TableFormat<'a> {
         let amount_index = AMOUNT_COLUMNS.iter().find_map(|column| header.find_index(column));
         let (mut reader, mut values, mut errors) =
             (RowReader::new(text, header.separator), Vec::new(), RowErrors::default());
-        // These are errors unless the column after the amount has a number in every row, and an unambiguous one in some.
-        let (mut split_amounts, mut number_count) = (RowErrors::default(), 0);
         while reader.read_row()? {
             let is_amount_split = Cell::new(false);
             let mut row =
@@ -202,24 +200,15 @@ impl<'a> TableFormat<'a> {
                 row.joined_amount = reader.is_unquoted_comma(index, &are_quoted).then(|| (index, cells.clone()));
                 let result = parse_row(&row);
                 if row.is_amount_split.get() || (may_be_shifted && reader.is_split_number(index, &are_quoted)) {
-                    let cause = format!("{cells} may be one amount or two cells; quote the amount");
-                    if !header.is_ignored(index + 1) {
-                        return Err(cause);
-                    }
-                    if let Err(error) = result {
-                        return Err(format!("{cause}; {error}"));
-                    }
-                    split_amounts.add_error(row.number, cause);
-                } else {
-                    number_count += usize::from(next_cell.parse::<f64>().is_ok());
+                    // No other row can show which reading is meant, because any row may omit its last cells.
+                    let other_cause = result.err().map(|error| format!("; {error}")).unwrap_or_default();
+                    return Err(format!("{cells} may be one amount or two cells; quote the amount{other_cause}"));
                 }
                 result.map(|value| values.push(value))
             };
             read_row().unwrap_or_else(|cause| errors.add_error(reader.number, cause));
         }
-        errors.into_result()?;
-        let is_next_column_numeric = number_count > 0 && number_count + split_amounts.count == values.len();
-        if is_next_column_numeric { Ok(values) } else { split_amounts.into_result().map(|()| values) }
+        errors.into_result().map(|()| values)
     }
 
     fn find_header(self, text: &str) -> Result<Header<'a>, String> {
@@ -330,7 +319,7 @@ mod tests {
 
     #[test]
     fn numeric_columns_and_multiline_notes_are_ignored() {
-        let content = "account_index,amount,branch,note\n1,20,250,\"a \"\"b\"\"\nc\" \n2,3000,250,\n";
+        let content = "account_index,amount,branch,note\n1,\"20\",250,\"a \"\"b\"\"\nc\" \n2,3000,250,\n";
         assert_eq!(read_payments(content), Ok(vec![(1, 20, String::new()), (2, 3000, String::new())]));
     }
 
@@ -346,7 +335,8 @@ mod tests {
 
     #[test]
     fn ambiguous_files_are_refused() {
-        let cases: [(&[u8], &str); 16] = [
+        let cases: [(&[u8], &str); 17] = [
+            (b"account_index,amount,branch\n1,3000,7\n2,20,250\n", "row 3: 20,250 may be one amount"),
             (b"account_index,amount,reference,note\n1,5,2027,a\n1,1,250,INV-2\n", "row 3: 1,250 may be one amount"),
             (b"account_index,amount,note\n1,1,250.00,\n", "row 2: 4 cells, but the header has 3"),
             (b"account_index,amount,note\n1,1,250.00\n", "row 2: 1,250.00 may be one amount"),

@@ -111,13 +111,10 @@ async fn split_amount_is_refused_before_an_ignored_column_in_a_row_without_a_ref
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn split_amount_is_refused_before_an_ignored_numeric_column() {
     let content = "recipient,asset,reference,amount,branch\n@,USD,a,3.00,7\n@,USD,b,12,50\n";
-    assert!(
-        read_amounts(&TestNode::start(), content).is_err(),
-        "known issue: 12,50 is read as amount 12 and branch 50"
-    );
+    let result = read_amounts(&TestNode::start(), content);
+    assert!(result.as_ref().is_err_and(|error| error.contains("row 3: 12,50 may be one amount")), "{result:?}");
 }
 
 #[tokio::test]
@@ -137,6 +134,10 @@ async fn genesis_refuses_a_misnamed_weight_and_prints_weights_and_supplies() {
     run_command(directory.path(), &format!("genesis --name a --founder {first} --balances empty.csv"))
         .await
         .assert_failure("no row");
+    fs::write(directory.path().join("split.csv"), format!("address,asset,amount,note\n{first},NIL,12,3450\n")).unwrap();
+    run_command(directory.path(), &format!("genesis --name a --founder {first} --balances split.csv"))
+        .await
+        .assert_failure("12,3450 may be one amount");
     let output = run_genesis(format!("address,weight,name\n{first},3.0,a\n{second},1,b\n")).await;
     assert!(output.stdout.contains(&format!("{first} weight 3 (75.00%)")), "{}", output.stderr);
     assert!(output.stdout.contains(" 3.50 USD"), "{}", output.stdout);
