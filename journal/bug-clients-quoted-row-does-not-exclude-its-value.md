@@ -16,5 +16,10 @@ earlier releases. Journal entries keep their names.
 
 **Cost.** A quoted transfer has two locks. For a row's locks, see `bug-clients-quoted-row-pays-beside-previous-release.md`.
 
-**Remains.** An earlier release's row is in the lane of its exact spelling, which `00123` does not determine. Finding it would make every
-keyed payment read all 1,024 lanes. `plain_keyed_transfer_finds_a_quoted_row_of_the_previous_release` is expected to fail.
+**Rows of `c5a38ba`.** Such a row is in the lane of its exact spelling. A keyed transfer therefore also reads the lanes of `="REFERENCE"` and
+`"REFERENCE"`, which doubles its reads: `keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release`, and its Python equivalent.
+
+**Remains.** `123` does not determine the lane of `="00123"`. Zeros, spaces and apostrophes inside the quotation marks give more spellings than
+there are lanes, and no node indexes references. An exact check would read the sender's whole history in every keyed `transfer`, 256 times as
+much as now, and would fail on every pruned node. That was not built.
+`keyed_transfer_finds_a_quoted_row_of_the_previous_release_with_other_leading_zeros` is expected to fail.

@@ -6,10 +6,12 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 
 **Cause.** A regression: the row took only the lock of `00123`.
 
-**Fix.** A row always takes the lock of earlier releases. If its reference is quoted and ASCII, the plain text's lock replaces the amount's.
+**Tried.** Also taking the lock of earlier releases. The ledger allows two locks per row, and a quoted row needs three: two for its
+reference and one for its amount. Each choice of two left a double payment, as of `="Zürich"` beside an open transfer with `Zürich`.
 
-**Test.** `quoted_row_excludes_an_open_transfer_of_the_previous_release`.
+**Fix.** `pay` signs only rows with one identity. It recognizes a paid quoted row, and refuses a file with an unpaid one. Every row again
+locks its reference and its amount. A transfer has room for both locks of a quoted reference.
 
-**Cost.** The ledger allows two locks per row, and three are needed. A quoted ASCII row does not exclude a concurrent run's copy in another
-lane that differs by dropped characters, or takes no reference lock. A quoted row that is not ASCII does not exclude an open, plain transfer.
-`quoted_ascii_row_excludes_a_concurrent_copy_without_encoding_damage` and `quoted_non_ascii_row_excludes_an_open_plain_transfer` are expected to fail.
+**Test.** `unpaid_reference_with_two_readings_is_refused`, `reference_that_was_paid_with_its_quotation_marks_is_recognized`.
+
+**Cost.** A file with `="00123"`, or a space before a quoted reference, must be edited. The error says how.

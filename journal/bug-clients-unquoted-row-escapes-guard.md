@@ -9,6 +9,6 @@ row.
 
 **Fix.** Undone. The cell is paid as it is, and only comparisons ignore the quotation marks.
 
-**Test.** `quoted_reference_and_its_saved_value_are_one_payment`.
+**Test.** `unpaid_reference_with_two_readings_is_refused`, since such a cell is [now refused](bug-clients-quoted-row-pays-beside-previous-release.md).
 
 **Cost.** None.

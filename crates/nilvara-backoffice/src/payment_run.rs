@@ -15,7 +15,6 @@ use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, PaymentKey, WaitOptions};
-use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{
     Asset, Guard, LaneKey, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody,
 };
@@ -23,7 +22,7 @@ use tokio::time::Instant;
 
 use crate::{
     Payment, PaymentFile, PaymentResult, PaymentStatus, Predecessors,
-    payment_matching::RowErrors,
+    payment_matching::{RowErrors, format_row_errors},
     pending_transfers::AccountPoller,
     reserve_estimate::estimate_reserve,
     row_journal::{RoundRecord, RowJournal, SignedRow, hash_row},
@@ -139,6 +138,7 @@ impl PaymentRun {
                 run.mark_cancelled_rows(&cancellation_times);
                 run.mark_recorded_cancellations(predecessors);
             }
+            run.file.check_unpaid_references()?;
             run.check_balances(&account)?;
             run.check_reserves(&account).await?;
         }
@@ -351,8 +351,7 @@ impl PaymentRun {
         .await?;
         self.next_sequences.extend(ranges.into_iter().map(|(lane, sequences)| (lane, sequences.end)));
         self.read_height = self.read_height.max(account.height);
-        let lines = errors.iter().map(|(row_number, cause)| format!("\nrow {row_number}: {cause}"));
-        let lines: String = lines.take(MAX_REPORTED_ERROR_COUNT).collect();
+        let lines = format_row_errors(&errors);
         ensure!(errors.is_empty(), ContradictionError { row_count: errors.len(), lines });
         Ok(cancellation_times)
     }

@@ -10,11 +10,10 @@ use crate::Payment;
 /// These follow the buckets of references.
 const AMOUNT_BUCKET_COUNT: u64 = 64;
 
-/// A row and its copy with encoding damage differ in their lanes and references, and a quoted row had another lane in
-/// release `c5a38ba`. Both copies share the recipient, the asset and the amount, and at least one of them is not ASCII or
-/// has quotation marks, so that one takes this lock exclusively.
+/// A row and its copy with a damaged reference differ in their lanes. Both share the recipient, the asset and the amount,
+/// and at least one of them is not ASCII, so that one takes this lock exclusively.
 fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transfer) -> Lock {
-    let is_exclusive = !reference.is_ascii() || reference.contains('"');
+    let is_exclusive = !reference.is_ascii();
     let bucket = Hash::compute(Domain::BulkPaymentLane, &(recipient, asset, amount)).get_prefix() % AMOUNT_BUCKET_COUNT;
     Lock::new(BULK_LANE_COUNT + bucket as u16, is_exclusive)
 }
@@ -22,14 +21,8 @@ fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transf
 pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_references: bool) -> Vec<Lock> {
     let mut locks = BTreeSet::new();
     for row in rows {
-        let mut keys = if locks_references { PaymentKey::list_versions(&row.transfer) } else { Vec::new() };
-        // A row has room for two locks. The lock of earlier releases always stays, and so does the amount's lock of a
-        // reference that an encoding can damage.
-        if keys.len() > 1 && !row.transfer.reference.is_ascii() {
-            keys.remove(0);
-        }
-        locks.extend((keys.len() < 2).then(|| compute_amount_lock(&row.transfer)));
-        locks.extend(keys.iter().map(|key| key.compute_lock(true)));
+        locks.insert(compute_amount_lock(&row.transfer));
+        locks.extend(locks_references.then(|| PaymentKey::from_transfer(&row.transfer).compute_lock(true)));
     }
     locks.into_iter().collect()
 }

@@ -63,6 +63,13 @@ impl PaymentKey {
         keys
     }
 
+    /// Returns the lanes that can hold a row of `transfer`. Release `c5a38ba` signed a quoted cell in a lane of its own.
+    pub(crate) fn list_row_lanes(transfer: &Transfer) -> BTreeSet<u16> {
+        let quoted_keys =
+            ["", "="].map(|prefix| Self::new(transfer.recipient, &format!("{prefix}\"{}\"", transfer.reference)));
+        Self::list_versions(transfer).iter().chain(&quoted_keys).map(Self::compute_lane).collect()
+    }
+
     /// Returns the key after a spreadsheet has dropped digits of the reference, if that differs from `self`.
     pub fn truncate_digits(&self) -> Option<Self> {
         let kept_digits = self.reference.get(..SPREADSHEET_DIGIT_COUNT).filter(|_| is_number(&self.reference))?;

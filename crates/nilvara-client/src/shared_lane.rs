@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use nilvara_api::{ErrorCode, Event, Lane, LaneHead, MAX_HEAD_LENGTH, Reason, Status};
 use nilvara_types::{Guard, Link, Operation, PublicKey, Transaction, TransactionId, Transfer};
 use tokio::time::{Instant, sleep};
@@ -239,16 +240,15 @@ impl Wallet {
 
     /// Fails if a row without an idempotency key has paid the reference of `transfer`. Returns the height of that check.
     async fn check_rows(&self, transfer: &Transfer) -> Result<u64, Error> {
-        let mut read_height = u64::MAX;
-        for key in PaymentKey::list_versions(transfer) {
-            let lane = key.compute_lane();
+        let check_lane = |lane| async move {
             let head = self.client.get_lane_head(&self.address(), lane).await?;
-            if let Some(row) = self.find_settled_event(lane, IndexKey::from_row(transfer), head.next_sequence).await? {
-                return Err(Error::ReferenceReuse(row.id));
+            match self.find_settled_event(lane, IndexKey::from_row(transfer), head.next_sequence).await? {
+                Some(row) => Err(Error::ReferenceReuse(row.id)),
+                None => Ok(head.final_height),
             }
-            read_height = read_height.min(head.final_height);
-        }
-        Ok(read_height)
+        };
+        let read_heights = try_join_all(PaymentKey::list_row_lanes(transfer).into_iter().map(check_lane)).await?;
+        Ok(read_heights.into_iter().fold(u64::MAX, u64::min))
     }
 }
 

@@ -25,7 +25,7 @@ from nilvara import (
     _shared_lane,
 )
 from nilvara._operations import NOOP_TAG
-from nilvara._payment_key import SHARED_LANES
+from nilvara._payment_key import SHARED_LANES, _compute_text_lane
 from nilvara.transaction import sign_transaction
 
 
@@ -293,7 +293,7 @@ def test_search_finds_a_reference_that_was_paid_as_a_text_formula(devnet: Devnet
     assert client.find_transfers(transfer.recipient, "123").events
 
 
-@pytest.mark.parametrize(("cell", "reference"), [('="00123"', "00123"), ("123", '="00123"')])
+@pytest.mark.parametrize(("cell", "reference"), [("Zurich", '"Zurich"'), ("123", '="00123"')])
 def test_row_excludes_a_transfer_that_differs_in_its_quotation_marks(
     devnet: Devnet, client: Client, tmp_path: Path, cell: str, reference: str
 ) -> None:
@@ -303,6 +303,15 @@ def test_row_excludes_a_transfer_that_differs_in_its_quotation_marks(
     assert client.get_balances(transfer.recipient)["USD"] == 1
     with pytest.raises(InvalidInputError, match="a row of"):
         wallet.send_transfer(transfer, idempotency_key=f"quoted-{cell}")
+
+
+def test_keyed_transfer_finds_a_quoted_row_of_the_previous_release(devnet: Devnet, client: Client) -> None:
+    key, row = create_funded_key(devnet, client), Transfer(create_address(), "NIL", "0.01", '="00123"')
+    lane, operations = _compute_text_lane(row.recipient, row.reference), [row.to_operation(client.genesis)]
+    wallet = Wallet(client, key)
+    assert wallet.settle_transactions([sign_transaction(client.genesis, key, lane, 0, 1 << 60, operations)])[0].is_final
+    with pytest.raises(InvalidInputError, match="a row of"):
+        wallet.send_transfer(row._replace(reference="00123"), idempotency_key="a")
 
 
 def test_gap_filler_spares_a_call_that_has_not_sent_yet(devnet: Devnet, client: Client) -> None:

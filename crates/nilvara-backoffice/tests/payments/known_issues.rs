@@ -89,17 +89,3 @@ async fn file_is_refused_or_paid_completely_at_raised_prices() {
     let paid_count = (get_dollar_balance(&node, 3).await - OPENING_BALANCE) / 100;
     assert!([0, ROW_COUNT].contains(&paid_count), "known issue: {paid_count} of {ROW_COUNT} rows are paid");
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn quoted_ascii_row_excludes_a_concurrent_copy_without_encoding_damage() {
-    for (reference, message) in [("Zrich", "the plain row has the amount's lock"), (r#"="Zrich""#, "known issue")] {
-        let (node, mut transactions) = (TestNode::start(), Vec::new());
-        for cell in [reference, "Zürich"] {
-            let row = format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT));
-            transactions.extend(prepare_run(&[&node], &row).await.unwrap().sign_round().await.unwrap().0);
-        }
-        node.finalize_transactions(&transactions);
-        assert_eq!(get_dollar_balance(&node, FIRST_RECIPIENT).await, 100, "{message}");
-    }
-}

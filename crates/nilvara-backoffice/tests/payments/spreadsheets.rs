@@ -5,21 +5,23 @@ use nilvara_client::{PaymentKey, Wallet};
 use super::*;
 
 /// The cell of a row, and the reference of a transfer.
-const QUOTED_PAIRS: [(&str, &str); 3] = [(r#"="00123""#, "00123"), ("123", r#"="00123""#), (r#"="0123""#, r#""123""#)];
+const QUOTED_PAIRS: [(&str, &str); 3] = [("123", r#"="00123""#), ("0123", r#""123""#), ("Zürich", r#"="Zürich""#)];
 const QUOTED_CELLS: [&str; 4] = [r#"="00123""#, r#" "00123" "#, r#""=""00123""""#, r#" " 00123 ""#];
 
 #[tokio::test]
-async fn quoted_reference_and_its_saved_value_are_one_payment() {
-    let recipient = derive_address(FIRST_RECIPIENT);
-    for cell in QUOTED_CELLS {
-        let node = TestNode::start();
-        let [quoted, saved] = [cell, "123"].map(|reference| format!("{recipient},USD,1,{reference}\n"));
-        let mut concurrent_run = prepare_run(&[&node], &saved).await.unwrap();
-        assert_eq!(pay_rows(&node, &quoted).await, [1, 0, 0]);
-        assert_eq!(settle_run(&node, &mut concurrent_run).await, [0, 1, 0], "{cell}");
-        let matches = create_client(&[&node]).find_transfers(&recipient, "123", 1).await.unwrap();
-        assert!(matches.events[0].transfers[0].reference.contains('"'), "the cell is paid as it is");
+async fn unpaid_reference_with_two_readings_is_refused() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    for cell in QUOTED_CELLS.into_iter().chain([r#"="Zürich""#, r#"="Zrich""#, "“Zürich”"]) {
+        for includes_other_lanes in [true, false] {
+            let scope = HistoryScope { includes_other_lanes, ..create_scope() };
+            let run = prepare_scoped_run(&[&node], &format!("{recipient},USD,1,{cell}\n"), scope).await;
+            assert!(run.err().expect(cell).to_string().contains("quotation marks:\nrow 2"), "{cell}");
+        }
     }
+    assert_eq!(
+        pay_rows(&node, &format!("{recipient},USD,1,\"00123\"\n{recipient},USD,1,order \"A\"\n")).await,
+        [2, 0, 0]
+    );
     for (cell, cause) in [(r#"="A"&B2"#, "formula"), ("#REF!", "formula"), (r#" "a"#, "unclosed"), (r#"="""#, "empty")]
     {
         assert!(get_error(&TestNode::start(), &format!("{recipient},USD,1,{cell}\n")).await.contains(cause), "{cell}");
@@ -87,8 +89,8 @@ async fn row_rejects_an_open_transfer_that_differs_in_its_quotation_marks() {
     }
 }
 
-fn start_node_with_previous_release_row() -> TestNode {
-    let (node, reference) = (TestNode::start(), QUOTED_CELLS[0]);
+fn start_node_with_previous_release_row(reference: &str) -> TestNode {
+    let node = TestNode::start();
     let row = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
     let lane = PaymentKey::new(row.recipient, reference).compute_lane();
     let body = TransactionBody { lane, nonce: None, ..node.sign_transfer(0, 0, row).body().clone() };
@@ -98,40 +100,19 @@ fn start_node_with_previous_release_row() -> TestNode {
 
 #[tokio::test]
 async fn keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release() {
-    assert_reference_reuse(&start_node_with_previous_release_row(), QUOTED_CELLS[0]).await;
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn plain_keyed_transfer_finds_a_quoted_row_of_the_previous_release() {
-    let node = start_node_with_previous_release_row();
-    let wallet = Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
-    let transfer = Transfer { reference: "00123".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
-    let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
-    assert!(result.is_err(), "known issue");
-}
-
-/// Returns whether the row with `cell` rejects an open transfer that has only the lock of `reference` as it is spelled.
-async fn is_transfer_excluded(cell: &str, reference: &str) -> bool {
-    let node = TestNode::start();
-    let transfer = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
-    let locks = vec![PaymentKey::new(transfer.recipient, reference).compute_lock(false)];
-    let mut body = node.sign_transfer(0, 0, transfer).body().clone();
-    body.operations.push(nilvara_types::Operation::Guard(nilvara_types::Guard { locks, ..Default::default() }));
-    assert_eq!(pay_rows(&node, &format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
-    let signed = body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
-    !node.finalize_transactions(&[signed]).rejections.0.is_empty()
-}
-
-#[tokio::test]
-async fn quoted_row_excludes_an_open_transfer_of_the_previous_release() {
-    for cell in [r#"="00123""#, r#"="Zürich""#] {
-        assert!(is_transfer_excluded(cell, cell).await, "{cell}");
+    for cell in [r#"="00123""#, r#""00123""#] {
+        for reference in [cell, "00123"] {
+            assert_reference_reuse(&start_node_with_previous_release_row(cell), reference).await;
+        }
     }
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn quoted_non_ascii_row_excludes_an_open_plain_transfer() {
-    assert!(is_transfer_excluded(r#"="Zürich""#, "Zürich").await, "known issue");
+async fn keyed_transfer_finds_a_quoted_row_of_the_previous_release_with_other_leading_zeros() {
+    let node = start_node_with_previous_release_row(QUOTED_CELLS[0]);
+    let wallet = Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
+    let transfer = Transfer { reference: "123".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
+    assert!(result.is_err(), "known issue");
 }

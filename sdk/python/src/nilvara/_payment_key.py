@@ -63,6 +63,12 @@ def list_reference_lanes(transfer: Transfer) -> list[int]:
     return sorted({_compute_text_lane(transfer.recipient, text) for text in texts})
 
 
+def list_row_lanes(transfer: Transfer) -> list[int]:
+    """Returns the lanes that can hold a row of `transfer`. `c5a38ba` signed a quoted cell in a lane of its own."""
+    texts = (normalize_reference(f'{prefix}"{transfer.reference}"') for prefix in ("", "="))
+    return sorted({*list_reference_lanes(transfer), *(_compute_text_lane(transfer.recipient, text) for text in texts)})
+
+
 def _compute_text_lane(recipient: str, text: str) -> int:
     if _is_number(text):
         text = text[:SPREADSHEET_DIGIT_COUNT].ljust(len(text), "0")

@@ -14,7 +14,7 @@ from ._guard import FIRST_LINK, LINK_AFTER_TAG, NO_LINK, Guard, encode_link
 from ._history import scan_history, scan_lane
 from ._lane_index import LaneIndex, hash_row
 from ._nodes import NodePool
-from ._payment_key import compute_lock, list_locks, list_reference_lanes
+from ._payment_key import compute_lock, list_locks, list_reference_lanes, list_row_lanes
 from .errors import InvalidInputError, RequestError
 from .genesis import Genesis
 from .transaction import Transaction, Transfer
@@ -209,7 +209,7 @@ class LaneCursor:
     def _check_rows(self) -> int:
         """Fails if a row without an idempotency key has paid the reference. Returns the height of that check."""
         read_heights = []
-        for lane in list_reference_lanes(self.transfer):
+        for lane in list_row_lanes(self.transfer):
             head = fetch_lane_head(self._pool, self._address, lane)
             if event := self.lane_index.find_settled_event(lane, hash_row(self._terms), head.next_sequence):
                 raise ReferenceReuseError(event["id"])
