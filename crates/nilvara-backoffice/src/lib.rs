@@ -12,6 +12,7 @@ mod row_journal;
 mod row_locks;
 mod sent_history;
 mod statement;
+mod truncation;
 
 pub use payment_file::*;
 pub use payment_run::*;

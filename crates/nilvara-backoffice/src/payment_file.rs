@@ -71,6 +71,8 @@ pub struct Payment {
     pub(crate) lane: u16,
     /// Of the row's idempotency key.
     pub(crate) nonce: Option<u64>,
+    /// Whether the file ends in this row's reference, without a line break.
+    pub(crate) is_unterminated: bool,
 }
 
 /// Valid payments with distinct identities, in the order of their file.
@@ -172,6 +174,9 @@ impl PaymentFile {
             (PaymentKey::from_transfer(&transfer).compute_lane(), None)
         } else {
             check_idempotency_key(row.get_text("idempotency_key"), row.is_quoted("idempotency_key"))?;
+            if row.may_be_truncated("idempotency_key") {
+                return Err(describe_truncation(row, "idempotency_key"));
+            }
             let idempotency_key: IdempotencyKey = row.parse_cell("idempotency_key")?;
             if let Some(earlier) = self.payments.get(*self.key_indexes.entry(idempotency_key).or_insert(index)) {
                 return Err(format!("row {} has the same idempotency_key", earlier.row_number));
@@ -180,7 +185,15 @@ impl PaymentFile {
         };
         self.indexes.entry(key).or_default().push(index);
         self.damage_index.insert_payment(&transfer, index);
-        self.payments.push(Payment { row_number: row.number, transfer, result: PaymentResult::UNPAID, lane, nonce });
+        let is_unterminated = row.may_be_truncated("reference");
+        self.payments.push(Payment {
+            row_number: row.number,
+            transfer,
+            result: PaymentResult::UNPAID,
+            lane,
+            nonce,
+            is_unterminated,
+        });
         Ok(())
     }
 
@@ -238,6 +251,11 @@ fn is_joined_row_a_payment(row: &TableRow, genesis: &Genesis) -> bool {
         && row.has_joined_amount("recipient", genesis)
 }
 
+fn describe_truncation(row: &TableRow, column: &str) -> String {
+    let text = row.get_text(column);
+    format!("the file ends inside the {column} {text:?}, so it may be truncated; if it is complete, add a line break")
+}
+
 fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), String> {
     let text = row.get_text("amount");
     let (asset, amount) =
@@ -246,9 +264,7 @@ fn parse_funds(row: &TableRow, genesis: &Genesis) -> Result<(Asset, Amount), Str
     let has_all_decimals =
         text.rsplit_once(['.', ',']).is_some_and(|(_, fraction)| decimals > 0 && fraction.len() >= decimals);
     if row.may_be_truncated("amount") && !has_all_decimals {
-        return Err(format!(
-            "the file ends inside the amount {text:?}, so it may be truncated; if it is complete, add a line break"
-        ));
+        return Err(describe_truncation(row, "amount"));
     }
     if amount == 0 { Err(TransactionFormatError::ZeroAmount.to_string()) } else { Ok((asset, amount)) }
 }

@@ -82,6 +82,7 @@ impl PaymentFile {
         let mut unverified_lanes = HashSet::default();
         for (index, transaction) in history.transactions.iter().enumerate() {
             self.record_transaction(transaction, None, errors);
+            self.check_truncation(transaction, history.unterminated_ids.contains(&transaction.id), errors);
             let Some(&lane) = keyed_lanes.get(&transaction.id.lane_key) else { continue };
             match history.nonces.as_ref().and_then(|nonces| nonces.get(index)) {
                 Some(&Some(nonce)) => self.check_key(IdempotencyKey { lane, nonce }, transaction, errors),
@@ -105,6 +106,10 @@ impl PaymentFile {
         {
             errors.insert(self.payments[index].row_number, nilvara_client::Error::KeyReuse(transaction.id).to_string());
         }
+    }
+
+    pub(crate) fn contains_payment(&self, transfer: &Transfer) -> bool {
+        self.list_matches(transfer).iter().any(|(_, difference)| difference.is_none())
     }
 
     /// Returns the index of each payment that equals `transfer`, and of each that resembles it, with the difference.

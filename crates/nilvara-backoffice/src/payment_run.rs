@@ -16,7 +16,7 @@ use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, PaymentKey, WaitOptions};
 use nilvara_types::{
-    Asset, Guard, LaneKey, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody,
+    Amount, Asset, Guard, LaneKey, Link, Lock, MAX_OPERATIONS, Operation, SecretKey, Transaction, TransactionBody,
 };
 use tokio::time::Instant;
 
@@ -28,6 +28,7 @@ use crate::{
     row_journal::{RoundRecord, RowJournal, SignedRow, hash_row},
     row_locks::{list_row_locks, list_settled_locks},
     sent_history::scan_settled_transactions,
+    truncation::{UNTERMINATED_ROW_FEE, has_unterminated_row},
 };
 
 /// How long a transaction of an interrupted run can still settle.
@@ -230,12 +231,19 @@ impl PaymentRun {
             let rows = indexes.iter().map(|&index| &self.file.payments[index]);
             let locks = list_row_locks(rows.clone(), self.scope.includes_other_lanes);
             let guard = Operation::Guard(Guard { read_height, owner, locks, link: Link::Unlinked });
+            let fee = self.compute_fee(rows.clone());
             let operations = rows.map(|row| Operation::Transfer(row.transfer.clone())).chain([guard]).collect();
-            let fee = self.client.genesis().operation_fee.saturating_mul(indexes.len() as u64);
             let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce };
             transactions.push(body.sign(self.client.network_id(), &self.key)?);
         }
         Ok((transactions, batches.into_values().collect()))
+    }
+
+    fn compute_fee<'a>(&self, rows: impl Iterator<Item = &'a Payment>) -> Amount {
+        let surcharges = rows.map(|row| if row.is_unterminated { UNTERMINATED_ROW_FEE } else { 0 });
+        surcharges
+            .flat_map(|surcharge| [self.client.genesis().operation_fee, surcharge])
+            .fold(0, Amount::saturating_add)
     }
 
     fn open_journal(&self) -> Option<RowJournal> {
@@ -335,6 +343,8 @@ impl PaymentRun {
             scope.from_height,
             |transaction, event| {
                 self.file.record_transaction(&transaction, Some(event), &mut errors);
+                let is_unterminated = has_unterminated_row(client.genesis(), event.fee, event.transfers.len());
+                self.file.check_truncation(&transaction, is_unterminated, &mut errors);
                 if event.transfers.is_empty() {
                     self.cancelled_slots.insert((event.lane, event.sequence));
                     // A lane is read newest first.
@@ -361,8 +371,8 @@ impl PaymentRun {
         let mut totals = self.file.sum_amounts(PaymentStatus::Unpaid);
         // The reserve can pay fees, but no transfer.
         totals.entry(Asset::NATIVE).and_modify(|total| *total += i128::from(account.reserve));
-        *totals.entry(Asset::NATIVE).or_default() +=
-            i128::from(genesis.operation_fee) * self.file.count_payments(PaymentStatus::Unpaid) as i128;
+        let rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid);
+        *totals.entry(Asset::NATIVE).or_default() += i128::from(self.compute_fee(rows));
         let mut shortfalls = Vec::new();
         for (asset, total) in totals.into_iter().filter(|(asset, _)| !asset.is_issued_by(&account.address)) {
             let currency = genesis.get_currency(&asset);
@@ -382,7 +392,7 @@ impl PaymentRun {
         let currency = genesis.get_currency(&Asset::NATIVE);
         let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
         let committed = self.file.sum_amounts(PaymentStatus::Unpaid).get(&Asset::NATIVE).copied().unwrap_or_default()
-            + i128::from(genesis.operation_fee) * rows.len() as i128
+            + i128::from(self.compute_fee(rows.iter().copied()))
             + i128::from(account.reserve);
         let available = (i128::from(balance) - committed).max(0);
         let locks_references = self.scope.includes_other_lanes;

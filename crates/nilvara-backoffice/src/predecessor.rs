@@ -1,13 +1,18 @@
 //! Carries an account's payments from a replaced network to its successor. See `journal/successor-network.md`.
 
-use std::{fs, path::Path};
+use std::{collections::BTreeSet, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_client::{Client, NodeClient};
-use nilvara_types::{BlockHeader, Domain, ExecutedBlock, Genesis, Hash, NetworkId, Operation, PublicKey, encode};
+use nilvara_types::{
+    BlockHeader, Domain, ExecutedBlock, Genesis, Hash, NetworkId, Operation, PublicKey, TransactionId, encode,
+};
 
-use crate::sent_history::{SettledTransaction, scan_settled_transactions};
+use crate::{
+    sent_history::{SettledTransaction, scan_settled_transactions},
+    truncation::has_unterminated_row,
+};
 
 /// A binary file: a line with its format and version, the content, and a checksum.
 pub trait ChecksummedFile: BorshSerialize + BorshDeserialize {
@@ -61,6 +66,8 @@ pub struct PredecessorHistory {
     pub(crate) nonces: Option<Vec<Option<u64>>>,
     /// The lane and the timestamp of each transaction without transfers. Empty in a file of version 1.
     pub(crate) cancellations: Vec<(u16, u64)>,
+    /// The transactions whose last reference may be truncated. Empty in a file of version 1.
+    pub(crate) unterminated_ids: BTreeSet<TransactionId>,
 }
 
 impl ChecksummedFile for PredecessorHistory {
@@ -72,7 +79,15 @@ impl ChecksummedFile for PredecessorHistory {
             return decode_content(bytes, Self::FORMAT_LINE);
         }
         let (sender, last_hash, earlier_last_hash, transactions) = decode_content(bytes, FIRST_FORMAT_LINE)?;
-        Ok(Self { sender, last_hash, earlier_last_hash, transactions, nonces: None, cancellations: Vec::new() })
+        Ok(Self {
+            sender,
+            last_hash,
+            earlier_last_hash,
+            transactions,
+            nonces: None,
+            cancellations: Vec::new(),
+            unterminated_ids: BTreeSet::new(),
+        })
     }
 }
 
@@ -91,10 +106,13 @@ impl PredecessorHistory {
             account.height
         );
 
-        let (mut entries, mut cancellations) = (Vec::new(), Vec::new());
+        let (mut entries, mut cancellations, mut unterminated_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
         let ranges = account.lanes.iter().map(|view| (view.lane, 0..view.next_sequence)).collect();
         scan_settled_transactions(client, &sender, ranges, from_height, |transaction, event| {
             cancellations.extend(event.transfers.is_empty().then_some((event.lane, event.timestamp_ms)));
+            if has_unterminated_row(client.genesis(), event.fee, event.transfers.len()) {
+                unterminated_ids.insert(event.id);
+            }
             entries.extend((transaction.height <= final_height).then_some((transaction, event.nonce)));
         })
         .await?;
@@ -108,6 +126,9 @@ impl PredecessorHistory {
                     let cancellation = (transaction.body().lane, block.header().timestamp_ms);
                     cancellations.extend(transfers.clone().next().is_none().then_some(cancellation));
                     let (id, height) = (*transaction.id(), block.height());
+                    if has_unterminated_row(client.genesis(), transaction.body().fee, transfers.clone().count()) {
+                        unterminated_ids.insert(id);
+                    }
                     entries.push((
                         SettledTransaction { id, height, transfers: transfers.collect() },
                         transaction.body().nonce,
@@ -124,6 +145,7 @@ impl PredecessorHistory {
             transactions,
             nonces: Some(nonces),
             cancellations,
+            unterminated_ids,
         })
     }
 

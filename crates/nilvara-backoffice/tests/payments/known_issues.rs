@@ -40,17 +40,6 @@ async fn copy_of_a_file_does_not_pay_its_cancelled_row() {
     assert_eq!(get_dollar_balance(&node, FIRST_RECIPIENT).await, 0, "known issue: the copy has a new mtime");
 }
 
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn file_that_is_truncated_inside_its_last_reference_does_not_pay_the_row_twice() {
-    let (node, row) = (TestNode::start(), format_rows([123]));
-    for rows in [row.strip_suffix("3\n").unwrap(), &row] {
-        finalize_round(&node, prepare_run(&[&node], rows).await).await;
-    }
-    let balance = get_dollar_balance(&node, FIRST_RECIPIENT + 123).await;
-    assert!(balance <= 100, "known issue: INV-12 and INV-123 have paid {balance} cents");
-}
-
 /// Over 512 accounts exist, and 35/48 of the sender cells are used, so that each costs 8 times its base price.
 fn start_crowded_node() -> TestNode {
     let balances = Vec::from_iter((1..=512_u16).map(|index| {

@@ -4,6 +4,7 @@ mod concurrency;
 mod known_issues;
 mod reruns;
 mod spreadsheets;
+mod truncation;
 
 use std::{collections::BTreeMap, time::Duration};
 

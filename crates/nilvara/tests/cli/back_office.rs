@@ -45,6 +45,7 @@ async fn payment_files_are_read_exactly_or_refused_with_the_cause() {
         ("recipient,asset,reference,amount,note\n@,USD,a,12,50USD\n", "12,50USD may be one amount"),
         ("recipient,asset,reference,amount\n@,USD,a,\"24", "quotation mark is not closed"),
         ("recipient,asset,reference,amount\n@,USD,a,24", "may be truncated"),
+        ("recipient,asset,amount,reference,idempotency_key\n@,USD,1,a,order-1", "may be truncated"),
         ("recipient,asset,reference,amount,note\n@,USD,a,1,\"\n@,USD,b,1,\"\n", "contains the next rows"),
         (&format!("recipient,asset,reference,amount\n{},USD,a,1\n", PublicKey([0; 32])), "small order"),
     ] {

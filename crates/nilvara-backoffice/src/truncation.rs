@@ -1,0 +1,53 @@
+//! Recognizes one payment in a complete file and in a copy that was truncated inside that row's reference.
+//!
+//! A truncated file looks like one without a last line break, so it is paid. The transaction of its last row then offers
+//! [`UNTERMINATED_ROW_FEE`] above the minimum fee, which tells later runs that the reference may continue.
+
+use nilvara_types::{Amount, Genesis, Transfer};
+
+use crate::{PaymentFile, payment_matching::RowErrors, sent_history::SettledTransaction};
+
+/// In minor units of the native asset.
+pub(crate) const UNTERMINATED_ROW_FEE: Amount = 1;
+
+/// Returns whether the last transfer of a transaction with `fee` is a row whose reference may be truncated.
+pub(crate) fn has_unterminated_row(genesis: &Genesis, fee: Amount, transfer_count: usize) -> bool {
+    fee.checked_sub(genesis.operation_fee.saturating_mul(transfer_count as u64)) == Some(UNTERMINATED_ROW_FEE)
+}
+
+fn is_truncated_copy(copy: &Transfer, original: &Transfer) -> bool {
+    (copy.recipient, &copy.asset, copy.amount) == (original.recipient, &original.asset, original.amount)
+        && original.reference.starts_with(&copy.reference)
+}
+
+impl PaymentFile {
+    /// Reports the unpaid rows that `transaction` may have paid with a shorter or a longer reference. A transfer that is
+    /// itself a row of the file is no copy of another.
+    pub(crate) fn check_truncation(
+        &self,
+        transaction: &SettledTransaction,
+        is_unterminated: bool,
+        errors: &mut RowErrors,
+    ) {
+        let mut pairs = Vec::new();
+        if let Some(paid) = transaction.transfers.last().filter(|paid| is_unterminated && !paid.reference.is_empty()) {
+            let rows = self.payments.iter().filter(|row| is_truncated_copy(paid, &row.transfer));
+            pairs.extend(rows.map(|row| (row, paid, "its file")));
+        }
+        if let Some(row) = self.payments.last().filter(|row| row.is_unterminated) {
+            let transfers = transaction.transfers.iter().filter(|paid| is_truncated_copy(&row.transfer, paid));
+            pairs.extend(transfers.map(|paid| (row, paid, "this file")));
+        }
+        for (row, paid, file_name) in pairs {
+            if !row.result.status.is_settled() && !self.contains_payment(paid) {
+                let cause = format!(
+                    "reference {:?} was paid to this recipient with this amount in transaction {}, and {file_name} ends \
+                     inside a reference without a line break, so it may be truncated; remove the row, or list both \
+                     payments in the file",
+                    paid.reference, transaction.id
+                );
+                errors.insert(row.row_number, cause);
+            }
+        }
+    }
+}

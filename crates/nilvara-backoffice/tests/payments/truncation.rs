@@ -1,0 +1,48 @@
+//! Files that end inside their last reference.
+
+use super::*;
+
+/// Returns a row with the reference `INV-123`, and its copy that ends after `INV-12`.
+fn format_copies() -> [String; 2] {
+    ["INV-123\n", "INV-12"].map(|end| format!("{},USD,1.00,{end}", derive_address(FIRST_RECIPIENT)))
+}
+
+#[tokio::test]
+async fn file_that_is_truncated_inside_its_last_reference_does_not_pay_the_row_twice() {
+    let [complete, truncated] = format_copies();
+    for (first, second) in [(&truncated, &complete), (&complete, &truncated)] {
+        let node = TestNode::start();
+        let mut concurrent_run = prepare_run(&[&node], second).await.unwrap();
+        assert_eq!(pay_rows(&node, first).await, [1, 0, 0]);
+        assert!(get_error(&node, second).await.contains("may be truncated"));
+        let result = node.finalize_until(concurrent_run.settle_payments(WaitOptions::default(), |_, _| {})).await;
+        assert!(result.unwrap_err().to_string().contains("may be truncated"));
+        assert_eq!(pay_rows(&node, first).await, [0, 1, 0]);
+        assert_paid_once(&node, 1).await;
+        assert_eq!(pay_rows(&node, &format!("{complete}{truncated}")).await, [1, 1, 0]);
+    }
+}
+
+#[tokio::test]
+async fn reference_before_a_line_break_is_complete() {
+    let [longer, shorter] = format_copies();
+    let [longer, shorter] = [longer.trim_end(), &format!("{shorter}\n")];
+    for files in [[shorter, longer], [longer, shorter]] {
+        let node = TestNode::start();
+        for rows in files {
+            assert_eq!(pay_rows(&node, rows).await, [1, 0, 0]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn successor_recognizes_a_truncated_row_of_its_predecessor() {
+    let (node, [complete, truncated]) = (TestNode::start(), format_copies());
+    node.finalize_transactions(&prepare_run(&[&node], &truncated).await.unwrap().sign_round().await.unwrap().0);
+    for old_node in [&node, &TestNode::start()] {
+        let (read_history, successor) = replace_network(&node, old_node).await;
+        let predecessors = Predecessors { histories: vec![read_history()], allows_missing_history: false };
+        let run = prepare_successor_run(&[&successor], &complete, create_scope(), &predecessors).await;
+        assert!(run.is_err_and(|error| error.to_string().contains("may be truncated")));
+    }
+}
