@@ -18,3 +18,10 @@ cancellation needs the target's content, which an id does not give.
 
 **Remains.** A run without that state directory has only the modification time. `copy_of_a_file_does_not_pay_its_cancelled_row` is
 expected to fail.
+
+## Why no fix is possible
+
+Take two rows with one lane. Either is signed on another machine, reaches no node, and is cancelled by its id. A cancellation depends only on its
+slot, so both executions give the same chain. A later file with the first row must be refused in one and paid in the other. Refusing in both would
+call every later row of that lane cancelled. The target's digest in the cancellation would not help, because it also covers the other rows of
+the transaction and a random owner. The row is paid at most once in every case.

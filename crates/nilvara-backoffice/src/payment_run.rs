@@ -11,7 +11,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::{Account, Reason, Status, TransactionStatus};
 use nilvara_client::{Client, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, IdempotencyKey, PaymentKey, WaitOptions};
@@ -137,6 +137,7 @@ impl PaymentRun {
             cancellation_times.retain(|_, &mut time_ms| time_ms >= run.file.modification_time_ms);
             if !run.file.ignores_cancellations {
                 run.mark_cancelled_rows(&cancellation_times);
+                run.read_recorded_slots().await?;
                 run.mark_recorded_cancellations(predecessors);
             }
             run.file.check_unpaid_references()?;
@@ -259,6 +260,34 @@ impl PaymentRun {
             rows.extend(hashes.map(|hash| SignedRow { lane, sequence, hash }));
         }
         journal.add_record(&RoundRecord { network_id: *self.client.network_id(), rows }).ok()
+    }
+
+    /// Reads the final slots for which unpaid rows were signed, because `from_height` can hide their cancellations.
+    async fn read_recorded_slots(&mut self) -> Result<()> {
+        let Some(journal) = self.open_journal().filter(|_| self.scope.from_height > 1) else { return Ok(()) };
+        let unpaid_rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid);
+        let row_numbers: HashMap<_, _> = unpaid_rows.map(|row| (hash_row(&row.transfer), row.row_number)).collect();
+        let mut slots = BTreeMap::new();
+        for (_, record) in journal.list_records().filter(|(_, record)| record.network_id == *self.client.network_id()) {
+            for SignedRow { lane, sequence, hash } in record.rows {
+                if self.next_sequences.get(&lane).is_some_and(|&next_sequence| sequence < next_sequence) {
+                    slots.extend(row_numbers.get(&hash).map(|row_number| ((lane, sequence), row_number)));
+                }
+            }
+        }
+        for ((lane, sequence), row_number) in slots {
+            let (sender, ranges) = (self.key.address(), vec![(lane, sequence..sequence + 1)]);
+            let scan = scan_settled_transactions(&self.client, &sender, ranges, 1, |_, event| {
+                self.cancelled_slots.extend(event.transfers.is_empty().then_some((lane, sequence)));
+            });
+            scan.await.with_context(|| {
+                format!(
+                    "row {row_number} was signed by an earlier run, and may be paid or cancelled below from_height; add \
+                     a node with that history, or pay it with --ignore-cancellations"
+                )
+            })?;
+        }
+        Ok(())
     }
 
     /// Marks the unpaid rows that an earlier run has signed for a cancelled slot, on this network or a predecessor.

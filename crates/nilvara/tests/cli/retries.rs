@@ -247,6 +247,10 @@ async fn running_pay_reports_a_cancelled_row_and_leaves_it_unpaid() {
     assert_eq!(payment.parse_json(1)["cancelled_count"], 1);
     assert_eq!(get_recipient_balance(&directory, &node).await, "0");
 
+    fs::write(directory.path().join("copy.csv"), fs::read(directory.path().join("rows.csv")).unwrap()).unwrap();
+    let arguments = format!("pay copy.csv --key 0.key --from-height {}", node.finalize_mempool().block.height());
+    assert_eq!(run_with_blocks(&directory, &node, &arguments).await.parse_json(1)["cancelled_count"], 1);
+
     // The copy is newer than the cancellation, and has a further row in the same lane.
     let (recipient, reference) = (derive_address(10), crate::unknown_outcomes::find_colliding_reference());
     let content = format!("recipient,asset,amount,reference\n{recipient},USD,2,{reference}\n{recipient},USD,1,inv-1\n");
