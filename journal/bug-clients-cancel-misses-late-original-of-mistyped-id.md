@@ -12,5 +12,11 @@ Found by a model-run reading of the code, and reproduced on real processes.
 
 **Cost.** One more request.
 
-**Remains.** An original that no node has received by then cannot be found. Only a checksum in the id could reveal that mistake.
+**An original that no node has** is found in the journal by its digest, before anything is sent:
+`journal_entry_reveals_a_mistyped_id_and_the_row_that_has_paid_it`, `test_journal_reveals_a_mistyped_sequence_number`.
+
+## Why no fix is possible
+
+Without the journal, only the transaction's bytes connect its digest with its sequence number. A mistyped id and the id of an unsent
+transaction for that slot look the same. A checksum would [break deployed clients](transaction-ids.md#mistyped-ids).
 `unsent_id_with_a_mistyped_sequence_number_does_not_read_as_cancelled` is expected to fail.

@@ -10,6 +10,9 @@ if its own no-op has won the slot, or the journal has the transaction.
 
 **Tried.** Vouching in every lane that is short enough for the node's search of mistyped ids. That gave two wrong answers, and
 was undone: `bug-clients-cancel-on-retired-node-reports-cancelled.md` and `bug-clients-cancel-of-mistyped-id-reports-cancelled.md`.
+
+## Why no fix is possible
+
 An id alone does not prove its network or its spelling, so the answer stays unknown: an unsent payment's id with a
 wrong sequence number cannot be told from a loser's, and that payment can still settle.
 

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use nilvara_api::{Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus};
+use nilvara_api::{Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus, WaitQuery};
 use nilvara_types::{
     Approvals, LaneKey, Operation, PublicKey, SecretKey, Transaction, TransactionBody, TransactionId, Transfer,
 };
 
 use crate::{
-    Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, Offer, PaymentJournal, WaitOptions,
-    draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
+    Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, NodeClient, Offer, PaymentJournal,
+    PaymentKey, WaitOptions, draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
 };
 
 /// The permanent result of a cancellation or a withdrawal.
@@ -31,6 +31,8 @@ impl Cancellation {
 pub enum CancellationError {
     #[error("the id is mistyped, or the transaction's sender is not {0}")]
     ForeignTransaction(PublicKey),
+    #[error("the id is mistyped: the payment journal has transaction {0} with the same digest")]
+    MistypedSlot(TransactionId),
     #[error(
         "no node holds transaction {0}, and it may have settled on the network that this one has replaced; if it was \
          signed for this network, repeat with --ignore-predecessor (`Client::ignore_predecessor`)"
@@ -75,11 +77,7 @@ impl Attempt {
     }
 
     fn from_transaction(transaction: &Transaction) -> Self {
-        let transfers = transaction.body().operations.iter().filter_map(|operation| match operation {
-            Operation::Transfer(transfer) => Some(transfer.clone()),
-            _ => None,
-        });
-        Self::new(*transaction.id(), transaction.body().nonce, transfers)
+        Self::new(*transaction.id(), transaction.body().nonce, list_transfers(transaction))
     }
 
     /// Returns whether this can be an attempt of a payment of the transaction at `sequence`. `target` is its content, if
@@ -93,6 +91,13 @@ impl Attempt {
                 None => self.nonce.is_some() || self.id.sequence > sequence,
             }
     }
+}
+
+fn list_transfers(transaction: &Transaction) -> impl Iterator<Item = Transfer> {
+    transaction.body().operations.iter().filter_map(|operation| match operation {
+        Operation::Transfer(transfer) => Some(transfer.clone()),
+        _ => None,
+    })
 }
 
 impl Client {
@@ -109,6 +114,10 @@ impl Client {
     pub async fn prepare_cancellation(&self, sender: PublicKey, id: &TransactionId) -> Result<Draft, Error> {
         // Fails for a mistyped id, which could name the slot of another payment.
         let target = self.get_transaction(id).await?;
+        let saved = PaymentJournal::default().find_transaction(self.network_id(), &id.digest);
+        if let Some(original) = saved.as_ref().filter(|saved| saved.id() != id) {
+            return Err(CancellationError::MistypedSlot(*original.id()).into());
+        }
         let is_on_this_network = target.status != Status::Unknown && target.conflicting_id.is_none();
         if !(is_on_this_network || self.ignores_predecessor || self.genesis().find_predecessor_hash().is_none()) {
             return Err(CancellationError::ReplacedNetwork(*id).into());
@@ -116,7 +125,7 @@ impl Client {
         // On a retired network, the draft can equal an old, final cancellation in the slot of a payment of the successor.
         if target.status == Status::Unknown
             && target.conflicting_id.is_some()
-            && PaymentJournal::default().find_transaction(self.network_id(), id).is_none()
+            && saved.is_none()
             && self.find_current_height(&sender).await?.is_none()
         {
             return Err(CancellationError::StalledNetwork(*id).into());
@@ -152,12 +161,12 @@ impl Client {
             transactions.push(TransactionBody { sequence, nonce: None, ..body.clone() }.sign(self.network_id(), key)?);
         }
         let is_shared_lane = (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane);
-        let mut target = PaymentJournal::default().find_transaction(self.network_id(), id);
-        if is_shared_lane && target.is_none() {
-            // The nodes discard the target's content once it has lost its slot.
-            let pending = self.get_lane_head(&body.sender, body.lane).await?.pending_transactions;
-            target = pending.into_iter().map(|encoded| encoded.0).find(|transaction| transaction.id() == id);
-        }
+        // The nodes discard the target's content once it has lost its slot.
+        let target = self.find_target(body, id).await?;
+        let mut transfers = match &target {
+            Some(target) => list_transfers(target).collect(),
+            None => self.fetch_transfers(id).await?,
+        };
         let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
         // Fails for a mistyped id whose original has reached a node during the wait.
         self.get_transaction(id).await?;
@@ -170,11 +179,84 @@ impl Client {
         if has_lost_shared_slot || outcome.reason == Some(Reason::GuardConflict) {
             return Err(CancellationError::PaymentMayContinue(*id).into());
         }
-        if is_shared_lane && outcome.status == Status::Rejected {
-            let min_height = current_height.ok_or(CancellationError::StaleLane(*id))?;
-            self.check_other_attempts(body, id, target.as_ref().map(Attempt::from_transaction), min_height).await?;
+        if outcome.status == Status::Rejected {
+            let get_min_height = || current_height.ok_or(CancellationError::StaleLane(*id));
+            if is_shared_lane {
+                let attempt = target.as_ref().map(Attempt::from_transaction);
+                self.check_other_attempts(body, id, attempt, get_min_height()?).await?;
+            }
+            if transfers.is_empty() && outcome.conflicting_id.is_none() {
+                transfers = self.fetch_transfers(id).await?;
+            }
+            let read_height = target.and_then(|target| Some(target.body().find_guard()?.read_height));
+            for transfer in transfers.iter().filter(|transfer| !transfer.reference.is_empty()) {
+                self.check_paying_rows(&body.sender, id, transfer, read_height, get_min_height()?).await?;
+            }
         }
         Ok(Cancellation::from_target(outcome))
+    }
+
+    /// Searches the default journal, and the pending transactions in the lane of `cancellation`.
+    async fn find_target(
+        &self,
+        cancellation: &TransactionBody,
+        id: &TransactionId,
+    ) -> Result<Option<Transaction>, Error> {
+        let saved = PaymentJournal::default().find_transaction(self.network_id(), &id.digest);
+        let pending = self.get_lane_head(&cancellation.sender, cancellation.lane).await?.pending_transactions;
+        Ok(saved.into_iter().chain(pending.into_iter().map(|encoded| encoded.0)).find(|target| target.id() == id))
+    }
+
+    /// Returns the transfers of `id`, or none unless it is pending on a node or in a final block.
+    async fn fetch_transfers(&self, id: &TransactionId) -> Result<Vec<Transfer>, Error> {
+        let fetch_views = |node: NodeClient| async move {
+            let status = node.get_transaction(id, WaitQuery::default()).await?;
+            if status.status == Status::Unknown || status.conflicting_id.is_some() {
+                return Ok(Vec::new());
+            }
+            Ok(node.get_transaction_content(id).await?.transfers)
+        };
+        let views = self.call_all_nodes(fetch_views).await?.into_iter().max_by_key(Vec::len).unwrap_or_default();
+        Ok(self.convert_transfers(&views).collect())
+    }
+
+    /// Fails if a final or pending row of `nilvara pay` has the recipient, asset and reference of `transfer`, which is a
+    /// part of the rejected `id`. `read_height` is that of its guard, if known. Rows up to it are other payments.
+    async fn check_paying_rows(
+        &self,
+        sender: &PublicKey,
+        id: &TransactionId,
+        transfer: &Transfer,
+        read_height: Option<u64>,
+        min_height: u64,
+    ) -> Result<(), Error> {
+        let (row, mut other_id) = (IndexKey::from_row(transfer), None);
+        let mut inspect_attempt = |attempt: Attempt| {
+            if attempt.id != *id && attempt.nonce.is_none() && attempt.rows.contains(&row) {
+                other_id = Some(attempt.id);
+            }
+        };
+        for lane in PaymentKey::list_row_lanes(transfer) {
+            let head = self.get_lane_head(sender, lane).await?;
+            if head.final_height < min_height {
+                return Err(CancellationError::StaleLane(*id).into());
+            }
+            head.pending_transactions.iter().for_each(|encoded| inspect_attempt(Attempt::from_transaction(&encoded.0)));
+            let inspect_event = |event: Event| {
+                if event.status == Status::Final {
+                    inspect_attempt(Attempt::new(event.id, event.nonce, self.list_transfers(&event)));
+                }
+            };
+            let from_height = read_height.unwrap_or_default().saturating_add(1);
+            self.scan_lane(sender, lane, 0..head.next_sequence, from_height, inspect_event).await?;
+        }
+        // A row with an idempotency key is in that key's lane, so only its lock locates it.
+        if let (None, Some(read_height)) = (other_id, read_height) {
+            other_id = self.find_concurrent_row(sender, transfer, read_height, min_height).await?;
+        }
+        other_id.map_or(Ok(()), |other_id| {
+            Err(CancellationError::OtherAttempt { id: *id, other_id: other_id.into() }.into())
+        })
     }
 
     /// Returns the highest final height of the nodes whose finality advances.

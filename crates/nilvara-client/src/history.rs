@@ -2,7 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
-use nilvara_api::{Cursor, Event, Freshness, HistoryQuery, LaneQuery, MAX_BATCH_LENGTH, TransferKind};
+use nilvara_api::{Cursor, Event, Freshness, HistoryQuery, LaneQuery, MAX_BATCH_LENGTH, TransferKind, TransferView};
 use nilvara_types::{AssetId, Lock, PublicKey, Transfer};
 use tokio::time::{Instant, sleep};
 
@@ -112,7 +112,11 @@ impl Client {
 
     /// Returns the transfer operations of `event`, without the legs of an exchange.
     pub fn list_transfers(&self, event: &Event) -> impl Iterator<Item = Transfer> {
-        event.transfers.iter().filter(|view| view.kind == TransferKind::Transfer).map(|view| Transfer {
+        self.convert_transfers(&event.transfers)
+    }
+
+    pub(crate) fn convert_transfers(&self, views: &[TransferView]) -> impl Iterator<Item = Transfer> {
+        views.iter().filter(|view| view.kind == TransferKind::Transfer).map(|view| Transfer {
             recipient: view.recipient,
             asset: self.genesis().parse_asset(&view.asset).unwrap_or(AssetId::MAX.into()),
             amount: view.amount,

@@ -171,11 +171,12 @@ impl PaymentJournal {
         })
     }
 
-    /// Returns the saved transaction with `id`, if it was signed for `network_id`. Skips unreadable entries.
-    pub(crate) fn find_transaction(&self, network_id: &NetworkId, id: &TransactionId) -> Option<Transaction> {
+    /// Returns the saved transaction with `digest`, if it was signed for `network_id`. Skips unreadable entries.
+    pub(crate) fn find_transaction(&self, network_id: &NetworkId, digest: &Hash) -> Option<Transaction> {
         let paths = self.list_paths("", &[".json"]).ok()?;
         let mut transactions = paths.iter().filter_map(|path| read_transaction(&mut File::open(path).ok()?).ok()?);
-        transactions.find(|saved| saved.id() == id && verify_transactions(network_id, std::slice::from_ref(saved)))
+        transactions
+            .find(|saved| saved.id().digest == *digest && verify_transactions(network_id, std::slice::from_ref(saved)))
     }
 
     /// Omits the calls that have ended before they signed. Needs the directory's lock.

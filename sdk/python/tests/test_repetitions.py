@@ -238,21 +238,14 @@ def test_old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_succe
 
 
 def test_journal_entry_resolves_the_cancellation_of_an_unseen_loser(devnet: Devnet, client: Client) -> None:
-    key, transfer, signed = devnet.keys[1], Transfer(create_address(), "USD", 1), []
+    key, transfer = devnet.keys[1], Transfer(create_address(), "USD", 1)
     wallet, account = Wallet(client, key, 144), Account(client, key.address)
-
-    def interrupt_call(transaction: Transaction) -> None:
-        signed.append(transaction)
-        raise KeyboardInterrupt
-
-    intercept_first_submission(wallet, interrupt_call)
-    with pytest.raises(KeyboardInterrupt):
-        wallet.send_transfer(transfer)
+    loser = abandon_transfer(wallet, transfer)
     # The gap filler of this cancellation takes the first slot.
     assert account.cancel_transaction(wallet.sign_transfers([transfer])[0].id, key)
     with pytest.raises(UnresolvedError, match="only the signed transaction"):
-        account.cancel_transaction(signed[0].id[:-8] + "0" * 8, key)
-    assert account.cancel_transaction(signed[0].id, key)
+        account.cancel_transaction(loser.id[:-8] + "0" * 8, key)
+    assert account.cancel_transaction(loser.id, key)
 
 
 def test_mistyped_id_whose_original_arrives_during_the_cancellation_is_refused(
@@ -285,6 +278,44 @@ def test_cancellation_of_an_earlier_attempt_does_not_deny_a_keyed_payment(
     outcome = wallet.send_transfer(transfer, idempotency_key="a")
     with pytest.raises(UnresolvedError, match=outcome.id):
         account.cancel_transaction(rejection.value.status.id, key)
+
+
+def abandon_transfer(wallet: Wallet, transfer: Transfer) -> Transaction:
+    """Returns a transaction that is in the journal and on no node."""
+    signed = []
+
+    def interrupt_call(transaction: Transaction) -> None:
+        signed.append(transaction)
+        raise KeyboardInterrupt
+
+    intercept_first_submission(wallet, interrupt_call)
+    with pytest.raises(KeyboardInterrupt):
+        wallet.send_transfer(transfer)
+    return signed[0]
+
+
+@pytest.mark.parametrize("is_in_block", [False, True])
+def test_cancellation_does_not_deny_the_row_that_has_paid_its_transfer(
+    devnet: Devnet, client: Client, tmp_path: Path, is_in_block: bool
+) -> None:
+    key, transfer = devnet.keys[1], Transfer(create_address(), "USD", 1, "INV-1")
+    wallet = Wallet(client, key, 147)
+    if is_in_block:
+        [target] = wallet.sign_transfers([transfer, Transfer(create_address(), "USD", 2**56)], 2)
+        wallet.settle_transactions([target])
+    else:
+        target = abandon_transfer(wallet, transfer)
+    assert Account(client, key.address).cancel_transaction(target.id, key)
+    pay_row(devnet, tmp_path, transfer)
+    with pytest.raises(UnresolvedError, match="may be another attempt"):
+        Account(client, key.address).cancel_transaction(target.id, key)
+
+
+def test_journal_reveals_a_mistyped_sequence_number(devnet: Devnet, client: Client) -> None:
+    key = devnet.keys[1]
+    original = abandon_transfer(Wallet(client, key, 148), Transfer(create_address(), "USD", 1))
+    with pytest.raises(InvalidInputError, match=original.id):
+        Account(client, key.address).cancel_transaction(original.id[:32] + "01" + original.id[34:], key)
 
 
 def test_search_finds_a_reference_that_was_paid_as_a_text_formula(devnet: Devnet, client: Client) -> None:

@@ -3,8 +3,8 @@
 use std::slice::from_ref;
 
 use nilvara_client::{
-    CancellationError, Error,
-    types::{PendingReason, Transaction, TransactionBody, TransactionId},
+    CancellationError, Error, PaymentKey,
+    types::{PendingReason, Transaction, TransactionBody, TransactionId, Transfer},
 };
 use nilvara_http::test_node::*;
 
@@ -78,4 +78,25 @@ async fn rejected_attempt_is_cancelled_only_if_a_current_node_shows_no_payment_o
     let paid = sign_variant(&node, &rejected, 2, rejected.body().nonce);
     node.finalize_transactions(from_ref(&paid));
     assert_other_attempt(cancel_id(&node, rejected.id()).await, &paid);
+}
+
+#[tokio::test]
+async fn cancelling_a_rejected_or_blocked_transfer_does_not_deny_the_row_that_has_paid_it() {
+    // Sequence number 0 expires in a block, and 1 waits behind a gap.
+    for (sequence, reference) in [(0, "a"), (1, "a"), (0, "b"), (1, "b")] {
+        let (node, key) = (TestNode::start(), derive_account_key(0));
+        let client = create_client(&[&node]);
+        let sign_transfer = |lane, sequence, expiry_height, reference: &str| {
+            let transfer = Transfer { reference: reference.into(), ..create_transfer(1, 5) };
+            let body = node.sign_transfer(0, sequence, transfer).body().clone();
+            TransactionBody { lane, expiry_height, nonce: None, ..body }.sign(client.network_id(), &key).unwrap()
+        };
+        let row = sign_transfer(PaymentKey::new(derive_address(1), "a").compute_lane(), 0, u64::MAX, reference);
+        let target = sign_transfer(0, sequence, 1, "a");
+        node.finalize_transactions(from_ref(&row));
+        client.submit_transactions(from_ref(&target), WAIT.timeout).await.unwrap();
+        node.finalize_mempool();
+        let result = cancel_id(&node, target.id()).await;
+        if reference == "a" { assert_other_attempt(result, &row) } else { assert!(result.unwrap()) }
+    }
 }

@@ -266,22 +266,46 @@ async fn running_pay_reports_a_cancelled_row_and_leaves_it_unpaid() {
     assert_eq!(records.count(), 1, "only the cancelled round keeps its record");
 }
 
+/// Leaves the transaction of a `transfer` with `arguments` in the journal, and sends it only to a node of its own.
+async fn abandon_transfer(directory: &tempfile::TempDir, arguments: &str) -> nilvara_types::TransactionId {
+    let node = TestNode::start();
+    // Each repetition resumes the journal entry, until the node has received it.
+    loop {
+        assert_eq!(run_on_node(directory, &node, &format!("{arguments} --timeout 1s")).await.exit_code, 3);
+        if let Some(transaction) = node.finalize_mempool().payload.first() {
+            return *transaction.id();
+        }
+    }
+}
+
+#[tokio::test]
+async fn journal_entry_reveals_a_mistyped_id_and_the_row_that_has_paid_it() {
+    let (directory, recipient) = (create_key_directory(), derive_address(10));
+    let arguments = format!("transfer --key 0.key --to {recipient} --asset USD --amount 1 --reference a");
+    let id = abandon_transfer(&directory, &arguments).await;
+    for key in ["", "order-1"] {
+        let node = TestNode::start();
+        let content = format!("recipient,asset,amount,reference,idempotency_key\n{recipient},USD,1,a,{key}\n");
+        fs::write(directory.path().join("rows.csv"), content).unwrap();
+        run_with_blocks(&directory, &node, "pay rows.csv --key 0.key").await.parse_json(0);
+        for (id, cause) in
+            [(nilvara_types::TransactionId { sequence: 1, ..id }, "mistyped"), (id, "may be another attempt")]
+        {
+            let output = run_with_blocks(&directory, &node, &format!("cancel {id} --key 0.key")).await;
+            assert!(output.exit_code == 3 && output.stderr.contains(cause), "{}", output.stderr);
+        }
+    }
+}
+
 #[tokio::test]
 async fn journal_entry_resolves_the_cancellation_of_an_unseen_loser() {
-    let (directory, nodes) = (create_key_directory(), [TestNode::start(), TestNode::start()]);
-    let arguments = format!("{} --timeout 1s", format_transfer_arguments());
-    // Each repetition resumes the journal entry, until the first node has received it.
-    let id = loop {
-        assert_eq!(run_on_node(&directory, &nodes[0], &arguments).await.exit_code, 3);
-        if let Some(transaction) = nodes[0].finalize_mempool().payload.first() {
-            break *transaction.id();
-        }
-    };
-    nodes[1].finalize_transactions(&[nodes[1].sign_transfer(0, 0, nilvara_http::test_node::create_transfer(1, 5))]);
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    let id = abandon_transfer(&directory, &format_transfer_arguments()).await;
+    node.finalize_transactions(&[node.sign_transfer(0, 0, nilvara_http::test_node::create_transfer(1, 5))]);
     let mut mistyped_id = id;
     mistyped_id.digest.0[0] ^= 1;
     for (id, exit_code) in [(mistyped_id, 3), (id, 0)] {
-        let output = run_on_node(&directory, &nodes[1], &format!("cancel {id} --key 0.key")).await;
+        let output = run_on_node(&directory, &node, &format!("cancel {id} --key 0.key")).await;
         assert_eq!(output.exit_code, exit_code, "{}", output.stderr);
     }
 }

@@ -238,11 +238,11 @@ class PaymentJournal:
                 markers.mark_reported()
 
     def find_attempt(self, transaction_id: str) -> tuple[Transaction, list[PaymentTerms]] | None:
-        """Returns the saved transaction with this id, if it was signed for this network. Skips unreadable entries."""
+        """Returns the saved transaction of this network with the digest of this id. Skips unreadable entries."""
         with suppress(OSError):
             for path in self._directory.glob("*.json"):
                 with suppress(OSError, InvalidInputError), path.open("rb") as file:
-                    if (attempt := self._read_attempt(file)) and attempt[0].id == transaction_id:
+                    if (attempt := self._read_attempt(file)) and attempt[0].id[-64:] == transaction_id[-64:]:
                         return Transaction.from_hex(attempt[0].to_hex(), self._genesis), attempt[1]
         return None
 

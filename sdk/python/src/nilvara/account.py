@@ -7,7 +7,8 @@ from itertools import chain, islice, takewhile
 from typing import NamedTuple
 
 from ._address import parse_address
-from ._cancellation import Attempt, check_other_attempts, list_pending_attempts
+from ._attempt import decode_attempt
+from ._cancellation import Attempt, check_other_attempts, check_paying_rows, decode_transfers, fetch_transfers
 from ._encoding import MAX_U64, Reader
 from ._journal import PaymentJournal
 from ._lanes import (
@@ -83,6 +84,11 @@ class Account:
         """Prepares the transaction that competes for the slot of `transaction_id`. At most one of the two settles."""
         # Fails for a mistyped id, which could name the slot of another payment.
         target = self._client.get_transaction(transaction_id)
+        saved = PaymentJournal(None, self._genesis).find_attempt(target.id)
+        if saved and saved[0].id != target.id:
+            raise InvalidInputError(
+                f"the id is mistyped: the payment journal has transaction {saved[0].id} with the same digest"
+            )
         # An id does not name its network.
         if self._needs_predecessor and (target.status == "unknown" or target.conflicting_id):
             message = (
@@ -91,12 +97,7 @@ class Account:
             )
             raise UnresolvedError(message, [TransactionStatus(target.id, "unknown", "not_seen")], [])
         # On a retired network, the draft can equal an old, final cancellation in the slot of a successor's payment.
-        if (
-            target.status == "unknown"
-            and target.conflicting_id
-            and not PaymentJournal(None, self._genesis).find_attempt(target.id)
-            and self._find_current_height() is None
-        ):
+        if target.status == "unknown" and target.conflicting_id and not saved and self._find_current_height() is None:
             message = (
                 f"no node knows transaction {target.id}, and no node's finality advances, so it may have settled on a "
                 "successor of this network; repeat with a current node"
@@ -174,6 +175,7 @@ class Account:
         transaction_id = transaction_id.lower()
         # The nodes discard the target's content once it has lost its slot.
         target = self._find_target(transaction_id, lane)
+        transfers = decode_transfers(target, self._genesis) if target else fetch_transfers(self._client, transaction_id)
         has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
         # Fails for a mistyped id whose original has reached a node during the wait.
         self._client.get_transaction(transaction_id)
@@ -188,23 +190,30 @@ class Account:
                 "payment again; cancel the payment's latest transaction id"
             )
             raise UnresolvedError(message, [outcome], [])
-        if lane in SHARED_LANES and not outcome.is_final:
-            check_other_attempts(self._pool, self.address, cancellation, outcome, target, current_height)
-        return Cancellation(not outcome.is_final, outcome)
+        if outcome.is_final:
+            return Cancellation(False, outcome)
+        if lane in SHARED_LANES:
+            attempt = Attempt.from_transaction(*decode_attempt(target.to_hex(), self._genesis)) if target else None
+            check_other_attempts(self._pool, self.address, cancellation, outcome, attempt, current_height)
+        if not transfers and not outcome.conflicting_id:
+            transfers = fetch_transfers(self._client, transaction_id)
+        guard = target.read_guard(self._genesis) if target else None
+        for transfer in transfers:
+            if transfer.reference:
+                check_paying_rows(self._pool, self.address, outcome, transfer, guard, current_height)
+        return Cancellation(True, outcome)
 
     def _find_current_height(self) -> int | None:
         """Returns the highest final height of the nodes whose finality advances."""
         accounts = self._pool.fetch_from_all(f"accounts/{self.address}")
         return max((int(view["height"]) for view in accounts if view["withheld_reason"] is None), default=None)
 
-    def _find_target(self, transaction_id: str, lane: int) -> Attempt | None:
-        """Searches the default journal and, if `lane` is shared, its pending transactions."""
-        if saved := PaymentJournal(None, self._genesis).find_attempt(transaction_id):
-            return Attempt.from_transaction(*saved)
-        if lane not in SHARED_LANES:
-            return None
-        pending = list_pending_attempts(fetch_lane_head(self._pool, self.address, lane), self._genesis)
-        return next((attempt for attempt in pending if attempt.id == transaction_id), None)
+    def _find_target(self, transaction_id: str, lane: int) -> Transaction | None:
+        """Searches the default journal, and the pending transactions of `lane`."""
+        saved = PaymentJournal(None, self._genesis).find_attempt(transaction_id)
+        encodings = fetch_lane_head(self._pool, self.address, lane).pending_encodings
+        attempts = filter(None, [saved, *(decode_attempt(text, self._genesis) for text in encodings)])
+        return next((target for target, _ in attempts if target.id == transaction_id), None)
 
     def withdraw_offer(self, offer: Offer, key: SecretKey, *, timeout: float = DEFAULT_TIMEOUT) -> Cancellation:
         """Tries to withdraw `offer`, and waits for the result. After a `RejectedError`, the offer is still open."""
