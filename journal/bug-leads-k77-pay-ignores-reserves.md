@@ -12,6 +12,9 @@ Found on real processes by an independent, model-run test of suspicions from a r
 
 **Cost.** One request for the prices, and one per recipient if the balance is tight.
 
-**Remains.** No route lists an account's cells. The estimate is too low at raised prices for an account after the first 512,
+**At raised prices** the estimate was still too low, because a client could not tell whether its account pays them. The account route now has
+`guaranteed_cell_count`: `file_is_refused_or_paid_completely_at_raised_prices`.
+
+**Remains.** No route lists an account's cells. The estimate is too low if a price rises during the run,
 and if earlier rows were paid without locks. `pay` then pays a part, reports it, and can be repeated. It is too high by the
 sender's unused prepaid cells, and by locks that only keyed rows of other files have used.

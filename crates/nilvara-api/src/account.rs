@@ -45,6 +45,9 @@ pub struct Account {
     /// The lane whose `next_sequence` a policy change takes, so that concurrent changes conflict.
     #[serde(default = "get_default_policy_lane")]
     pub policy_lane: u16,
+    /// How many more cells for shared lanes and guards are exempt from raised prices. Null if all are.
+    #[schema(required)]
+    pub guaranteed_cell_count: Option<usize>,
     #[serde(flatten)]
     pub freshness: Freshness,
 }

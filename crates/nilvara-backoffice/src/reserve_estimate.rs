@@ -1,9 +1,9 @@
 //! Estimates what the rows of a payment file add to their sender's reserve. No route lists an account's cells.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use foldhash::{HashMap, HashSet};
 use futures::{StreamExt, TryStreamExt, stream};
-use nilvara_api::{Account, PoolUsage};
+use nilvara_api::{Account, PoolUsage, Prices};
 use nilvara_client::Client;
 use nilvara_types::{Asset, PublicKey, encode};
 
@@ -43,9 +43,9 @@ pub(crate) async fn estimate_reserve(
             new_currencies.insert(currency);
         }
     }
-    // The first 512 accounts pay the base price in a crowded ledger too, and an account does not know its index.
     let sender_reserve =
         i128::from(prices.operation_fee) * BASE_CELL_FEE_COUNT * (new_lanes.len() + new_lock_count) as i128
+            + compute_surcharge(&prices, sender, new_lanes.len(), new_lock_count)?
             + i128::from(prices.currency_reserve) * new_currencies.len() as i128
             + i128::from(prices.operation_fee) * rows.iter().map(count_byte_fees).sum::<usize>() as i128;
     let bound = sender_reserve
@@ -66,4 +66,20 @@ pub(crate) async fn estimate_reserve(
             + compute_price(prices.balances, new_assets.count().saturating_sub(prepaid_count));
     }
     Ok(reserve)
+}
+
+/// Returns what the new cells of `sender` cost above their base price.
+fn compute_surcharge(prices: &Prices, sender: &Account, lane_count: usize, lock_count: usize) -> Result<i128> {
+    let (pool, Some(guaranteed_count)) = (prices.sender_cells, sender.guaranteed_cell_count) else { return Ok(0) };
+    // In a nearly full pool, all new locks share one cell. That cell and the reserve's can use up prepaid ones.
+    let is_nearly_full = pool.count.saturating_mul(4) >= pool.capacity.saturating_mul(3);
+    let prepaid_count = guaranteed_count.saturating_sub(usize::from(is_nearly_full) + usize::from(sender.reserve == 0));
+    let cell_count = (lane_count + if is_nearly_full { 0 } else { lock_count }).saturating_sub(prepaid_count);
+    if cell_count == 0 {
+        return Ok(0);
+    }
+    let price = pool.reserve.with_context(|| {
+        format!("the ledger is full, and the unpaid rows need {lane_count} new lanes; pay them with `nilvara transfer`")
+    })?;
+    Ok((i128::from(price) - i128::from(prices.operation_fee) * BASE_CELL_FEE_COUNT) * cell_count as i128)
 }

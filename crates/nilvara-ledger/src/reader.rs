@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
     admission::{SenderState, check_includable},
-    capacity::Pool,
+    capacity::{FOUNDING_ACCOUNT_COUNT, Pool},
     cell::TipDifferences,
     execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
@@ -180,6 +180,17 @@ impl LedgerReader {
                 cells.filter_map(|cell| find_lane(cell.get_key())).max().unwrap_or(0)
             }
             _ => POLICY_LANE,
+        }
+    }
+
+    /// Returns how many cells for shared lanes and guards `key` can still create at the base price, if there is a limit.
+    pub fn count_guaranteed_cells(&self, key: &PublicKey) -> Option<usize> {
+        let tables = self.tables.read();
+        match tables.find_account(key) {
+            Some(account) if account < FOUNDING_ACCOUNT_COUNT => None,
+            account => {
+                Some(account.map_or(0, |account| tables.count_unused_prepaid_cells(account, tables.final_counts)))
+            }
         }
     }
 

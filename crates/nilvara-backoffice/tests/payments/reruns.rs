@@ -1,7 +1,9 @@
 //! What a run checks before it sends, and what it reports when it cannot finish.
 
+use std::num::NonZeroU32;
+
 use nilvara_client::{PaymentKey, Wallet};
-use nilvara_types::{Asset, PendingReason};
+use nilvara_types::{Asset, PendingReason, PublicKey, Signature};
 
 use super::*;
 
@@ -94,4 +96,52 @@ async fn key_that_has_paid_something_else_on_the_predecessor_is_refused() {
     let predecessors = Predecessors { histories: vec![read_history()], allows_missing_history: false };
     let error = prepare_file(&successor, file.path(), &predecessors).await.err().expect("the key has paid");
     assert!(error.to_string().contains("different payment"), "{error}");
+}
+
+/// Over 512 accounts exist, and 35/48 of the sender cells are used, so that each costs 8 times its base price.
+fn start_crowded_node() -> TestNode {
+    let balances = Vec::from_iter((1..=512_u16).map(|index| {
+        let mut account = PublicKey([0; 32]);
+        account.0[30..].copy_from_slice(&index.to_be_bytes());
+        OpeningBalance { account, asset: 0, amount: 1 }
+    }));
+    let founders = build_signer_table(0).signers;
+    let node = TestNode::start_with_capacity("test", Default::default(), founders, &balances, NonZeroU32::new(800));
+    let template = create_unsigned_transfers(1).remove(0);
+    let create_lane = |lane| {
+        let body = TransactionBody { sender: derive_address(2), lane, ..template.body().clone() };
+        Transaction::new(body, Signature([0; 64])).unwrap()
+    };
+    node.finalize_transactions(&Vec::from_iter((1..=2_350).map(create_lane)));
+    node
+}
+
+#[tokio::test]
+async fn file_is_refused_or_paid_completely_at_raised_prices() {
+    const ROW_COUNT: u64 = 20;
+    // The sender is a new account. The lower balance covers the reserves only at the base price.
+    for (balance, expected_count) in [(80_000, 0), (400_000, ROW_COUNT)] {
+        let node = start_crowded_node();
+        let funds =
+            [Transfer { asset: Asset::NATIVE, ..create_transfer(9, balance) }, create_transfer(9, 100 * ROW_COUNT)];
+        for (sequence, transfer) in (0..).zip(funds) {
+            node.finalize_transactions(&[node.sign_transfer(0, sequence, transfer)]);
+        }
+        let rows: String = (0..ROW_COUNT).map(|index| format!("{},USD,1,INV-{index}\n", derive_address(3))).collect();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, format!("recipient,asset,amount,reference\n{rows}")).unwrap();
+        let payments = PaymentFile::read(file.path(), Default::default(), node.genesis()).unwrap();
+        let (client, predecessors) = (create_client(&[&node]), Predecessors::default());
+        match PaymentRun::prepare(client.clone(), derive_account_key(9), payments, create_scope(), &predecessors).await
+        {
+            Ok(run) => {
+                let transactions = run.sign_round().await.unwrap().0;
+                client.submit_transactions(&transactions, Duration::from_secs(60)).await.ok();
+                node.finalize_mempool();
+            }
+            Err(error) => assert!(error.to_string().contains("reserves need"), "{error}"),
+        }
+        let balance = client.get_account(&derive_address(3)).await.unwrap().balances["USD"];
+        assert_eq!((balance - OPENING_BALANCE) / 100, expected_count);
+    }
 }

@@ -59,6 +59,7 @@ pub async fn get_account(
         lanes: lanes.into_values().collect(),
         should_reuse_lanes: context.backend.ledger().should_reuse_lanes(&address),
         policy_lane: context.backend.ledger().select_policy_lane(&address),
+        guaranteed_cell_count: context.backend.ledger().count_guaranteed_cells(&address),
         freshness,
     }))
 }
