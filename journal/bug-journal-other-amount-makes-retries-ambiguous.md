@@ -11,6 +11,7 @@ Found on real processes by an independent, model-run test of the payment journal
 **Test.** `retry_ignores_an_interrupted_call_of_another_currency_or_amount` and
 `test_retry_ignores_an_interrupted_command_with_other_terms`.
 
-**Cost.** None. **Open:** an amount with a comma, thousands separators or a symbol still matches by its digits, as does a Rust
-SDK call that ends before `claim_entry`. Currencies with one code and different issuers also match. Such a retry pays nothing.
-`retry_ignores_an_interrupted_call_with_thousands_separators` is expected to fail. No fix was tried.
+**Also fixed.** `transfer` removes separators and symbols before it registers, and the name includes a part of the issuer:
+`retry_ignores_an_interrupted_call_with_thousands_separators`, `retry_ignores_an_interrupted_call_with_another_issuer`.
+
+**Cost.** None.

@@ -4,6 +4,7 @@
 //! An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 //! The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
 //! A `call` file of the command line has `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
+//! The `CODE` of an issued currency ends with the last characters of its issuer.
 //!
 //! Identical calls are interchangeable, so a retry may resume any abandoned payment of an earlier call. It takes a
 //! later call's payment, or one that another call holds or has reported, only if it can belong to no other call.
@@ -31,6 +32,7 @@ use crate::{
 
 /// Keeps the name of a `call` file below 255 bytes.
 const MAX_TERMS_TAG_BYTES: usize = 64;
+const ISSUER_SUFFIX_LENGTH: usize = 16;
 
 /// One signed transaction.
 #[derive(Serialize, Deserialize)]
@@ -528,7 +530,9 @@ fn is_unclaimed_retry(path: &Path) -> bool {
 
 /// Returns `None` unless `asset` starts with a currency code, and `amount` is digits with an optional decimal point.
 fn format_terms_tag(asset: &str, amount: &str) -> Option<String> {
-    let (code, (whole, fraction)) = (asset.split(':').next()?, amount.split_once('.').unwrap_or((amount, "")));
+    let (code, issuer) = asset.split_once(':').unwrap_or((asset, ""));
+    let code = format!("{code}{}", issuer.get(issuer.len().saturating_sub(ISSUER_SUFFIX_LENGTH)..)?);
+    let (whole, fraction) = amount.split_once('.').unwrap_or((amount, ""));
     let is_valid = code.bytes().all(|byte| byte.is_ascii_alphanumeric())
         && whole.bytes().chain(fraction.bytes()).all(|byte| byte.is_ascii_digit());
     let tag =

@@ -82,14 +82,26 @@ def test_retry_of_another_amount_keeps_the_entry_of_an_interrupted_call(devnet: 
     assert JournalCall(wallet, transfer).report_payment() != running.sign_payment()
 
 
-@pytest.mark.parametrize("tag", ["tEUR_5_", "tUSD_50_", "tUSD__05", "tUSD_5_"])
-def test_retry_ignores_an_interrupted_command_with_other_terms(devnet: Devnet, tmp_path: Path, tag: str) -> None:
+@pytest.mark.parametrize(
+    ("asset", "tag", "is_identical"),
+    [
+        ("USD", "tEUR_5_", False),
+        ("USD", "tUSD_50_", False),
+        ("USD", "tUSD__05", False),
+        ("USD", "tUSD_5_", True),
+        ("USD:nv1m7fryedd96g5fmgu88e8hdyf7zsafz8welkq6rc9qf0s3q68s8mq7hdt4r", "tUSDYPGTH5DS0QWHR2HS_5_", False),
+        ("USD:nv1m7fryedd96g5fmgu88e8hdyf7zsafz8welkq6rc9qf0s3q68s8mq7hdt4r", "tUSD0S3Q68S8MQ7HDT4R_5_", True),
+    ],
+)
+def test_retry_ignores_an_interrupted_command_with_other_terms(
+    devnet: Devnet, tmp_path: Path, asset: str, tag: str, is_identical: bool
+) -> None:
     wallet = Wallet(Client(devnet.urls[0]), devnet.keys[1], state_directory=tmp_path)
-    running = JournalCall(wallet, transfer := Transfer(create_address(), "USD", "5.00"))
+    running = JournalCall(wallet, transfer := Transfer(create_address(), asset, "5.00"))
     transaction_id, path = running.sign_payment(), running.entry.path
     path.with_name(f"{path.name[:32]}-{'0' * 16}-{tag}-x5-{'1' * 16}.call").touch()
     with running.stack:
-        if tag == "tUSD_5_":
+        if is_identical:
             with pytest.raises(AmbiguousRetryError):
                 JournalCall(wallet, transfer, is_retry=True)
         else:

@@ -146,10 +146,7 @@ async fn retry_ignores_an_interrupted_call_of_another_currency_or_amount() {
     }
 }
 
-#[tokio::test]
-async fn permanent_entry_blocks_only_retries_on_a_successor_network() {
-    let node = TestNode::start();
-    let wallet = open_wallet(&create_client(&[&node])).await;
+async fn create_permanent_entries(wallet: &TestWallet) {
     let begin_payment = |deduplication| wallet.begin_payment(create_transfer(1, 5), deduplication);
     let mut payments = [(); 2].map(|()| begin_payment(Deduplication::Journal).unwrap());
     sign_payment(&mut payments[0]).await;
@@ -157,6 +154,13 @@ async fn permanent_entry_blocks_only_retries_on_a_successor_network() {
     for payment in payments {
         report_payment(payment).await;
     }
+}
+
+#[tokio::test]
+async fn permanent_entry_blocks_only_retries_on_a_successor_network() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    create_permanent_entries(&wallet).await;
     let name = node.genesis().format_successor_name(&node.finalize_mempool().block.hash());
     let successor = TestNode::start_with(&name, Default::default());
     let wallet = TestWallet::open(&create_client(&[&successor]), 0, wallet.state_directory).await;
@@ -165,14 +169,34 @@ async fn permanent_entry_blocks_only_retries_on_a_successor_network() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn retry_ignores_an_interrupted_call_with_thousands_separators() {
-    let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
+async fn retry_ignores_an_interrupted_call_with_another_issuer() {
+    let node = TestNode::start();
+    let client = create_client(&[&node]);
+    let [asset, other_asset] = [0, 2].map(|index| format!("USD:{}", derive_address(index)));
+    let transfer = client.create_transfer(derive_address(1), &asset, "5", "").unwrap();
+    for interrupted_asset in [&asset, &other_asset] {
+        let wallet = open_wallet(&client).await;
+        let (journal, key) = (PaymentJournal::new(wallet.state_directory.path()), PaymentKey::from_transfer(&transfer));
+        journal.register_decimal_call(&wallet.address(), &key, interrupted_asset, "5", false).unwrap().abandon_call();
+        let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+        sign_payment(&mut running).await;
+        let result = wallet.begin_payment(transfer.clone(), Deduplication::Retry);
+        assert_eq!(result.is_ok_and(|payment| payment.is_resumed()), *interrupted_asset != asset);
+    }
+}
+
+#[tokio::test]
+async fn plain_call_does_not_open_permanent_entries() {
+    let node = TestNode::start();
     let wallet = open_wallet(&create_client(&[&node])).await;
-    let (journal, key) =
-        (PaymentJournal::new(wallet.state_directory.path()), PaymentKey::new(transfer.recipient, &transfer.reference));
-    journal.register_decimal_call(&wallet.address(), &key, "USD", "5,000.00", false).unwrap().abandon_call();
-    let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
-    sign_payment(&mut running).await;
-    assert!(wallet.begin_payment(transfer, Deduplication::Retry).is_ok(), "known issue");
+    create_permanent_entries(&wallet).await;
+    let entries = std::fs::read_dir(wallet.state_directory.path().join("payments-v1")).unwrap();
+    let mut paths: Vec<_> = entries.map(|entry| entry.unwrap().path()).collect();
+    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
+    assert_eq!(paths.len(), 2);
+    // No user can open a directory as an entry.
+    for path in paths {
+        std::fs::remove_file(&path).and_then(|()| std::fs::create_dir(&path)).unwrap();
+    }
+    assert!(!wallet.begin_payment(create_transfer(1, 5), Deduplication::Journal).unwrap().is_resumed());
 }

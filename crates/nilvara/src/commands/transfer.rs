@@ -12,7 +12,7 @@ use nilvara_client::{
     Client, Deduplication, Error, IdempotencyKey, JournalEntry, MIN_PREPARATION_TIMEOUT, PaymentJournal, PaymentKey,
     TransactionFile, WaitOptions, Wallet, get_sole_transfer, is_same_payment,
 };
-use nilvara_config::{parse_written_amount, read_key_file};
+use nilvara_config::{normalize_written_amount, parse_written_amount, read_key_file};
 use nilvara_types::{ParseError, PublicKey, Transaction, Transfer, verify_transactions};
 
 use crate::{
@@ -102,9 +102,8 @@ fn register_call(arguments: &Arguments, sender: &PublicKey) -> Result<Option<Jou
         return Ok(None);
     }
     let key = PaymentKey::new(arguments.recipient, &arguments.reference);
-    PaymentJournal::default()
-        .register_decimal_call(sender, &key, &arguments.asset, &arguments.amount, arguments.retry)
-        .map(Some)
+    let amount = normalize_written_amount(&arguments.asset, &arguments.amount).unwrap_or(arguments.amount.clone());
+    PaymentJournal::default().register_decimal_call(sender, &key, &arguments.asset, &amount, arguments.retry).map(Some)
 }
 
 /// Checked after the failure, because a concurrent run can sign and send the payment at any time.

@@ -309,3 +309,44 @@ async fn journal_entry_resolves_the_cancellation_of_an_unseen_loser() {
         assert_eq!(output.exit_code, exit_code, "{}", output.stderr);
     }
 }
+
+#[tokio::test]
+async fn retry_ignores_an_interrupted_call_with_thousands_separators() {
+    use nilvara_client::{Client, Deduplication, WaitOptions, Wallet};
+
+    let (node, transfer) = (TestNode::start(), nilvara_http::test_node::create_transfer(1, 5));
+    for (amount, is_identical) in [("5,000.00", false), ("$5", false), ("$0,05", true)] {
+        let (directory, listener) =
+            (create_key_directory(), tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_nilvara"));
+        command.current_dir(&directory).env("NILVARA_STATE_DIRECTORY", directory.path());
+        command.args([
+            "transfer",
+            "--key=0.key",
+            "--asset=USD",
+            "--amount",
+            amount,
+            "--reference",
+            &transfer.reference,
+        ]);
+        command.args([
+            format!("--to={}", transfer.recipient),
+            format!("--node=http://{}", listener.local_addr().unwrap()),
+        ]);
+        let mut process = command.kill_on_drop(true).spawn().unwrap();
+        let _connection = tokio::select! {
+            connection = listener.accept() => connection,
+            status = process.wait() => panic!("the command has ended before its first request: {status:?}"),
+        };
+        process.kill().await.unwrap();
+
+        let client = Client::new([node.url()], node.genesis().clone()).unwrap();
+        let wallet = Wallet::open(client, nilvara_http::test_node::derive_account_key(0), 0).await.unwrap();
+        let wallet = wallet.with_state_directory(directory.path());
+        let mut running = wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+        let options = WaitOptions { timeout: std::time::Duration::ZERO, max_risk: None };
+        running.settle(options, |_| Ok(()), |_| {}).await.unwrap_err();
+        let result = wallet.begin_payment(transfer.clone(), Deduplication::Retry);
+        assert_eq!(result.is_ok_and(|payment| payment.is_resumed()), !is_identical, "{amount}");
+    }
+}

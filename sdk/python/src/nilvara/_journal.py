@@ -4,6 +4,7 @@ A running call holds the lock of its entry. An unlocked entry was abandoned, and
 An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
 A `call` file of the command line has `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
+The `CODE` of an issued currency ends with the last characters of its issuer.
 
 Identical calls are interchangeable, so a retry may resume any abandoned payment. It takes a payment that another call
 holds or has reported only if it can belong to no other call.
@@ -33,6 +34,7 @@ else:
     import fcntl
 
 LOCK_POLL_INTERVAL = 0.01
+ISSUER_SUFFIX_LENGTH = 16
 
 
 @contextmanager
@@ -89,7 +91,8 @@ def _has_other_terms(path: Path, currency: Currency, amount: int) -> bool:
     if path.suffix != ".call" or not (tag := path.name.rsplit("-", 2)[0].partition("-t")[2]):
         return False
     whole, fraction = divmod(amount, 10**currency.decimals)
-    code = currency.code.partition(":")[0].upper()
+    code, _, issuer = currency.code.upper().partition(":")
+    code += issuer[-ISSUER_SUFFIX_LENGTH:]
     return tag != f"{code}_{whole or ''}_{str(fraction).zfill(currency.decimals).rstrip('0')}"
 
 
