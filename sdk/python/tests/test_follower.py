@@ -54,6 +54,16 @@ def test_brief_refusal_does_not_end_a_follower(
     assert Client(devnet.urls[0]).follow_payments(recipient, cursor).receive_event(timeout=180).outcome.id == ids[0]
 
 
+def test_halt_is_an_error_even_if_another_node_delivers_the_payment(
+    devnet: Devnet, payments: tuple[str, str, list[str]], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    recipient, cursor, _ = payments
+    body = json.dumps({"error": {"code": "halted", "message": "the node has halted", "retryable": True}})
+    refuse_streams(monkeypatch, repeat((503, body), 1))
+    with pytest.raises(RequestError, match="halted"):
+        Client(devnet.urls).follow_payments(recipient, cursor).receive_event(timeout=180)
+
+
 @pytest.mark.parametrize("exception", [KeyboardInterrupt, KeyError])
 def test_exception_after_a_read_skips_no_payment(
     devnet: Devnet,

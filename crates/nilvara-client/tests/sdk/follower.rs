@@ -72,3 +72,14 @@ async fn brief_refusal_does_not_end_a_follower() {
         assert_eq!(&follower.receive_event().await.unwrap().id, block.payload[0].id());
     }
 }
+
+#[tokio::test]
+async fn halt_is_an_error_even_if_another_node_delivers_the_payment() {
+    let [halted, other] = [(); 2].map(|()| TestNode::start());
+    other.finalize_block(&halted.finalize_transactions(&create_unsigned_transfers(1)));
+    halted.update_consensus(|status| status.conflict_height = Some(1));
+    let mut follower = create_client(&[&halted, &other]).follow_events(&[], Cursor::from_height(1));
+    for _ in 0..2 {
+        assert_eq!(follower.receive_event().await.unwrap_err().get_code(), Some(ErrorCode::Halted));
+    }
+}
