@@ -15,5 +15,10 @@ calls, which then leave their entries for it.
 **Cost.** `.call` and marker files in `payments-v1`, which earlier releases ignore.
 
 **Remains.** An SDK program is invisible until it calls `send_transfer`:
-`retry_recognizes_a_process_that_is_still_opening_its_wallet` is expected to fail. Before that call the SDK does not know the
-payment, and the journal sees exactly what two intended payments look like, so only an idempotency key can help.
+`retry_recognizes_a_process_that_is_still_opening_its_wallet` is expected to fail.
+
+## Why no fix is possible
+
+In one execution, a process is slow, a retry pays for it, and the process then calls `send_transfer`. In the other, the process is killed before that call,
+the retry pays, and a process that started at the same time makes a second, intended payment. The SDK receives the same calls at the same times, and must pay
+once in the first and twice in the second. Only the caller can tell them apart, which is what an idempotency key does.

@@ -392,8 +392,13 @@ impl PaymentJournal {
                 }
             }
 
-            let own_path =
-                self.directory.join(format!("{prefix}m{}-{}.json", transfer.amount, get_call_id(&entry.path)));
+            let format_path =
+                |call_id: &str| self.directory.join(format!("{prefix}m{}-{call_id}.json", transfer.amount));
+            if !entry.is_retry && transaction.is_some() {
+                // This call may be meant as a second payment, so a retry must count two callers.
+                File::create_new(format_path(&format!("{:016x}", rand::random::<u64>())))?;
+            }
+            let own_path = format_path(get_call_id(&entry.path));
             let id = transaction.as_ref().map(Transaction::id);
             let (running, mut ended): (Vec<_>, Vec<_>) =
                 candidates.iter().filter(|other| other.get_id() == id).partition(|other| other.is_running);

@@ -123,3 +123,12 @@ def test_plain_call_skips_permanent_entries(devnet: Devnet, tmp_path: Path, monk
     path.rename(path.with_name(path.name.replace(wallet._genesis.network_id[:8].hex(), "0" * 16)))
     for is_retry in (False, True):
         assert wallet._journal.has_foreign_entry(wallet._key.account_key, terms, is_retry) == is_retry
+
+
+def test_retry_does_not_confirm_the_payment_that_a_plain_call_has_taken_over(devnet: Devnet, tmp_path: Path) -> None:
+    wallet = Wallet(Client(devnet.urls[0]), devnet.keys[1], state_directory=tmp_path)
+    first = JournalCall(wallet, transfer := Transfer(create_address(), "USD", 5))
+    with first.stack:
+        first.sign_payment()
+    with JournalCall(wallet, transfer).stack, pytest.raises(AmbiguousRetryError):
+        JournalCall(wallet, transfer, is_retry=True)

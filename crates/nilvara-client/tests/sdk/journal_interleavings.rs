@@ -200,3 +200,20 @@ async fn plain_call_does_not_open_permanent_entries() {
     }
     assert!(!wallet.begin_payment(create_transfer(1, 5), Deduplication::Journal).unwrap().is_resumed());
 }
+
+#[tokio::test]
+async fn retry_does_not_confirm_the_payment_that_a_plain_call_has_taken_over() {
+    let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
+    for has_plain_call_ended in [false, true] {
+        let wallet = open_wallet(&create_client(&[&node])).await;
+        let (journal, key) = (PaymentJournal::new(wallet.state_directory.path()), PaymentKey::from_transfer(&transfer));
+        let begin_plain_call = || wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+        let id = sign_payment(&mut begin_plain_call()).await;
+        let retry = journal.register_decimal_call(&wallet.address(), &key, "USD", "0.05", true).unwrap();
+        let plain_call = begin_plain_call();
+        if has_plain_call_ended {
+            assert_eq!(report_payment(plain_call).await, id);
+        }
+        assert!(matches!(wallet.begin_registered_payment(transfer.clone(), retry), Err(Error::AmbiguousRetry(_))));
+    }
+}

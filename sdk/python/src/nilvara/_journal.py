@@ -290,8 +290,12 @@ class PaymentJournal:
                 continue
             is_reported, is_ambiguous = markers.is_reported(), markers.is_ambiguous(terms.amount)
             candidates.append(_Candidate(path, saved, not is_abandoned, is_reported, is_ambiguous, is_resolved))
-        own_path = self._directory / f"{key_prefix}{infix}m{terms.amount}-{secrets.token_hex(8)}.json"
+        stem = f"{key_prefix}{infix}m{terms.amount}"
+        own_path, unsigned_path = (self._directory / f"{stem}-{secrets.token_hex(8)}.json" for _ in range(2))
         selected = _select_candidate(candidates, terms.amount, own_path, is_retry)
+        if selected and not is_retry:
+            # This call may be meant as a second payment, so a retry must count two callers.
+            unsigned_path.touch()
         if selected and not selected.is_running:
             selected.path.rename(own_path)
             Markers(selected.path).remove_all()
