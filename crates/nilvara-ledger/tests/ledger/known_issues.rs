@@ -23,3 +23,17 @@ fn one_account_cannot_use_up_the_capacity_for_new_accounts() {
     let payment = create_transaction(1, 0, 0, &[create_transfer(1_000, NATIVE_ASSET, 1)]);
     assert_eq!(chain.settle_all(&[payment]), [], "known issue");
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_balance_cannot_use_up_the_capacity_through_the_accounts_that_it_creates() {
+    let mut setup = Setup::new(&[(0, NATIVE_ASSET, 1 << 40), (1, NATIVE_ASSET, 1 << 63)]);
+    setup.genesis.account_capacity = NonZeroU32::new(96);
+    let mut chain = setup.create_chain();
+    for sender in 1..96 {
+        let transfer = create_transfer(sender + 1, NATIVE_ASSET, u64::from(100 - sender) << 40);
+        chain.settle_all(&[create_transaction(sender, 0, 0, &[transfer])]);
+    }
+    let payment = create_transaction(0, 0, 0, &[create_transfer(1_000, NATIVE_ASSET, 1)]);
+    assert_eq!(chain.settle_all(&[payment]), [], "known issue");
+}

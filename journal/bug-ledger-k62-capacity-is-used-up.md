@@ -1,0 +1,32 @@
+# One holder can use up the capacity for good (open)
+
+**Found by** a model-run measurement (`state-reserve.md`): 8.1 million NIL filled the accounts of a real node. Many accounts can fill the lanes too.
+
+**Cause.** The state is in memory, rows are never removed, and anyone can create them.
+
+## Failed attempts
+
+A block rule was written and run: from three quarters of the pool on, a sender whose reserve exceeds the base price of 1% of the capacity
+creates no account.
+
+| Test | Result with the rule |
+|---|---|
+| `one_account_cannot_use_up_the_capacity_for_new_accounts` | The later payment settled |
+| `one_balance_cannot_use_up_the_capacity_through_the_accounts_that_it_creates`, in which each new account creates the next | The pool still filled |
+| Five tests of `capacity.rs` | Blocks that are valid today got other results, so the rule needs a new block version |
+
+So the rule stops an honest payroll, and costs an attacker only the fees that it paid before. It was dropped.
+
+## Why no fix is possible
+
+Keys are free. An execution in which many users each open an account equals one in which one user holds all those keys, so every rule admits
+both or neither. With bounded memory it must at some point refuse an account, or forget one.
+
+| Option, on paper | Consequence |
+|---|---|
+| Remove empty accounts | The attacker leaves a minor unit in each. A forgotten lane can be replayed |
+| Rent | Takes the final funds of idle honest accounts |
+| Keep the last quarter for the founders | Closes the network to everyone else earlier, and for less |
+| State on disk | Moves the limit to the disk. It replaces the ledger's tables and snapshots |
+
+Both tests above are expected to fail.
