@@ -108,7 +108,7 @@ impl Ledger {
     }
 
     /// Advances the final state to a snapshot and discards every tentative block. Readers remain valid, and admitted
-    /// transactions remain unless the snapshot has consumed their slots.
+    /// transactions remain unless the snapshot has consumed their slots or replaced their keys.
     pub fn install_snapshot(&mut self, importer: SnapshotImporter) -> Result<(), SnapshotError> {
         if importer.height < self.tree.final_height {
             return Err(SnapshotError::Outdated { height: importer.height, final_height: self.tree.final_height });
@@ -128,6 +128,8 @@ impl Ledger {
                 .collect()
         };
         self.update_mempool(&consumed, |mempool, transaction| mempool.remove_transaction(transaction.id()));
+        let senders = BTreeSet::from_iter(self.mempool.read().list_transactions().map(|entry| entry.body().sender));
+        senders.iter().for_each(|sender| self.evict_unauthorized(sender));
         Ok(())
     }
 

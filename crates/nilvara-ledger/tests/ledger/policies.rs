@@ -65,6 +65,17 @@ fn rotation_evicts_what_the_old_key_signed_unless_the_new_key_signs_it_again() {
 }
 
 #[test]
+fn rotation_in_a_snapshot_evicts_what_the_old_key_signed() {
+    let setup = Setup::with_two_accounts();
+    let (mut source, mut lagging) = (setup.create_chain(), setup.create_chain());
+    lagging.ledger.admit_transactions(&[create_noop(0, 0), create_noop(1, 0)], Origin::Local, START);
+    source.settle_all(&[create_rotation(0, 1, &[5])]);
+    source.restart_from_snapshot(&setup);
+    lagging.ledger.install_snapshot(source.copy_snapshot()).unwrap();
+    assert_eq!(lagging.ledger.list_local_waiting(START, 10), [create_noop(1, 0)]);
+}
+
+#[test]
 fn exchange_needs_the_current_policy_of_its_maker() {
     let mut chain = Setup::with_two_accounts().create_chain();
     let create_acceptance = |sequence, maker_signers| {
