@@ -26,7 +26,7 @@ round of signatures, and can reject a payment.
 **Cause.** The choice depended on a price and a balance, so the lane that was not chosen stayed usable.
 
 **Fix.** The node names the lane, as `policy_lane`. It is 65535 until the account can never open that lane, because the pool is full and
-it has no prepaid cell. Its lanes in that pool are fixed from then on, and the highest replaces 65535. No block rule changes.
+it has no prepaid cell. Its lanes in that pool are fixed from then on, and the highest that is not shared replaces 65535. No block rule changes.
 
 **Tests.** `policy_changes_conflict_even_if_only_one_reuses_a_lane`, `policy_lane_changes_only_once_the_previous_one_cannot_be_opened`, and
 `test_policy_changes_conflict_while_the_lanes_fill_up` on a real node.

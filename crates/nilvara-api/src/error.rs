@@ -71,7 +71,7 @@ impl ErrorCode {
     /// Returns whether the cause is the sender's account on this node. The transaction can still settle, but usually only
     /// after an action of the sender.
     pub fn depends_on_state(self) -> bool {
-        matches!(self, Self::UnfundedFee | Self::StateFull | Self::UnauthorizedSigner)
+        matches!(self, Self::UnfundedFee | Self::UnauthorizedSigner)
     }
 }
 

@@ -83,8 +83,13 @@ pub enum AdmissionError {
          new lane and bytes total {required}; transfer the native currency to the sender first"
     )]
     CannotCoverReserve { balance: Amount, required: u128 },
+    /// Permanent, because a pool never shrinks.
     #[error("the ledger has no capacity for the new lane {0}; sign in lane 0 or in a lane that the sender has used")]
     LaneCapacity(u16),
+    #[error(
+        "the ledger is full, and the sender's pending transactions open as many lanes as it has prepaid; retry later"
+    )]
+    PrepaidLanesPending,
     #[error("the signing keys do not satisfy the sender's signing policy; sign with the account's current keys")]
     Unauthorized,
     #[error("{MAX_SLOT_CANDIDATES} other transactions with this sender, lane and sequence are pending")]
@@ -110,7 +115,7 @@ impl AdmissionError {
 
     /// Returns whether the same transaction is likely to be admitted once blocks have drained the mempool.
     pub fn is_retryable(&self) -> bool {
-        matches!(self, Self::SenderLimit | Self::Full)
+        matches!(self, Self::SenderLimit | Self::Full | Self::PrepaidLanesPending)
     }
 }
 

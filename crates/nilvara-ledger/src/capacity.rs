@@ -12,7 +12,7 @@ use crate::tables::{AccountIndex, CellIndex, CellKey, Field, Tables};
 const STEP_COUNT: u64 = 48;
 const BASE_PRICE_STEP_COUNT: u64 = 32;
 /// The lanes that clients derive from a reference or an idempotency key.
-const SHARED_LANES: Range<u16> = 31_744..32_768;
+pub const SHARED_LANES: Range<u16> = 31_744..32_768;
 /// This many accounts, in creation order, can always create their [`SHARED_LANES`], guards and policy.
 pub const FOUNDING_ACCOUNT_COUNT: AccountIndex = 512;
 /// Holds the account capacity of a network that reached block version 3 with too large a state for that of its genesis.

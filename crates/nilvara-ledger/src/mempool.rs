@@ -127,7 +127,11 @@ impl Sender {
         let Some(price) = state.inclusion_price else { return Ok(()) };
         let lane_count = if body.sequence == 0 { self.new_lane_count + usize::from(self.is_new_lane(body)) } else { 0 };
         let reserve = price.compute_required_balance(lane_count, self.pending_byte_reserve.0.into());
-        let required = fees + reserve.ok_or(AdmissionError::LaneCapacity(body.lane))?;
+        let required = fees
+            + reserve.ok_or(match price.prepaid_count {
+                0 => AdmissionError::LaneCapacity(body.lane),
+                _ => AdmissionError::PrepaidLanesPending,
+            })?;
         if required > u128::from(balance) {
             Err(AdmissionError::CannotCoverReserve { balance, required })
         } else {

@@ -134,7 +134,7 @@ pub struct InclusionPrice {
     /// `None` if the pool of the transaction's lane is full.
     lane_price: Option<Amount>,
     /// How many lanes the sender can open without a reserve.
-    prepaid_count: usize,
+    pub prepaid_count: usize,
 }
 
 impl InclusionPrice {

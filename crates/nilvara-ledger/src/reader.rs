@@ -15,7 +15,7 @@ use parking_lot::RwLock;
 use crate::{
     Admission, AdmissionError, MempoolUsage, PendingTransaction,
     admission::{SenderState, check_includable},
-    capacity::{FOUNDING_ACCOUNT_COUNT, Pool},
+    capacity::{FOUNDING_ACCOUNT_COUNT, Pool, SHARED_LANES},
     cell::TipDifferences,
     execution::list_credits,
     mempool::{Mempool, Slot, get_slot},
@@ -163,7 +163,7 @@ impl LedgerReader {
                 .is_some_and(|account| tables.count_unused_prepaid_cells(account, schedule.counts) == 0)
     }
 
-    /// Returns [`POLICY_LANE`], unless no later block can open that lane for `key`. The account's lanes in the full pool are
+    /// Returns [`POLICY_LANE`], unless no later block can open that lane for `key`. Its lanes other than 0 and the shared ones are
     /// then fixed, and the result is the highest of them, or 0. So policy changes in two different results cannot both settle.
     pub fn select_policy_lane(&self, key: &PublicKey) -> u16 {
         let tables = self.tables.read();
@@ -172,8 +172,9 @@ impl LedgerReader {
         let is_full = tables.final_height > 0 && schedule.compute_row_price(Pool::SenderCells).is_none();
         match tables.find_account(key) {
             Some(account) if is_full && tables.count_unused_prepaid_cells(account, schedule.counts) == 0 => {
+                // Clients read a transaction without transfers in a shared lane as a cancellation.
                 let find_lane = |key: CellKey| match key.field {
-                    Field::Sequence(lane) if Pool::from_cell(key) == Pool::SenderCells => Some(lane),
+                    Field::Sequence(lane) if !SHARED_LANES.contains(&lane) => Some(lane),
                     _ => None,
                 };
                 let cells = tables.list_cells(account).filter(|cell| cell.final_value > 0);

@@ -108,6 +108,7 @@ fn policy_lane_changes_only_once_the_previous_one_cannot_be_opened() {
     let mut chain = create_setup().create_chain();
     let reader = chain.ledger.reader();
     let list_lanes = || [0, 511, 512].map(|account| reader.select_policy_lane(&derive_key(account)));
+    settle_operations(&mut chain, 512, 31_744, &[Operation::Noop]);
     assert_eq!(list_lanes(), [POLICY_LANE; 3]);
     fill_state(&mut chain);
     let expected = [chain.get_account(0).next_sequences.last().unwrap().0, 0, 0];
@@ -117,6 +118,20 @@ fn policy_lane_changes_only_once_the_previous_one_cannot_be_opened() {
         assert_eq!(settle_operations(&mut chain, sender, guaranteed_lane, &[Operation::Noop]), None);
         assert_eq!(list_lanes(), expected);
     }
+}
+
+#[test]
+fn lane_is_refused_permanently_only_once_the_prepaid_cells_are_final() {
+    let mut chain = create_setup().create_chain();
+    let create_noops = |sender, lanes: Range<u16>| {
+        Vec::from_iter(lanes.map(|lane| create_transaction(sender, lane, 0, &[Operation::Noop])))
+    };
+    chain.append_final(&[], Selection::Given(&create_noops(0, 1..4_000)));
+    let noops = create_noops(512, 1..8);
+    assert!(noops[..6].iter().all(|noop| chain.admit_one(noop).is_ok()));
+    assert!(chain.admit_one(&noops[6]).unwrap_err().is_retryable());
+    chain.append_final(&[], WHOLE_MEMPOOL);
+    assert_eq!(chain.admit_one(&noops[6]), Err(AdmissionError::LaneCapacity(7)));
 }
 
 #[test]

@@ -31,7 +31,7 @@ MIN_REQUEST_TIMEOUT = 1.0
 # A node that gives another reason cannot report outcomes now.
 ORDINARY_REASONS = {"awaiting_block", "awaiting_certificate", "awaiting_votes", "not_seen", "rival_votes"}
 # These errors are retryable, but usually last until the sender acts, so a call reports them before its timeout.
-STATE_ERROR_CODES = {"unfunded_fee", "state_full", "unauthorized_signer"}
+STATE_ERROR_CODES = {"unfunded_fee", "unauthorized_signer"}
 HALT_MESSAGE = (
     "a node has halted on conflicting certificates, so no outcome is reliable until its operator resolves that"
 )
