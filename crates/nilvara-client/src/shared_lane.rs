@@ -11,7 +11,7 @@ use nilvara_types::{Guard, Link, Operation, PublicKey, Transaction, TransactionI
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    BULK_LANE_COUNT, Client, Error, FIRST_BULK_LANE, IdempotencyKey, PaymentKey, RequestError, Wallet,
+    BULK_LANE_COUNT, Client, Error, FIRST_BULK_LANE, IdempotencyKey, NodeClient, PaymentKey, RequestError, Wallet,
     get_sole_transfer, is_same_payment, lane_index::IndexKey, payment_key::create_guard,
 };
 
@@ -141,6 +141,11 @@ impl LaneCursor {
             if let Some(id) = find_row(first_read_height, read_height).await? {
                 return Ok(Some(NextStep::ReportOutcome(id)));
             }
+            if let Some(rejected) = previous.filter(|last| last.body().lane != self.lane && sequence == 0)
+                && wallet.is_lane_unavailable(self.lane).await?
+            {
+                return Ok(Some(NextStep::ReportOutcome(*rejected.id())));
+            }
         } else if !transfer.reference.is_empty() {
             read_height = read_height.min(wallet.check_rows(transfer).await?);
             // A row with another idempotency key is in that key's lane, so only its lock locates it.
@@ -211,6 +216,18 @@ pub(crate) fn get_link(transaction: &Transaction) -> Link {
 }
 
 impl Wallet {
+    /// Returns whether no transaction can ever open the shared `lane`. A full pool and used cells stay so, and the lane is
+    /// read after them.
+    async fn is_lane_unavailable(&self, lane: u16) -> Result<bool, RequestError> {
+        let sender = &self.address();
+        let check_lane = |node: NodeClient| async move {
+            Ok(node.get_prices().await?.sender_cells.reserve.is_none()
+                && node.get_account(sender).await?.guaranteed_cell_count == Some(0)
+                && node.get_lane_head(sender, lane).await?.next_sequence == 0)
+        };
+        self.client.call_any_node(check_lane).await
+    }
+
     /// Returns whether `lane` ends at `next_sequence` on a node whose finality advances.
     async fn is_lane_current(&self, lane: u16, next_sequence: u64) -> Result<bool, RequestError> {
         let accounts = self.client.list_account_views(&self.address()).await?;

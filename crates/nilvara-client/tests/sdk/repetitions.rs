@@ -152,3 +152,44 @@ async fn retry_of_another_amount_does_not_keep_an_entry() {
     node.finalize_until(unsigned.settle(WAIT, |_| Ok(()), |_| {})).await.unwrap();
     node.finalize_until(wallet.send_transfer(create_transfer(1, 50), WAIT)).await.unwrap();
 }
+
+#[tokio::test]
+async fn guard_conflict_is_the_outcome_if_a_full_ledger_has_no_lane_for_another_attempt() {
+    use nilvara_client::types::{Asset, OpeningBalance, Signature, Transaction, TransactionBody, Transfer};
+
+    let balances =
+        Vec::from_iter((100..612).map(|index| OpeningBalance { account: derive_address(index), asset: 0, amount: 1 }));
+    let (founders, capacity) = (build_signer_table(0).signers, std::num::NonZeroU32::new(800));
+    let node = TestNode::start_with_capacity("test", Default::default(), founders, &balances, capacity);
+    let create_native_transfer = |recipient, amount, reference: &str| Transfer {
+        asset: Asset::NATIVE,
+        reference: reference.into(),
+        ..create_transfer(recipient, amount)
+    };
+    let funding = node.sign_transfer(0, 0, create_native_transfer(9, 1_000_000, ""));
+    node.finalize_transactions(std::slice::from_ref(&funding));
+    // Account 9 uses up its prepaid cells, and account 2 then fills the pool.
+    let client = create_client(&[&node]);
+    let open_lanes = |index, lanes: std::ops::Range<u16>| {
+        let bodies =
+            lanes.map(|lane| TransactionBody::create_cancellation(derive_address(index), lane, 0, funding.body().fee));
+        node.finalize_transactions(&Vec::from_iter(
+            bodies.map(|body| Transaction::new(body, Signature([0; 64])).unwrap()),
+        ));
+    };
+    open_lanes(9, 1..10);
+    open_lanes(2, 1..10);
+    let pool = client.call_any_node(|node| async move { node.get_prices().await }).await.unwrap().sender_cells;
+    open_lanes(2, 10..10 + (pool.capacity - pool.count) as u16);
+
+    let wallet = crate::TestWallet::open(&client, 9, tempfile::tempdir().unwrap()).await;
+    let transfers = ["a", "b"].map(|reference| create_native_transfer(1, 5, reference));
+    for transfer in &transfers {
+        get_unresolved(wallet.send_transfer(transfer.clone(), NO_WAIT).await);
+    }
+    for (index, expected) in [(0, None), (1, Some(nilvara_client::api::Reason::GuardConflict)), (1, None)] {
+        let outcome = node.finalize_until(wallet.retry_transfer(transfers[index].clone(), WAIT)).await;
+        assert_eq!(outcome.unwrap().reason, expected);
+    }
+    assert_eq!(get_balance_change(&client, 1, "NIL").await, 10);
+}

@@ -206,6 +206,12 @@ class NodePool:
 
         return self._call_any_node(fetch_answer)
 
+    def fetch_in_order(self, paths: list[str]) -> list[Json]:
+        """Reads all `paths` from one node, so that no answer is older than the previous one."""
+        return self._call_any_node(
+            lambda node, timeout: [self._fetch_json(path, None, node, timeout) for path in paths]
+        )
+
     def fetch_from_all(self, path: str, query: Json | None = None) -> list[Json]:
         """Returns the answers of all nodes that respond promptly and are not syncing, and at least one.
 

@@ -153,6 +153,8 @@ class LaneCursor:
         if self.first_read_height is not None:
             if transaction_id := self._find_concurrent_row(self.first_read_height, read_height):
                 return transaction_id
+            if previous and previous.lane != self.lane and sequence == 0 and self._is_lane_unavailable():
+                return previous.id
         elif self.transfer.reference:
             read_height = min(read_height, self._check_rows())
             # A row with another idempotency key is in that key's lane, so only its lock locates it.
@@ -163,6 +165,13 @@ class LaneCursor:
         if self.signed_read_height is None:
             self.signed_read_height = read_height
         return NewAttempt(self.lane, sequence, self.nonce, Guard(read_height, list_locks([self.transfer]), link))
+
+    def _is_lane_unavailable(self) -> bool:
+        """Returns whether no transaction can ever open the lane. A full pool and used cells stay so."""
+        path = f"accounts/{self._address}"
+        prices, account, head = self._pool.fetch_in_order(["prices", path, f"{path}/lanes/{self.lane}/head"])
+        is_full = prices["sender_cells"]["reserve"] is None
+        return is_full and account.get("guaranteed_cell_count") == 0 and not head["next_sequence"]
 
     def _is_lane_current(self, next_sequence: int) -> bool:
         """Returns whether the lane ends at `next_sequence` on a node whose finality advances."""
