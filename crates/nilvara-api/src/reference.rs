@@ -31,6 +31,8 @@ pub fn unquote_reference(reference: &str) -> String {
     match quoted.strip_prefix('"').and_then(|inner| inner.strip_suffix('"')) {
         // Each level doubles the quotation marks, so the depth is logarithmic in the length.
         Some(inner) if !inner.replace("\"\"", "").contains('"') => unquote_reference(&inner.replace("\"\"", "\"")),
+        // The number 0 is a reference, unlike the empty text.
+        _ if text.is_empty() && reference.contains(char::is_numeric) => "0".into(),
         _ => text,
     }
 }

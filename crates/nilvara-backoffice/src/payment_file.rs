@@ -17,7 +17,7 @@ use serde::Serialize;
 
 use crate::{
     encoding_damage::DamageIndex,
-    reference::{ReferenceFormat, check_idempotency_key, check_reference, create_matching_key},
+    reference::{ReferenceFormat, check_idempotency_key, check_reference},
 };
 
 const MAX_PAYMENT_COUNT: usize = 2_000_000;
@@ -158,7 +158,7 @@ impl PaymentFile {
                 return Err(causes.into_iter().flatten().collect::<Vec<_>>().join("; "));
             }
         };
-        let (key, index) = (create_matching_key(transfer.recipient, reference), self.payments.len());
+        let (key, index) = (PaymentKey::from_transfer(&transfer), self.payments.len());
         let mut same_reference = self.indexes.get(&key).into_iter().flatten().map(|&index| &self.payments[index]);
         if let Some(earlier) = same_reference.find(|payment| payment.transfer.asset == transfer.asset) {
             return Err(format!(

@@ -9,10 +9,7 @@ use nilvara_client::{IdempotencyKey, PaymentKey};
 use nilvara_config::MAX_REPORTED_ERROR_COUNT;
 use nilvara_types::{Asset, ISSUED_DECIMALS, LaneKey, Transfer};
 
-use crate::{
-    PaymentFile, PaymentResult, PaymentStatus, PredecessorHistory, reference::create_matching_key,
-    sent_history::SettledTransaction,
-};
+use crate::{PaymentFile, PaymentResult, PaymentStatus, PredecessorHistory, sent_history::SettledTransaction};
 
 /// By row number, the payments that resemble a settled transfer without being equal to it.
 pub(crate) type RowErrors = BTreeMap<usize, String>;
@@ -117,7 +114,7 @@ impl PaymentFile {
         let list_payments = |key: &PaymentKey| {
             self.indexes.get(key).into_iter().flatten().map(|&index| (index, &self.payments[index].transfer))
         };
-        let (key, mut matches) = (create_matching_key(transfer.recipient, &transfer.reference), Vec::new());
+        let (key, mut matches) = (PaymentKey::from_transfer(transfer), Vec::new());
         if let Some((index, row)) = list_payments(&key).find(|(_, row)| row.asset == transfer.asset) {
             matches.push((index, (row.amount != transfer.amount).then_some("with another amount; restore the row")));
         } else {

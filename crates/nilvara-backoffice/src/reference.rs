@@ -2,18 +2,13 @@
 
 use std::borrow::Cow;
 
-use nilvara_client::{PaymentKey, unquote_reference};
-use nilvara_types::{MAX_REFERENCE_BYTES, PublicKey};
+use nilvara_client::unquote_reference;
+use nilvara_types::MAX_REFERENCE_BYTES;
 
 use crate::encoding_damage::is_encoding_damaged;
 
 const MONTH_NAMES: &str = "january february march april may june july august september october november december";
 const FORMULA_ERRORS: [&str; 7] = ["#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
-
-/// Returns the key under which rows and settled transfers are compared.
-pub(crate) fn create_matching_key(recipient: PublicKey, reference: &str) -> PaymentKey {
-    PaymentKey::new(recipient, &unquote_reference(reference))
-}
 
 /// Refuses the forms that a spreadsheet produces from an idempotency key, since the row would get another key.
 pub(crate) fn check_idempotency_key(key: &str, is_quoted: bool) -> Result<(), String> {
@@ -38,7 +33,7 @@ fn is_formula(text: &str) -> bool {
 
 /// Refuses a reference that cannot identify a payment once a spreadsheet has saved it.
 pub(crate) fn check_reference(reference: &str) -> Result<(), String> {
-    let cause = if unquote_reference(reference).is_empty() && !reference.contains(char::is_numeric) {
+    let cause = if unquote_reference(reference).is_empty() {
         "is empty; each payment needs a reference that is unique for its recipient".into()
     } else if reference.len() > MAX_REFERENCE_BYTES {
         format!("has {} bytes, the limit is {MAX_REFERENCE_BYTES}", reference.len())

@@ -39,6 +39,11 @@ pub enum Error {
     #[error("the idempotency key belongs to a different payment, transaction {0}")]
     KeyReuse(TransactionId),
     #[error(
+        "nothing was sent, because transaction {0} may have cancelled this idempotency key's payment during the call; \
+         a repetition is a new attempt"
+    )]
+    ConcurrentCancellation(TransactionId),
+    #[error(
         "a row of `nilvara pay` has paid this recipient, asset and reference in transaction {0}; use a new reference \
          for an additional payment"
     )]

@@ -246,8 +246,8 @@ impl Payment<'_> {
                     self.is_resumed |= previous_id != Some(id);
                     return wait_for_outcome(id).await;
                 }
-                NextStep::ReportCancellation => {
-                    return wait_for_outcome(previous_id.expect("a cancellation follows a transaction")).await;
+                NextStep::ReportCancellation(id) => {
+                    return wait_for_outcome(previous_id.ok_or(Error::ConcurrentCancellation(id))?).await;
                 }
             };
             // The gap filler must not cancel the transaction while it is being saved.

@@ -59,15 +59,24 @@ impl PaymentKey {
     /// and the lock up to release `c5a38ba`.
     pub fn list_versions(transfer: &Transfer) -> Vec<Self> {
         let mut keys = vec![Self::from_transfer(transfer), Self::new(transfer.recipient, &transfer.reference)];
-        keys.dedup();
+        keys.dedup_by(|left, right| left.get_lane_text() == right.get_lane_text());
         keys
     }
 
-    /// Returns the lanes that can hold a row of `transfer`. Release `c5a38ba` signed a quoted cell in a lane of its own.
+    /// Returns the key of release `9b2e6f3`, which kept Unicode forms, and invisible and typographic characters.
+    fn from_first_release(recipient: PublicKey, reference: &str) -> Self {
+        let text =
+            Vec::from_iter(reference.trim_start_matches(['\'', ' ']).split_whitespace()).join(" ").to_lowercase();
+        Self { recipient, reference: if is_number(&text) { text.trim_start_matches('0').into() } else { text } }
+    }
+
+    /// Returns the lanes in which any release signs a row whose cell is the reference of `transfer`, plain or quoted.
     pub(crate) fn list_row_lanes(transfer: &Transfer) -> BTreeSet<u16> {
-        let quoted_keys =
-            ["", "="].map(|prefix| Self::new(transfer.recipient, &format!("{prefix}\"{}\"", transfer.reference)));
-        Self::list_versions(transfer).iter().chain(&quoted_keys).map(Self::compute_lane).collect()
+        let &Transfer { recipient, ref reference, .. } = transfer;
+        let cells = [reference.clone(), format!("\"{reference}\""), format!("=\"{reference}\"")];
+        let keys =
+            cells.iter().flat_map(|cell| [Self::new(recipient, cell), Self::from_first_release(recipient, cell)]);
+        keys.chain([Self::from_transfer(transfer)]).map(|key| key.compute_lane()).collect()
     }
 
     /// Returns the key after a spreadsheet has dropped digits of the reference, if that differs from `self`.
@@ -84,7 +93,13 @@ impl PaymentKey {
 
     /// Returns the lane in which a row with this key and no idempotency key is signed.
     pub fn compute_lane(&self) -> u16 {
-        select_lane(&Hash::compute(Domain::BulkPaymentLane, self.truncate_digits().as_ref().unwrap_or(self)))
+        let truncated = self.truncate_digits();
+        let text = truncated.as_ref().unwrap_or(self).get_lane_text();
+        select_lane(&Hash::compute(Domain::BulkPaymentLane, &(self.recipient, text)))
+    }
+
+    fn get_lane_text(&self) -> &str {
+        if self.reference == "0" { "" } else { &self.reference }
     }
 }
 

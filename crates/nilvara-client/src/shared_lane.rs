@@ -23,8 +23,8 @@ pub(crate) enum NextStep {
     Resend(Transaction),
     /// This transaction has decided the payment.
     ReportOutcome(TransactionId),
-    /// The sender has replaced a transaction of the payment with one that pays nothing.
-    ReportCancellation,
+    /// This transaction pays nothing, and may have replaced one of the payment.
+    ReportCancellation(TransactionId),
 }
 
 /// How far one payment has read its lane.
@@ -199,11 +199,12 @@ impl LaneCursor {
                     return Err(Error::KeyReuse(event.id));
                 }
             }
-            // Without a key, an earlier call may have signed any of these slots.
-            let may_be_own_slot =
-                self.first_read_height.is_some() || previous_slot == Some((event.lane, event.sequence));
+            // Without a key, an earlier call may have signed any of these slots. With one, a cancellation (nonce 0) may
+            // name an earlier call's transaction that no node holds.
+            let may_be_own_slot = !self.has_key()
+                || previous_slot.map_or(event.nonce == Some(0), |slot| slot == (event.lane, event.sequence));
             if event.transfers.is_empty() && may_be_own_slot {
-                return Ok(Some((NextStep::ReportCancellation, false)));
+                return Ok(Some((NextStep::ReportCancellation(event.id), false)));
             }
         }
         self.next_sequence = Some(end_sequence);

@@ -25,7 +25,7 @@ from nilvara import (
     _shared_lane,
 )
 from nilvara._operations import NOOP_TAG
-from nilvara._payment_key import SHARED_LANES, _compute_text_lane
+from nilvara._payment_key import SHARED_LANES, _compute_text_lane, compute_reference_lane, hash_idempotency_key
 from nilvara.transaction import sign_transaction
 
 
@@ -336,13 +336,16 @@ def test_row_excludes_a_transfer_that_differs_in_its_quotation_marks(
         wallet.send_transfer(transfer, idempotency_key=f"quoted-{cell}")
 
 
-def test_keyed_transfer_finds_a_quoted_row_of_the_previous_release(devnet: Devnet, client: Client) -> None:
-    key, row = create_funded_key(devnet, client), Transfer(create_address(), "NIL", "0.01", '="00123"')
-    lane, operations = _compute_text_lane(row.recipient, row.reference), [row.to_operation(client.genesis)]
+@pytest.mark.parametrize(("cell", "reference"), [('="00123"', "00123"), ("o\u2019brien", "O\u2019Brien")])
+def test_keyed_transfer_finds_a_row_in_the_lane_of_an_earlier_release(
+    devnet: Devnet, client: Client, cell: str, reference: str
+) -> None:
+    key, row = create_funded_key(devnet, client), Transfer(create_address(), "NIL", "0.01", cell)
+    lane, operations = _compute_text_lane(row.recipient, cell), [row.to_operation(client.genesis)]
     wallet = Wallet(client, key)
     assert wallet.settle_transactions([sign_transaction(client.genesis, key, lane, 0, 1 << 60, operations)])[0].is_final
     with pytest.raises(InvalidInputError, match="a row of"):
-        wallet.send_transfer(row._replace(reference="00123"), idempotency_key="a")
+        wallet.send_transfer(row._replace(reference=reference), idempotency_key="a")
 
 
 def test_gap_filler_spares_a_call_that_has_not_sent_yet(devnet: Devnet, client: Client) -> None:
@@ -354,3 +357,30 @@ def test_gap_filler_spares_a_call_that_has_not_sent_yet(devnet: Devnet, client: 
 
     intercept_first_submission(wallet, send_next_transaction)
     wallet.send_transfer(transfer)
+
+
+def test_zero_is_not_the_empty_reference(devnet: Devnet, client: Client) -> None:
+    wallet, recipient = Wallet(client, devnet.keys[1], 149), create_address()
+    transfers = [Transfer(recipient, "USD", 1, reference) for reference in ("", "0000")]
+    outcomes = wallet.settle_transactions(wallet.sign_transfers(transfers))
+    assert [event.outcome.id for event in client.find_transfers(recipient, "0").events] == [outcomes[1].id]
+    assert compute_reference_lane(recipient, "0000") == compute_reference_lane(recipient, "")
+
+
+def test_keyed_call_that_waits_behind_a_cancellation_signs_nothing(
+    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key, transfer = create_funded_key(devnet, client), Transfer(create_address(), "NIL", "0.01")
+    wallet, fetch_lane_head = Wallet(client, key), _shared_lane.fetch_lane_head
+    cancellation = sign_transaction(client.genesis, key, hash_idempotency_key("a")[0], 0, 1 << 60, [NOOP_TAG], 0)
+
+    def fetch_head_with_cancellation(*arguments: Any) -> _shared_lane.LaneHead:
+        monkeypatch.setattr(_shared_lane, "fetch_lane_head", fetch_lane_head)
+        head = fetch_lane_head(*arguments)._replace(pending_encodings={cancellation.to_hex()})
+        wallet.settle_transactions([cancellation])
+        return head
+
+    monkeypatch.setattr(_shared_lane, "fetch_lane_head", fetch_head_with_cancellation)
+    with pytest.raises(InvalidInputError, match=cancellation.id):
+        wallet.send_transfer(transfer, idempotency_key="a")
+    assert wallet.send_transfer(transfer, idempotency_key="a").is_final

@@ -1,6 +1,7 @@
 //! Cells that a spreadsheet rewrites when it saves a payment file.
 
 use nilvara_client::{PaymentKey, Wallet};
+use nilvara_types::{Domain, Hash};
 
 use super::*;
 
@@ -115,4 +116,27 @@ async fn keyed_transfer_finds_a_quoted_row_of_the_previous_release_with_other_le
     let transfer = Transfer { reference: "123".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
     let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
     assert!(result.is_err(), "known issue");
+}
+
+#[tokio::test]
+async fn keyed_transfer_finds_a_row_in_the_lane_of_the_first_release() {
+    let (node, reference) = (TestNode::start(), "INV-7 – May");
+    let row = Transfer { reference: reference.into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    let hash = Hash::compute(Domain::BulkPaymentLane, &(row.recipient, "inv-7 – may"));
+    let lane = FIRST_BULK_LANE + (hash.get_prefix() % 1_024) as u16;
+    let body = TransactionBody { lane, nonce: None, ..node.sign_transfer(0, 0, row).body().clone() };
+    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
+    assert_reference_reuse(&node, reference).await;
+}
+
+#[tokio::test]
+async fn zero_is_not_the_empty_reference() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    let transfer = Transfer { reference: String::new(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    node.finalize_transactions(&[node.sign_transfer(0, 0, transfer)]);
+    assert_eq!(pay_rows(&node, &format!("{recipient},USD,1,0000\n")).await, [1, 0, 0]);
+    assert_eq!(pay_rows(&node, &format!("{recipient},USD,1,0\n")).await, [0, 1, 0]);
+    let events = create_client(&[&node]).find_transfers(&recipient, "00", 1).await.unwrap().events;
+    let lanes: Vec<_> = events.iter().map(|event| event.lane).collect();
+    assert_eq!(lanes, [PaymentKey::new(recipient, "").compute_lane()], "the lane is that of earlier releases");
 }

@@ -3,7 +3,7 @@
 use std::slice::from_ref;
 
 use nilvara_client::{
-    CancellationError, Error, PaymentKey,
+    CancellationError, Deduplication, Error, PaymentKey,
     types::{PendingReason, Transaction, TransactionBody, TransactionId, Transfer},
 };
 use nilvara_http::test_node::*;
@@ -99,4 +99,19 @@ async fn cancelling_a_rejected_or_blocked_transfer_does_not_deny_the_row_that_ha
         let result = cancel_id(&node, target.id()).await;
         if reference == "a" { assert_other_attempt(result, &row) } else { assert!(result.unwrap()) }
     }
+}
+
+#[tokio::test]
+async fn keyed_call_that_waits_behind_a_cancellation_signs_nothing() {
+    let (node, lane, key) = (TestNode::start(), sign_keyed_payment(5).await.body().lane, derive_account_key(0));
+    let client = create_client(&[&node]);
+    let body = TransactionBody::create_cancellation(key.address(), lane, 0, node.genesis().operation_fee);
+    client.submit_transactions(&[body.sign(client.network_id(), &key).unwrap()], WAIT.timeout).await.unwrap();
+    let wallet = open_wallet(&client).await;
+    let mut payment = wallet.begin_payment(create_transfer(1, 5), Deduplication::Key("a".parse().unwrap())).unwrap();
+    payment.settle(NO_WAIT, |_| Ok(()), |_| {}).await.unwrap_err();
+    let result = node.finalize_until(payment.settle(WAIT, |_| Ok(()), |_| {})).await;
+    assert!(matches!(result, Err(Error::ConcurrentCancellation(_))), "{result:?}");
+    node.finalize_until(wallet.send_transfer_once(create_transfer(1, 5), "a", WAIT)).await.unwrap();
+    assert_eq!(crate::get_balance_change(&client, 1, "USD").await, 5);
 }

@@ -39,6 +39,9 @@ def normalize_reference(reference: str) -> str:
 def unquote_reference(reference: str) -> str:
     """Normalizes the text that a spreadsheet shows, as for `="00123"`. Journal names do not use it."""
     text = normalize_reference(reference)
+    # The number 0 is a reference, unlike the empty text.
+    if not text and "0" in normalize_nfkc(reference):
+        return "0"
     match = re.fullmatch(r'=? ?"((?:[^"]|"")*)"', text)
     return unquote_reference(match[1].replace('""', '"')) if match else text
 
@@ -64,13 +67,17 @@ def list_reference_lanes(transfer: Transfer) -> list[int]:
 
 
 def list_row_lanes(transfer: Transfer) -> list[int]:
-    """Returns the lanes that can hold a row of `transfer`. `c5a38ba` signed a quoted cell in a lane of its own."""
-    texts = (normalize_reference(f'{prefix}"{transfer.reference}"') for prefix in ("", "="))
-    return sorted({*list_reference_lanes(transfer), *(_compute_text_lane(transfer.recipient, text) for text in texts)})
+    """Returns the lanes in which any release signs a row whose cell is the reference of `transfer`, plain or quoted."""
+    texts = {unquote_reference(transfer.reference)}
+    for cell in (transfer.reference, f'"{transfer.reference}"', f'="{transfer.reference}"'):
+        # Release `9b2e6f3` kept Unicode forms, and invisible and typographic characters.
+        texts |= {normalize_reference(cell), convert_to_lower_case(" ".join(cell.lstrip("' ").split()))}
+    return sorted({_compute_text_lane(transfer.recipient, text) for text in texts})
 
 
 def _compute_text_lane(recipient: str, text: str) -> int:
     if _is_number(text):
+        text = text.lstrip("0")
         text = text[:SPREADSHEET_DIGIT_COUNT].ljust(len(text), "0")
     return _select_lane(compute_hash(Domain.BULK_PAYMENT_LANE, parse_address(recipient) + encode_string(text)))
 

@@ -101,6 +101,7 @@ class LaneCursor:
 
     def __post_init__(self) -> None:
         self._pool, self._address = self.lane_index.pool, self.lane_index.address
+        self._cancellation_id: str | None = None
         self._terms = PaymentTerms.from_transfer(self.transfer, self._pool.genesis)
 
     def find_next_step(self, previous: Transaction | None, deadline: float) -> NextStep:
@@ -143,7 +144,14 @@ class LaneCursor:
             pending.append(transaction)
         if decisive_id:
             # A later call may have paid the key after this rejection or cancellation.
-            return decisive_id if self._is_lane_current(head.next_sequence) else None
+            if not self._is_lane_current(head.next_sequence):
+                return None
+            if decisive_id == self._cancellation_id:
+                raise InvalidInputError(
+                    f"nothing was sent, because transaction {decisive_id} may have cancelled this idempotency key's "
+                    "payment during the call; a repetition is a new attempt"
+                )
+            return decisive_id
         pending.sort(key=lambda transaction: transaction.sequence)
         sequence, link = head.next_sequence, FIRST_LINK
         if pending and self.first_read_height is None and self._can_extend_chain(pending):
@@ -199,6 +207,10 @@ class LaneCursor:
             slot = (self.lane, event["sequence"])
             if previous and not event["transfers"] and (not is_keyed or (previous.lane, previous.sequence) == slot):
                 return previous.id, False
+            # With a key, a cancellation (nonce 0) may name an earlier call's transaction that no node holds.
+            if not previous and not event["transfers"] and event["nonce"] == "0":
+                self._cancellation_id = str(event["id"])
+                return self._cancellation_id, False
         self.next_sequence = end_sequence
         return None, False
 
