@@ -11,16 +11,20 @@ mod signing_input;
 mod streams;
 mod transactions;
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{MatchedPath, Request, State},
     http::{Method, StatusCode},
+    middleware::map_request_with_state,
     routing::get,
 };
 use nilvara_api::{ErrorCode, Progress};
-use utoipa::{OpenApi, openapi::RefOr};
+use utoipa::{
+    OpenApi,
+    openapi::{RefOr, path::ParameterIn},
+};
 use utoipa_axum::{router::OpenApiRouter, routes};
 
 use crate::{context::Context, dashboard, error::HttpError};
@@ -67,6 +71,7 @@ pub fn build_router(context: Arc<Context>) -> Router {
     schema.info.license = None;
     describe_responses(&mut schema);
     router
+        .route_layer(map_request_with_state(Arc::new(list_paths_without_query(&schema)), check_empty_query))
         .route("/openapi.json", get(Json(Arc::new(schema))))
         .merge(dashboard::build_router())
         .fallback(async || HttpError::new(ErrorCode::NotFound, "no such route; /openapi.json lists the routes"))
@@ -74,6 +79,33 @@ pub fn build_router(context: Arc<Context>) -> Router {
             HttpError::new(ErrorCode::MethodNotAllowed, format!("this route does not accept {method}"))
         })
         .with_state(context)
+}
+
+/// Omits `/metrics`, to which scrapers add parameters.
+fn list_paths_without_query(schema: &utoipa::openapi::OpenApi) -> HashSet<String> {
+    let paths = schema.paths.paths.iter().filter(|(path, item)| {
+        let mut parameters =
+            item.get.iter().chain(&item.post).flat_map(|operation| operation.parameters.iter().flatten());
+        path.starts_with("/v1/")
+            && !parameters.any(
+                |parameter| matches!(parameter, RefOr::T(parameter) if parameter.parameter_in == ParameterIn::Query),
+            )
+    });
+    paths.map(|(path, _)| path.clone()).collect()
+}
+
+/// The other routes refuse an unknown parameter when they parse their query.
+async fn check_empty_query(
+    State(paths): State<Arc<HashSet<String>>>,
+    path: MatchedPath,
+    request: Request,
+) -> Result<Request, HttpError> {
+    match request.uri().query().filter(|query| !query.is_empty() && paths.contains(path.as_str())) {
+        Some(query) => {
+            Err(HttpError::from_malformed(format!("this route has no query parameters, but the query is {query}")))
+        }
+        None => Ok(request),
+    }
 }
 
 /// OpenAPI requires a description of each response.

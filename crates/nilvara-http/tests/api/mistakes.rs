@@ -6,7 +6,7 @@ use nilvara_config::ApiConfig;
 use nilvara_http::test_node::*;
 use nilvara_types::{PendingReason, TransactionId};
 
-use crate::{assert_error, get_json, start_node};
+use crate::{assert_error, build_request, get_json, send_request, start_node};
 
 fn edit_id(id: &TransactionId, edit_digits: impl FnOnce(&mut [u8])) -> TransactionId {
     let mut digits = id.to_string().into_bytes();
@@ -159,4 +159,16 @@ async fn a_syncing_node_opens_no_stream_without_a_cursor() {
         assert_eq!(response.status().as_u16(), expected_status, "{path}");
         assert_eq!(response.headers()["nilvara-network-id"], node.genesis().compute_network_id().to_string());
     }
+}
+
+#[tokio::test]
+async fn a_route_without_query_parameters_refuses_any() {
+    let (node, client) = start_node();
+    let transaction = node.sign_transfer(0, 0, create_transfer(1, 1));
+    let body = serde_json::json!({ "transaction": nilvara_api::Encoded(&transaction) });
+    let request = build_request(&node, reqwest::Method::POST, "/v1/transactions?dry_run=true").json(&body);
+    assert_error(send_request(request).await, 400, "dry_run");
+    assert_eq!(client.get_transaction(transaction.id(), WaitQuery::default()).await.unwrap().status, Status::Unknown);
+    assert_error(get_json(&node, "/v1/blocks/1?wait=1s").await, 400, "wait");
+    assert_eq!(get_json(&node, "/v1/prices?").await.0, 200);
 }
