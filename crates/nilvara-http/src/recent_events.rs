@@ -81,7 +81,8 @@ pub async fn read_recent_page(
     }
     context.check_not_withdrawn(newest_height)?;
     let has_more = get_last_height(page.cursor) > 0;
-    page.into_page(context, final_height, has_more).await
+    // A block can become final between the reads of `final_height` and of the default cursor.
+    page.into_page(context, final_height.max(newest_height), has_more).await
 }
 
 /// Returns the highest height that may have a transaction before `cursor`.
