@@ -139,7 +139,7 @@ pub enum Variant {
     NoBackoff,
     /// Without rule C7. Unsafe. See `journal/vote-expiry.md`.
     NoVoteExpiry,
-    /// Without rule F2. Unsafe.
+    /// Without rule F2, and without F3, which also lets a block age. Unsafe.
     NoAgeWait,
     /// Without rule F3. Unsafe.
     NoVoteBound,

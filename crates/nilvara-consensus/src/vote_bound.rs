@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use nilvara_risk::MIN_VOTE_RISK;
+use nilvara_risk::{MAX_WAITING_SHARE, MIN_VOTE_RISK};
 use nilvara_types::{Block, Hash, Parameters, PublicKey, Signature, SignerIndex, Work};
 
 use crate::{BlockTree, TreeBlock};
@@ -17,6 +18,30 @@ struct Anchor {
     unit: Work,
 }
 
+/// The attacker whose votes a final block must exceed (rule F3), from the weakest to the strongest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) enum VoteRequirement {
+    #[default]
+    None,
+    /// It has `α` of the reference hash rate. The other signers of any quorum exceed that, unless this one has a third.
+    IncludedAttacker,
+    /// It has `α` of the sum of its own and the reference hash rate, as `vote_risk` assumes.
+    HiddenAttacker,
+}
+
+impl VoteRequirement {
+    pub fn from_weight_share(share: f64) -> Self {
+        // A node without weight has no prepare as its anchor. Every certificate needs the signature of one with a third.
+        if share == 0.0 || share >= 1.0 / 3.0 {
+            Self::None
+        } else if share <= MAX_WAITING_SHARE {
+            Self::HiddenAttacker
+        } else {
+            Self::IncludedAttacker
+        }
+    }
+}
+
 /// What the bound needs of one block.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct BlockBound {
@@ -25,6 +50,8 @@ pub(crate) struct BlockBound {
     pub other_vote_count: u32,
     /// The smallest bound so far, once it is at most `risk_bound`.
     pub vote_risk: Option<f64>,
+    /// The strongest attacker against which the bound has been at most `risk_bound`.
+    pub met_requirement: VoteRequirement,
 }
 
 pub(crate) struct VoteRiskTracker {
@@ -35,9 +62,11 @@ pub(crate) struct VoteRiskTracker {
     pub last_vote_time: Duration,
     /// The work of the votes since `rate_time`.
     recent_work: f64,
+    recent_own_work: f64,
     rate_time: Duration,
     hash_rate: f64,
-    /// The same average without its initial value, and the largest that it has been.
+    own_hash_rate: f64,
+    /// `hash_rate` without its initial value, and the largest that it has been.
     observed_hash_rate: f64,
     peak_hash_rate: f64,
 }
@@ -54,6 +83,8 @@ impl VoteRiskTracker {
             anchors: HashMap::default(),
             last_vote_time: now,
             recent_work: 0.0,
+            recent_own_work: 0.0,
+            own_hash_rate: 0.0,
             rate_time: now,
             hash_rate,
             observed_hash_rate: 0.0,
@@ -99,6 +130,7 @@ impl VoteRiskTracker {
         let chain: Vec<_> = tree.list_ancestors(tree.tip().hash()).collect();
         let (mut unit, mut summed_count, mut vote_sum, mut risk) = (0, 0, 0.0, 1.0_f64);
         let (formula, mut lowered) = (nilvara_risk::VoteBound::new(parameters), Vec::new());
+        let (mut exceeds_included_attacker, mut supported) = (false, Vec::new());
         for (index, block) in chain.iter().enumerate() {
             if block.bound.vote_risk == Some(MIN_VOTE_RISK) {
                 break;
@@ -115,25 +147,41 @@ impl VoteRiskTracker {
                 let age_seconds = (now - anchor.time).as_secs_f64();
                 let vote_rate = reference_hash_rate / unit as f64;
                 risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
+                let honest_rate = (1.0 - parameters.attacker_share) * vote_rate;
+                exceeds_included_attacker |=
+                    formula.compute_vote_risk(vote_sum, age_seconds, honest_rate) <= parameters.risk_bound;
+            }
+            if exceeds_included_attacker && block.bound.met_requirement == VoteRequirement::None {
+                supported.push(block.hash());
             }
             let is_lower = block.bound.vote_risk.is_none_or(|old| risk == MIN_VOTE_RISK || risk <= old / 10.0);
             if risk <= parameters.risk_bound && is_lower {
                 lowered.push((block.hash(), block.height(), risk));
             }
         }
-        lowered.iter().for_each(|(hash, _, risk)| tree.get_block_mut(hash).bound.vote_risk = Some(*risk));
+        for hash in supported {
+            tree.get_block_mut(&hash).bound.met_requirement = VoteRequirement::IncludedAttacker;
+        }
+        for (hash, _, risk) in &lowered {
+            let bound = &mut tree.get_block_mut(hash).bound;
+            (bound.vote_risk, bound.met_requirement) = (Some(*risk), VoteRequirement::HiddenAttacker);
+        }
         lowered.into_iter().map(|(_, height, risk)| (height, risk)).collect()
     }
 
-    pub fn record_work(&mut self, work: Work) {
+    pub fn record_work(&mut self, work: Work, is_own: bool) {
         self.recent_work += work as f64;
+        self.recent_own_work += if is_own { work as f64 } else { 0.0 };
     }
 
     /// Folds the recent votes into a moving average over about `window`.
     pub fn update_hash_rate(&mut self, now: Duration, window: Duration) {
         let elapsed = now - std::mem::replace(&mut self.rate_time, now);
         let work = std::mem::take(&mut self.recent_work);
-        for rate in [&mut self.hash_rate, &mut self.observed_hash_rate] {
+        let own_work = std::mem::take(&mut self.recent_own_work);
+        for (rate, work) in
+            [(&mut self.hash_rate, work), (&mut self.observed_hash_rate, work), (&mut self.own_hash_rate, own_work)]
+        {
             *rate = (*rate * window.as_secs_f64() + work) / (window + elapsed).as_secs_f64();
         }
         self.peak_hash_rate = self.peak_hash_rate.max(self.observed_hash_rate);
@@ -142,6 +190,11 @@ impl VoteRiskTracker {
     /// Returns the highest attempts per second that this engine has measured.
     pub fn peak_hash_rate(&self) -> f64 {
         self.peak_hash_rate
+    }
+
+    /// Returns this node's part of [`Self::hash_rate`].
+    pub fn own_hash_rate(&self) -> f64 {
+        self.own_hash_rate
     }
 
     /// Returns the measured attempts per second of all miners.

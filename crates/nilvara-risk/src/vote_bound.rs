@@ -8,9 +8,10 @@ pub const RATE_HEADROOM: f64 = 1.1;
 /// The smallest `vote_risk` that a node reports.
 pub const MIN_VOTE_RISK: f64 = 1e-30;
 
-/// A node waits for its `vote_risk` if its share of the weight is within these limits. A smaller node has too few
-/// anchors, and a larger one too few other miners.
+/// The share of the votes that a waiting node mines if it has no other anchors.
 pub const MIN_WAITING_SHARE: f64 = 1.0 / 2_000.0;
+
+/// A signer with at most this share of the weight waits for its `vote_risk`. A larger one has too few other miners.
 pub const MAX_WAITING_SHARE: f64 = 0.1;
 
 /// The constants of the bound for one set of parameters. Votes and rates share one unit of work.

@@ -8,7 +8,7 @@ use super::Consensus;
 use crate::{
     Conflict, Effect, Finalization, Variant,
     finality::{Target, list_targets},
-    vote_bound::VoteRiskTracker,
+    vote_bound::{VoteRequirement, VoteRiskTracker},
 };
 
 /// Committed blocks that are not final go to the store once there are this many.
@@ -26,8 +26,11 @@ impl Consensus {
         Some(self.options.reference_hash_rate?.max(observed_rate.min(self.vote_basis.reference_hash_rate)))
     }
 
-    pub(super) fn waits_for_vote_risk(&self) -> bool {
-        self.vote_basis.waits_for_vote_risk && self.options.variant != Some(Variant::NoVoteBound)
+    pub(super) fn get_vote_requirement(&self) -> VoteRequirement {
+        match self.options.variant {
+            Some(Variant::NoVoteBound | Variant::NoAgeWait) => VoteRequirement::None,
+            _ => self.vote_basis.requirement,
+        }
     }
 
     pub(super) fn update_vote_risks(&mut self) {
@@ -49,7 +52,7 @@ impl Consensus {
         }
         let block = target.path[target.last_index];
         let lacks_votes = block.votes().len() < self.parameters().votes_per_block as usize
-            || (block.bound.vote_risk.is_none() && self.waits_for_vote_risk());
+            || block.bound.met_requirement < self.get_vote_requirement();
         if lacks_votes {
             return Some((Duration::MAX, PendingReason::AwaitingVotes));
         }

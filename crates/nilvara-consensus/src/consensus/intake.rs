@@ -86,7 +86,7 @@ impl Consensus {
             && !self.vote_expiry.is_closed(&self.genesis.parameters, parent)
             && parent.insert_vote(vote, vote.miner() == self.miner)
         {
-            self.vote_bound.record_work(work);
+            self.vote_bound.record_work(work, vote.miner() == self.miner);
             self.broadcast_message(source, ConsensusMessage::Vote(vote));
         }
     }

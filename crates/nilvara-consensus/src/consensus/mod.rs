@@ -212,9 +212,10 @@ impl Consensus {
         }
         if is_basis_new && consensus.finality.height == 0 {
             // Stolen keys can certify a snapshot in which this key has any weight.
-            consensus.vote_basis.waits_for_vote_risk |=
-                consensus.has_waiting_share(&consensus.genesis.build_signer_table());
+            consensus
+                .raise_vote_requirement(consensus.compute_vote_requirement(&consensus.genesis.build_signer_table()));
         }
+        consensus.raise_vote_requirement(consensus.compute_vote_requirement(consensus.table()));
         consensus.raise_reference_rate();
         consensus.update_signer_bound();
         for certificate in signing_evidence {

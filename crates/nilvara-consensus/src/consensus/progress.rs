@@ -106,6 +106,7 @@ impl Consensus {
         self.signing.enter_epoch(checkpoint.epoch, boundary.height());
         self.pool.enter_epoch(checkpoint, boundary.height());
         self.update_signer_bound();
+        self.raise_vote_requirement(self.compute_vote_requirement(self.table()));
         self.select_signing_key();
         self.orphans.retain_heights(|_| false);
         self.inbox.release_deferred();

@@ -5,7 +5,9 @@ use std::time::Duration;
 use nilvara_types::{PendingReason, is_quorum};
 
 use super::Consensus;
-use crate::{ConsensusStatus, SigningStatus, TentativeBlockStatus, finality::is_contested};
+use crate::{
+    ConsensusStatus, SigningStatus, TentativeBlockStatus, finality::is_contested, vote_bound::VoteRequirement,
+};
 
 impl Consensus {
     pub(super) fn build_status(&self, now: Duration) -> ConsensusStatus {
@@ -49,12 +51,18 @@ impl Consensus {
 
     /// Returns whether the vote bound or the signer bound is out of reach at the present hash rate.
     fn is_hash_rate_low(&self) -> bool {
-        let min_hash_rate =
-            nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share() * self.get_reference_hash_rate();
+        let honest_share = match self.get_vote_requirement() {
+            VoteRequirement::None => 0.0,
+            VoteRequirement::IncludedAttacker => 1.0 - self.parameters().attacker_share,
+            VoteRequirement::HiddenAttacker => 1.0,
+        };
+        let min_rate_share = honest_share * nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share();
+        // The bound ignores this node's votes.
+        let other_hash_rate = self.vote_bound.hash_rate() - self.vote_bound.own_hash_rate();
         let is_commit_share_unattainable = self.finality.lacks_commit_weight
             && self.get_required_commit_share(self.epoch(), &[]) >= 1.0
             && self.table().compute_largest_share() < 2.0 / 3.0;
-        (self.waits_for_vote_risk() && self.vote_bound.hash_rate() < min_hash_rate) || is_commit_share_unattainable
+        other_hash_rate < min_rate_share * self.get_reference_hash_rate() || is_commit_share_unattainable
     }
 
     fn find_withheld_reason(&self, now: Duration) -> Option<PendingReason> {

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_risk::{MAX_WAITING_SHARE, MIN_WAITING_SHARE, RATE_HEADROOM, REFERENCE_DECAY_WINDOWS};
+use nilvara_risk::{RATE_HEADROOM, REFERENCE_DECAY_WINDOWS};
 use nilvara_types::{Genesis, Parameters, SignerTable};
 
 use super::{Consensus, attesting::split_vote_basis};
-use crate::{Effect, Now, signer_bound::InclusionHistory};
+use crate::{Effect, Now, signer_bound::InclusionHistory, vote_bound::VoteRequirement};
 
 /// A reference hash rate from before this many signer windows has decayed to under 2%.
 const MAX_HISTORY_WINDOWS: u64 = 4 * REFERENCE_DECAY_WINDOWS as u64;
@@ -17,12 +17,12 @@ const DECAY_ANCHOR_FACTOR: u32 = 32;
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct VoteBasis {
-    /// The height of the block that set `waits_for_vote_risk`.
+    /// The height of the block that set `requirement`.
     height: u64,
     /// The height up to which `reference_hash_rate` has fallen as far as it may.
     decay_height: u64,
     pub reference_hash_rate: f64,
-    pub waits_for_vote_risk: bool,
+    pub requirement: VoteRequirement,
     pub inclusion: InclusionHistory,
     /// The bounds that fell after their blocks were stored. Each covers all blocks up to its height, and none covers another.
     pub lowered_risks: Vec<(u64, f64)>,
@@ -68,8 +68,9 @@ impl Consensus {
         }
         basis.reference_hash_rate = basis.reference_hash_rate.min(self.options.reference_hash_rate.unwrap_or(f64::MAX));
         basis.height = stored.height();
-        self.vote_basis.waits_for_vote_risk = self.has_waiting_share(stored.state.table());
+        self.vote_basis.requirement = self.compute_vote_requirement(stored.state.table());
         self.raise_reference_rate();
+        self.raise_vote_requirement(self.compute_vote_requirement(self.table()));
         if is_bounded || !self.is_reference_rate_high() {
             self.vote_basis.decay_height = self.vote_basis.height;
         }
@@ -81,6 +82,11 @@ impl Consensus {
         self.vote_basis.reference_hash_rate = self.vote_basis.reference_hash_rate.max(chain_rate);
     }
 
+    /// A stronger requirement needs no final block either.
+    pub(super) fn raise_vote_requirement(&mut self, requirement: VoteRequirement) {
+        self.vote_basis.requirement = self.vote_basis.requirement.max(requirement);
+    }
+
     fn is_reference_rate_high(&self) -> bool {
         let chain_rate = self.tree.committed().state.get_reference_hash_rate(&self.genesis);
         self.vote_basis.reference_hash_rate > RATE_HEADROOM * chain_rate
@@ -90,17 +96,17 @@ impl Consensus {
     pub(super) fn needs_anchor(&self) -> bool {
         let is_overdue =
             |factor| self.vote_bound.is_anchor_overdue(self.tree.tip(), self.timing.anchor_interval * factor);
-        match self.waits_for_vote_risk() {
+        match self.get_vote_requirement() > VoteRequirement::None {
             true => is_overdue(1),
             false => is_overdue(DECAY_ANCHOR_FACTOR) && self.vote_basis.decay_height < self.vote_basis.height,
         }
     }
 
-    pub(super) fn has_waiting_share(&self, table: &SignerTable) -> bool {
+    pub(super) fn compute_vote_requirement(&self, table: &SignerTable) -> VoteRequirement {
         let keys = [Some(self.key), self.other_keyring.as_ref().map(|keyring| keyring.public_key())];
         let own_signers = table.signers.iter().filter(|signer| keys.contains(&Some(signer.key)));
         let own_weight: f64 = own_signers.map(|signer| signer.weight as f64).sum();
-        (MIN_WAITING_SHARE..=MAX_WAITING_SHARE).contains(&(own_weight / table.compute_total_weight() as f64))
+        VoteRequirement::from_weight_share(own_weight / table.compute_total_weight() as f64)
     }
 
     /// Stores and reports those of `risks` that are new. Each is the bound of the final blocks up to its height.

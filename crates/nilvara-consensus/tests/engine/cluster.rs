@@ -68,8 +68,14 @@ impl Cluster {
     }
 
     pub fn with_parameters(node_count: usize, parameters: Parameters) -> Self {
-        let keys = Vec::from_iter((0..node_count as u64).map(|index| SecretKey::derive_insecure("engine", index)));
-        let founders = keys.iter().map(|key| Signer { key: key.public_key(), weight: 1 }).collect();
+        Self::with_weights(&vec![1; node_count], parameters)
+    }
+
+    /// Starts one node per founding weight. A node with a weight of 0 is no founder.
+    pub fn with_weights(weights: &[u64], parameters: Parameters) -> Self {
+        let keys = Vec::from_iter((0..weights.len() as u64).map(|index| SecretKey::derive_insecure("engine", index)));
+        let signers = keys.iter().zip(weights).map(|(key, &weight)| Signer { key: key.public_key(), weight });
+        let founders = signers.filter(|signer| signer.weight > 0).collect();
         let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], founders, &[]));
         let mut cluster = Self {
             nodes: Vec::new(),

@@ -286,3 +286,40 @@ fn a_started_node_that_has_lost_the_evidence_does_not_resume_on_halted_peers_and
     cluster.run_seconds(12.0);
     assert_eq!(cluster.get_status(3).withheld_reason, Some(PendingReason::Halted));
 }
+
+#[test]
+fn a_node_with_over_a_tenth_of_the_weight_waits_for_more_votes_than_the_attacker_has() {
+    let mut cluster = Cluster::new(4);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
+    cluster.run_seconds(20.0);
+    assert_eq!(cluster.get_status(0).final_height, 0, "a quarter of the reference rate finalizes");
+    assert!(cluster.get_status(0).is_hash_rate_low);
+}
+
+#[test]
+fn a_signer_with_under_a_third_of_the_weight_finalizes_with_the_smallest_quorum() {
+    let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_weights(&[21, 11, 11, 21], parameters);
+    cluster.nodes.iter_mut().zip([21, 11, 11, 21]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+    cluster.nodes[3].is_paused = true;
+    cluster.run_seconds(60.0);
+    assert!(cluster.get_status(0).final_height > 20, "{:?}", cluster.get_status(0));
+}
+
+/// Returns the final height of a node with `weight` beside 5,000 of others, at a quarter of the reference hash rate.
+pub fn run_small_node_at_low_hash_rate(weight: u64) -> u64 {
+    let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_weights(&[weight, 2_500, 2_500], parameters);
+    cluster.nodes.iter_mut().zip([0, 8, 8]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+    cluster.run_seconds(20.0);
+    let final_height = cluster.get_status(0).final_height;
+    cluster.nodes[1..].iter_mut().for_each(|node| node.votes_per_step = 32);
+    cluster.run_seconds(5.0);
+    assert!(cluster.get_status(0).final_height > final_height);
+    final_height
+}
+
+#[test]
+fn the_smallest_signer_waits_for_its_vote_risk() {
+    assert_eq!(run_small_node_at_low_hash_rate(1), 0);
+}

@@ -2,6 +2,7 @@
 
 use crate::{
     cluster::Cluster,
+    finality::run_small_node_at_low_hash_rate,
     signer_bound::{get_attacker_share, restart_from_snapshot, run_epochs, start_cluster, start_small_cluster},
 };
 
@@ -22,15 +23,6 @@ fn signer_risk_shows_a_miner_with_a_third_of_the_hash_rate_in_two_keys() {
     run_epochs(&mut cluster, 4);
     assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
     assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "known issue: keys do not reveal their owner");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_node_with_over_a_tenth_of_the_weight_waits_for_its_vote_risk() {
-    let mut cluster = Cluster::new(4);
-    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
-    cluster.run_seconds(20.0);
-    assert_eq!(cluster.get_status(0).final_height, 0, "known issue: a quarter of the reference rate finalizes");
 }
 
 #[test]
@@ -82,4 +74,10 @@ fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snap
     restart_from_snapshot(&mut cluster, 2, None);
     assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
     assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "known issue: the estimates of rule C6 ignore stalls");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_node_without_weight_waits_for_its_vote_risk() {
+    assert_eq!(run_small_node_at_low_hash_rate(0), 0, "known issue: a quarter of the reference rate finalizes");
 }

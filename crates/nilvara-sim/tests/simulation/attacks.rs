@@ -77,7 +77,7 @@ fn a_silent_third_stops_finality() {
 
 #[test]
 fn equivocation_in_a_partition_causes_a_conflict_only_above_a_third_and_every_node_then_halts() {
-    // Each honest node has over a tenth of the weight, so the vote bound does not protect it.
+    // With the attacker's votes, each side meets the vote bound.
     let [tolerated, excessive] = [0.25, 0.4].map(|share| {
         let faults = ["20s partition 0-1", "60s heal"].map(|fault| fault.parse().unwrap()).into();
         run_simulation(&SimulationOptions {

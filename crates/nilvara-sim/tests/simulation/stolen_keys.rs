@@ -16,9 +16,11 @@ fn create_options(attack: AttackKind, share: f64, node_count: usize, variant: Op
 
 #[test]
 fn connected_nodes_halt_and_differ_only_without_the_age_wait() {
-    let [report, weakened] = [None, Some(Variant::NoAgeWait)]
+    let [complete, age_only, weakened] = [None, Some(Variant::NoVoteBound), Some(Variant::NoAgeWait)]
         .map(|variant| run_seeds(&create_options(AttackKind::Equivocate, 0.25, 5, variant), 12, 1).unwrap());
-    assert!(report.conflict_count == 0 && report.halt_count == 4 * 12, "{report:?}");
+    for report in [complete, age_only] {
+        assert!(report.conflict_count == 0 && report.halt_count == 4 * 12, "{report:?}");
+    }
     assert!(weakened.conflict_count > 0, "{weakened:?}");
 }
 
