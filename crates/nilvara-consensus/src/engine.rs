@@ -3,8 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use nilvara_types::{
-    Block, BlockRisk, Certificate, ConsensusMessage, FinalityProof, Genesis, Hash, PayloadCommitment, PeerId,
-    PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
+    Block, BlockHeader, BlockRisk, Certificate, ConsensusMessage, FinalityProof, Genesis, Hash, PayloadCommitment,
+    PeerId, PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
 };
 
 use crate::ConsensusStatus;
@@ -79,9 +79,9 @@ pub struct EngineSetup {
     /// The signer tables of consecutive epochs, oldest first, that end with the epoch before that of the snapshot's
     /// children. Those of epochs that end above `final_block` are useful, up to [`MAX_AMBIGUOUS_TABLES`](crate::MAX_AMBIGUOUS_TABLES).
     pub previous_tables: Vec<SignerTable>,
-    /// The `vote_work` of consecutive epoch boundaries, oldest first, that end with the last one at or below the snapshot.
-    /// It covers at most [`list_unmeasured_epochs`](crate::list_unmeasured_epochs), and has 0 for an unknown boundary.
-    pub boundary_works: Vec<Work>,
+    /// The headers of consecutive epoch boundaries, oldest first, that end with the last one at or below the snapshot.
+    /// It covers at most [`list_unmeasured_epochs`](crate::list_unmeasured_epochs), and has the default for an unknown one.
+    pub boundary_headers: Vec<BlockHeader>,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
     pub final_block: Option<(u64, Hash)>,
     /// The bytes of the last [`Effect::Persist`], if the disk has any.
@@ -104,7 +104,7 @@ impl EngineSetup {
             seed,
             snapshot: None,
             previous_tables: Vec::new(),
-            boundary_works: Vec::new(),
+            boundary_headers: Vec::new(),
             final_block: None,
             signing_state: None,
             is_disk_trusted: true,

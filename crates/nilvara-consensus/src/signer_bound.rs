@@ -6,10 +6,13 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_risk::{EPOCH_WEIGHT, SecurityBits, WorkHistory, compute_moved_share};
-use nilvara_types::{Genesis, Parameters, SignerTable, Work};
+use nilvara_risk::{EPOCH_WEIGHT, MAX_WORK_ERROR, SecurityBits, WorkHistory, compute_moved_share};
+use nilvara_types::{BLOCK_VERSION, BlockHeader, Genesis, Parameters, SignerTable};
 
-use crate::chain::{ChainState, DEADBAND_DIVISOR};
+use crate::chain::{ChainState, compute_median};
+
+/// The timestamp of a skipped boundary is limited by those of this many boundaries on each side.
+const TIMESTAMP_RADIUS: usize = 2;
 
 /// In attempts per second.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -24,7 +27,7 @@ pub(crate) struct InclusionHistory {
     /// Of consecutive epochs, oldest first. The last precedes `next_epoch`.
     rates: VecDeque<EpochRates>,
     next_epoch: u64,
-    /// The end time and the included work of the last epoch, unless a snapshot has skipped its boundary.
+    /// The end time and the included work of the last epoch, unless it has an earlier block version.
     last_boundary: Option<(u64, u128)>,
 }
 
@@ -51,12 +54,13 @@ impl InclusionHistory {
         self.next_epoch += 1;
     }
 
-    /// Adds the epochs that the snapshot with `state` skips, from the estimates of rule C6. `min_reference` is the
+    /// Adds the epochs that the snapshot with `state` skips, whose headers `boundaries` end with. `min_reference` is the
     /// node's reference hash rate before that snapshot, and `references` is the result of [`list_past_references`].
     pub fn add_skipped_epochs(
         &mut self,
         genesis: &Genesis,
         state: &ChainState,
+        boundaries: &[BlockHeader],
         min_reference: f64,
         references: &[f64],
     ) {
@@ -66,13 +70,30 @@ impl InclusionHistory {
             *self = Self { next_epoch: first_epoch, ..Self::default() };
         }
         let estimates = state.list_epoch_hash_rates(genesis);
+        let vote_counts = state.build_signer_sample().vote_counts;
         for index in estimates.len() - epoch.saturating_sub(self.next_epoch) as usize..estimates.len() {
             // A hash rate that grew within the window is no loss in the earlier epochs.
             let peak = estimates[..=index].iter().copied().fold(0.0, f64::max);
-            let past_reference = references.iter().nth_back(estimates.len() - 1 - index).copied().unwrap_or(0.0);
+            let age = estimates.len() - 1 - index;
+            let past_reference = references.iter().nth_back(age).copied().unwrap_or(0.0);
             let reference = peak.min(state.get_reference_hash_rate(genesis)).max(min_reference).max(past_reference);
-            self.push_rates(genesis, estimates[index], reference);
-            self.last_boundary = None;
+            let end_time_ms = find_boundary_time(boundaries, age);
+            // The estimates of rule C6 ignore stalls. They stand alone only for the first epoch, as at a running node.
+            let mut included = estimates[index];
+            if let Some((start_time_ms, end_time_ms)) = find_boundary_time(boundaries, age + 1).zip(end_time_ms) {
+                // The unit of a vote count is the epoch's largest `vote_work`, which is at least each of these.
+                let first_work = boundaries[boundaries.len() - 2 - age].vote_work as f64;
+                let mean_work = (estimates[index] / genesis.parameters.get_vote_rate() / MAX_WORK_ERROR).floor();
+                let work = match age {
+                    0 => state.get_previous_epoch_work() as f64,
+                    _ => {
+                        vote_counts.iter().nth_back(age).map_or(0.0, |count| *count as f64 * first_work.max(mean_work))
+                    }
+                };
+                included = included.min(work * 1000.0 / end_time_ms.abs_diff(start_time_ms).max(1) as f64);
+            }
+            self.push_rates(genesis, included, reference);
+            self.last_boundary = end_time_ms.map(|time_ms| (time_ms, state.get_previous_epoch_work()));
         }
     }
 
@@ -140,14 +161,23 @@ impl InclusionHistory {
     }
 }
 
-/// Returns the reference hash rate after each epoch of `boundary_works`. `known_rate` is the highest rate that the node
+/// Returns the time of the boundary that `age` others follow in `boundaries`, unless it has an earlier block version. The
+/// median keeps ascending timestamps, and replaces one that a leader has forged beyond its neighbours.
+fn find_boundary_time(boundaries: &[BlockHeader], age: usize) -> Option<u64> {
+    let index = boundaries.len().checked_sub(age + 1)?;
+    let radius = TIMESTAMP_RADIUS.min(index).min(age);
+    let timestamps = boundaries[index - radius..=index + radius].iter().map(|header| header.timestamp_ms);
+    (!(1..BLOCK_VERSION).contains(&boundaries[index].version)).then(|| compute_median(timestamps))
+}
+
+/// Returns the reference hash rate after each of `boundaries`. `known_rate` is the highest rate that the node
 /// has from the estimates of rule C6, which are more precise.
-pub(crate) fn list_past_references(parameters: &Parameters, boundary_works: &[Work], known_rate: f64) -> Vec<f64> {
-    let (mut history, max_error) = (WorkHistory::default(), 1.0 + 1.0 / DEADBAND_DIVISOR as f64);
-    let rates = boundary_works.iter().map(|work| {
-        // `vote_work` is rounded to an integer, and follows the hash rate only beyond the deadband.
-        let rate = (history.add_epoch(parameters, *work) - 0.5) * parameters.get_vote_rate();
-        if rate > max_error * known_rate { max_error * rate } else { rate }
+pub(crate) fn list_past_references(parameters: &Parameters, boundaries: &[BlockHeader], known_rate: f64) -> Vec<f64> {
+    let mut history = WorkHistory::default();
+    let rates = boundaries.iter().map(|header| {
+        // `vote_work` is rounded to an integer.
+        let rate = (history.add_epoch(parameters, header.vote_work) - 0.5) * parameters.get_vote_rate();
+        if rate > MAX_WORK_ERROR * known_rate { MAX_WORK_ERROR * rate } else { rate }
     });
     rates.collect()
 }

@@ -3,7 +3,7 @@
 use nilvara_consensus::{
     ChainSnapshot, Conflict, Engine, EngineSetup, Input, MAX_AMBIGUOUS_TABLES, Now, list_unmeasured_epochs,
 };
-use nilvara_types::{BLOCK_VERSION, Genesis, SignerTable, Work};
+use nilvara_types::{BLOCK_VERSION, BlockHeader, Genesis, SignerTable};
 
 use crate::{EngineFactory, context::Context, stored_history::read_stored_block};
 
@@ -34,11 +34,11 @@ impl EngineLauncher {
         tables
     }
 
-    /// Returns [`EngineSetup::boundary_works`] for a snapshot at `height`.
-    fn read_boundary_works(&self, context: &Context, height: u64) -> Vec<Work> {
-        let read_work = |epoch| Some(context.store.read_epoch_proof(epoch).ok()??.finality.headers.first()?.vote_work);
+    /// Returns [`EngineSetup::boundary_headers`] for a snapshot at `height`.
+    fn read_boundary_headers(&self, context: &Context, height: u64) -> Vec<BlockHeader> {
+        let read_header = |epoch| context.store.read_epoch_proof(epoch).ok()??.finality.headers.into_iter().next();
         let epochs = list_unmeasured_epochs(&context.genesis.parameters, self.setup.signing_state.as_deref(), height);
-        epochs.map(|epoch| read_work(epoch).unwrap_or(0)).collect()
+        epochs.map(|epoch| read_header(epoch).unwrap_or_default()).collect()
     }
 
     /// Returns an engine that has replayed the stored blocks from `snapshot` up to `last_height`.
@@ -51,9 +51,9 @@ impl EngineLauncher {
     ) -> anyhow::Result<Box<dyn Engine>> {
         let mut first_height = snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) + 1;
         let previous_tables = self.read_previous_tables(context, first_height - 1);
-        let boundary_works = self.read_boundary_works(context, first_height - 1);
+        let boundary_headers = self.read_boundary_headers(context, first_height - 1);
         let mut engine = (self.create_engine)(
-            EngineSetup { snapshot, previous_tables, boundary_works, seed: rand::random(), ..self.setup.clone() },
+            EngineSetup { snapshot, previous_tables, boundary_headers, seed: rand::random(), ..self.setup.clone() },
             now,
         )?;
         while first_height <= last_height {

@@ -6,6 +6,9 @@ use nilvara_types::{Parameters, Work};
 /// stopped count as down, and the attacker may have `α` of the rate that includes them.
 pub const REFERENCE_DECAY_WINDOWS: f64 = 64.0;
 
+/// The largest ratio between `vote_work` and the work that matches the hash rate, since rule C6 skips smaller steps.
+pub const MAX_WORK_ERROR: f64 = 1.1;
+
 /// The `vote_work` of an epoch's boundary, the window median that sets the reference there, and that median's age in epochs.
 pub type EpochWork = [u64; 3];
 

@@ -16,7 +16,6 @@ pub use assembly::{BlockDraft, VoteSource};
 pub use error::BlockError;
 pub(crate) use leader_draw::DRAW_COUNT;
 pub use leader_draw::LeaderDraw;
-pub(crate) use retarget::DEADBAND_DIVISOR;
 pub use state::ChainState;
 pub use validation::{MAX_UNCLE_COUNT, check_format, check_transition};
 

@@ -14,7 +14,8 @@ const SETTLING_BLOCK_COUNT: usize = 4;
 const INTERVAL_COUNT: usize = 16;
 
 /// A step of less than `1 / DEADBAND_DIVISOR` of the work is skipped, so a steady network keeps one work value.
-pub(crate) const DEADBAND_DIVISOR: u128 = 10;
+const DEADBAND_DIVISOR: u128 = 10;
+const _: () = assert!(nilvara_risk::MAX_WORK_ERROR == 1.0 + 1.0 / DEADBAND_DIVISOR as f64);
 
 /// Estimates of the ideal vote work have the unit `1 / WORK_SCALE`.
 pub(super) const WORK_SCALE: u128 = 256;

@@ -128,7 +128,7 @@ impl Consensus {
             seed,
             snapshot,
             previous_tables,
-            boundary_works,
+            boundary_headers,
             final_block,
             signing_state,
             is_disk_trusted,
@@ -157,8 +157,14 @@ impl Consensus {
         let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height));
         let median_rate = first_block.state.get_reference_hash_rate(&genesis);
         let stored_rate = vote_basis.reference_hash_rate;
-        let references = list_past_references(&genesis.parameters, &boundary_works, stored_rate.max(median_rate));
-        vote_basis.inclusion.add_skipped_epochs(&genesis, &first_block.state, stored_rate, &references);
+        let references = list_past_references(&genesis.parameters, &boundary_headers, stored_rate.max(median_rate));
+        vote_basis.inclusion.add_skipped_epochs(
+            &genesis,
+            &first_block.state,
+            &boundary_headers,
+            stored_rate,
+            &references,
+        );
         vote_basis.reference_hash_rate = stored_rate.max(references.last().copied().unwrap_or(0.0));
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),

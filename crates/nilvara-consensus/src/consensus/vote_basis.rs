@@ -34,12 +34,13 @@ fn compute_decay(parameters: &Parameters, height_count: u64) -> f64 {
     (-window_count / REFERENCE_DECAY_WINDOWS).exp()
 }
 
-/// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates `signing_state` lacks.
+/// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates `signing_state` lacks, together
+/// with the epoch before them.
 pub fn list_unmeasured_epochs(parameters: &Parameters, signing_state: Option<&[u8]>, height: u64) -> Range<u64> {
     let basis = signing_state.and_then(|bytes| split_vote_basis(bytes).0).unwrap_or_default();
     let end_epoch = height / parameters.epoch_length;
     let oldest_epoch = end_epoch.saturating_sub(MAX_HISTORY_WINDOWS * parameters.window_epochs);
-    basis.inclusion.next_epoch().max(oldest_epoch)..end_epoch
+    basis.inclusion.next_epoch().saturating_sub(1).max(oldest_epoch)..end_epoch
 }
 
 impl VoteBasis {

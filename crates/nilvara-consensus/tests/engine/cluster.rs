@@ -113,7 +113,9 @@ impl Cluster {
         let boundaries = unmeasured_epochs
             .map(|epoch| disk.stored_blocks.iter().find(|entry| entry.0.height() == (epoch + 1) * epoch_length));
         let setup = EngineSetup {
-            boundary_works: boundaries.map(|entry| entry.map_or(0, |entry| entry.0.header().vote_work)).collect(),
+            boundary_headers: boundaries
+                .map(|entry| entry.map(|entry| entry.0.header().clone()).unwrap_or_default())
+                .collect(),
             previous_tables: if previous_tables.len() as u64 == epoch { previous_tables } else { Vec::new() },
             signing_state: disk.signing_state.clone(),
             final_block: disk.final_block,

@@ -3,7 +3,7 @@
 use crate::{
     cluster::Cluster,
     finality::run_small_node_at_low_hash_rate,
-    signer_bound::{get_attacker_share, restart_from_snapshot, run_epochs, start_cluster, start_small_cluster},
+    signer_bound::{get_attacker_share, run_epochs, start_cluster, start_small_cluster},
 };
 
 #[test]
@@ -54,26 +54,6 @@ fn finality_resumes_by_itself_after_a_signer_has_left_a_network_far_below_its_re
     cluster.run_seconds(25.0);
     assert_eq!(cluster.get_status(0).withheld_reason, None, "the operator's setting must end it");
     assert_eq!(cluster.get_status(1).withheld_reason, None, "known issue: it takes consensus.reference_hash_rate");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snapshot() {
-    let mut cluster = start_cluster();
-    for _ in 0..32 {
-        for (is_stalled, seconds) in [(true, 15.0), (false, 12.0)] {
-            for (index, node) in cluster.nodes.iter_mut().enumerate().skip(2) {
-                (node.side, node.votes_per_step) = if is_stalled { (index, 0) } else { (0, 8) };
-            }
-            cluster.run_seconds(seconds);
-        }
-        if get_attacker_share(&cluster) > 0.35 {
-            break;
-        }
-    }
-    restart_from_snapshot(&mut cluster, 2, None);
-    assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
-    assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "known issue: the estimates of rule C6 ignore stalls");
 }
 
 #[test]

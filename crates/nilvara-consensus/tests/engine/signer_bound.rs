@@ -178,7 +178,7 @@ fn a_node_that_is_upgraded_during_an_outage_counts_the_lost_work() {
 }
 
 /// Restarts node `index` from its latest snapshot with `signing_state`, and gives it time to resume.
-pub fn restart_from_snapshot(cluster: &mut Cluster, index: usize, signing_state: Option<Vec<u8>>) {
+fn restart_from_snapshot(cluster: &mut Cluster, index: usize, signing_state: Option<Vec<u8>>) {
     let node = &mut cluster.nodes[index];
     let votes_per_step = node.votes_per_step;
     (node.disk.signing_state, node.disk.snapshot) = (signing_state, node.latest_snapshot.clone());
@@ -238,4 +238,23 @@ fn a_miner_that_stayed_for_under_half_a_window_does_not_raise_the_reference_rate
     restart_from_snapshot(&mut cluster, 2, None);
     let [upgraded_rate, running_rate] = [2, 3].map(|index| cluster.get_status(index).reference_vote_rate);
     assert!(upgraded_rate < 1.05 * running_rate, "{upgraded_rate} and {running_rate}");
+}
+
+#[test]
+fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snapshot() {
+    let mut cluster = start_cluster();
+    for _ in 0..32 {
+        for (is_stalled, seconds) in [(true, 15.0), (false, 12.0)] {
+            for (index, node) in cluster.nodes.iter_mut().enumerate().skip(2) {
+                (node.side, node.votes_per_step) = if is_stalled { (index, 0) } else { (0, 8) };
+            }
+            cluster.run_seconds(seconds);
+        }
+        if get_attacker_share(&cluster) > 0.35 {
+            break;
+        }
+    }
+    restart_from_snapshot(&mut cluster, 2, None);
+    assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
+    assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "the estimates of rule C6 ignore stalls");
 }

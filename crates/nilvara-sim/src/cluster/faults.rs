@@ -125,10 +125,10 @@ impl Cluster {
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
         let epochs =
             list_unmeasured_epochs(&self.genesis.parameters, disk.signing_state.as_deref(), disk.get_snapshot_height());
-        let get_work = |epoch| disk.epoch_proofs.get(&epoch).map_or(0, |proof| proof.finality.headers[0].vote_work);
+        let find_header = |epoch| disk.epoch_proofs.get(&epoch).map(|proof| proof.finality.headers[0].clone());
         let setup = EngineSetup {
             previous_tables: Vec::new(),
-            boundary_works: epochs.map(get_work).collect(),
+            boundary_headers: epochs.map(|epoch| find_header(epoch).unwrap_or_default()).collect(),
             previous_keyring: None,
             genesis: self.genesis.clone(),
             keyring: Arc::new(InsecureKeyring(node.key)),
