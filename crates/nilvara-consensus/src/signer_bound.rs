@@ -38,6 +38,8 @@ pub(crate) struct SignerBound {
     pub attacker_share: f64,
     /// Signers above this include over half of the honest hash rate, so that no other history can have as many.
     pub majority_share: f64,
+    /// By how much `majority_share` can be higher at a node that has only a snapshot and the epoch proofs.
+    pub joiner_margin: f64,
 }
 
 impl InclusionHistory {
@@ -135,7 +137,7 @@ impl InclusionHistory {
     pub fn compute_bound(&self, genesis: &Genesis, state: &ChainState, reference: Option<f64>) -> SignerBound {
         let (parameters, table, sample) = (&genesis.parameters, state.table(), state.build_signer_sample());
         let (alpha, window_epochs) = (parameters.attacker_share, parameters.window_epochs as f64);
-        let assumed = SignerBound { attacker_share: alpha, majority_share: (1.0 + alpha) / 2.0 };
+        let assumed = SignerBound { attacker_share: alpha, majority_share: (1.0 + alpha) / 2.0, joiner_margin: 0.0 };
         // The share of the window's weight that is in the table. Rule W adopts no table at or below `3α`.
         let coverage = sample.table_weight as f64 / (EPOCH_WEIGHT as f64 * window_epochs);
         if sample.vote_counts.is_empty() || table.signer_risk == 0.0 || coverage <= 3.0 * alpha || coverage > 1.0 {
@@ -152,10 +154,15 @@ impl InclusionHistory {
         let deviation = sample.compute_deviation(parameters, SecurityBits::from_risk_bound(table.signer_risk));
         // No set of keys has gained more than this since the genesis, whatever work was lost.
         let moved_share = compute_moved_share(&genesis.build_signer_table(), table);
+        // Such a node can overestimate the reference rate, and underestimate the included one.
+        let [majority_share, joiner_share] =
+            [lost_share, 1.0 - (1.0 - lost_share) / MAX_WORK_ERROR.powi(2)].map(|lost_share| {
+                ((assumed.majority_share + lost_share + deviation) / coverage).min(assumed.majority_share + moved_share)
+            });
         let bound = SignerBound {
             attacker_share: ((expected_share + deviation) / coverage).min(assumed.attacker_share + moved_share),
-            majority_share: ((assumed.majority_share + lost_share + deviation) / coverage)
-                .min(assumed.majority_share + moved_share),
+            majority_share,
+            joiner_margin: joiner_share - majority_share,
         };
         bound.with_largest_key(genesis, table, 1.0 - lost_share)
     }
@@ -193,6 +200,7 @@ impl SignerBound {
         Self {
             attacker_share: self.attacker_share.max(key_share),
             majority_share: self.majority_share + excess_share / 2.0,
+            ..self
         }
     }
 

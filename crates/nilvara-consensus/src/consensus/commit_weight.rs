@@ -43,7 +43,7 @@ impl Consensus {
     pub(super) fn update_signer_bound(&mut self) {
         let (state, reference) = (&self.tree.committed().state, self.get_configured_hash_rate());
         let bound = self.vote_basis.inclusion.compute_bound(&self.genesis, state, reference);
-        self.pool.set_relayed_commit_share(bound.get_commit_share(false) + RELAY_MARGIN);
+        self.pool.set_relayed_commit_share(bound.get_commit_share(false) + bound.joiner_margin + RELAY_MARGIN);
         let stored_epoch = self.tree.stored().height() / self.parameters().epoch_length;
         self.signer_bounds.retain(|epoch, _| *epoch >= stored_epoch);
         self.signer_bounds.insert(self.epoch(), bound);

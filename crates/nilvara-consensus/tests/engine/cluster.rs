@@ -19,7 +19,7 @@ pub struct Disk {
     tentative_blocks: Vec<Arc<Block>>,
     pub stored_blocks: Vec<(Arc<Block>, BlockRisk)>,
     pub certificate: Option<Certificate>,
-    final_block: Option<(u64, Hash)>,
+    pub final_block: Option<(u64, Hash)>,
     /// Where a restarted engine starts.
     pub snapshot: Option<ChainSnapshot>,
     /// Of the epochs from 1 on.
@@ -33,6 +33,8 @@ pub struct Node {
     pub key: SecretKey,
     /// Nodes exchange messages only within a side.
     pub side: usize,
+    /// If set, the node receives only those attestations of others that this peer sends or relays.
+    pub relay_peer: Option<PeerId>,
     pub is_paused: bool,
     pub is_lagging: bool,
     pub clock_offset_ms: i64,
@@ -139,6 +141,7 @@ impl Cluster {
             disk,
             key,
             side: 0,
+            relay_peer: None,
             is_paused: false,
             is_lagging: false,
             clock_offset_ms,
@@ -232,7 +235,13 @@ impl Cluster {
     fn send_message(&mut self, index: usize, recipient: Option<PeerId>, message: &ConsensusMessage) {
         let (side, source) = (self.nodes[index].side, PeerId(index as u64));
         for (node, peer) in self.nodes.iter_mut().zip((0..).map(PeerId)) {
-            if node.side == side && peer != source && recipient.is_none_or(|recipient| recipient == peer) {
+            let is_filtered = matches!(message, ConsensusMessage::Attestation(_))
+                && node.relay_peer.is_some_and(|peer| peer != source);
+            if !is_filtered
+                && node.side == side
+                && peer != source
+                && recipient.is_none_or(|recipient| recipient == peer)
+            {
                 node.inputs.push(Input::Message { source, message: message.clone() });
             }
         }
@@ -245,6 +254,11 @@ impl Cluster {
             Effect::Broadcast { message, source: None }
             | Effect::Broadcast { message: message @ ConsensusMessage::Certificate(_), .. } => {
                 self.send_message(index, None, &message)
+            }
+            Effect::Broadcast { message: message @ ConsensusMessage::Attestation(_), .. } => {
+                if let Some(peer) = self.nodes.iter().position(|node| node.relay_peer == Some(PeerId(index as u64))) {
+                    self.send_message(index, Some(PeerId(peer as u64)), &message);
+                }
             }
             Effect::Send { peer, message } => self.send_message(index, Some(peer), &message),
             Effect::RequestBlock { hash, .. } => {

@@ -1,20 +1,23 @@
 //! Section W and rules F1 and R2 over several signer windows. Nodes 0 and 1 are the attacker, with 25% of the hash rate.
 
-use nilvara_types::{Parameters, PendingReason, Profile, SecretKey};
+use nilvara_types::{Parameters, PeerId, PendingReason, Profile, SecretKey};
 
 use crate::cluster::{Cluster, Disk};
 
 const WINDOW_EPOCHS: u64 = 3;
 
-pub fn start_cluster() -> Cluster {
-    let parameters = Parameters {
+fn create_parameters() -> Parameters {
+    Parameters {
         initial_vote_work: 1,
         epoch_length: 40,
         window_epochs: WINDOW_EPOCHS,
         snapshot_interval: 20,
         ..Profile::Fast.to_parameters()
-    };
-    let mut cluster = Cluster::with_parameters(8, parameters);
+    }
+}
+
+pub fn start_cluster() -> Cluster {
+    let mut cluster = Cluster::with_parameters(8, create_parameters());
     cluster.run_seconds(8.0);
     cluster
 }
@@ -128,7 +131,7 @@ fn a_key_with_a_third_of_the_hash_rate_counts_as_the_attackers() {
 
 /// Returns four miners with 56% of the genesis rate, of which only node 0 is a founder.
 pub fn start_small_cluster() -> Cluster {
-    let mut cluster = Cluster::with_parameters(1, start_cluster().nodes[0].engine.genesis().parameters.clone());
+    let mut cluster = Cluster::with_parameters(1, create_parameters());
     for index in 0..3 {
         let joiner = cluster.create_node(SecretKey::derive_insecure("joiner", index), Disk::default(), true);
         cluster.nodes.push(joiner);
@@ -257,4 +260,21 @@ fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snap
     restart_from_snapshot(&mut cluster, 2, None);
     assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
     assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "the estimates of rule C6 ignore stalls");
+}
+
+#[test]
+fn running_nodes_relay_the_commits_that_a_joiner_with_a_higher_reference_rate_needs() {
+    let parameters = Parameters { window_epochs: 8, ..create_parameters() };
+    let mut cluster = Cluster::with_weights(&[&[1], &[0; 15][..]].concat(), parameters);
+    cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
+    run_epochs(&mut cluster, 9);
+    let mut disk = cluster.nodes[1].disk.clone();
+    (disk.snapshot, disk.signing_state, disk.final_block) = (cluster.nodes[1].latest_snapshot.clone(), None, None);
+    cluster.options.reference_hash_rate = Some(1.1 * 512.0);
+    let mut joiner = cluster.create_node(SecretKey::derive_insecure("joiner", 0), disk, true);
+    (joiner.votes_per_step, joiner.relay_peer) = (0, Some(PeerId(1)));
+    cluster.nodes.push(joiner);
+    cluster.connect_nodes();
+    cluster.run_seconds(10.0);
+    assert!(is_finalizing(&mut cluster, 16), "{:?}", cluster.get_status(16));
 }
