@@ -89,6 +89,13 @@ impl CertificatePool {
         })
     }
 
+    /// Returns whether an epoch after that of `statement` starts at `boundary`.
+    pub(crate) fn precedes_boundary(&self, statement: &Statement, boundary: Hash) -> bool {
+        self.checkpoints
+            .values()
+            .any(|checkpoint| checkpoint.epoch > statement.epoch && checkpoint.boundary == boundary)
+    }
+
     pub fn find_certificate(&self, statement: &Statement) -> Option<&Certificate> {
         self.certificates.get(statement)
     }

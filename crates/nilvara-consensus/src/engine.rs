@@ -119,6 +119,8 @@ impl EngineSetup {
 pub struct EngineOptions {
     /// Replaces the chain's reference hash rate, in attempts per second.
     pub reference_hash_rate: Option<f64>,
+    /// The hash of a boundary that the operator trusts. It overrides the keys of the epochs up to it.
+    pub trusted_boundary: Option<Hash>,
     /// The configured key, if it has retired and the engine runs under another. The status reports its weight.
     pub retired_key: Option<PublicKey>,
     /// For the simulator. A node has no setting for it.

@@ -98,6 +98,7 @@ fn build_engine_setup(
         final_block: Some(recovered.final_block).filter(|(height, _)| *height > 0),
         options: EngineOptions {
             reference_hash_rate: config.consensus.reference_hash_rate,
+            trusted_boundary: config.consensus.checkpoint,
             retired_key: recovered.is_retired.then(|| key.public_key()),
             variant: None,
         },

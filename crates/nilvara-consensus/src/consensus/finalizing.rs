@@ -20,10 +20,8 @@ impl Consensus {
         self.get_configured_hash_rate().unwrap_or(self.vote_basis.reference_hash_rate)
     }
 
-    /// Returns the configured reference hash rate, or a higher one that both the chain and this engine have measured.
     pub(super) fn get_configured_hash_rate(&self) -> Option<f64> {
-        let observed_rate = self.vote_bound.peak_hash_rate() / nilvara_risk::RATE_HEADROOM;
-        Some(self.options.reference_hash_rate?.max(observed_rate.min(self.vote_basis.reference_hash_rate)))
+        self.vote_basis.configured_rate.map(|rate| rate.effective)
     }
 
     pub(super) fn get_vote_requirement(&self) -> VoteRequirement {

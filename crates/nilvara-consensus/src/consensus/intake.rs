@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use nilvara_types::{Attestation, Certificate, ConsensusMessage, PeerId, Phase, SignatureClaim, Vote};
+use nilvara_types::{Attestation, Certificate, ConsensusMessage, PeerId, Phase, SignatureClaim, Statement, Vote};
 
 use super::Consensus;
 use crate::{Conflict, LOCAL_PEER, Stage, inbox::Received};
@@ -116,8 +116,16 @@ impl Consensus {
         }
     }
 
+    /// Returns whether the operator's checkpoint overrides the keys of the epoch of `statement`, which may have leaked since.
+    fn is_overridden(&self, statement: &Statement) -> bool {
+        self.options.trusted_boundary.is_some_and(|boundary| self.pool.precedes_boundary(statement, boundary))
+    }
+
     fn receive_certificate(&mut self, source: PeerId, certificate: Certificate) {
         let statement = certificate.statement;
+        if source != LOCAL_PEER && self.is_overridden(&statement) {
+            return;
+        }
         if statement.height <= self.tree.get_lowest_height() && statement.phase == Phase::Commit {
             self.check_old_certificate(source, certificate);
         } else if statement.height >= self.tree.get_lowest_height()
@@ -151,7 +159,10 @@ impl Consensus {
     /// Stores a verified certificate, halts if it conflicts with another, and returns whether it is new.
     pub(super) fn store_certificate(&mut self, certificate: &Certificate) -> bool {
         let is_new = self.pool.insert_certificate(certificate);
-        if is_new && let Some(other) = self.pool.find_conflict(&certificate.statement) {
+        if is_new
+            && !self.is_overridden(&certificate.statement)
+            && let Some(other) = self.pool.find_conflict(&certificate.statement)
+        {
             let height = self.tree.find_fork_height(other.statement.block, certificate.statement.block);
             let height = height.unwrap_or(self.get_lowest_fork_height(certificate));
             self.halt_finality(Conflict { evidence: Box::new([other.clone(), certificate.clone()]), height });

@@ -155,6 +155,7 @@ impl Consensus {
         let final_block = final_block.unwrap_or_else(|| (0, genesis.build_block().hash()));
         let is_basis_new = vote_basis.is_none();
         let mut vote_basis = vote_basis.unwrap_or_else(|| VoteBasis::new(&genesis, now, height));
+        vote_basis.apply_setting(options.reference_hash_rate);
         let median_rate = first_block.state.get_reference_hash_rate(&genesis);
         let stored_rate = vote_basis.reference_hash_rate;
         let references = list_past_references(&genesis.parameters, &boundary_headers, stored_rate.max(median_rate));
@@ -343,6 +344,7 @@ impl Consensus {
             self.start_hold();
         }
         self.vote_bound.update_hash_rate(now, self.timing.withheld_timeout);
+        self.raise_configured_rate();
         self.update_vote_risks();
         self.prune_state();
         self.request_reports();

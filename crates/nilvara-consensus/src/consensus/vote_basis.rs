@@ -15,6 +15,14 @@ const MAX_HISTORY_WINDOWS: u64 = 4 * REFERENCE_DECAY_WINDOWS as u64;
 /// Anchors at this multiple of `anchor_interval` earn too little weight to enter a signer table.
 const DECAY_ANCHOR_FACTOR: u32 = 32;
 
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct ConfiguredRate {
+    /// The value of `consensus.reference_hash_rate`.
+    setting: f64,
+    /// `setting`, or a higher rate that both the chain and this node have measured since it took that value.
+    pub effective: f64,
+}
+
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct VoteBasis {
     /// The height of the block that set `requirement`.
@@ -22,6 +30,7 @@ pub(super) struct VoteBasis {
     /// The height up to which `reference_hash_rate` has fallen as far as it may.
     decay_height: u64,
     pub reference_hash_rate: f64,
+    pub configured_rate: Option<ConfiguredRate>,
     pub requirement: VoteRequirement,
     pub inclusion: InclusionHistory,
     /// The bounds that fell after their blocks were stored. Each covers all blocks up to its height, and none covers another.
@@ -53,6 +62,12 @@ impl VoteBasis {
         let reference_hash_rate = genesis_rate * compute_decay(parameters, height.min(max_height));
         Self { height, decay_height: height, reference_hash_rate, ..Self::default() }
     }
+
+    /// Takes the `reference_hash_rate` of the engine's options. An unchanged one keeps the rate that has outgrown it.
+    pub fn apply_setting(&mut self, setting: Option<f64>) {
+        let unchanged_rate = self.configured_rate.filter(|rate| Some(rate.setting) == setting);
+        self.configured_rate = unchanged_rate.or(setting.map(|setting| ConfiguredRate { setting, effective: setting }));
+    }
 }
 
 impl Consensus {
@@ -65,9 +80,14 @@ impl Consensus {
         let is_bounded = self.tree.list_ancestors(stored.hash()).any(|block| block.bound.vote_risk.is_some());
         let basis = &mut self.vote_basis;
         if is_bounded {
-            basis.reference_hash_rate *= compute_decay(&self.genesis.parameters, stored.height() - basis.decay_height);
+            let decay = compute_decay(&self.genesis.parameters, stored.height() - basis.decay_height);
+            basis.reference_hash_rate *= decay;
+            if let Some(rate) = &mut basis.configured_rate {
+                rate.effective = rate.setting.max(rate.effective * decay);
+            }
         }
-        basis.reference_hash_rate = basis.reference_hash_rate.min(self.options.reference_hash_rate.unwrap_or(f64::MAX));
+        basis.reference_hash_rate =
+            basis.reference_hash_rate.min(basis.configured_rate.map_or(f64::MAX, |rate| rate.effective));
         basis.height = stored.height();
         self.vote_basis.requirement = self.compute_vote_requirement(stored.state.table());
         self.raise_reference_rate();
@@ -81,6 +101,13 @@ impl Consensus {
     pub(super) fn raise_reference_rate(&mut self) {
         let chain_rate = self.tree.committed().state.get_reference_hash_rate(&self.genesis);
         self.vote_basis.reference_hash_rate = self.vote_basis.reference_hash_rate.max(chain_rate);
+    }
+
+    pub(super) fn raise_configured_rate(&mut self) {
+        let measured_rate = (self.vote_bound.peak_hash_rate() / RATE_HEADROOM).min(self.vote_basis.reference_hash_rate);
+        if let Some(rate) = &mut self.vote_basis.configured_rate {
+            rate.effective = rate.effective.max(measured_rate);
+        }
     }
 
     /// A stronger requirement needs no final block either.

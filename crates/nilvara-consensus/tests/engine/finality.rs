@@ -323,3 +323,34 @@ pub fn run_small_node_at_low_hash_rate(weight: u64) -> u64 {
 fn the_smallest_signer_waits_for_its_vote_risk() {
     assert_eq!(run_small_node_at_low_hash_rate(1), 0);
 }
+
+#[test]
+fn only_a_conflict_above_the_trusted_boundary_halts() {
+    let mut cluster = Cluster::with_epoch_length(4, 16);
+    let old_rivals = [Phase::Prepare, Phase::Commit].map(|phase| cluster.forge_certificate(16, RIVAL, phase));
+    while cluster.get_status(0).final_height < 16 {
+        cluster.run_steps(1);
+    }
+    cluster.options.trusted_boundary = Some(cluster.nodes[0].disk.stored_blocks[15].0.hash());
+    cluster.restart_node(0, None);
+    old_rivals.into_iter().for_each(|rival| cluster.inject_message(0, ConsensusMessage::Certificate(rival)));
+    cluster.run_seconds(10.0);
+    cluster.assert_progress();
+    let height = cluster.get_status(0).tip_height + 1;
+    cluster.inject_message(0, ConsensusMessage::Certificate(cluster.forge_certificate(height, RIVAL, Phase::Commit)));
+    cluster.run_seconds(2.0);
+    assert_eq!(cluster.get_status(0).withheld_reason, Some(PendingReason::Halted));
+}
+
+#[test]
+fn a_configured_reference_rate_stays_outgrown_after_a_restart_until_its_value_changes() {
+    let mut cluster = start_cluster(4);
+    cluster.options.reference_hash_rate = Some(128.0);
+    cluster.restart_node(0, None);
+    cluster.run_seconds(40.0);
+    cluster.restart_node(0, None);
+    assert!(cluster.get_status(0).reference_vote_rate > 450.0);
+    cluster.options.reference_hash_rate = Some(129.0);
+    cluster.restart_node(0, None);
+    assert_eq!(cluster.get_status(0).reference_vote_rate, 129.0);
+}
