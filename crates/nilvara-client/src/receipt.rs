@@ -1,7 +1,7 @@
 //! Receipts: files that prove offline that a transaction settled.
 
 use nilvara_api::{Encoded, Reason, TransactionProof, TransferView, list_legs};
-use nilvara_risk::{EpochWork, WorkHistory};
+use nilvara_risk::{EpochWork, FIRST_BOUNDED_VERSION, ProofHistory, WorkHistory};
 use nilvara_types::{
     Checkpoint, EpochProof, FinalityProof, Genesis, Hash, NetworkId, ProofError, TransactionId, merkle,
     verify_transactions,
@@ -43,9 +43,13 @@ pub struct TrustAnchor {
     version: u32,
     genesis: Genesis,
     checkpoint: Encoded<Checkpoint>,
-    /// The entries of the [`WorkHistory`] before the checkpoint's epoch.
+    /// This and the next two fields are the [`ProofHistory`] before the checkpoint's epoch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     work_history: Vec<EpochWork>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    height_rate_history: Vec<EpochWork>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    boundary_timestamp_ms: Option<u64>,
 }
 
 impl VersionedFile for Receipt {
@@ -59,7 +63,7 @@ impl VersionedFile for Receipt {
 impl VersionedFile for TrustAnchor {
     const NAME: &str = "checkpoint";
     const VERSION: u32 = 1;
-    /// Version 1 has no `work_history`.
+    /// Version 1 has no history.
     const LAST_VERSION: u32 = 2;
     const MAX_BYTES: usize = 16 << 20;
 }
@@ -103,6 +107,8 @@ impl TrustAnchor {
             checkpoint: Encoded(Checkpoint::from_genesis(&genesis)),
             genesis,
             work_history: Vec::new(),
+            height_rate_history: Vec::new(),
+            boundary_timestamp_ms: None,
         }
     }
 
@@ -119,21 +125,37 @@ impl TrustAnchor {
         check_condition(epoch >= checkpoint_epoch, ReceiptError::BeforeCheckpoint { epoch, checkpoint_epoch })
     }
 
+    fn build_history(&self) -> ProofHistory {
+        if self.checkpoint().epoch == 0 {
+            return ProofHistory::from_genesis(&self.genesis);
+        }
+        ProofHistory {
+            works: WorkHistory(self.work_history.clone()),
+            height_rates: WorkHistory(self.height_rate_history.clone()),
+            end_time_ms: self.boundary_timestamp_ms,
+        }
+    }
+
     /// Returns whether the verified `proof` of this epoch has enough weight, given the work that the chain has lost.
     fn excludes_rivals(&self, proof: &FinalityProof, is_chain_unique: bool) -> bool {
-        let history = WorkHistory(self.work_history.clone());
-        // Earlier block versions have other weight rules.
-        proof.headers[0].version < 3
-            || history.excludes_rivals(&self.genesis, self.checkpoint(), &proof.certificate, is_chain_unique)
+        proof.headers[0].version < FIRST_BOUNDED_VERSION
+            || self.build_history().excludes_rivals(
+                &self.genesis,
+                self.checkpoint(),
+                &proof.certificate,
+                is_chain_unique,
+            )
     }
 
     /// Advances by one epoch. Returns [`Self::excludes_rivals`] of its boundary.
     fn advance_epoch(&mut self, proof: &EpochProof, is_chain_unique: bool) -> Result<bool, ReceiptError> {
         let checkpoint = self.checkpoint().verify_epoch(proof)?;
         let is_chain_unique = self.excludes_rivals(&proof.finality, is_chain_unique);
-        let mut history = WorkHistory(std::mem::take(&mut self.work_history));
-        history.add_epoch(&self.genesis.parameters, proof.finality.headers[0].vote_work);
-        (self.version, self.checkpoint, self.work_history) = (Self::LAST_VERSION, Encoded(checkpoint), history.0);
+        let mut history = self.build_history();
+        history.add_epoch(&self.genesis.parameters, &proof.finality.headers[0]);
+        self.version = if history.end_time_ms.is_some() { Self::LAST_VERSION } else { Self::VERSION };
+        (self.checkpoint, self.boundary_timestamp_ms) = (Encoded(checkpoint), history.end_time_ms);
+        (self.work_history, self.height_rate_history) = (history.works.0, history.height_rates.0);
         Ok(is_chain_unique)
     }
 

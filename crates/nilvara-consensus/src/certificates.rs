@@ -63,8 +63,7 @@ impl CertificatePool {
     /// Returns the share of its epoch's weight that has signed the verified `certificate`, or 0 if the pool lacks that epoch.
     pub(crate) fn compute_signed_share(&self, certificate: &Certificate) -> f64 {
         let Some(Checkpoint { table, .. }) = self.find_checkpoint(&certificate.statement) else { return 0.0 };
-        let signers = certificate.signatures.iter().filter_map(|entry| table.signers.get(usize::from(entry.0)));
-        signers.map(|signer| signer.weight as f64).sum::<f64>() / table.compute_total_weight() as f64
+        nilvara_risk::compute_signed_share(table, certificate)
     }
 
     /// Returns the checkpoint of the current epoch.

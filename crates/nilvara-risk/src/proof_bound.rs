@@ -1,8 +1,40 @@
 //! The thresholds of rule F1 for a verifier that has only epoch proofs. The Python SDK's `_proof_bound.py` mirrors them.
 
-use nilvara_types::{Certificate, Checkpoint, Genesis, SignerTable};
+use nilvara_types::{BlockHeader, Certificate, Checkpoint, Genesis, Parameters, SignerTable};
 
-use crate::{EPOCH_WEIGHT, SecurityBits, WorkHistory, work_history::apply_decay};
+use crate::{EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, MAX_WORK_ERROR, SecurityBits, WorkHistory, work_history::apply_decay};
+
+/// The height rate of an epoch whose heights take `T`.
+const FULL_HEIGHT_RATE: u64 = 1_000_000;
+
+/// Earlier block versions have other weight rules.
+pub const FIRST_BOUNDED_VERSION: u8 = 3;
+
+/// What the epoch proofs up to a boundary say about lost work.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ProofHistory {
+    pub works: WorkHistory,
+    /// Like `works`, with each epoch's heights per `T`, in millionths. The proofs show only `k` votes per height, so they
+    /// cannot tell slow heights from stalls.
+    pub height_rates: WorkHistory,
+    /// The timestamp of that boundary. `None` if earlier epochs are unknown, in which case all work counts as lost.
+    pub end_time_ms: Option<u64>,
+}
+
+/// What a verifier assumes beyond the proofs.
+#[derive(Clone, Copy, Debug)]
+pub enum Verifier {
+    /// `vote_work` is exact, and a height rate that has lasted for weeks has no stalls.
+    Receipt,
+    /// Nothing. The reference is at least `min_hash_rate` attempts per second.
+    Node { min_hash_rate: f64 },
+}
+
+/// Returns the share of the weight of `table` that has signed the verified `certificate`.
+pub fn compute_signed_share(table: &SignerTable, certificate: &Certificate) -> f64 {
+    let signers = certificate.signatures.iter().filter_map(|entry| table.signers.get(usize::from(entry.0)));
+    signers.map(|signer| u128::from(signer.weight)).sum::<u128>() as f64 / table.compute_total_weight() as f64
+}
 
 /// Returns the sum of the shares that keys have gained from `old_table` to `new_table`.
 pub fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> f64 {
@@ -15,9 +47,49 @@ pub fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> 
     gains.sum()
 }
 
-impl WorkHistory {
+impl ProofHistory {
+    pub fn from_genesis(genesis: &Genesis) -> Self {
+        Self { end_time_ms: Some(genesis.timestamp_ms), ..Self::default() }
+    }
+
+    pub fn add_epoch(&mut self, parameters: &Parameters, boundary: &BlockHeader) {
+        let Some(end_time_ms) = &mut self.end_time_ms else { return };
+        let duration_ms = boundary.timestamp_ms.abs_diff(std::mem::replace(end_time_ms, boundary.timestamp_ms));
+        let target_ms = u128::from(parameters.epoch_length.saturating_mul(parameters.block_interval_ms)).max(1);
+        let height_rate = match boundary.version {
+            ..FIRST_BOUNDED_VERSION => FULL_HEIGHT_RATE,
+            _ => (u128::from(FULL_HEIGHT_RATE) * target_ms / target_ms.max(duration_ms.into())) as u64,
+        };
+        self.works.add_epoch(parameters, boundary.vote_work);
+        self.height_rates.add_epoch(parameters, height_rate);
+    }
+
+    /// Returns `I` of section W for each epoch of the window that precedes `epoch`.
+    fn list_included_shares(&self, parameters: &Parameters, epoch: u64, verifier: Verifier) -> Vec<f64> {
+        let compute_share = |age: u64| {
+            let compute_ratio = |history: &WorkHistory, genesis_value, min_reference: f64| {
+                let [value, peak, peak_age] = history.0.iter().nth_back(age as usize).copied().unwrap_or_default();
+                let reference =
+                    apply_decay(parameters, peak, peak_age).max(apply_decay(parameters, genesis_value, epoch - age));
+                (value as f64 / reference.max(min_reference).max(1.0)).min(1.0)
+            };
+            let (min_work, min_height_rate, error) = match verifier {
+                Verifier::Receipt => (0.0, 0.0, 1.0),
+                Verifier::Node { min_hash_rate } => (
+                    min_hash_rate / parameters.get_vote_rate(),
+                    FULL_HEIGHT_RATE as f64,
+                    MAX_WORK_ERROR * MAX_WORK_ERROR,
+                ),
+            };
+            compute_ratio(&self.works, parameters.initial_vote_work, min_work)
+                * compute_ratio(&self.height_rates, FULL_HEIGHT_RATE, min_height_rate)
+                / error
+        };
+        (0..epoch.min(parameters.window_epochs).min(MAX_WINDOW_EPOCHS)).map(compute_share).collect()
+    }
+
     /// Returns `f` and `majority` of section W for the table of `checkpoint`, whose epoch follows this history.
-    fn compute_shares(&self, genesis: &Genesis, checkpoint: &Checkpoint) -> (f64, f64) {
+    fn compute_shares(&self, genesis: &Genesis, checkpoint: &Checkpoint, verifier: Verifier) -> (f64, f64) {
         let (parameters, table) = (&genesis.parameters, &checkpoint.table);
         let (alpha, window_epochs) = (parameters.attacker_share, parameters.window_epochs as f64);
         let base_majority = (1.0 + alpha) / 2.0;
@@ -27,11 +99,7 @@ impl WorkHistory {
             return (alpha, base_majority);
         }
         let (mut lost_share, mut expected_share) = (0.0, alpha);
-        for (age, [vote_work, peak_work, peak_age]) in (0..).zip(self.0.iter().rev().copied()) {
-            let genesis_work =
-                apply_decay(parameters, parameters.initial_vote_work, checkpoint.epoch.saturating_sub(age));
-            let reference_work = apply_decay(parameters, peak_work, peak_age).max(genesis_work).max(1.0);
-            let included_share = (vote_work as f64 / reference_work).min(1.0);
+        for included_share in self.list_included_shares(parameters, checkpoint.epoch, verifier) {
             lost_share += (1.0 - included_share) / window_epochs;
             expected_share +=
                 (if included_share > alpha { alpha / included_share } else { 1.0 } - alpha) / window_epochs;
@@ -56,16 +124,19 @@ impl WorkHistory {
         certificate: &Certificate,
         is_chain_unique: bool,
     ) -> bool {
-        let table = &checkpoint.table;
-        let (mut attacker_share, mut majority_share) = self.compute_shares(genesis, checkpoint);
-        if table.compute_reported_risk(genesis) >= 1.0 {
-            let key_share = table.compute_largest_share();
+        let (intersection_share, majority_share) = self.compute_thresholds(genesis, checkpoint, Verifier::Receipt);
+        let signed_share = compute_signed_share(&checkpoint.table, certificate);
+        signed_share > intersection_share && (is_chain_unique || signed_share > majority_share)
+    }
+
+    /// Returns `1/3 + f` and `majority` for the table of `checkpoint`, whose epoch follows this history.
+    pub fn compute_thresholds(&self, genesis: &Genesis, checkpoint: &Checkpoint, verifier: Verifier) -> (f64, f64) {
+        let (mut attacker_share, mut majority_share) = self.compute_shares(genesis, checkpoint, verifier);
+        if checkpoint.table.compute_reported_risk(genesis) >= 1.0 {
+            let key_share = checkpoint.table.compute_largest_share();
             attacker_share = attacker_share.max(key_share);
             majority_share += (key_share - genesis.parameters.attacker_share).max(0.0) / 2.0;
         }
-        let signers = certificate.signatures.iter().filter_map(|entry| table.signers.get(usize::from(entry.0)));
-        let weight: u128 = signers.map(|signer| u128::from(signer.weight)).sum();
-        let signed_share = weight as f64 / table.compute_total_weight() as f64;
-        signed_share > 1.0 / 3.0 + attacker_share && (is_chain_unique || signed_share > majority_share)
+        (1.0 / 3.0 + attacker_share, majority_share)
     }
 }

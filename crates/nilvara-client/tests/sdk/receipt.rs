@@ -7,7 +7,7 @@ use nilvara_client::{
     },
 };
 use nilvara_http::test_node::*;
-use nilvara_risk::{EPOCH_WEIGHT, WorkHistory};
+use nilvara_risk::{EPOCH_WEIGHT, ProofHistory};
 use serde_json::{Value, json};
 
 use crate::create_client;
@@ -140,8 +140,8 @@ async fn checkpoint_shortens_receipts_and_excludes_other_histories() {
 const TABLE_RISK: f64 = 1e-12;
 
 /// Returns a receipt that `signer_count` of ten equal signers certify, and the checkpoint file of its epoch. Each of
-/// `windows` has a percentage of the genesis hash rate, and the signer count of its boundaries.
-async fn build_receipt_after(windows: &[(u64, usize)], signer_count: usize) -> (Receipt, Value) {
+/// `windows` has percentages of the genesis hash rate and of the target height rate, and the signer count of its boundaries.
+async fn build_receipt_after(windows: &[(u64, u64, usize)], signer_count: usize) -> (Receipt, Value) {
     let Fixture { node: _node, client, anchor, settled_id, .. } = create_fixture(0);
     let mut receipt = client.get_receipt(&settled_id, &anchor).await.unwrap();
     let (parameters, original) = (&anchor.genesis().parameters, receipt.proof.finality.0.headers[0].clone());
@@ -150,9 +150,9 @@ async fn build_receipt_after(windows: &[(u64, usize)], signer_count: usize) -> (
     let weight = EPOCH_WEIGHT * parameters.window_epochs / 10;
     let signers = keys.iter().map(|key| Signer { key: key.public_key(), weight }).collect();
     let table = SignerTable { signers, signer_risk: TABLE_RISK };
-    let certify_boundary = |checkpoint: &Checkpoint, vote_work, signer_count| {
+    let certify_boundary = |checkpoint: &Checkpoint, vote_work, timestamp_ms, signer_count| {
         let (height, next_table_hash) = (checkpoint.get_end_height(), Some(table.compute_hash()));
-        let header = BlockHeader { height, vote_work, next_table_hash, ..original.clone() };
+        let header = BlockHeader { height, vote_work, timestamp_ms, next_table_hash, ..original.clone() };
         let Checkpoint { epoch, boundary, .. } = *checkpoint;
         let statement = Statement { epoch, boundary, height, block: header.compute_hash(), phase: Phase::Commit };
         let signatures = keys.iter().filter_map(|key| {
@@ -161,23 +161,36 @@ async fn build_receipt_after(windows: &[(u64, usize)], signer_count: usize) -> (
         let signatures = Vec::from_iter(signatures.take(signer_count)).into();
         FinalityProof { headers: vec![header], certificate: Certificate { statement, signatures } }
     };
-    let (mut checkpoint, mut history) = (anchor.checkpoint().clone(), WorkHistory::default());
+    let (mut checkpoint, mut history) = (anchor.checkpoint().clone(), ProofHistory::from_genesis(anchor.genesis()));
     receipt.epoch_proofs.clear();
-    for (percentage, signer_count) in windows.iter().flat_map(|window| vec![*window; parameters.window_epochs as usize])
+    for (percentage, height_percentage, signer_count) in
+        windows.iter().flat_map(|window| vec![*window; parameters.window_epochs as usize])
     {
         let vote_work = parameters.initial_vote_work * percentage / 100;
-        let proof =
-            EpochProof { finality: certify_boundary(&checkpoint, vote_work, signer_count), next_table: table.clone() };
+        let duration_ms = parameters.epoch_length * parameters.block_interval_ms * 100 / height_percentage;
+        let timestamp_ms = history.end_time_ms.unwrap() + duration_ms;
+        let proof = EpochProof {
+            finality: certify_boundary(&checkpoint, vote_work, timestamp_ms, signer_count),
+            next_table: table.clone(),
+        };
         checkpoint = checkpoint.verify_epoch(&proof).unwrap();
-        history.add_epoch(parameters, vote_work);
+        history.add_epoch(parameters, &proof.finality.headers[0]);
         receipt.epoch_proofs.push(Encoded(proof));
     }
-    let finality = certify_boundary(&checkpoint, 1, signer_count);
+    let finality = certify_boundary(&checkpoint, 1, original.timestamp_ms, signer_count);
     let (summary, statement) = (&mut receipt.summary, finality.certificate.statement);
     (summary.height, summary.block_hash, summary.signer_risk) = (statement.height, statement.block, TABLE_RISK);
     receipt.proof.finality = Encoded(finality);
     let genesis = anchor.genesis();
-    (receipt, json!({"version": 2, "genesis": genesis, "checkpoint": Encoded(checkpoint), "work_history": history.0}))
+    let file = json!({
+        "version": 2,
+        "genesis": genesis,
+        "checkpoint": Encoded(checkpoint),
+        "work_history": history.works.0,
+        "height_rate_history": history.height_rates.0,
+        "boundary_timestamp_ms": history.end_time_ms,
+    });
+    (receipt, file)
 }
 
 /// Returns the `signer_risk` of `receipt` without its epoch proofs.
@@ -191,13 +204,16 @@ fn verify_from_checkpoint(receipt: &Receipt, checkpoint_file: &Value) -> f64 {
 #[tokio::test]
 async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
     for (windows, signer_count, expected_risk) in [
-        (&[(100, 7), (100, 7)][..], 7, TABLE_RISK),
-        (&[(100, 7), (300, 7)], 7, TABLE_RISK),
-        (&[(60, 10)], 7, 1.0),
-        (&[(60, 10)], 9, TABLE_RISK),
-        (&[(300, 10), (180, 10), (180, 10)], 7, 1.0),
-        (&[(60, 7)], 9, 1.0),
-        (&[(60, 7), (100, 8)], 7, TABLE_RISK),
+        (&[(100, 100, 7), (100, 100, 7)][..], 7, TABLE_RISK),
+        (&[(100, 100, 7), (300, 100, 7)], 7, TABLE_RISK),
+        (&[(60, 100, 10)], 7, 1.0),
+        (&[(60, 100, 10)], 9, TABLE_RISK),
+        (&[(300, 100, 10), (180, 100, 10), (180, 100, 10)], 7, 1.0),
+        (&[(100, 100, 7), (100, 60, 10)], 7, 1.0),
+        (&[(100, 60, 10), (100, 60, 10)], 7, 1.0),
+        (&[(100, 60, 10)], 9, TABLE_RISK),
+        (&[(60, 100, 7)], 9, 1.0),
+        (&[(60, 100, 7), (100, 100, 8)], 7, TABLE_RISK),
     ] {
         let (receipt, checkpoint_file) = build_receipt_after(windows, signer_count).await;
         let anchor = TrustAnchor::from_genesis(serde_json::from_value(checkpoint_file["genesis"].clone()).unwrap());
@@ -209,9 +225,15 @@ async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn a_checkpoint_of_version_1_does_not_hide_lost_work() {
-    let (receipt, file) = build_receipt_after(&[(60, 10)], 7).await;
+    let (receipt, file) = build_receipt_after(&[(60, 100, 10)], 7).await;
     let file = json!({"version": 1, "genesis": file["genesis"], "checkpoint": file["checkpoint"]});
-    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "known issue: the file has no work_history");
+    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "the file has no work_history");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn stalls_that_have_lasted_for_weeks_count_as_lost_work() {
+    let (receipt, file) = build_receipt_after(&[(100, 70, 10); 24], 7).await;
+    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "known issue: they equal slow heights");
 }

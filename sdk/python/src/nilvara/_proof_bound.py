@@ -1,11 +1,16 @@
 """The weight that a certificate needs after lost work. `proof_bound.rs` of `nilvara-risk` has the same rules."""
 
 import math
+from typing import NamedTuple
 
-from ._proofs import Checkpoint, FinalityProof
+from ._proofs import BlockHeader, Checkpoint, FinalityProof
 from .genesis import Genesis
 
 EPOCH_WEIGHT = 1 << 31
+# Earlier block versions have other weight rules.
+FIRST_BOUNDED_VERSION = 3
+# The height rate of an epoch whose heights take the block interval.
+FULL_HEIGHT_RATE = 1_000_000
 MAX_SECURITY_BITS = 100
 REFERENCE_DECAY_WINDOWS = 64
 VACANT_KEY = b"\2" + bytes(31)
@@ -15,7 +20,29 @@ VACANT_KEY = b"\2" + bytes(31)
 WorkHistory = tuple[tuple[int, int, int], ...]
 
 
-def append_epoch(genesis: Genesis, history: WorkHistory, vote_work: int) -> WorkHistory:
+class ProofHistory(NamedTuple):
+    """What the epoch proofs up to a boundary say about lost work."""
+
+    works: WorkHistory = ()
+    # Like `works`, with each epoch's height rate. The proofs cannot tell slow heights from stalls.
+    height_rates: WorkHistory = ()
+    # The timestamp of that boundary. None if earlier epochs are unknown, in which case all work counts as lost.
+    end_time_ms: int | None = None
+
+
+def append_epoch(genesis: Genesis, history: ProofHistory, boundary: BlockHeader) -> ProofHistory:
+    if history.end_time_ms is None:
+        return history
+    target_ms = max(1, genesis.parameters["epoch_length"] * genesis.get_block_interval_ms())
+    duration_ms = abs(boundary.timestamp_ms - history.end_time_ms) if boundary.version >= FIRST_BOUNDED_VERSION else 0
+    return ProofHistory(
+        _append_work(genesis, history.works, boundary.vote_work),
+        _append_work(genesis, history.height_rates, FULL_HEIGHT_RATE * target_ms // max(target_ms, duration_ms)),
+        boundary.timestamp_ms,
+    )
+
+
+def _append_work(genesis: Genesis, history: WorkHistory, vote_work: int) -> WorkHistory:
     """Returns `history` with the epoch whose boundary has `vote_work`."""
     window_epochs = genesis.parameters["window_epochs"]
     _, peak_work, peak_age = history[-1] if history else (0, 0, 0)
@@ -36,7 +63,7 @@ def compute_reported_risk(genesis: Genesis, checkpoint: Checkpoint) -> float:
 
 
 def excludes_rivals(
-    genesis: Genesis, history: WorkHistory, checkpoint: Checkpoint, proof: FinalityProof, is_chain_unique: bool
+    genesis: Genesis, history: ProofHistory, checkpoint: Checkpoint, proof: FinalityProof, is_chain_unique: bool
 ) -> bool:
     """Returns whether the verified `proof` has enough weight for the `signer_risk` of `checkpoint` to apply.
 
@@ -52,7 +79,7 @@ def excludes_rivals(
     return signed_share > 1 / 3 + attacker_share and (is_chain_unique or signed_share > majority_share)
 
 
-def _compute_shares(genesis: Genesis, history: WorkHistory, checkpoint: Checkpoint) -> tuple[float, float]:
+def _compute_shares(genesis: Genesis, history: ProofHistory, checkpoint: Checkpoint) -> tuple[float, float]:
     """Returns the attacker's largest share of the table, and the share that has half of the honest hash rate."""
     parameters, table = genesis.parameters, checkpoint.table
     alpha, window_epochs = parameters["attacker_share"], parameters["window_epochs"]
@@ -62,9 +89,9 @@ def _compute_shares(genesis: Genesis, history: WorkHistory, checkpoint: Checkpoi
         # The table is the founders' or that of an upgrade.
         return alpha, base_majority
     lost_share, expected_share = 0.0, alpha
-    for age, (vote_work, peak_work, peak_age) in enumerate(reversed(history)):
-        genesis_work = _apply_decay(genesis, parameters["initial_vote_work"], max(0, checkpoint.epoch - age))
-        included_share = min(1, vote_work / max(_apply_decay(genesis, peak_work, peak_age), genesis_work, 1))
+    for age in range(min(checkpoint.epoch, window_epochs)):
+        included_share = _compute_ratio(genesis, history.works, parameters["initial_vote_work"], checkpoint.epoch, age)
+        included_share *= _compute_ratio(genesis, history.height_rates, FULL_HEIGHT_RATE, checkpoint.epoch, age)
         lost_share += (1 - included_share) / window_epochs
         expected_share += ((alpha / included_share if included_share > alpha else 1) - alpha) / window_epochs
     vote_count = parameters["epoch_length"] * genesis.get_votes_per_block()
@@ -77,6 +104,14 @@ def _compute_shares(genesis: Genesis, history: WorkHistory, checkpoint: Checkpoi
     return (
         min((expected_share + deviation) / coverage, alpha + moved_share),
         min((base_majority + lost_share + deviation) / coverage, base_majority + moved_share),
+    )
+
+
+def _compute_ratio(genesis: Genesis, history: WorkHistory, genesis_value: int, epoch: int, age: int) -> float:
+    """Returns the share of its reference that the entry has which `age` others follow before `epoch`."""
+    value, peak, peak_age = history[-1 - age] if age < len(history) else (0, 0, 0)
+    return min(
+        1, value / max(_apply_decay(genesis, peak, peak_age), _apply_decay(genesis, genesis_value, epoch - age), 1)
     )
 
 

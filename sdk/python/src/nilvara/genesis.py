@@ -143,6 +143,10 @@ class Genesis:
         """Returns the value for blocks of version 3."""
         return 128 if self._has_first_default_profile() else int(self.parameters["votes_per_block"])
 
+    def get_block_interval_ms(self) -> int:
+        """Returns the value for blocks of version 3."""
+        return 250 if self._has_first_default_profile() else int(self.parameters["block_interval_ms"])
+
     def _has_first_default_profile(self) -> bool:
         profile = self.document["version"], self.parameters["votes_per_block"], self.parameters["block_interval_ms"]
         return profile == (1, 512, 1000)

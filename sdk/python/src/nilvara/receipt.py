@@ -1,7 +1,7 @@
 """Receipts: files that prove offline that a transaction settled."""
 
 import struct
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Self
 
 from ._encoding import (
@@ -16,7 +16,7 @@ from ._encoding import (
     is_same_json,
     parse_versioned_json,
 )
-from ._proof_bound import WorkHistory, append_epoch, compute_reported_risk, excludes_rivals
+from ._proof_bound import FIRST_BOUNDED_VERSION, ProofHistory, append_epoch, compute_reported_risk, excludes_rivals
 from ._proofs import Checkpoint, FinalityProof, is_valid_merkle_path
 from .errors import VerificationError, verify_condition
 from .genesis import Genesis
@@ -24,7 +24,7 @@ from .transaction import Leg, read_transaction
 
 # Version 1 states the `risk_bound` of the genesis file. This version exists only for blocks under another bound.
 UPGRADED_VERSION = 2
-# A checkpoint file of version 1 has no `work_history`.
+# A checkpoint file of version 1 has no history.
 WORK_HISTORY_VERSION = 2
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
 # transaction index, reason
@@ -54,36 +54,47 @@ class TrustAnchor:
 
     genesis: Genesis
     checkpoint: Checkpoint
-    work_history: WorkHistory = ()
+    history: ProofHistory = field(default_factory=ProofHistory)
 
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
-        return cls(genesis, Checkpoint.from_genesis(genesis))
+        return cls(
+            genesis, Checkpoint.from_genesis(genesis), ProofHistory(end_time_ms=genesis.document["timestamp_ms"])
+        )
 
     @classmethod
     def from_json(cls, text: str | bytes) -> Self:
         with convert_errors("checkpoint", VerificationError):
             document = parse_versioned_json(text, (FORMAT_VERSION, WORK_HISTORY_VERSION))
-            history = tuple((int(work), int(peak), int(age)) for work, peak, age in document.get("work_history", ()))
+            works, height_rates = (
+                tuple((int(value), int(peak), int(age)) for value, peak, age in document.get(name, ()))
+                for name in ("work_history", "height_rate_history")
+            )
+            end_time_ms = document.get("boundary_timestamp_ms")
+            history = ProofHistory(works, height_rates, None if end_time_ms is None else int(end_time_ms))
             checkpoint = decode_hex(document["checkpoint"], Checkpoint.from_reader)
             anchor = cls(Genesis(document["genesis"]), checkpoint, history)
             anchor.genesis.verify_network_id(anchor.checkpoint.network_id.hex())
-            return anchor
+            return anchor if checkpoint.epoch else replace(cls.from_genesis(anchor.genesis), checkpoint=checkpoint)
 
     def to_json(self) -> str:
         checkpoint = self.checkpoint.to_bytes().hex()
         document = {"version": FORMAT_VERSION, "genesis": self.genesis.document, "checkpoint": checkpoint}
-        if self.work_history:
-            document |= {"version": WORK_HISTORY_VERSION, "work_history": self.work_history}
+        if self.history.height_rates:
+            document |= {
+                "version": WORK_HISTORY_VERSION,
+                "work_history": self.history.works,
+                "height_rate_history": self.history.height_rates,
+                "boundary_timestamp_ms": self.history.end_time_ms,
+            }
         return format_json(document)
 
     def excludes_rivals(self, proof: str, is_chain_unique: bool) -> bool:
         """Returns whether the verified finality or epoch `proof` has enough weight, given the chain's lost work."""
         finality = _read_finality(proof)
-        # Earlier block versions have other weight rules.
-        if finality.headers[0].version < 3:
+        if finality.headers[0].version < FIRST_BOUNDED_VERSION:
             return True
-        return excludes_rivals(self.genesis, self.work_history, self.checkpoint, finality, is_chain_unique)
+        return excludes_rivals(self.genesis, self.history, self.checkpoint, finality, is_chain_unique)
 
     def verify_epochs(self, first_epoch: int, epoch_proofs: list[str]) -> tuple[Self, bool]:
         """Returns the anchor that the proofs lead to, and whether they exclude a rival of it.
@@ -98,8 +109,8 @@ class TrustAnchor:
             is_consistent = checkpoint.epoch != trusted.epoch or checkpoint == trusted
             verify_condition(is_consistent, f"its history differs from the checkpoint of epoch {trusted.epoch}")
             is_chain_unique = checkpoint.epoch == trusted.epoch or anchor.excludes_rivals(proof, is_chain_unique)
-            history = append_epoch(self.genesis, anchor.work_history, _read_finality(proof).headers[0].vote_work)
-            anchor = replace(anchor, checkpoint=checkpoint, work_history=history)
+            history = append_epoch(self.genesis, anchor.history, _read_finality(proof).headers[0])
+            anchor = replace(anchor, checkpoint=checkpoint, history=history)
         epoch = anchor.checkpoint.epoch
         verify_condition(epoch >= trusted.epoch, f"epoch {epoch} precedes the checkpoint of epoch {trusted.epoch}")
         return anchor, is_chain_unique
