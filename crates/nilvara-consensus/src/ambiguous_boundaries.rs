@@ -5,14 +5,18 @@
 
 use std::collections::VecDeque;
 
-use nilvara_types::{PublicKey, SignerTable};
+use nilvara_risk::{FIRST_BOUNDED_VERSION, ProofHistory, Verifier, compute_signed_share};
+use nilvara_types::{BlockHeader, Certificate, Checkpoint, EpochProof, Parameters, PublicKey, SignerTable};
+
+use crate::{EngineSetup, signer_bound::MAX_HISTORY_WINDOWS};
 
 /// The tables of older boundaries are dropped, and only a majority of the hash rate settles those.
-pub const MAX_AMBIGUOUS_TABLES: u64 = 256;
+const MAX_AMBIGUOUS_TABLES: u64 = 256;
 
 /// This share of an epoch's signers suffices whatever the attacker's share was, since a rival would be the attacker's alone.
 const MAX_REQUIRED_SHARE: f64 = 0.99;
 
+#[derive(Clone)]
 struct Boundary {
     height: u64,
     /// Of the epoch that ends at `height`.
@@ -20,7 +24,22 @@ struct Boundary {
     required_share: f64,
 }
 
-pub(crate) struct AmbiguousBoundaries {
+impl Boundary {
+    /// Returns whether `keys`, which have signed a later block, leave no quorum for a rival.
+    fn is_settled_by(&self, keys: &[PublicKey]) -> bool {
+        let indexes = keys.iter().filter_map(|key| self.table.find_index(key));
+        let weight: f64 = indexes.map(|index| self.table.signers[usize::from(index)].weight as f64).sum();
+        weight > self.required_share * self.table.compute_total_weight() as f64
+    }
+}
+
+pub(crate) fn list_signer_keys(table: &SignerTable, certificate: &Certificate) -> Vec<PublicKey> {
+    let signers = certificate.signatures.iter().filter_map(|entry| table.signers.get(usize::from(entry.0)));
+    signers.map(|signer| signer.key).collect()
+}
+
+#[derive(Clone)]
+pub struct AmbiguousBoundaries {
     /// By ascending height.
     boundaries: VecDeque<Boundary>,
     /// The highest ambiguous boundary whose table is unknown.
@@ -28,39 +47,97 @@ pub(crate) struct AmbiguousBoundaries {
 }
 
 impl AmbiguousBoundaries {
-    /// Starts at a snapshot in `epoch`, which has skipped every boundary. `tables` are those of the last epochs before it.
-    pub fn new(epoch: u64, epoch_length: u64, tables: Vec<SignerTable>) -> Self {
-        let first_epoch = epoch - tables.len() as u64;
-        let mut boundaries = Self { boundaries: VecDeque::new(), untracked_height: first_epoch * epoch_length };
-        for (table, next_epoch) in tables.into_iter().zip(first_epoch + 1..) {
-            boundaries.add_boundary(next_epoch * epoch_length, table, MAX_REQUIRED_SHARE);
-        }
-        boundaries
+    /// Starts with every boundary up to `untracked_height` ambiguous.
+    pub(crate) fn new(untracked_height: u64) -> Self {
+        Self { boundaries: VecDeque::new(), untracked_height }
     }
 
-    pub fn add_boundary(&mut self, height: u64, table: SignerTable, required_share: f64) {
+    /// Applies rule F1 to the proofs of the epochs from that of the final block of `setup` until `end_epoch`.
+    pub(crate) fn from_proofs(
+        setup: &EngineSetup,
+        end_epoch: u64,
+        read_proof: impl Fn(u64) -> Option<EpochProof>,
+    ) -> Self {
+        let (genesis, parameters) = (&setup.genesis, &setup.genesis.parameters);
+        let history_epochs = MAX_HISTORY_WINDOWS * parameters.window_epochs;
+        let final_epoch = setup.final_block.map_or(0, |block| block.0) / parameters.epoch_length;
+        let first_epoch = final_epoch.clamp(end_epoch.saturating_sub(history_epochs), end_epoch);
+        let mut result = Self::new(first_epoch * parameters.epoch_length);
+        if first_epoch == end_epoch {
+            return result;
+        }
+        let verifier = Verifier::Node { min_hash_rate: setup.options.reference_hash_rate.unwrap_or(0.0) };
+        let (mut history, mut checkpoint) = (ProofHistory::from_genesis(genesis), Checkpoint::from_genesis(genesis));
+        for epoch in first_epoch.saturating_sub(history_epochs)..end_epoch {
+            let height = (epoch + 1) * parameters.epoch_length;
+            let Some(EpochProof { finality, next_table }) = read_proof(epoch) else {
+                history.add_epoch(parameters, &BlockHeader::default());
+                result.untracked_height = result.untracked_height.max(height);
+                continue;
+            };
+            let (header, certificate) = (&finality.headers[0], &finality.certificate);
+            if checkpoint.epoch != epoch {
+                result.untracked_height = result.untracked_height.max(height);
+            } else if epoch >= first_epoch {
+                let keys = list_signer_keys(&checkpoint.table, certificate);
+                while result.boundaries.back().is_some_and(|boundary| boundary.is_settled_by(&keys)) {
+                    result.boundaries.pop_back();
+                }
+                let (intersection_share, majority_share) = match header.version {
+                    ..FIRST_BOUNDED_VERSION => (1.0, 1.0),
+                    _ => history.compute_thresholds(genesis, &checkpoint, verifier),
+                };
+                let signed_share = compute_signed_share(&checkpoint.table, certificate);
+                if signed_share > intersection_share.max(majority_share) {
+                    result = Self::new(0);
+                }
+                result.record_boundary(parameters, &checkpoint, signed_share, intersection_share);
+            }
+            history.add_epoch(parameters, header);
+            checkpoint =
+                Checkpoint { epoch: epoch + 1, boundary: header.compute_hash(), table: next_table, ..checkpoint };
+        }
+        result
+    }
+
+    /// Adds the boundary that ends the epoch of `checkpoint`, unless its commits with `signed_share` exclude a rival.
+    pub(crate) fn record_boundary(
+        &mut self,
+        parameters: &Parameters,
+        checkpoint: &Checkpoint,
+        signed_share: f64,
+        intersection_share: f64,
+    ) {
+        if signed_share > intersection_share.min(MAX_REQUIRED_SHARE) {
+            return;
+        }
+        // A rival's next table differs from this one by the weight of one epoch.
+        let required_share = (intersection_share + 1.0 / parameters.window_epochs as f64).min(MAX_REQUIRED_SHARE);
         if self.boundaries.len() as u64 == MAX_AMBIGUOUS_TABLES
             && let Some(oldest) = self.boundaries.pop_front()
         {
             self.untracked_height = oldest.height;
         }
-        self.boundaries.push_back(Boundary { height, table, required_share: required_share.min(MAX_REQUIRED_SHARE) });
+        self.boundaries.push_back(Boundary {
+            height: checkpoint.get_end_height(),
+            table: checkpoint.table.clone(),
+            required_share,
+        });
     }
 
-    pub fn prune_boundaries(&mut self, final_height: u64) {
+    pub(crate) fn prune_boundaries(&mut self, final_height: u64) {
         self.boundaries.retain(|boundary| boundary.height > final_height);
     }
 
     /// Returns whether `keys`, which have signed a block above `start_height`, exclude a rival of each boundary from there
     /// down to `final_height`. Without keys, that is whether none of them is ambiguous.
-    pub fn excludes_rivals(&self, final_height: u64, start_height: u64, keys: &[PublicKey]) -> bool {
+    pub(crate) fn excludes_rivals(&self, final_height: u64, start_height: u64, keys: &[PublicKey]) -> bool {
         let heights = final_height + 1..=start_height;
         self.untracked_height.min(start_height) <= final_height
-            && self.boundaries.iter().filter(|boundary| heights.contains(&boundary.height)).all(|boundary| {
-                let Boundary { table, required_share, .. } = boundary;
-                let indexes = keys.iter().filter_map(|key| table.find_index(key));
-                let weight: f64 = indexes.map(|index| table.signers[usize::from(index)].weight as f64).sum();
-                weight > required_share * table.compute_total_weight() as f64
-            })
+            && self
+                .boundaries
+                .iter()
+                .filter(|boundary| heights.contains(&boundary.height))
+                .all(|boundary| boundary.is_settled_by(keys))
     }
 }

@@ -3,11 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use nilvara_types::{
-    Block, BlockHeader, BlockRisk, Certificate, ConsensusMessage, FinalityProof, Genesis, Hash, PayloadCommitment,
-    PeerId, PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
+    Block, BlockHeader, BlockRisk, Certificate, ConsensusMessage, EpochProof, FinalityProof, Genesis, Hash,
+    PayloadCommitment, PeerId, PublicKey, SecretKey, Signature, SignatureClaim, SignerTable, Vote, Work, verify_batch,
 };
 
-use crate::ConsensusStatus;
+use crate::{AmbiguousBoundaries, ConsensusStatus, consensus::list_unmeasured_epochs};
 
 /// A reading of the node's two clocks. Safety depends on `monotonic` alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -76,11 +76,10 @@ pub struct EngineSetup {
     pub seed: [u8; 32],
     /// `None` starts at the genesis block.
     pub snapshot: Option<ChainSnapshot>,
-    /// The signer tables of consecutive epochs, oldest first, that end with the epoch before that of the snapshot's
-    /// children. Those of epochs that end above `final_block` are useful, up to [`MAX_AMBIGUOUS_TABLES`](crate::MAX_AMBIGUOUS_TABLES).
-    pub previous_tables: Vec<SignerTable>,
-    /// The headers of consecutive epoch boundaries, oldest first, that end with the last one at or below the snapshot.
-    /// It covers at most [`list_unmeasured_epochs`](crate::list_unmeasured_epochs), and has the default for an unknown one.
+    /// Set by [`Self::with_epoch_proofs`]. `None` counts every boundary up to the snapshot as ambiguous.
+    pub skipped_boundaries: Option<AmbiguousBoundaries>,
+    /// Set by [`Self::with_epoch_proofs`]: the headers of consecutive boundaries, oldest first, that end with the last one
+    /// at or below the snapshot. An unknown one has the default.
     pub boundary_headers: Vec<BlockHeader>,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
     pub final_block: Option<(u64, Hash)>,
@@ -94,6 +93,16 @@ pub struct EngineSetup {
 }
 
 impl EngineSetup {
+    /// Adds what the stored proofs say about the epochs that `snapshot` skips. All other fields must be set.
+    pub fn with_epoch_proofs(mut self, read_proof: impl Fn(u64) -> Option<EpochProof>) -> Self {
+        let height = self.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height());
+        let epochs = list_unmeasured_epochs(&self.genesis.parameters, self.signing_state.as_deref(), height);
+        self.skipped_boundaries = Some(AmbiguousBoundaries::from_proofs(&self, epochs.end, &read_proof));
+        let read_header = |epoch| read_proof(epoch)?.finality.headers.into_iter().next();
+        self.boundary_headers = epochs.map(|epoch| read_header(epoch).unwrap_or_default()).collect();
+        self
+    }
+
     /// Starts a new key at the genesis block, with the default options.
     pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>, seed: [u8; 32]) -> Self {
         let options = EngineOptions::default();
@@ -103,7 +112,7 @@ impl EngineSetup {
             previous_keyring: None,
             seed,
             snapshot: None,
-            previous_tables: Vec::new(),
+            skipped_boundaries: None,
             boundary_headers: Vec::new(),
             final_block: None,
             signing_state: None,

@@ -22,7 +22,7 @@ mod tree;
 mod vote_bound;
 mod vote_expiry;
 
-pub use ambiguous_boundaries::MAX_AMBIGUOUS_TABLES;
+pub use ambiguous_boundaries::AmbiguousBoundaries;
 pub use certificates::CertificatePool;
 pub use consensus::*;
 pub use engine::*;

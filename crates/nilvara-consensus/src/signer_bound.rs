@@ -6,10 +6,15 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_risk::{EPOCH_WEIGHT, MAX_WORK_ERROR, SecurityBits, WorkHistory, compute_moved_share};
+use nilvara_risk::{
+    EPOCH_WEIGHT, MAX_WORK_ERROR, REFERENCE_DECAY_WINDOWS, SecurityBits, WorkHistory, compute_moved_share,
+};
 use nilvara_types::{BLOCK_VERSION, BlockHeader, Genesis, Parameters, SignerTable};
 
 use crate::chain::{ChainState, compute_median};
+
+/// A reference hash rate from before this many signer windows has decayed to under 2%.
+pub(crate) const MAX_HISTORY_WINDOWS: u64 = 4 * REFERENCE_DECAY_WINDOWS as u64;
 
 /// The timestamp of a skipped boundary is limited by those of this many boundaries on each side.
 const TIMESTAMP_RADIUS: usize = 2;

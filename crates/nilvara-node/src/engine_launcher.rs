@@ -1,9 +1,7 @@
 //! Creates an engine and brings it to the stored block: at start-up, after an installed snapshot, or after an upgrade.
 
-use nilvara_consensus::{
-    ChainSnapshot, Conflict, Engine, EngineSetup, Input, MAX_AMBIGUOUS_TABLES, Now, list_unmeasured_epochs,
-};
-use nilvara_types::{BLOCK_VERSION, BlockHeader, Genesis, SignerTable};
+use nilvara_consensus::{ChainSnapshot, Conflict, Engine, EngineSetup, Input, Now};
+use nilvara_types::{BLOCK_VERSION, Genesis};
 
 use crate::{EngineFactory, context::Context, stored_history::read_stored_block};
 
@@ -21,26 +19,6 @@ pub struct EngineLauncher {
 }
 
 impl EngineLauncher {
-    /// Returns [`EngineSetup::previous_tables`] for a snapshot at `height`. They begin after the last unreadable one.
-    fn read_previous_tables(&self, context: &Context, height: u64) -> Vec<SignerTable> {
-        let epoch_length = context.genesis.parameters.epoch_length;
-        let epochs = self.setup.final_block.map_or(0, |block| block.0) / epoch_length..height / epoch_length;
-        let read_table = |epoch: u64| match epoch.checked_sub(1) {
-            None => Some(context.genesis.build_signer_table()),
-            Some(previous_epoch) => Some(context.store.read_epoch_proof(previous_epoch).ok()??.next_table),
-        };
-        let mut tables = Vec::from_iter(epochs.rev().take(MAX_AMBIGUOUS_TABLES as usize).map_while(read_table));
-        tables.reverse();
-        tables
-    }
-
-    /// Returns [`EngineSetup::boundary_headers`] for a snapshot at `height`.
-    fn read_boundary_headers(&self, context: &Context, height: u64) -> Vec<BlockHeader> {
-        let read_header = |epoch| context.store.read_epoch_proof(epoch).ok()??.finality.headers.into_iter().next();
-        let epochs = list_unmeasured_epochs(&context.genesis.parameters, self.setup.signing_state.as_deref(), height);
-        epochs.map(|epoch| read_header(epoch).unwrap_or_default()).collect()
-    }
-
     /// Returns an engine that has replayed the stored blocks from `snapshot` up to `last_height`.
     pub fn launch_engine(
         &self,
@@ -50,12 +28,9 @@ impl EngineLauncher {
         last_height: u64,
     ) -> anyhow::Result<Box<dyn Engine>> {
         let mut first_height = snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) + 1;
-        let previous_tables = self.read_previous_tables(context, first_height - 1);
-        let boundary_headers = self.read_boundary_headers(context, first_height - 1);
-        let mut engine = (self.create_engine)(
-            EngineSetup { snapshot, previous_tables, boundary_headers, seed: rand::random(), ..self.setup.clone() },
-            now,
-        )?;
+        let setup = EngineSetup { snapshot, seed: rand::random(), ..self.setup.clone() }
+            .with_epoch_proofs(|epoch| context.store.read_epoch_proof(epoch).ok()?);
+        let mut engine = (self.create_engine)(setup, now)?;
         while first_height <= last_height {
             let end_height = last_height.min(first_height.next_multiple_of(context.genesis.parameters.epoch_length));
             let read_block = |height| read_stored_block(&context.genesis, &context.store, height);

@@ -3,7 +3,7 @@
 use nilvara_types::{Certificate, PublicKey};
 
 use super::Consensus;
-use crate::{chain::compute_median, signer_bound::SignerBound};
+use crate::{ambiguous_boundaries::list_signer_keys, chain::compute_median, signer_bound::SignerBound};
 
 /// An epoch ends at the median timestamp of at most this many blocks, because a leader can forge that of its own.
 const MAX_TIMESTAMP_COUNT: u64 = 31;
@@ -22,15 +22,12 @@ impl Consensus {
         let signed_share = certificate.map_or(2.0 / 3.0, |certificate| self.pool.compute_signed_share(certificate));
         let intersection_share = self.signer_bound().get_intersection_share();
         self.ambiguous_boundaries.prune_boundaries(self.finality.height);
-        if signed_share <= intersection_share {
-            // A rival's next table differs from this one by the weight of one epoch.
-            let required_share = intersection_share + 1.0 / self.parameters().window_epochs as f64;
-            self.ambiguous_boundaries.add_boundary(
-                self.tree.committed().height(),
-                self.table().clone(),
-                required_share,
-            );
-        }
+        self.ambiguous_boundaries.record_boundary(
+            &self.genesis.parameters,
+            self.pool.checkpoint(),
+            signed_share,
+            intersection_share,
+        );
         self.boundary_deadline = None;
         let count = (self.parameters().epoch_length / 4).clamp(1, MAX_TIMESTAMP_COUNT) as usize;
         let blocks = Vec::from_iter(self.tree.list_ancestors(self.tree.committed().hash()).take(count.max(2)));
@@ -62,9 +59,7 @@ impl Consensus {
             return true;
         }
         let Some(checkpoint) = self.pool.find_checkpoint(&certificate.statement) else { return false };
-        let signers =
-            certificate.signatures.iter().filter_map(|entry| checkpoint.table.signers.get(usize::from(entry.0)));
-        let keys = Vec::from_iter(signers.map(|signer| signer.key));
+        let keys = list_signer_keys(&checkpoint.table, certificate);
         self.pool.compute_signed_share(certificate) > self.get_required_commit_share(epoch, &keys)
     }
 

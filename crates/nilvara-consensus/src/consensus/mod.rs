@@ -30,11 +30,9 @@ use nilvara_types::{
     Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
 };
 
+pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state};
+pub(crate) use self::vote_basis::list_unmeasured_epochs;
 use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
-pub use self::{
-    attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state},
-    vote_basis::list_unmeasured_epochs,
-};
 use crate::{
     BlockTree, CertificatePool, Effect, Engine, EngineOptions, EngineSetup, Input, Keyring, LOCAL_PEER, MiningJob, Now,
     Round, SetupError, Stage, TreeBlock, Variant,
@@ -127,7 +125,7 @@ impl Consensus {
             previous_keyring,
             seed,
             snapshot,
-            previous_tables,
+            skipped_boundaries,
             boundary_headers,
             final_block,
             signing_state,
@@ -170,7 +168,8 @@ impl Consensus {
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
             signer_bounds: BTreeMap::new(),
-            ambiguous_boundaries: AmbiguousBoundaries::new(checkpoint.epoch, checkpoint.epoch_length, previous_tables),
+            ambiguous_boundaries: skipped_boundaries
+                .unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length)),
             boundary_deadline: None,
             genesis,
             keyring,

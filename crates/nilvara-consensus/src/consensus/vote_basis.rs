@@ -7,10 +7,11 @@ use nilvara_risk::{RATE_HEADROOM, REFERENCE_DECAY_WINDOWS};
 use nilvara_types::{Genesis, Parameters, SignerTable};
 
 use super::{Consensus, attesting::split_vote_basis};
-use crate::{Effect, Now, signer_bound::InclusionHistory, vote_bound::VoteRequirement};
-
-/// A reference hash rate from before this many signer windows has decayed to under 2%.
-const MAX_HISTORY_WINDOWS: u64 = 4 * REFERENCE_DECAY_WINDOWS as u64;
+use crate::{
+    Effect, Now,
+    signer_bound::{InclusionHistory, MAX_HISTORY_WINDOWS},
+    vote_bound::VoteRequirement,
+};
 
 /// Anchors at this multiple of `anchor_interval` earn too little weight to enter a signer table.
 const DECAY_ANCHOR_FACTOR: u32 = 32;
@@ -45,7 +46,7 @@ fn compute_decay(parameters: &Parameters, height_count: u64) -> f64 {
 
 /// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates `signing_state` lacks, together
 /// with the epoch before them.
-pub fn list_unmeasured_epochs(parameters: &Parameters, signing_state: Option<&[u8]>, height: u64) -> Range<u64> {
+pub(crate) fn list_unmeasured_epochs(parameters: &Parameters, signing_state: Option<&[u8]>, height: u64) -> Range<u64> {
     let basis = signing_state.and_then(|bytes| split_vote_basis(bytes).0).unwrap_or_default();
     let end_epoch = height / parameters.epoch_length;
     let oldest_epoch = end_epoch.saturating_sub(MAX_HISTORY_WINDOWS * parameters.window_epochs);

@@ -1,14 +1,14 @@
 //! Fully connected engines with real signatures. A message takes one step, and payloads and writes are instant.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use nilvara_consensus::{
     ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, EngineOptions, EngineSetup, Input, LOCAL_PEER,
-    MiningJob, Now, PayloadVerdict, list_unmeasured_epochs,
+    MiningJob, Now, PayloadVerdict,
 };
 use nilvara_types::{
-    Block, BlockRisk, Certificate, ConsensusMessage, Genesis, Hash, Parameters, PayloadCommitment, PeerId, Phase,
-    Profile, PublicKey, SecretKey, Signer, SignerTable, Vote,
+    Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, Genesis, Hash, Parameters, PayloadCommitment, PeerId,
+    Phase, Profile, PublicKey, SecretKey, Signer, Vote,
 };
 
 const STEP: Duration = Duration::from_millis(125);
@@ -22,8 +22,7 @@ pub struct Disk {
     pub final_block: Option<(u64, Hash)>,
     /// Where a restarted engine starts.
     pub snapshot: Option<ChainSnapshot>,
-    /// Of the epochs from 1 on.
-    pub tables: Vec<SignerTable>,
+    epoch_proofs: BTreeMap<u64, EpochProof>,
     pub previous_key: Option<SecretKey>,
 }
 
@@ -105,20 +104,7 @@ impl Cluster {
         clock_offset_ms: i64,
     ) -> Node {
         self.nonce += 1;
-        let epoch =
-            disk.snapshot.as_ref().map_or(0, |snapshot| snapshot.block.height()) / self.genesis.parameters.epoch_length;
-        let tables = [self.genesis.build_signer_table()].into_iter().chain(disk.tables.clone());
-        let previous_tables = Vec::from_iter(tables.take(epoch as usize));
-        let epoch_length = self.genesis.parameters.epoch_length;
-        let unmeasured_epochs =
-            list_unmeasured_epochs(&self.genesis.parameters, disk.signing_state.as_deref(), epoch * epoch_length);
-        let boundaries = unmeasured_epochs
-            .map(|epoch| disk.stored_blocks.iter().find(|entry| entry.0.height() == (epoch + 1) * epoch_length));
         let setup = EngineSetup {
-            boundary_headers: boundaries
-                .map(|entry| entry.map(|entry| entry.0.header().clone()).unwrap_or_default())
-                .collect(),
-            previous_tables: if previous_tables.len() as u64 == epoch { previous_tables } else { Vec::new() },
             signing_state: disk.signing_state.clone(),
             final_block: disk.final_block,
             snapshot: disk.snapshot.clone(),
@@ -130,7 +116,8 @@ impl Cluster {
                 Arc::new(key.clone()),
                 SecretKey::derive_insecure_seed("", self.nonce),
             )
-        };
+        }
+        .with_epoch_proofs(|epoch| disk.epoch_proofs.get(&epoch).cloned());
         let blocks = disk.stored_blocks.iter().map(|(block, _)| block.clone()).collect();
         let mut inputs = vec![Input::CommittedBlocks { blocks, certificate: disk.certificate.clone() }];
         inputs.extend(disk.tentative_blocks.iter().cloned().map(Input::StoredBlock));
@@ -293,7 +280,12 @@ impl Cluster {
                 if finalization.is_final {
                     node.disk.final_block = Some((header.height, header.compute_hash()));
                 }
-                node.disk.tables.extend(finalization.next_table);
+                if let Some(next_table) = finalization.next_table {
+                    let finality = finalization.proof.clone();
+                    node.disk
+                        .epoch_proofs
+                        .insert(finality.certificate.statement.epoch, EpochProof { finality, next_table });
+                }
                 node.disk.stored_blocks.extend(finalization.blocks);
                 node.disk.certificate = Some(finalization.proof.certificate);
             }

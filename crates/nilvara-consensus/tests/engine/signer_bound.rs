@@ -262,19 +262,40 @@ fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snap
     assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "the estimates of rule C6 ignore stalls");
 }
 
+/// Starts an observer from the latest snapshot of node 1, and returns its index.
+fn add_joiner(cluster: &mut Cluster) -> usize {
+    let mut disk = cluster.nodes[1].disk.clone();
+    (disk.snapshot, disk.signing_state, disk.final_block) = (cluster.nodes[1].latest_snapshot.clone(), None, None);
+    let mut joiner = cluster.create_node(SecretKey::derive_insecure("observer", 0), disk, true);
+    joiner.votes_per_step = 0;
+    cluster.nodes.push(joiner);
+    cluster.connect_nodes();
+    cluster.nodes.len() - 1
+}
+
 #[test]
 fn running_nodes_relay_the_commits_that_a_joiner_with_a_higher_reference_rate_needs() {
     let parameters = Parameters { window_epochs: 8, ..create_parameters() };
     let mut cluster = Cluster::with_weights(&[&[1], &[0; 15][..]].concat(), parameters);
     cluster.nodes.iter_mut().for_each(|node| node.votes_per_step = 4);
     run_epochs(&mut cluster, 9);
-    let mut disk = cluster.nodes[1].disk.clone();
-    (disk.snapshot, disk.signing_state, disk.final_block) = (cluster.nodes[1].latest_snapshot.clone(), None, None);
     cluster.options.reference_hash_rate = Some(1.1 * 512.0);
-    let mut joiner = cluster.create_node(SecretKey::derive_insecure("joiner", 0), disk, true);
-    (joiner.votes_per_step, joiner.relay_peer) = (0, Some(PeerId(1)));
-    cluster.nodes.push(joiner);
-    cluster.connect_nodes();
+    let index = add_joiner(&mut cluster);
+    cluster.nodes[index].relay_peer = Some(PeerId(1));
     cluster.run_seconds(10.0);
-    assert!(is_finalizing(&mut cluster, 16), "{:?}", cluster.get_status(16));
+    assert!(is_finalizing(&mut cluster, index), "{:?}", cluster.get_status(index));
+}
+
+#[test]
+fn a_joiner_far_below_the_reference_rate_needs_no_signer_that_has_left() {
+    let mut cluster = Cluster::with_weights(&[1, 0, 0, 0, 0], create_parameters());
+    for vote_counts in [[8, 8, 8, 8, 5], [9, 9, 9, 9, 0]] {
+        cluster.nodes.iter_mut().zip(vote_counts).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+        run_epochs(&mut cluster, WINDOW_EPOCHS + 2);
+    }
+    cluster.nodes[4].is_paused = true;
+    let index = add_joiner(&mut cluster);
+    cluster.run_seconds(15.0);
+    assert!(is_finalizing(&mut cluster, 0));
+    assert!(is_finalizing(&mut cluster, index), "{:?}", cluster.get_status(index));
 }

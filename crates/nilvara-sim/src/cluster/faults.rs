@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use nilvara_consensus::{Consensus, EngineOptions, EngineSetup, Input, InsecureKeyring, list_unmeasured_epochs};
+use nilvara_consensus::{Consensus, EngineOptions, EngineSetup, Input, InsecureKeyring};
 use nilvara_network::Event;
 use nilvara_types::PeerId;
 use rand::RngExt;
@@ -123,12 +123,9 @@ impl Cluster {
     pub(super) fn start_engine(&mut self, index: usize) {
         let node = &mut self.nodes[index];
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
-        let epochs =
-            list_unmeasured_epochs(&self.genesis.parameters, disk.signing_state.as_deref(), disk.get_snapshot_height());
-        let find_header = |epoch| disk.epoch_proofs.get(&epoch).map(|proof| proof.finality.headers[0].clone());
         let setup = EngineSetup {
-            previous_tables: Vec::new(),
-            boundary_headers: epochs.map(|epoch| find_header(epoch).unwrap_or_default()).collect(),
+            skipped_boundaries: None,
+            boundary_headers: Vec::new(),
             previous_keyring: None,
             genesis: self.genesis.clone(),
             keyring: Arc::new(InsecureKeyring(node.key)),
@@ -139,7 +136,8 @@ impl Cluster {
             is_disk_trusted: disk.is_trusted,
             is_key_in_use: false,
             options: EngineOptions { variant: self.options.variant, ..Default::default() },
-        };
+        }
+        .with_epoch_proofs(|epoch| disk.epoch_proofs.get(&epoch).cloned());
         let process = node.process.as_mut().expect("the node is running");
         process.core.start_engine(
             now,
