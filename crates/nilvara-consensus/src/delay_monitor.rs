@@ -24,6 +24,8 @@ struct Sample {
     /// When the signer's token bucket is full again.
     full_time: Duration,
     instance: u32,
+    /// When `instance` replaced another.
+    restart_time: Option<Duration>,
     sequence: u32,
     timestamp_ms: u64,
     /// The local clock's estimated lead over the signer's.
@@ -48,6 +50,8 @@ pub(crate) struct Weights {
     pub signing: u128,
     /// Is timely, and says that it signs and lags.
     pub lagging: u128,
+    /// Has restarted within the last two heartbeat intervals.
+    pub restarted: u128,
 }
 
 pub(crate) struct DelayMonitor {
@@ -111,6 +115,10 @@ impl DelayMonitor {
             arrival_time: now.monotonic,
             full_time: full_time.clamp(now.monotonic, now.monotonic + interval * HEARTBEAT_BURST) + interval,
             instance,
+            restart_time: match previous {
+                Some(sample) => sample.restart_time,
+                None => self.samples.contains_key(&heartbeat.key).then_some(now.monotonic),
+            },
             sequence,
             timestamp_ms,
             clock_offset_ms: difference_ms - delay_ms,
@@ -179,6 +187,8 @@ impl DelayMonitor {
         let mut weights = Weights { total: table.compute_total_weight(), ..Weights::default() };
         for (sample, weight) in self.list_present_samples(now, table) {
             weights.present += weight;
+            let has_restarted = sample.restart_time.is_some_and(|time| now < time + 2 * self.timing.heartbeat_interval);
+            weights.restarted += weight * u128::from(has_restarted);
             weights.timely += weight * u128::from(self.is_timely(&sample));
             let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);
             weights.signing += signing_weight;

@@ -16,6 +16,8 @@ pub(crate) struct ReportCollector {
     nonces: VecDeque<(u64, Duration)>,
     /// The requests since reports were last unnecessary.
     attempt_count: u32,
+    /// The highest quorum delay of the present suspension since the latest request.
+    peak_delay: Duration,
     /// Each signer's first trusted report. Any report since the start bounds what this key signed before it.
     reports: HashMap<PublicKey, Position>,
 }
@@ -38,6 +40,7 @@ impl ReportCollector {
             first_request_time: None,
             nonces: VecDeque::new(),
             attempt_count: 0,
+            peak_delay: Duration::ZERO,
             reports: HashMap::default(),
         }
     }
@@ -64,6 +67,14 @@ impl ReportCollector {
         self.nonces.push_back((nonce, now));
         self.first_request_time.get_or_insert(now);
         self.attempt_count += 1;
+        self.peak_delay = Duration::ZERO;
+    }
+
+    /// Returns whether the quorum's `delay` has fallen by over `Δ/2` since the latest request. The rest may then be a
+    /// clock offset that the slow round trip of that request could not reveal.
+    pub fn record_excess_delay(&mut self, delay: Option<Duration>) -> bool {
+        self.peak_delay = delay.map_or(Duration::ZERO, |delay| self.peak_delay.max(delay));
+        delay.is_some_and(|delay| self.peak_delay - delay > self.timing.delay_bound / 2)
     }
 
     /// Records a verified heartbeat. Returns the age of this node's newest nonce in it, if it has one.

@@ -100,6 +100,8 @@ pub struct Consensus {
     report_collector: ReportCollector,
     /// Where this engine first resumed (rule R2).
     resume_position: Option<Position>,
+    /// The tip's height when a third of the weight was last seen to restart (rule C5).
+    restart_height: u64,
     /// When a heartbeat of another process with this key last arrived.
     duplicate_key_time: Option<Duration>,
     /// Whether another process with this key signs, or has answered a request of this one. This one then signs nothing
@@ -206,6 +208,7 @@ impl Consensus {
             reporter: Reporter::new(timing),
             report_collector: ReportCollector::new(timing),
             resume_position: None,
+            restart_height: 0,
             duplicate_key_time: None,
             is_key_in_use,
             vote_bound,
@@ -338,7 +341,12 @@ impl Consensus {
         let was_paused = now > self.next_tick_time + self.timing.delay_bound / 2;
         let was_cut_off = self.is_cut_off();
         self.next_tick_time = now + self.timing.poll_interval;
+        let has_restarted = |monitor: &DelayMonitor| 3 * monitor.weights().restarted >= monitor.weights().total;
+        let had_restarted = has_restarted(&self.monitor);
         self.monitor.update_weights(now, &self.pool.checkpoint().table);
+        if has_restarted(&self.monitor) && !had_restarted {
+            self.restart_height = self.tree.tip().height();
+        }
         if was_paused || was_cut_off {
             self.start_hold();
         }

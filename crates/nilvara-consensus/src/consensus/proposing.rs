@@ -139,7 +139,7 @@ impl Consensus {
         } else if self.find_parent().is_some() {
             // After a restart, the first commit leaves two heights above the limit of rule R2.
             let is_stalled = self.count_uncommitted_heights() > MAX_UNCOMMITTED_HEIGHTS
-                && position.1 > self.signing.state().commit_limit + 2;
+                && position.1 > self.signing.state().commit_limit.max(self.restart_height + 2) + 2;
             let start_time = now + 2 * self.timing.delay_bound * u32::from(is_stalled);
             // While signers resume, their heartbeats lag, and each would find itself the only leader.
             let weights = self.monitor.weights();

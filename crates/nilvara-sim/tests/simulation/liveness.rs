@@ -124,21 +124,17 @@ fn create_honest_options(node_count: usize, seconds: u64, faults: &[&str]) -> Si
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn nodes_with_wrong_clocks_that_restart_during_an_excess_delay_recover_within_15_seconds() {
     let faults = ["5797ms clock 1,4,2,0 40s", "7289ms delay 5s", "7518ms restart 3,2,1", "24735ms heal"];
     let seconds = run_within_limits(&create_honest_options(6, 70, &faults)).longest_recovery_seconds;
-    assert!(seconds < 40.0, "a recovery of {seconds} s");
-    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+    assert!(seconds <= 15.0, "a recovery of {seconds} s");
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn nodes_that_restart_far_above_the_committed_block_recover_within_15_seconds() {
     let faults = ["10s drop-commits", "44s restart 0-2", "45s heal"];
     let seconds = run_within_limits(&create_honest_options(6, 90, &faults)).longest_recovery_seconds;
-    assert!(seconds < 40.0, "a recovery of {seconds} s");
-    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+    assert!(seconds <= 15.0, "a recovery of {seconds} s");
 }
 
 #[test]
