@@ -2,7 +2,10 @@
 
 use nilvara_types::SecretKey;
 
-use crate::signer_bound::{run_epochs, start_cluster};
+use crate::{
+    cluster::Cluster,
+    signer_bound::{run_epochs, start_cluster},
+};
 
 #[test]
 #[should_panic(expected = "known issue")]
@@ -18,4 +21,28 @@ fn a_thief_that_does_not_mine_gains_no_weight_for_its_own_key() {
     cluster.connect_nodes();
     run_epochs(&mut cluster, 2);
     assert_eq!(cluster.get_status(8).signing.own_weight_share, 0.0, "known issue: the key alone proves ownership");
+}
+
+/// Nodes 0 and 1 are the attacker. It joins each side in turn, which then has three quarters of the hash rate.
+#[test]
+#[should_panic(expected = "known issue")]
+fn an_attacker_with_half_of_the_hash_rate_finalizes_only_one_side_of_a_partition() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    let disks = [0, 1].map(|index| cluster.nodes[index].disk.clone());
+    let height = cluster.get_status(0).tip_height + 4;
+    cluster.nodes[3].side = 1;
+    cluster.run_seconds(8.0);
+    for (index, disk) in disks.into_iter().enumerate() {
+        cluster.nodes[index].side = 1;
+        cluster.nodes[index].disk = disk;
+        cluster.restart_node(index, None);
+    }
+    cluster.run_steps(8 * 25);
+    assert!([2, 3].iter().all(|index| cluster.get_status(*index).committed_height >= height));
+    let hashes = [2, 3].map(|index| {
+        let is_final = cluster.get_status(index).final_height >= height;
+        is_final.then(|| cluster.nodes[index].disk.stored_blocks[height as usize - 1].0.hash())
+    });
+    assert!(hashes[1].is_none() || hashes[0] == hashes[1], "known issue: each side sees an outage of a quarter");
 }
