@@ -18,4 +18,18 @@ keep that history. The same receipt now verifies at 1, from the genesis and from
 
 **Cost.** A final transfer can verify at 1 after an outage, and for weeks after a lasting fall of the hash rate. `c5a38ba` cannot read new checkpoint files.
 
-**What remains.** A checkpoint file of version 1 has no history: `a_checkpoint_of_version_1_does_not_hide_lost_work` is expected to fail. The limits of `vote_work` are those of a joining node.
+## Stalls, and checkpoint files of version 1
+
+`vote_work` ignores stalls, and a file of version 1 has no history, so both hid lost work. The verifier therefore multiplies each epoch's share by its heights per second,
+relative to a reference that starts at `1/T` and falls like the reference hash rate. Unknown epochs count as lost. The test above has the stalls, and
+`a_checkpoint_of_version_1_does_not_hide_lost_work` the file.
+
+**Cost.** Once over 8% of the weight has left the founders, receipts of a healthy network can verify at 1: from a file of version 1, and while heights are a quarter slower than the
+reference. With heights of 0.8 s on `fast`, that lasts for about 60 signer windows (computed).
+
+## Why no fix is possible
+
+Stalls that last for weeks become the reference: `stalls_that_have_lasted_for_weeks_count_as_lost_work` is expected to fail. A receipt shows boundary headers and tables, but no late votes.
+Heights of `3T` with `3k` included votes, in which honest newcomers gain weight, give the same timestamps, `vote_work` and shares as heights of `T` between stalls in which the attacker gains it.
+Only a verifier that returns 1 for both is always right, and on `fast` it would do so for good. That was rejected, since receipts would state no number. Telling them apart needs
+the included work in the boundary header, which is a new block version.

@@ -15,6 +15,4 @@ showed 1, reported `insufficient_signers`, and finalized again once the three ha
 **Cost.** The first start reads the epoch proofs of up to 256 windows. After a lasting fall, a joining node needs `consensus.reference_hash_rate` like the running ones,
 and its reference can be 10% above theirs.
 
-**What remains.** `vote_work` follows the hash rate only within 10%. It also ignores stalls, so weight that an attacker gained in repeated stalls before the snapshot
-is missed for one window: `signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snapshot` is expected to fail. Dividing each epoch's work by the time
-between boundary headers was rejected on paper. The snapshot has no exact work of closed epochs, and one leader can forge a boundary's timestamp to stall joining nodes.
+**What remains.** `vote_work` follows the hash rate only within 10%. Stalls have [their own fix](bug-consensus-snapshot-hides-stalls.md).

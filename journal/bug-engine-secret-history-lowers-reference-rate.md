@@ -17,9 +17,4 @@ Found on real nodes by an independent, model-run test of the engine. A review fo
 
 ## Nodes that do not wait
 
-A node with over a tenth or under 1/2,000 of the weight still finalizes without `vote_risk`, and then states at least `risk_bound`. Which case applies
-follows the rule above, so a secret history cannot change it. The limits stay (computed). The bound counts only other nodes' votes, and needs 41% of the
-reference rate. One of four equal nodes, with a second one down, has 50%, and with a silent attacker beside that 25%: it would stall on faults that the
-signers tolerate. The smallest nodes would each have to mine. A caller that needs the bound sets `max_risk`.
-
-`tests/scenarios/test_secret_history.py` repeats the case on real nodes. It fails with the binary of `c5a38ba`.
+Large and small signers were exempt from the bound, until [a later fix](bug-k75-large-and-small-signers-skip-vote-bound.md).

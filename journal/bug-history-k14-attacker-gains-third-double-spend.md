@@ -69,6 +69,14 @@ An independent, model-run test of this fix found them on real nodes.
 - The attacker can still gain a third. It can then stop finality, or make nodes halt on conflicting commits.
 - Such an attacker can obtain a valid receipt of a block that no node reported final. Its verification [returns a `signer_risk` of 1](bug-consensus-receipt-ignores-lost-work.md).
 - An attacker that leads most of an epoch's last 31 blocks at consecutive boundaries can shorten the measured time.
-- A new or upgraded node knows only the chain's estimates, which [ignore stalls](bug-consensus-snapshot-hides-long-outage.md).
+- A new or upgraded node measures stalls [less precisely](bug-consensus-snapshot-hides-stalls.md).
 - After weeks, miners that are down no longer count. No rule can tell them from miners that have left.
 - The majority rule reuses `δ`, and assumes that hash rates do not move between honest miners during the fork. It has an argument and a test, but no proof of its probability.
+
+## Why no fix is possible
+
+This concerns the attacker's power to stop finality. Let three of eight equal miners be down, and two of the other five be the attacker's, which behaves honestly so far. No rule knows which two.
+To finalize although they fall silent, it must accept any three of the five. Two such sets share one miner, which can be the attacker's, so a partition finalizes both. This holds for any assignment of weight.
+Keeping the absent miners' weight holds the attacker's figure at 25%, but then all five together have no quorum.
+
+The argument does not cover halts. Vacant weight for lost work would prevent conflicting certificates, but it changes block validity, and stops the chain where now only finality waits. That was not tried.

@@ -20,7 +20,8 @@ fn a_thief_that_does_not_mine_gains_no_weight_for_its_own_key() {
     cluster.nodes.push(thief);
     cluster.connect_nodes();
     run_epochs(&mut cluster, 2);
-    assert_eq!(cluster.get_status(8).signing.own_weight_share, 0.0, "known issue: the key alone proves ownership");
+    let index = cluster.nodes[0].engine.pool().checkpoint().table.find_index(&cluster.nodes[8].key.public_key());
+    assert_eq!(index, None, "known issue: the key alone proves ownership");
 }
 
 /// Nodes 0 and 1 are the attacker. It joins each side in turn, which then has three quarters of the hash rate.

@@ -1,0 +1,16 @@
+# A joining node waited for a signer that had left
+
+Listed as a known issue by the fix for lost work.
+
+**Symptom.** Below 65% of the reference rate, a joiner stayed `syncing` while the running nodes finalized.
+
+**Cause.** It counted every skipped boundary as ambiguous, and so needed 99% of every earlier table.
+
+**Fix.** It applies rule F1 to the certificates in its epoch proofs. For `f` it counts only `k` votes per height, and takes `vote_work` as 21% too high.
+
+**Test.** `a_joiner_far_below_the_reference_rate_needs_no_signer_that_has_left`. `an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_partition` covers the boundaries that must stay ambiguous.
+
+**Cost.** A start from a snapshot in a later epoch than the final block reads the epoch proofs of up to 512 windows.
+
+**What remains.** If heights take much longer than `T`, that `f` is too high for boundaries that lack a signer, and the joiner still needs `consensus.reference_hash_rate`. So it does for such
+boundaries of `9b2e6f3`. The proofs [cannot tell those heights from stalls](bug-consensus-receipt-ignores-lost-work.md#why-no-fix-is-possible).

@@ -1,0 +1,25 @@
+# Large and small signers finalized without a vote bound
+
+The project's own documents listed this as a limit.
+
+**Symptom.** A cut-off node with over a tenth or under 1/2,000 of the weight reported a secret history of stolen keys final.
+
+**Cause.** The bound needs 41% of the reference rate from other miners, which a large node lacks in outages that the signers tolerate. It was exempt instead.
+
+**Fix.** Small signers wait for `vote_risk`, since their prepares are anchors. Signers up to a third wait for the bound against an attacker with `α` of the
+reference rate, which is the documented assumption. That needs 30%, and the rest of any quorum has over a third. From a third on, no rival certificate exists without the node.
+
+**Tests.** `a_node_with_over_a_tenth_of_the_weight_waits_for_more_votes_than_the_attacker_has`, `the_smallest_signer_waits_for_its_vote_risk`, and
+`a_signer_with_under_a_third_of_the_weight_finalizes_with_the_smallest_quorum`. The simulator's `no-age-wait` also removes rule F3, which would hide the conflict that it must show.
+
+**Cost.** Networks of four to nine equal nodes stop once the other miners have under 30% of the reference rate, and are slower near that. The signing state has format 4.
+
+## What remains
+
+A node without weight does not wait: `a_node_without_weight_waits_for_its_vote_risk` is expected to fail.
+
+## Why no fix is possible
+
+This holds for a node that puts nothing into the chain. Let the attacker mine a secret history slowly, with future timestamps, and replay it at full speed.
+If no block depends on a value of the node, it receives the same messages at the same times as if that history were public. Blocks carry only votes and signers' signatures, so the node
+would have to mine. At one vote per 4 s it earns weight, and is a signer that waits. At a rate below the weight floor, its finality would advance only every 20 s (computed).
