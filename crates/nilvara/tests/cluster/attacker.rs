@@ -3,7 +3,7 @@
 use std::{fs, process::Command, time::Duration};
 
 use nilvara_api::Reason;
-use nilvara_config::{read_genesis, write_genesis};
+use nilvara_config::{NodeConfig, read_genesis, write_genesis};
 use nilvara_testbed::{DevnetOptions, Fault, LoadOptions, Manifest, NodeSet, run_load};
 use nilvara_types::{Genesis, NATIVE_ASSET, OpeningBalance, SecretKey};
 
@@ -59,6 +59,11 @@ async fn equivocating_38_percent_serves_both_sides_across_epochs_and_both_halt_a
     let mut devnet = start_devnet(&options).await;
     devnet.kill_node(2).unwrap();
     devnet.apply_fault(&Fault::Partition { sides: vec![NodeSet(vec![0]), NodeSet(vec![1])], one_way: false }).unwrap();
+    // Each honest node also waits for votes, so the attacker needs more hash rate than its weight.
+    let path = devnet.manifest().nodes[2].config_file.clone();
+    let mut config = NodeConfig::read(&path).unwrap();
+    config.hash_rate *= 3.0;
+    config.write(&path).unwrap();
     let arguments = devnet.manifest().nodes[2].command[1..].iter();
     let arguments = arguments.map(|argument| if argument == "silent" { "equivocate" } else { argument });
     let _attacker = tokio::process::Command::new(BINARY).args(arguments).kill_on_drop(true).spawn().unwrap();
