@@ -49,6 +49,12 @@ pub enum RecordKind {
     Signing,
 }
 
+#[cfg(test)]
+thread_local! {
+    /// What a power loss leaves of the file that this thread has synced last.
+    pub static SYNCED_IMAGE: std::cell::Cell<Vec<u8>> = const { std::cell::Cell::new(Vec::new()) };
+}
+
 /// Paged bytes in a file. `length` excludes the checksums.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Extent {
@@ -172,6 +178,8 @@ impl RecordFile {
     }
 
     pub fn sync_data(&self) -> Result<()> {
+        #[cfg(test)]
+        SYNCED_IMAGE.set(fs::read(&self.path).unwrap_or_default());
         self.file.sync_data().with_path(&self.path)
     }
 

@@ -106,8 +106,9 @@ impl ScannedSegment {
     pub fn into_writer(self) -> Result<SegmentWriter> {
         self.file.rewrite_tail(self.watermark.synced_length..self.committed_length)?;
         let records = RecordWriter::new(self.file, self.committed_length);
-        let mut writer = SegmentWriter { id: self.id, records, slot_index: self.slot_index };
+        let mut writer = SegmentWriter { id: self.id, records, slot_index: self.slot_index, has_final_records: false };
         writer.write_watermark(false)?;
+        writer.sync_watermark()?;
         Ok(writer)
     }
 }
@@ -129,6 +130,8 @@ pub struct SegmentWriter {
     records: RecordWriter,
     /// The slot of the latest watermark.
     slot_index: usize,
+    /// Whether the open group changes what the node reports.
+    has_final_records: bool,
 }
 
 impl SegmentWriter {
@@ -137,6 +140,8 @@ impl SegmentWriter {
     }
 
     pub fn append_record(&mut self, kind: RecordKind, content: &[u8]) -> Result<Location> {
+        self.has_final_records |=
+            matches!(kind, RecordKind::Finalization | RecordKind::Reporting | RecordKind::Evidence);
         Ok(Location { segment: self.id, extent: self.records.append_record(kind, content)? })
     }
 
@@ -147,7 +152,9 @@ impl SegmentWriter {
     pub fn commit_group(&mut self) -> Result<()> {
         self.records.append_record(RecordKind::Commit, &[])?;
         self.records.sync_data()?;
-        self.write_watermark(false)
+        self.write_watermark(false)?;
+        // The key's marker shows the loss of a group with signatures.
+        if std::mem::take(&mut self.has_final_records) { self.sync_watermark() } else { Ok(()) }
     }
 
     /// Records that the next segment is durable, so that recovery detects its loss.
@@ -196,6 +203,20 @@ mod tests {
     use rustix::io::Errno;
 
     use super::*;
+
+    #[test]
+    fn a_synced_commit_that_is_corrupted_after_a_power_loss_is_not_discarded_silently() {
+        for kind in [RecordKind::Finalization, RecordKind::Reporting, RecordKind::Evidence] {
+            let (directory, id) = (tempfile::tempdir().unwrap(), SegmentId::FIRST);
+            create_segment(directory.path(), id, &[]).unwrap();
+            let mut writer = ScannedSegment::from_file(directory.path(), id).unwrap().into_writer().unwrap();
+            writer.append_record(kind, &[1]).and_then(|_| writer.commit_group()).unwrap();
+            let mut image = crate::record::SYNCED_IMAGE.take();
+            *image.last_mut().unwrap() ^= 1;
+            std::fs::write(id.get_path(directory.path(), LOG_EXTENSION), image).unwrap();
+            assert!(matches!(ScannedSegment::from_file(directory.path(), id), Err(StorageError::Corrupt { .. })));
+        }
+    }
 
     #[test]
     fn one_unreadable_watermark_slot_is_skipped() {

@@ -247,23 +247,3 @@ fn a_store_without_an_old_segment_opens_for_repair() {
     fs::remove_file(&fixture.list_files("log", "log")[0]).unwrap();
     assert!(fixture.open_store().is_ok(), "known issue: a missing segment needs an operator");
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_synced_commit_that_is_corrupted_after_a_power_loss_is_not_discarded_silently() {
-    let fixture = Fixture::new(2, 1, StoreOptions::default());
-    let (mut store, _) = fixture.open_store().unwrap();
-    let path = fixture.list_files("log", "log").remove(0);
-    let [first, mut second] = [1, 2].map(|height| {
-        fixture.commit_heights(&mut store, height..=height).unwrap();
-        fs::read(&path).unwrap()
-    });
-    drop(store);
-    // The power loss reverts the watermark of the second commit, which is not synced.
-    second[..FIRST_RECORD_OFFSET].copy_from_slice(&first[..FIRST_RECORD_OFFSET]);
-    *second.last_mut().unwrap() ^= 1;
-    fs::write(&path, second).unwrap();
-    if let Ok((_, recovered)) = fixture.open_store() {
-        assert_eq!(recovered.stored_height, 2, "known issue: the commit looks like a torn write");
-    }
-}
