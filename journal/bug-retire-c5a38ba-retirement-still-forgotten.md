@@ -16,8 +16,9 @@ A start on a successor writes the record for every key of its log.
 
 **Cost.** For such a key, [a wrong inference](bug-retire-same-name-successor-retires-live-key.md) needs only a restart, and no restore.
 
-**A successor that is not upgraded yet.** Each start looks for successors of format 2 beside the key, the genesis file and the data directory, where
+**A successor that is not upgraded yet.** Each start looks for successors of format 1 or 2 beside the key, the genesis file and the data directory, where
 the manual creates them (`a_founder_of_a_successor_that_only_c5a38ba_has_run_is_retired_in_an_empty_directory`).
+A retirement under `9b2e6f3` had never reached `key-state`, and now does when its directory is opened.
 
 ## Why no fix is possible
 

@@ -138,9 +138,8 @@ pub fn run_node(
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
     let store_options = build_store_options(&config, previous_key.as_ref());
     let min_free_bytes = store_options.min_free_bytes;
-    let (store, mut recovered, state) = open_and_recover(&config, &genesis, &key.public_key(), &store_options)?;
+    let (store, recovered, state) = open_and_recover(&config, &genesis, &key.public_key(), &store_options)?;
     let has_legacy_retirement = LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
-    recovered.is_retired |= has_legacy_retirement;
     let has_retired_log =
         has_legacy_retirement || store.get_retirement_height().is_some_and(|height| height <= recovered.final_block.0);
     if let Some(inferred) = store.get_inferred_retirement() {

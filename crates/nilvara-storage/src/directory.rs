@@ -46,9 +46,10 @@ pub fn read_legacy_creation_time_ms(data_directory: &Path) -> Result<Option<u64>
     Ok(Some((metadata.ctime() * 1_000 + metadata.ctime_nsec() / 1_000_000) as u64))
 }
 
-/// Returns whether `data_directory` is readable and has format 2.
+/// Returns whether `data_directory` is readable and has format 1 or 2.
 pub fn has_previous_format(data_directory: &Path) -> bool {
-    fs::read_to_string(data_directory.join(FORMAT_FILE)).is_ok_and(|found| found.trim() == PREVIOUS_FORMAT)
+    fs::read_to_string(data_directory.join(FORMAT_FILE))
+        .is_ok_and(|found| [LEGACY_FORMAT, PREVIOUS_FORMAT].contains(&found.trim()))
 }
 
 /// A data directory that no other process can open while this value exists.

@@ -65,7 +65,7 @@ pub fn to_unix_ms(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
-/// Records the successor `genesis` for `key` if release c5a38ba has run it in `data_directory`, with `key` as a founder or
+/// Records the successor `genesis` for `key` if an earlier release has run it in `data_directory`, with `key` as a founder or
 /// as its key. Only reads that directory.
 pub fn record_legacy_successor(
     key_state_directory: &Path,

@@ -13,7 +13,7 @@ use nilvara_config::NodeConfig;
 use nilvara_storage::{Recovered, Store, StoreOptions};
 use nilvara_types::{Genesis, PublicKey};
 
-use super::legacy_successors::record_legacy_successors;
+use super::{LegacyRecord, legacy_successors::record_legacy_successors};
 use crate::key_state::list_key_state_directories;
 
 /// Opens the store. An original of format 1 gets a disk identity, unless its key has upgraded with another directory.
@@ -40,6 +40,11 @@ pub fn open_store(
     {
         store.append_signing_state(&[])?;
         recovered.is_disk_trusted = true;
+    }
+    // Release 9b2e6f3 records a retirement only in the signing state.
+    if LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired()) {
+        store.retire_key()?;
+        recovered.is_retired = true;
     }
     store.commit()?;
     if genesis.version1_parameters.is_some() && (recovered.is_disk_trusted || recovered.signing_state.is_some()) {

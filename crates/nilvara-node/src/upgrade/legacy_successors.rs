@@ -1,4 +1,4 @@
-//! Finds the successors that only release c5a38ba has run. That release records a retirement only in the old log.
+//! Finds the successors that only an earlier release has run. Those releases record a retirement only in the old log.
 
 use std::{
     collections::BTreeSet,
