@@ -6,6 +6,8 @@ transfer is lost, and no answer is false.
 **Partly fixed.** Adopted blocks for which any report has a commit certificate become final on every old node, with receipts
 (`bug-operator-retired-node-refuses-history-queries.md`). Those that are only prepared remain.
 
+## Why no fix is possible
+
 A successor starts from the highest certified block, so it executes a few blocks that no survivor has finalized. Each way to avoid that
 breaks a stronger promise:
 

@@ -19,9 +19,10 @@ would count again.
 
 An attempt with `c5a38ba` has [its own fix](bug-operator-retry-after-c5a38ba-attempt-stalls.md).
 
-## An upgrade with a third on copies and an absent signer (K48)
+## Why no fix is possible for a third on copies and an absent signer (K48)
 
-**Not fixed.** Three copies and a signer that never returns look the same as three old backups and a signer that is cut off and has newer
+`9b2e6f3` writes nothing outside the data directory, so a copy of the last state and a copy of an earlier one differ in nothing that a node can check.
+Three copies and a signer that never returns look the same as three old backups and a signer that is cut off and has newer
 final blocks. The second case must not agree, so the first cannot. Accepting reports of 60% of the weight from originals, as rule R2 does,
 would help only between 60% and two thirds. The way out is a successor. That an attacker with exact timing can prolong the agreement
 is true of every deterministic one.

@@ -5,19 +5,21 @@ use std::{
     fs::{self, File},
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{PublicKey, encode};
+use nilvara_types::{Genesis, PublicKey, encode};
 
 use crate::{
     Result,
     directory::{
-        DataDirectory, FORMAT_FILE, IDENTITY_DIRECTORY, create_directory, list_files, sync_parent_directory, sync_path,
+        DataDirectory, FORMAT_FILE, IDENTITY_DIRECTORY, LOG_DIRECTORY, create_directory, has_previous_format,
+        list_files, sync_parent_directory, sync_path,
     },
     error::PathContext,
     identity::{FileIdentity, erase_marker},
+    log::inspect_log,
 };
 
 /// Marks `key` as just generated. The first [`Store::open`](crate::Store::open) erases the mark, and a copy of the mark
@@ -122,6 +124,26 @@ pub fn is_original(
         && record.identity == [read_last_change(data_directory)?, format_file, legacy_birth])
 }
 
+/// Returns an original in one of `parent_directories` with which release c5a38ba has signed after the key's marker of `use_time`.
+/// That release leaves the marker as it is. Directories that cannot be read are skipped.
+pub fn find_newer_original<'a>(
+    parent_directories: impl Iterator<Item = &'a Path>,
+    genesis: &Genesis,
+    key: &PublicKey,
+    use_time: Option<SystemTime>,
+) -> Option<PathBuf> {
+    let is_newer = |path: &Path| -> Result<bool> {
+        if !has_previous_format(path) || list_files(&path.join(IDENTITY_DIRECTORY), &key.to_string())?.is_empty() {
+            return Ok(false);
+        }
+        let (state, timestamp_ms) = inspect_log(&path.join(LOG_DIRECTORY), genesis)?;
+        let last_block_time = SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms);
+        is_original(path, key, state.as_ref().and_then(|state| state.signers.get(key)), use_time, last_block_time)
+    };
+    let entries = parent_directories.filter_map(|directory| fs::read_dir(directory).ok()).flatten().flatten();
+    entries.map(|entry| entry.path()).find(|path| is_newer(path).unwrap_or(false))
+}
+
 pub fn erase_marks(data_directory: &Path, key: &PublicKey) -> Result<()> {
     list_files(&data_directory.join(IDENTITY_DIRECTORY), &key.to_string())?
         .iter()
@@ -130,12 +152,10 @@ pub fn erase_marks(data_directory: &Path, key: &PublicKey) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use nilvara_types::*;
 
     use super::*;
-    use crate::{Recovered, Store, StoreOptions, directory::LOG_DIRECTORY, log::Log, record::RecordKind};
+    use crate::{Recovered, Store, StoreOptions, log::Log, record::RecordKind};
 
     const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 
@@ -367,6 +387,7 @@ mod tests {
             let marker_path = &list_files(&get_marker_directory(root, &genesis), "marker").unwrap()[0];
             File::open(marker_path).unwrap().set_modified(to_time(20)).unwrap();
             File::open(root.join("data/identity")).unwrap().set_modified(to_time(signing_seconds)).unwrap();
+            assert_eq!(is_trusted("trial"), !expected);
             assert_eq!(is_trusted("data"), expected);
         }
     }

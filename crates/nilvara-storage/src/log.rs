@@ -163,6 +163,19 @@ pub fn read_final_state(directory: &Path, id: SegmentId) -> Result<Option<LogSta
     }
 }
 
+/// Returns the state of a log of the network `genesis`, and the timestamp of its last block, without writing to it.
+pub fn inspect_log(directory: &Path, genesis: &Genesis) -> Result<(Option<LogState>, u64)> {
+    let mut last_state = None;
+    for id in list_segments(directory, LOG_EXTENSION)?.into_iter().rev() {
+        let (state, entries) = replay_segment(&ScannedSegment::from_file(directory, id)?)?;
+        last_state = last_state.or(Some(state).filter(|state| state.network_id == genesis.compute_network_id()));
+        if let Some(entry) = entries.last() {
+            return Ok((last_state, entry.block.layout.timestamp_ms));
+        }
+    }
+    Ok((last_state, genesis.timestamp_ms))
+}
+
 /// Writes the first segment, unless `directory` has one.
 pub fn initialize_log(directory: &Path, genesis: &Genesis) -> Result<()> {
     if !list_segments(directory, LOG_EXTENSION)?.is_empty() {

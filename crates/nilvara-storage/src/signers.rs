@@ -7,12 +7,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use itertools::Itertools;
 use nilvara_types::{Genesis, PublicKey};
 
 use crate::{
     Lookup, Result, StorageError, StoreOptions,
     directory::{IDENTITY_DIRECTORY, read_legacy_creation_time_ms},
-    first_start::{has_legacy_mark, is_original},
+    first_start::{find_newer_original, has_legacy_mark, is_original},
     identity::{KeyState, LastBlock, MarkerRecord},
     lineage::InferredRetirement,
     log::{Log, LogState},
@@ -199,6 +200,18 @@ impl Signers {
                     && state.has_lock()
                     && ((is_replacement && use_time.is_none())
                         || is_original(data_directory, &holder, log.signers.get(&holder), use_time, last_block_time)?));
+            let parent_directories = [data_directory, state.get_root()].map(Path::parent);
+            if state.is_current()
+                && use_time.is_some()
+                && let Some(path) =
+                    find_newer_original(parent_directories.into_iter().flatten().dedup(), genesis, &key, use_time)
+            {
+                tracing::warn!(
+                    "release c5a38ba has signed with {} after the last use of data_directory",
+                    path.display()
+                );
+                signers.is_trusted = false;
+            }
             if record.is_retired {
                 state.record_retirement()?;
             }
