@@ -23,6 +23,8 @@ pruning node must hold.
 
 ## Clocks that differ by over 15 minutes
 
+**Symptom.** A real node's clock ran two hours ahead for 25 s. Four of seven closed periods then became open again. After the fix none did (one run each).
+
 **Cause.** The bisection still depended on the final height, and could skip an earlier run of blocks that had closed the period.
 
 **Fix.** No search depends on the final height. A period closes when a clock first reaches its end, and that clock is a function of the
