@@ -15,6 +15,4 @@ retry has reported it. That replaces the copies.
 
 **Cost.** Marker files in `payments-v1`.
 
-**Remains.** Without the genesis, a retry knows only its amount's significant digits. If it fails that early, it also keeps
-the entry of a running payment of ten times the amount with the same recipient and reference, whose next repetition then
-exits with 4.
+**Regression.** `bug-journal-failed-retry-skips-other-payment.md`.

@@ -75,10 +75,12 @@ impl Wallet {
         let is_retry = matches!(deduplication, Deduplication::Retry);
         match deduplication {
             Deduplication::Journal | Deduplication::Retry => {
-                let (key, amount) =
-                    (PaymentKey::new(transfer.recipient, &transfer.reference), transfer.amount.to_string());
-                let asset = format!("{:?}", transfer.asset);
-                let entry = self.journal.register_call(&self.address(), &key, &asset, &amount, is_retry)?;
+                let (sender, key) = (self.address(), PaymentKey::new(transfer.recipient, &transfer.reference));
+                let (code, amount) = match self.client.genesis().find_currency(&transfer.asset) {
+                    Some(currency) => (currency.code.clone(), currency.format_amount(transfer.amount)),
+                    None => (format!("{:?}", transfer.asset), transfer.amount.to_string()),
+                };
+                let entry = self.journal.register_decimal_call(&sender, &key, &code, &amount, is_retry)?;
                 self.begin_registered_payment(transfer, entry)
             }
             Deduplication::Key(key) => self.create_payment(transfer, Some(LaneCursor::from_key(key)), None, None),

@@ -3,7 +3,7 @@
 //! A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
 //! An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 //! The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
-//! A `call` file of the command line has `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
+//! A name can have `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
 //! The `CODE` of an issued currency ends with the last characters of its issuer.
 //!
 //! Identical calls are interchangeable, so a retry may resume any abandoned payment of an earlier call. It takes a
@@ -258,7 +258,7 @@ impl PaymentJournal {
         let create_entry = || {
             let _directory_lock = self.lock_directory()?;
             let own_prefix = if is_retry { format!("{prefix}-retry") } else { call_prefix.clone() };
-            let own_prefix = terms_tag.map(|tag| format!("{own_prefix}-{tag}")).unwrap_or(own_prefix);
+            let own_prefix = terms_tag.as_ref().map(|tag| format!("{own_prefix}-{tag}")).unwrap_or(own_prefix);
             let path = self.directory.join(format!("{own_prefix}-{digits:.40}-{:016x}.call", rand::random::<u64>()));
             let mut earlier_files = Vec::new();
             if is_retry {
@@ -266,7 +266,9 @@ impl PaymentJournal {
                     let mut file = File::open(&earlier_path)?;
                     let is_running = try_lock_file(&earlier_path)?.is_none();
                     match (is_running, is_resolved(&earlier_path, read_transaction(&mut file)?.as_ref())?) {
-                        (true, false) => Markers::from_entry(&earlier_path).add_early_retry(amount, &path)?,
+                        (true, false) if may_have_terms(&earlier_path, terms_tag.as_deref()) => {
+                            Markers::from_entry(&earlier_path).add_early_retry(amount, &path)?
+                        }
                         (false, true) => continue,
                         _ => {}
                     }
@@ -340,7 +342,7 @@ impl PaymentJournal {
                 let has_matching_name = entry.is_retry
                     && get_file_name(&path).starts_with(&key_prefix)
                     && may_have_amount(&path, transfer.amount)
-                    && terms_tag.as_deref().zip(get_terms_tag(&path)).is_none_or(|(own, other)| own == other);
+                    && may_have_terms(&path, terms_tag.as_deref());
                 if transaction.as_ref().map_or(has_matching_name, is_identical) {
                     let markers = Markers::from_entry(&path);
                     let (is_reported, is_ambiguous) = (markers.is_reported()?, markers.is_ambiguous(transfer.amount)?);
@@ -392,8 +394,9 @@ impl PaymentJournal {
                 }
             }
 
+            let tag_part = terms_tag.as_ref().map(|tag| format!("{tag}-")).unwrap_or_default();
             let format_path =
-                |call_id: &str| self.directory.join(format!("{prefix}m{}-{call_id}.json", transfer.amount));
+                |call_id: &str| self.directory.join(format!("{prefix}{tag_part}m{}-{call_id}.json", transfer.amount));
             if !entry.is_retry && transaction.is_some() {
                 // This call may be meant as a second payment, so a retry must count two callers.
                 File::create_new(format_path(&format!("{:016x}", rand::random::<u64>())))?;
@@ -545,8 +548,10 @@ fn format_terms_tag(asset: &str, amount: &str) -> Option<String> {
     (is_valid && tag.len() <= MAX_TERMS_TAG_BYTES).then_some(tag)
 }
 
-fn get_terms_tag(path: &Path) -> Option<&str> {
-    get_file_name(path).strip_suffix(".call")?.rsplit('-').nth(2).filter(|part| part.starts_with('t'))
+/// A missing tag matches any.
+fn may_have_terms(path: &Path, terms_tag: Option<&str>) -> bool {
+    let other_tag = get_file_name(path).rsplit('-').nth(2).filter(|part| part.starts_with('t'));
+    terms_tag.zip(other_tag).is_none_or(|(own, other)| own == other)
 }
 
 fn get_amount_part(path: &Path) -> &str {

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from devnet import Devnet, create_address
+from devnet import Devnet, create_address, run_command
 from nilvara import AmbiguousRetryError, Client, Transfer, UnresolvedError, Wallet
 from nilvara._attempt import PaymentTerms
 
@@ -132,3 +132,16 @@ def test_retry_does_not_confirm_the_payment_that_a_plain_call_has_taken_over(dev
         first.sign_payment()
     with JournalCall(wallet, transfer).stack, pytest.raises(AmbiguousRetryError):
         JournalCall(wallet, transfer, is_retry=True)
+
+
+@pytest.mark.parametrize(("asset", "amount", "is_identical"), [("EUR", 1, False), ("USD", 10, False), ("USD", 1, True)])
+def test_failed_retry_keeps_only_the_entry_of_an_identical_call(
+    devnet: Devnet, tmp_path: Path, asset: str, amount: int, is_identical: bool
+) -> None:
+    running = JournalCall(
+        Wallet(Client(devnet.urls[0]), devnet.keys[1]), transfer := Transfer(create_address(), "USD", 1)
+    )
+    terms = ["--key", devnet.key_files[1], "--to", transfer.recipient, "--asset", asset, "--amount", amount]
+    run_command("transfer", *terms, "--retry", "--devnet", tmp_path / "missing", expected_exit_code=3)
+    running.report_payment()
+    assert running.entry.path.exists() == is_identical

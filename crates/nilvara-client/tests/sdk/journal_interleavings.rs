@@ -217,3 +217,17 @@ async fn retry_does_not_confirm_the_payment_that_a_plain_call_has_taken_over() {
         assert!(matches!(wallet.begin_registered_payment(transfer.clone(), retry), Err(Error::AmbiguousRetry(_))));
     }
 }
+
+#[tokio::test]
+async fn failed_retry_keeps_only_the_entry_of_an_identical_call() {
+    let (node, transfer) = (TestNode::start(), create_transfer(1, 100));
+    for (asset, amount, is_identical) in [("EUR", "1", false), ("USD", "10", false), ("USD", "1", true)] {
+        let wallet = open_wallet(&create_client(&[&node])).await;
+        let (journal, key) = (PaymentJournal::new(wallet.state_directory.path()), PaymentKey::from_transfer(&transfer));
+        let begin_plain_call = || wallet.begin_payment(transfer.clone(), Deduplication::Journal).unwrap();
+        let running = begin_plain_call();
+        drop(journal.register_decimal_call(&wallet.address(), &key, asset, amount, true).unwrap());
+        report_payment(running).await;
+        assert_eq!(begin_plain_call().is_resumed(), is_identical, "{amount} {asset}");
+    }
+}

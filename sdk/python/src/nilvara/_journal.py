@@ -3,7 +3,7 @@
 A running call holds the lock of its entry. An unlocked entry was abandoned, and an identical payment resumes it.
 An empty entry belongs to a call that has not signed, and has the extension `call` until its network is known.
 The part of an entry's name before the call id is its amount: `m` and minor units, or `x` and significant digits.
-A `call` file of the command line has `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
+A name can have `tCODE_WHOLE_FRACTION` before that: the currency and the amount in major units.
 The `CODE` of an issued currency ends with the last characters of its issuer.
 
 Identical calls are interchangeable, so a retry may resume any abandoned payment. It takes a payment that another call
@@ -86,14 +86,16 @@ def _may_have_amount(path: Path, amount: int) -> bool:
     return not part.startswith(("m", "x")) or part in (f"m{amount}", "x" + str(amount).strip("0"))
 
 
-def _has_other_terms(path: Path, currency: Currency, amount: int) -> bool:
-    """Returns whether `path` is a `call` file whose name states another currency code or amount."""
-    if path.suffix != ".call" or not (tag := path.name.rsplit("-", 2)[0].partition("-t")[2]):
-        return False
+def _has_other_terms(path: Path, terms_tag: str) -> bool:
+    """Returns whether the name of `path` states another currency or amount."""
+    return any(part.startswith("t") and part != terms_tag for part in path.name.split("-")[-3:-2])
+
+
+def _format_terms_tag(currency: Currency, amount: int) -> str:
     whole, fraction = divmod(amount, 10**currency.decimals)
     code, _, issuer = currency.code.upper().partition(":")
     code += issuer[-ISSUER_SUFFIX_LENGTH:]
-    return tag != f"{code}_{whole or ''}_{str(fraction).zfill(currency.decimals).rstrip('0')}"
+    return f"t{code}_{whole or ''}_{str(fraction).zfill(currency.decimals).rstrip('0')}"
 
 
 def _is_permanent(path: Path, default_amount: int) -> bool:
@@ -272,9 +274,9 @@ class PaymentJournal:
         self, sender_key: bytes, infix: str, terms: PaymentTerms, reference: str, is_retry: bool, lock: ExitStack
     ) -> JournalEntry:
         key_prefix, candidates = _format_prefix(sender_key, terms), []
-        currency = self._genesis.get_currency(terms.asset)
+        terms_tag = _format_terms_tag(self._genesis.get_currency(terms.asset), terms.amount)
         for path in self._list_candidates(key_prefix, infix, reference):
-            if _has_other_terms(path, currency, terms.amount) or (not is_retry and _is_permanent(path, terms.amount)):
+            if _has_other_terms(path, terms_tag) or (not is_retry and _is_permanent(path, terms.amount)):
                 continue
             is_abandoned, attempt = self._inspect_entry(path, includes_running=is_retry)
             if attempt:
@@ -290,7 +292,7 @@ class PaymentJournal:
                 continue
             is_reported, is_ambiguous = markers.is_reported(), markers.is_ambiguous(terms.amount)
             candidates.append(_Candidate(path, saved, not is_abandoned, is_reported, is_ambiguous, is_resolved))
-        stem = f"{key_prefix}{infix}m{terms.amount}"
+        stem = f"{key_prefix}{infix}{terms_tag}-m{terms.amount}"
         own_path, unsigned_path = (self._directory / f"{stem}-{secrets.token_hex(8)}.json" for _ in range(2))
         selected = _select_candidate(candidates, terms.amount, own_path, is_retry)
         if selected and not is_retry:
