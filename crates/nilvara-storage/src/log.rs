@@ -86,6 +86,9 @@ pub struct LogState {
     pub reporting: ReportingState,
     #[borsh(skip)]
     pub signing: Option<SigningRecord>,
+    /// A key, and the state without a signature that it has stored since its last signing state, on an untrusted start.
+    #[borsh(skip)]
+    pub unsigned_state: Option<(PublicKey, Vec<u8>)>,
 }
 
 impl LogState {
@@ -93,6 +96,8 @@ impl LogState {
         let mut records = vec![(RecordKind::LogState, encode(self)), (RecordKind::Reporting, encode(&self.reporting))];
         records.extend(self.signers.iter().map(|entry| (RecordKind::Signer, encode(&entry))));
         records.extend(self.signing.iter().map(|record| (RecordKind::Signing, encode(record))));
+        records
+            .extend(self.unsigned_state.is_some().then(|| (RecordKind::UnsignedState, encode(&self.unsigned_state))));
         records
     }
 
@@ -137,6 +142,7 @@ fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry
             ),
             RecordKind::Signer => state.signers.extend([file.decode_extent::<(_, _)>(extent)?]),
             RecordKind::Signing => state.signing = Some(file.decode_extent(extent)?),
+            RecordKind::UnsignedState => state.unsigned_state = file.decode_extent(extent)?,
             RecordKind::Reporting => state.reporting = file.decode_extent(extent)?,
             RecordKind::LegacySigningState => {
                 let (key, signing_state) = file.decode_extent(extent)?;
@@ -192,6 +198,7 @@ pub fn initialize_log(directory: &Path, genesis: &Genesis) -> Result<()> {
         tentative_blocks: BTreeMap::new(),
         signers: BTreeMap::new(),
         signing: None,
+        unsigned_state: None,
         reporting: ReportingState::default(),
     };
     create_segment(directory, SegmentId::FIRST, &state.to_records())
@@ -298,6 +305,14 @@ impl Log {
     pub fn append_signing_record(&mut self, record: &SigningRecord) -> Result<()> {
         self.segment.append_record(RecordKind::Signing, &encode(record))?;
         self.state.signing = Some(record.clone());
+        Ok(())
+    }
+
+    pub fn append_unsigned_state(&mut self, unsigned_state: Option<(PublicKey, Vec<u8>)>) -> Result<()> {
+        if self.state.unsigned_state != unsigned_state {
+            self.segment.append_record(RecordKind::UnsignedState, &encode(&unsigned_state))?;
+            self.state.unsigned_state = unsigned_state;
+        }
         Ok(())
     }
 

@@ -47,6 +47,7 @@ pub enum RecordKind {
     CompactedLogState,
     RecordTable,
     Signing,
+    UnsignedState,
 }
 
 #[cfg(test)]

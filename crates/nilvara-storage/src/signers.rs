@@ -341,6 +341,37 @@ mod tests {
     }
 
     #[test]
+    fn an_unsigned_state_under_wrong_key_settings_leaves_the_signing_state_trusted() {
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+        let mistakes: [(&str, &[u8], &[u8]); 3] =
+            [("other", &[1], &[1]), ("keys", &[2], &[2, 1]), ("keys", &[2, 3], &[2, 1])];
+        for (wrong_name, wrong_seeds, right_seeds) in mistakes {
+            let directory = tempfile::tempdir().unwrap();
+            let open_keys = |name, seeds: &[u8]| {
+                let options = StoreOptions {
+                    previous_key: seeds.get(1).map(|seed| PublicKey([*seed; 32])),
+                    ..Default::default()
+                };
+                let [keys, data] = [name, "data"].map(|name| directory.path().join(name));
+                Store::open_with_key_state(&[keys.clone(), keys], &data, &genesis, &PublicKey([seeds[0]; 32]), options)
+                    .unwrap()
+            };
+            let mut store = open_keys("keys", &[1]).0;
+            store.append_signing_state(&[1]).and_then(|()| store.commit()).unwrap();
+            drop(store);
+            let mut store = open_keys(wrong_name, wrong_seeds).0;
+            store.append_unsigned_state(&[2]).and_then(|()| store.commit()).unwrap();
+            drop(store);
+            for (name, seeds, state, is_trusted) in
+                [(wrong_name, wrong_seeds, 2, false), ("keys", right_seeds, 1, true)]
+            {
+                let recovered = open_keys(name, seeds).1;
+                assert_eq!((recovered.signing_state, recovered.is_disk_trusted), (Some(vec![state]), is_trusted));
+            }
+        }
+    }
+
+    #[test]
     fn an_unrelated_key_has_its_own_signing_state() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path();

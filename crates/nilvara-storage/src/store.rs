@@ -18,7 +18,7 @@ use crate::{
         ARCHIVE_DIRECTORY, DataDirectory, EPOCH_DIRECTORY, HEADER_DIRECTORY, INDEX_DIRECTORY, LOG_DIRECTORY,
         SNAPSHOT_DIRECTORY, read_available_bytes, read_legacy_creation_time_ms, require_available_bytes,
     },
-    first_start::{erase_legacy_mark, erase_marks, preserve_original, write_legacy_mark},
+    first_start::{erase_legacy_mark, erase_marks, is_legacy_new_key, preserve_original, write_legacy_mark},
     identity::{KeyState, LastBlock},
     index::Index,
     index_maintenance::IndexWriter,
@@ -157,9 +157,14 @@ impl Store {
         store.register_keys()?;
         store.restore_last_block()?;
         let (state, signers) = (&store.log.state, &store.signers);
+        let unsigned_state = state.unsigned_state.as_ref().filter(|(owner, _)| owner == key && !signers.is_trusted);
         let recovered = Recovered {
-            signing_state: signers.find_signing_state().cloned(),
-            legacy_signing_state: state.legacy_signing_states.get(key).cloned(),
+            signing_state: unsigned_state.map(|(_, bytes)| bytes).or(signers.find_signing_state()).cloned(),
+            legacy_signing_state: state
+                .legacy_signing_states
+                .get(key)
+                .cloned()
+                .or_else(|| is_legacy_new_key(&store.directory.path, genesis, key).then(Vec::new)),
             is_disk_trusted: signers.is_trusted,
             is_retired: signers.is_retired,
             stored_height,
@@ -268,16 +273,18 @@ impl Store {
             return Ok(());
         }
         self.signers.set_signing_state(signing_state);
+        self.guard_write(|store| store.log.append_unsigned_state(None))?;
         self.append_signer()
     }
 
     /// Like [`Self::append_signing_state`], for a state without a new signature. An untrusted disk stays untrusted.
+    /// The cause may be a wrong setting, so a later trusted start gets the earlier signing state instead.
     pub fn append_unsigned_state(&mut self, signing_state: &[u8]) -> Result<()> {
         if self.signers.is_trusted || self.signers.is_retired {
             return self.append_signing_state(signing_state);
         }
-        self.signers.set_signing_state(signing_state);
-        self.guard_write(|store| store.log.append_signing_record(&store.signers.record))
+        let key = self.signers.key_states[0].0;
+        self.guard_write(|store| store.log.append_unsigned_state(Some((key, signing_state.to_vec()))))
     }
 
     /// Returns the height of the highest block that the node of this retired key has reported final, if that is known.

@@ -213,6 +213,26 @@ mod tests {
     }
 
     #[test]
+    fn a_key_that_9b2e6f3_has_generated_and_never_run_has_an_empty_signing_state_of_a_copy() {
+        /// What `key generate --data-directory` of that release writes. The key starts at offset 13.
+        const NEW_KEY_FILE: [u8; 49] = [
+            6, 32, 0, 0, 0, 0, 0, 0, 0, 114, 15, 101, 108, 32, 204, 15, 206, 44, 186, 206, 240, 253, 226, 91, 72, 222,
+            65, 140, 111, 126, 208, 157, 41, 87, 242, 78, 92, 38, 123, 171, 93, 182, 93, 231, 78, 175, 247, 119, 59,
+        ];
+        let directory = extract_archive("9b2e6f3-boundary");
+        let mut config = NodeConfig::read(&directory.path().join("devnet/nodes/0/node.toml")).unwrap();
+        config.data_directory.set_file_name("new");
+        fs::create_dir(&config.data_directory).unwrap();
+        fs::write(config.data_directory.join("new-key"), NEW_KEY_FILE).unwrap();
+        let (genesis, new_key) =
+            (read_genesis(&config.genesis_file).unwrap(), NEW_KEY_FILE[13..45].try_into().unwrap());
+        for (key, expected) in [([1; 32], None), (new_key, Some(Vec::new()))] {
+            let recovered = open_store(&config, &genesis, &PublicKey(key), StoreOptions::default()).unwrap().1;
+            assert_eq!((recovered.legacy_signing_state, recovered.is_disk_trusted), (expected, false));
+        }
+    }
+
+    #[test]
     fn a_marker_without_a_height_covers_all_and_an_unwritable_one_has_a_fallback() {
         let directory = tempfile::tempdir().unwrap();
         let marker = UpgradeMarker { paths: ["missing/marker", "marker"].map(|name| directory.path().join(name)) };
