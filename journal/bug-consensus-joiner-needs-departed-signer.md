@@ -10,6 +10,8 @@ Listed as a known issue by the fix for lost work.
 
 **Test.** `a_joiner_far_below_the_reference_rate_needs_no_signer_that_has_left`. `an_attacker_that_gained_a_third_in_an_outage_finalizes_neither_side_of_a_partition` covers the boundaries that must stay ambiguous.
 
+On real nodes at 57% of the genesis rate, a joiner stayed `syncing` for 45 s before the fix, and finalized after it (one run each).
+
 **Cost.** A start from a snapshot in a later epoch than the final block reads the epoch proofs of up to 512 windows.
 
 **What remains.** If heights take much longer than `T`, that `f` is too high for boundaries that lack a signer, and the joiner still needs `consensus.reference_hash_rate`. So it does for such

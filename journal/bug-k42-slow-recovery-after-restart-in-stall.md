@@ -8,3 +8,7 @@ Found by the simulator's [random schedules](liveness-check.md#random-schedules-k
 | The running nodes delayed the four heights that restarted ones need before they commit | They skip that wait once a third of the weight has restarted | `nodes_that_restart_far_above_the_committed_block_recover_within_15_seconds` |
 
 **Cost.** More report requests while an excess delay varies, within the same backoff.
+
+**What remains.** Of the ten known schedules, two still exceed 15 s, against seven before: 730,203 with 15.8 s, and 730,493 with 26 s. In the second, no block is prepared for 14 s after the nodes
+have caught up, probably because rule C7 delays an honest one. That rule limits the attacker's weight, and no change of it was tried.
+`nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds` is expected to fail.

@@ -12,6 +12,9 @@ reference rate, which is the documented assumption. That needs 30%, and the rest
 **Tests.** `a_node_with_over_a_tenth_of_the_weight_waits_for_more_votes_than_the_attacker_has`, `the_smallest_signer_waits_for_its_vote_risk`, and
 `a_signer_with_under_a_third_of_the_weight_finalizes_with_the_smallest_quorum`. The simulator's `no-age-wait` also removes rule F3, which would hide the conflict that it must show.
 
+On five real nodes, one with a fifth of the weight finalized 127 blocks of a secret history with 25% of the hash rate before the fix, and none after it (one run each).
+An equivocating attacker with 38% of the weight and hash rate no longer got its fork final on real nodes, so that test's attacker has three times the hash rate.
+
 **Cost.** Networks of four to nine equal nodes stop once the other miners have under 30% of the reference rate, and are slower near that. The signing state has format 4.
 
 ## What remains

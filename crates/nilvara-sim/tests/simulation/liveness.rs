@@ -146,3 +146,24 @@ fn finality_resumes_by_itself_after_a_tenfold_miner_has_stayed_for_a_signer_wind
     assert_eq!([report.conflict_count, report.halt_count], [0; 2]);
     assert!(report.longest_stall_seconds < 60.0, "known issue: a stall of {} s", report.longest_stall_seconds);
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn nodes_that_restart_repeatedly_during_a_long_stall_recover_within_15_seconds() {
+    let faults = [
+        "12007ms restart 0,8,11,7,10,9,4,6,2,5",
+        "12094ms delay 1s",
+        "20414ms crash 6,3,4,11,0,5,1,8,9,10,2,7",
+        "20767ms restart 6,8,3,9 old",
+        "36744ms restart 10,11,9,4,7,5,0,2,3,1,6,8",
+        "45242ms delay 5s",
+        "45567ms delay 5s",
+        "70860ms restart 6,3,9,8 empty",
+        "77965ms heal",
+    ];
+    let mut options = SimulationOptions { seed: 730_493, ..create_honest_options(12, 125, &faults) };
+    (options.parameters.snapshot_interval, options.transfer_rate) = (16, 100);
+    let seconds = run_within_limits(&options).longest_recovery_seconds;
+    assert!(seconds < 40.0, "a recovery of {seconds} s");
+    assert!(seconds <= 15.0, "known issue: a recovery of {seconds} s");
+}
