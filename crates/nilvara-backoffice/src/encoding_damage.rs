@@ -36,6 +36,7 @@ enum Fingerprint {
     /// The bytes in one of `ENCODINGS`. Decoding them with another gives the damaged copy.
     Bytes(Vec<u8>),
     /// The ASCII characters of a Latin text, or of a text in which the others may have been replaced or dropped.
+    /// Also a text with its letters outside Windows-1252 replaced by their base letters.
     Ascii { text: String, is_intact: bool },
 }
 
@@ -69,6 +70,10 @@ impl DamageIndex {
         let mut fingerprints =
             Vec::from_iter((!text.is_empty()).then_some(Fingerprint::Ascii { text, is_intact: is_intact != is_query }));
         if !reference.is_ascii() {
+            let folded: String = composed.chars().map(fold_letter).collect();
+            let is_intact = folded != composed;
+            fingerprints
+                .push(Fingerprint::Ascii { text: normalize_reference(&folded), is_intact: is_intact != is_query });
             let encodings = ENCODINGS.iter().map(|encoding| encoding.encode(&composed));
             let encodings = encodings.filter(|(_, _, is_unmappable)| !is_unmappable).map(|(bytes, _, _)| bytes);
             let decomposed = String::from_iter(reference.nfd()).into_bytes().into();
@@ -83,6 +88,14 @@ impl DamageIndex {
         hashes.dedup();
         hashes
     }
+}
+
+/// Replaces a Latin letter that Windows-1252 lacks with its base letter.
+fn fold_letter(character: char) -> char {
+    let (_, _, is_unmappable) = encoding_rs::WINDOWS_1252.encode(character.encode_utf8(&mut [0; 4]));
+    let stroked = "ŁłĐđĦħı".chars().zip("LlDdHhi".chars()).find(|&(letter, _)| letter == character);
+    let base = stroked.map(|(_, base)| base).or(std::iter::once(character).nfd().next());
+    base.filter(|base| is_unmappable && base.is_ascii_alphabetic()).unwrap_or(character)
 }
 
 /// Matches Latin letters, general punctuation and currency symbols.

@@ -81,6 +81,8 @@ pub struct PaymentFile {
     pub(crate) payments: Vec<Payment>,
     /// By their matching key, one payment per asset.
     pub(crate) indexes: HashMap<PaymentKey, Vec<usize>>,
+    /// By the key that a spreadsheet makes of their long number.
+    pub(crate) truncated_indexes: HashMap<PaymentKey, Vec<usize>>,
     pub(crate) key_indexes: HashMap<IdempotencyKey, usize>,
     pub(crate) damage_index: DamageIndex,
     /// By their text. Validating an address costs more than the rest of a row.
@@ -183,6 +185,9 @@ impl PaymentFile {
             }
             (idempotency_key.lane, Some(idempotency_key.nonce))
         };
+        if let Some(truncated) = key.truncate_digits() {
+            self.truncated_indexes.entry(truncated).or_default().push(index);
+        }
         self.indexes.entry(key).or_default().push(index);
         self.damage_index.insert_payment(&transfer, index);
         let is_unterminated = row.may_be_truncated("reference");

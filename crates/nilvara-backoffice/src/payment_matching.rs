@@ -122,11 +122,17 @@ impl PaymentFile {
             let edited = list_payments(&key).filter(|(_, row)| self.has_same_major_amount(row, transfer));
             matches.extend(edited.map(|(index, _)| (index, Some(difference))));
         }
-        if let Some(key) = key.truncate_digits() {
-            let difference = "with further digits; restore the last digits, which a spreadsheet drops";
-            let truncated =
-                list_payments(&key).filter(|(_, row)| (&row.asset, row.amount) == (&transfer.asset, transfer.amount));
-            matches.extend(truncated.map(|(index, _)| (index, Some(difference))));
+        // A transfer that is itself a row of the file is no copy of another.
+        if matches.iter().all(|(_, difference)| difference.is_some()) {
+            let difference =
+                "with other last digits, which a spreadsheet drops; restore them, list both payments in the file";
+            let copies = key.truncate_digits().and_then(|truncated| self.indexes.get(&truncated));
+            for &index in copies.or(self.truncated_indexes.get(&key)).into_iter().flatten() {
+                let row = &self.payments[index].transfer;
+                if (&row.asset, row.amount) == (&transfer.asset, transfer.amount) {
+                    matches.push((index, Some(difference)));
+                }
+            }
         }
         let difference = "in another text encoding; remove the row";
         matches.extend(self.damage_index.find_payments(transfer).into_iter().map(|index| (index, Some(difference))));

@@ -140,3 +140,19 @@ async fn zero_is_not_the_empty_reference() {
     let lanes: Vec<_> = events.iter().map(|event| event.lane).collect();
     assert_eq!(lanes, [PaymentKey::new(recipient, "").compute_lane()], "the lane is that of earlier releases");
 }
+
+#[tokio::test]
+async fn copy_with_base_letters_or_truncated_digits_is_refused_in_either_order() {
+    let numbers = ["12345678901234500000", "12345678901234567890"];
+    let format_row = |reference| format!("{},USD,1,{reference}\n", derive_address(FIRST_RECIPIENT));
+    for [left, right] in [["Łódź 7", "Lódz 7"], ["červen", "cerven"], numbers] {
+        for [first, second] in [[left, right], [right, left]] {
+            let node = TestNode::start();
+            assert_eq!(pay_rows(&node, &format_row(first)).await, [1, 0, 0]);
+            assert!(get_error(&node, &format_row(second)).await.contains(first));
+            if numbers.contains(&first) {
+                assert_eq!(pay_rows(&node, &numbers.map(format_row).concat()).await, [1, 1, 0]);
+            }
+        }
+    }
+}
