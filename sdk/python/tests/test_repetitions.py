@@ -1,5 +1,6 @@
 """Repeated payments beside other calls, rows of `pay`, stale nodes and a replaced network."""
 
+import multiprocessing
 import os
 import socket
 from collections.abc import Callable
@@ -22,6 +23,7 @@ from nilvara import (
     Transfer,
     UnresolvedError,
     Wallet,
+    _journal,
     _shared_lane,
 )
 from nilvara._operations import NOOP_TAG
@@ -384,3 +386,27 @@ def test_keyed_call_that_waits_behind_a_cancellation_signs_nothing(
     with pytest.raises(InvalidInputError, match=cancellation.id):
         wallet.send_transfer(transfer, idempotency_key="a")
     assert wallet.send_transfer(transfer, idempotency_key="a").is_final
+
+
+@pytest.mark.parametrize(
+    "is_killed",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue"))],
+)
+def test_call_that_ends_after_removing_its_entry_pays_once(devnet: Devnet, client: Client, is_killed: bool) -> None:
+    transfer, remove_call_files = Transfer(create_address(), "USD", 1), _journal._remove_call_files
+
+    def end_call(path: Path) -> None:
+        remove_call_files(path)
+        if is_killed:
+            os._exit(1)
+        raise KeyboardInterrupt
+
+    def send_transfer() -> None:
+        _journal._remove_call_files = end_call
+        Wallet(client, devnet.keys[1], 150).send_transfer(transfer)
+
+    process = multiprocessing.get_context("fork").Process(target=send_transfer)
+    process.start()
+    process.join()
+    Wallet(client, devnet.keys[1], 150).send_transfer(transfer, is_retry=True)
+    assert client.get_balances(transfer.recipient)["USD"] == 1

@@ -169,6 +169,8 @@ class JournalEntry:
     amount: int
     # Whether another call has reported the outcome of `transaction`.
     is_reported: bool = False
+    # Whether this call has begun to remove the last record of `transaction`.
+    is_removed: bool = False
 
 
 class PaymentJournal:
@@ -238,9 +240,18 @@ class PaymentJournal:
             entry.lock.close()
             markers.withdraw_retry()
             if not markers.has_retry(entry.amount):
+                entry.is_removed = not markers.is_reported()
                 _remove_call_files(entry.path)
             elif entry.transaction:
                 markers.mark_reported()
+
+    def restore_entry(self, entry: JournalEntry) -> None:
+        """Undoes `remove_entry`. Renames a complete file, because the interrupted call may still hold the lock."""
+        if entry.is_removed and entry.transaction:
+            temporary_path = entry.path.with_suffix(".restored")
+            with temporary_path.open("wb", buffering=0) as file:
+                self._write_durably(file, entry.transaction)
+            temporary_path.replace(entry.path)
 
     def find_attempt(self, transaction_id: str) -> tuple[Transaction, list[PaymentTerms]] | None:
         """Returns the saved transaction of this network with the digest of this id. Skips unreadable entries."""

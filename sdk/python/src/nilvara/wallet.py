@@ -110,21 +110,30 @@ class Wallet:
         if idempotency_key is not None:
             outcome = settle_payment(LaneCursor(self._lane_index, transfer, *hash_idempotency_key(idempotency_key)))
         else:
-            with self._journal.claim_entry(self._key.account_key, terms, transfer.reference, is_retry) as entry:
-                start_height, transaction = 0, entry.transaction
-                if entry.is_reported and not is_retry:
-                    start_height = MAX_U64
-                elif entry.transaction and not is_retry:
-                    with _mark_unresolved(entry.transaction):
-                        start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
-                try:
-                    outcome = settle_payment(None, transaction, partial(self._journal.save_transaction, entry))
-                except ReferenceReuseError:
+            entry = None
+            try:
+                with self._journal.claim_entry(self._key.account_key, terms, transfer.reference, is_retry) as entry:
+                    start_height, transaction = 0, entry.transaction
+                    if entry.is_reported and not is_retry:
+                        start_height = MAX_U64
+                    elif entry.transaction and not is_retry:
+                        with _mark_unresolved(entry.transaction):
+                            start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
+                    try:
+                        outcome = settle_payment(None, transaction, partial(self._journal.save_transaction, entry))
+                    except ReferenceReuseError:
+                        self._journal.remove_entry(entry)
+                        raise
+                    if outcome.is_final and outcome.position and outcome.position.height <= start_height:
+                        raise AlreadyPaidError(outcome)
                     self._journal.remove_entry(entry)
-                    raise
-                if outcome.is_final and outcome.position and outcome.position.height <= start_height:
-                    raise AlreadyPaidError(outcome)
-                self._journal.remove_entry(entry)
+                if outcome.is_final:
+                    return outcome
+            except BaseException as error:
+                # A signal handler can raise at any point up to the return.
+                if entry and not isinstance(error, ReferenceReuseError):
+                    self._journal.restore_entry(entry)
+                raise
         if not outcome.is_final:
             raise RejectedError(outcome)
         return outcome
