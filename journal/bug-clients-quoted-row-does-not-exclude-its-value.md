@@ -18,6 +18,7 @@ earlier releases. Journal entries keep their names.
 
 **Rows of `c5a38ba`.** Such a row is in the lane of its exact spelling. A keyed transfer therefore also reads the lanes of `="REFERENCE"` and
 `"REFERENCE"`, which doubles its reads: `keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release`, and its Python equivalent.
+At 50 keyed payments per second on real nodes and a busy machine, the median was 2.3 s and p99 3.9 to 4.0 s, in three alternating runs with and without them.
 
 **Remains.** `123` does not determine the lane of `="00123"`. Zeros, spaces and apostrophes inside the quotation marks give more spellings than
 there are lanes, and no node indexes references. An exact check would read the sender's whole history in every keyed `transfer`, 256 times as

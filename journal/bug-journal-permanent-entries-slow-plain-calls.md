@@ -8,7 +8,7 @@ Found on real processes by an independent, model-run test of the payment journal
 
 **Fix.** In both SDKs, a plain call recognizes a permanent entry by its name and two markers, and skips it.
 
-**Test.** `test_plain_call_skips_permanent_entries`.
+**Test.** `test_plain_call_skips_permanent_entries`, `plain_call_does_not_open_permanent_entries`.
 
 **Cost.** Two `stat` calls per permanent entry. The entries stay, because the journal cannot tell whether a caller has read
 an outcome, and retries still read them.
