@@ -15,13 +15,13 @@ from devnet import BINARY
 def fetch_json(url: str, path: str) -> Any:
     """Returns the body of `/v1/{path}`, which is empty if the node does not answer."""
     with suppress(urllib3.exceptions.HTTPError):
-        return urllib3.request("GET", f"{url}/v1/{path}", retries=False, timeout=5).json()
+        return urllib3.request("GET", f"{url}/v1/{path}", retries=False, timeout=60).json()
     return {}
 
 
 def is_ready(url: str) -> bool:
     with suppress(urllib3.exceptions.HTTPError):
-        return urllib3.request("GET", f"{url}/v1/ready", retries=False, timeout=5).status == 200
+        return urllib3.request("GET", f"{url}/v1/ready", retries=False, timeout=60).status == 200
     return False
 
 

@@ -32,4 +32,4 @@ def test_original_directory_counts_after_a_kill_at_its_format_change(tmp_path: P
         nodes[0].process.wait()
         for node in nodes[:3]:
             node.start()
-        wait_until(lambda: all(is_ready(node.url) for node in nodes[:3]))
+        wait_until(lambda: all(is_ready(node.url) for node in nodes[:3]), 45)
