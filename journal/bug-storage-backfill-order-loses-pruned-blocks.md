@@ -17,5 +17,15 @@ Rejected: a holder that postpones pruning while it serves. Any peer could then f
 **Cost.** One more request per 128 heights, repeated after a restart: 3 minutes for a gap of a day at 2.5 heights per second and 100 ms
 per request (computed). The newest missed blocks arrive last. A peer that alone claims the oldest blocks and serves them slowly delays the rest.
 
-**Limit.** Blocks that the holder prunes before their request arrives, as during the download of the headers, stay missing.
-`backfill_fetches_blocks_that_their_only_holder_prunes_during_the_header_download` is the expected failure.
+## Blocks pruned during the header download
+
+The headers still came first, and the holder pruned meanwhile. Now the blocks come first. Up to 64 ranges wait in temporary files, and
+become readable once the headers have reached them. The headers start after four ranges, and may come from peers that have pruned their blocks.
+
+Rejected: linking a range to the stored proof of its epoch. Leaked keys can forge an intermediate epoch proof that still leads to the true history.
+
+**Test.** `backfill_fetches_blocks_that_their_only_holder_prunes_during_the_header_download` was the expected failure.
+
+**Cost.** A restart discards the staged ranges. A peer with a certified false branch wastes up to 64 downloads.
+
+**Limit.** A block that every peer prunes before the node has caught up, or faster than its link delivers, stays missing.

@@ -229,7 +229,7 @@ pub fn run_node(
         network: network.clone(),
         synchronizer: Synchronizer::new(sync_setup),
         runtime: runtime.handle().clone(),
-        archive_writer: None,
+        archive_writers: Default::default(),
         engine_tasks,
     };
     spawn_worker("sync", &failures, move || {

@@ -1,11 +1,12 @@
 //! The thread that drives sync. It verifies downloaded blocks, which must not delay the engine.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use crossbeam_channel::Receiver;
 use nilvara_core::sync::{SyncEffect, SyncInput, SyncProgress, Synchronizer};
 use nilvara_network::Network;
 use nilvara_storage::ArchiveWriter;
+use nilvara_types::CommittedBatch;
 use tokio::runtime::Handle;
 
 use crate::{
@@ -23,8 +24,8 @@ pub struct SyncWorker {
     pub synchronizer: Synchronizer,
     /// Awaits the responses.
     pub runtime: Handle,
-    /// Of the range that a backfill is delivering.
-    pub archive_writer: Option<ArchiveWriter>,
+    /// By last height, of the ranges that a backfill has not ended.
+    pub archive_writers: BTreeMap<u64, ArchiveWriter>,
     /// These start the engine and pass it the stored tentative blocks, once the history contains `consensus.checkpoint`.
     pub engine_tasks: Vec<ConsensusTask>,
 }
@@ -75,14 +76,21 @@ impl SyncWorker {
             SyncEffect::InstallSnapshot(snapshot) => context.send_to_storage(StorageTask::InstallSnapshot(snapshot)),
             SyncEffect::ArchiveBatch { heights, batch } => {
                 let is_first = batch.blocks[0].0.block.height() == *heights.start();
-                let writer = self.archive_writer.take().filter(|_| !is_first).map(Ok);
+                let writer = self.archive_writers.remove(heights.end()).filter(|_| !is_first).map(Ok);
                 let writer =
                     writer.or_else(|| is_first.then(|| ArchiveWriter::new(context.store.clone(), heights.clone())));
-                match writer.map(|writer| writer?.append_batch(batch)) {
-                    Some(Ok(None)) => tracing::info!(?heights, "fetched old blocks"),
-                    Some(Ok(writer)) => self.archive_writer = writer,
+                let stage_blocks = |mut writer: ArchiveWriter| writer.stage_blocks(&batch).map(|_| writer);
+                match writer.map(|writer| stage_blocks(writer?)) {
+                    Some(Ok(writer)) => drop(self.archive_writers.insert(*heights.end(), writer)),
                     Some(Err(error)) => tracing::warn!(?heights, %error, "cannot store old blocks"),
                     None => {}
+                }
+            }
+            SyncEffect::EndArchiveRange { last_height, proof } => {
+                let Some((writer, proof)) = self.archive_writers.remove(&last_height).zip(proof) else { return };
+                match writer.append_batch(CommittedBatch { blocks: Vec::new(), proof: *proof, next_table: None }) {
+                    Ok(_) => tracing::info!(last_height, "fetched old blocks"),
+                    Err(error) => tracing::warn!(last_height, %error, "cannot store old blocks"),
                 }
             }
             SyncEffect::RepairEpochProof(proof) => match context.store.repair_epoch_proof(&proof) {

@@ -5,7 +5,7 @@
 
 use std::ops::RangeInclusive;
 
-use nilvara_types::{BlockRisk, CommittedBatch, encode};
+use nilvara_types::{BlockRisk, CommittedBatch, FinalityProof, encode};
 
 use crate::{
     Result, StorageError, StoreReader,
@@ -120,6 +120,11 @@ impl ArchiveWriter {
 
     /// Appends the next verified blocks. Returns the writer, or `None` once the segment is durable, indexed and readable.
     pub fn append_batch(mut self, batch: CommittedBatch) -> Result<Option<Self>> {
+        if self.stage_blocks(&batch)? { self.commit_segment(batch.proof).map(|()| None) } else { Ok(Some(self)) }
+    }
+
+    /// Writes the next blocks without making them readable. Returns whether the segment has all its blocks.
+    pub fn stage_blocks(&mut self, batch: &CommittedBatch) -> Result<bool> {
         let (segment, writer) = (self.segment, &mut self.file.writer);
         let mut heights = segment.first_height + self.blocks.len() as u64..=segment.number;
         let last_old_height = self.reader.get_last_old_height();
@@ -132,10 +137,12 @@ impl ArchiveWriter {
             let location = Location { segment, extent: writer.append_record(RecordKind::Block, &content)? };
             self.blocks.push((StoredBlock { layout, location }, *risk));
         }
-        if !heights.is_empty() {
-            return Ok(Some(self));
-        }
-        let record = encode(&FinalizationRecord { blocks: Vec::new(), proof: batch.proof });
+        Ok(heights.is_empty())
+    }
+
+    fn commit_segment(mut self, proof: FinalityProof) -> Result<()> {
+        let (segment, writer) = (self.segment, &mut self.file.writer);
+        let record = encode(&FinalizationRecord { blocks: Vec::new(), proof });
         let finalization = Location { segment, extent: writer.append_record(RecordKind::Finalization, &record)? };
         self.file.commit()?;
         let create_entry = |(block, risk)| HeightEntry { block, risk, finalization, proven_height: segment.number };
@@ -146,6 +153,6 @@ impl ArchiveWriter {
         self.reader.publish_archived_segment(segment)?;
         history.damaged_heights.lock().retain(|height| !(segment.first_height..=segment.number).contains(height));
         history.extend_contiguous_heights();
-        Ok(None)
+        Ok(())
     }
 }

@@ -1,28 +1,30 @@
 //! Fetches old blocks that the history lacks or holds damaged. They are verified like all others, and not executed.
 //!
-//! Peers prune oldest first, so a gap above held blocks is filled in that order. Headers first link each range to the blocks
-//! above the gap, because leaked keys of an old epoch can certify another branch.
+//! Peers prune oldest first, so a gap above held blocks is filled in that order. Such a range is staged until headers link it to the
+//! blocks above the gap, because leaked keys of an old epoch can certify another branch.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::RangeInclusive,
-    task::{Poll, ready},
+    task::Poll,
     time::Duration,
 };
 
-use anyhow::ensure;
-use nilvara_types::{BackfillState, Hash};
+use nilvara_types::{BackfillState, FinalityProof, Hash};
 
 use super::{
     SyncEffect, SyncSetup,
-    downloader::{Downloader, Source},
-    history::{History, read_checkpoint, read_hash},
-    protocol::{Item, MAX_PROOF_HEIGHTS},
+    ancestor_hashes::AncestorHashes,
+    downloader::Downloader,
+    history::{History, read_hash},
     replay::{Replay, ReplayOutput},
-    verification::verify_proof,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The ranges that peers prune next, which do not share the link with the download of the headers.
+const URGENT_RANGE_COUNT: usize = 4;
+/// Each is an open file.
+const MAX_STAGED_RANGE_COUNT: usize = 64;
 
 #[derive(Default)]
 pub struct Backfill {
@@ -37,8 +39,12 @@ pub struct Backfill {
     is_oldest_first: bool,
     /// Such jobs that have failed since the last complete one.
     oldest_failure_count: usize,
-    /// By height, the hashes of ancestors of the stored block.
-    ancestor_hashes: BTreeMap<u64, Hash>,
+    ancestor_hashes: AncestorHashes,
+    /// By last height, the proofs of the complete ranges that headers have not yet linked to the stored block.
+    staged_ranges: BTreeMap<u64, FinalityProof>,
+    /// Whether the urgent ranges are staged.
+    fetches_headers: bool,
+    header_retry_time: Duration,
     /// The result of the last search.
     pub state: BackfillState,
 }
@@ -50,6 +56,7 @@ fn read_own_hash(setup: &SyncSetup, history: &dyn History, height: u64) -> Optio
 impl Backfill {
     pub fn poll_blocks(&mut self, setup: &SyncSetup, history: &dyn History, downloader: &mut Downloader) {
         let now = downloader.now;
+        self.poll_staged_ranges(setup, downloader);
         if self.job.is_none() && now >= self.resume_time {
             self.resume_time = now + RETRY_INTERVAL;
             let missing_heights = history.take_missing_heights();
@@ -64,34 +71,42 @@ impl Backfill {
             let oldest_heights =
                 newest_heights.and_then(|heights| self.select_oldest_heights(setup, history, downloader, heights));
             self.is_oldest_first = oldest_heights.is_some();
+            self.fetches_headers |= !self.is_oldest_first;
             let heights = oldest_heights.or(heights);
+            // A damaged block can lie in a staged range.
+            if let Some(last_height) = heights.as_ref().map(|heights| *heights.end())
+                && self.staged_ranges.remove(&last_height).is_some()
+            {
+                downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof: None });
+            }
             self.job =
                 heights.and_then(|heights| Some((heights.clone(), Replay::for_heights(setup, history, heights)?, now)));
-        }
-        if let Some(last_height) = self.job.as_ref().map(|(heights, ..)| *heights.end())
-            && self.is_oldest_first
-            && !self.ancestor_hashes.contains_key(&last_height)
-        {
-            match self.poll_ancestor_hash(setup, history, downloader, last_height) {
-                Poll::Pending => return,
-                Poll::Ready(true) => self.job.iter_mut().for_each(|(.., start_time)| *start_time = now),
-                Poll::Ready(false) => self.record_failure(now),
-            }
         }
         while let Some((heights, replay, start_time)) = &mut self.job
             && let Poll::Ready(output) = replay.poll_output(setup, history, downloader, true)
         {
             let last_height = *heights.end();
-            let ancestor_hash = self.ancestor_hashes.get(&last_height).copied();
-            let own_hash = ancestor_hash.or_else(|| read_own_hash(setup, history, last_height));
+            let ancestor_hash = self.ancestor_hashes.0.get(&last_height).copied();
+            let own_hash =
+                ancestor_hash.or_else(|| read_own_hash(setup, history, last_height).filter(|_| !self.is_oldest_first));
             match output {
                 ReplayOutput::Batch(batch)
                     if replay.proven_height == last_height
                         && own_hash.is_none_or(|hash| Some(hash) == replay.proven_hash) =>
                 {
-                    let is_complete = batch.proof.headers[0].height == last_height;
+                    let last_proof = (batch.proof.headers[0].height == last_height).then(|| batch.proof.clone());
+                    let first_block = &batch.blocks[0].0.block;
+                    if own_hash.is_some() && self.staged_ranges.contains_key(&(first_block.height() - 1)) {
+                        self.ancestor_hashes.0.insert(first_block.height() - 1, first_block.parent());
+                    }
                     downloader.effects.push(SyncEffect::ArchiveBatch { heights: heights.clone(), batch });
-                    if is_complete {
+                    if let Some(proof) = last_proof {
+                        if self.is_oldest_first && own_hash.is_none() {
+                            self.staged_ranges.insert(last_height, proof);
+                        } else {
+                            let proof = Some(proof.into());
+                            downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof });
+                        }
                         (self.failure_count, self.completed_heights) = (0, Some(heights.clone()));
                         if std::mem::take(&mut self.is_oldest_first) {
                             self.oldest_failure_count = 0;
@@ -100,9 +115,35 @@ impl Backfill {
                         (self.resume_time, self.job) = (now + (now - *start_time), None);
                     }
                 }
-                _ => self.record_failure(now),
+                _ => {
+                    downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof: None });
+                    self.record_failure(now);
+                }
             }
         }
+    }
+
+    /// Stores or discards each staged range once the headers have reached it.
+    fn poll_staged_ranges(&mut self, setup: &SyncSetup, downloader: &mut Downloader) {
+        let now = downloader.now;
+        self.fetches_headers |= self.staged_ranges.len() >= URGENT_RANGE_COUNT;
+        while let Some(entry) = self.staged_ranges.last_entry()
+            && (self.fetches_headers && now >= self.header_retry_time
+                || self.ancestor_hashes.0.contains_key(entry.key()))
+            && let Poll::Ready(hash) = self.ancestor_hashes.poll_hash(setup, downloader, *entry.key())
+        {
+            let Some(hash) = hash else {
+                self.header_retry_time = now + RETRY_INTERVAL;
+                break;
+            };
+            let (last_height, proof) = entry.remove_entry();
+            let proof = (proof.headers[0].compute_hash() == hash).then(|| proof.into());
+            self.oldest_failure_count += usize::from(proof.is_none());
+            downloader.effects.push(SyncEffect::EndArchiveRange { last_height, proof });
+            // The next search must see the driver's write.
+            self.resume_time = self.resume_time.max(now + Duration::from_millis(1));
+        }
+        self.fetches_headers &= !self.staged_ranges.is_empty();
     }
 
     fn record_failure(&mut self, now: Duration) {
@@ -114,8 +155,8 @@ impl Backfill {
         }
     }
 
-    /// Returns the oldest missing heights that a peer claims, if they lie below `newest_heights` and those end the last gap.
-    /// Each failure selects the next claim.
+    /// Returns the oldest missing heights that are not staged and that a peer claims, if they lie below `newest_heights`
+    /// and those end the last gap. Each failure selects the next claim.
     fn select_oldest_heights(
         &mut self,
         setup: &SyncSetup,
@@ -127,39 +168,13 @@ impl Backfill {
         let holders = downloader.sources.values().filter(|source| source.status.holds_block(gap_height));
         let starts = BTreeSet::from_iter(holders.map(|source| source.status.first_height));
         let start = *starts.iter().nth(self.oldest_failure_count.checked_rem(starts.len())?)?;
-        let heights =
-            history.find_oldest_missing_heights(start).filter(|heights| heights.end() < newest_heights.start())?;
-        self.ancestor_hashes.insert(gap_height, read_own_hash(setup, history, gap_height)?);
-        Some(heights)
-    }
-
-    /// Follows headers down from the nearest known ancestor. Yields whether `ancestor_hashes` has `height`.
-    fn poll_ancestor_hash(
-        &mut self,
-        setup: &SyncSetup,
-        history: &dyn History,
-        downloader: &mut Downloader,
-        height: u64,
-    ) -> Poll<bool> {
-        let epoch_length = setup.genesis.parameters.epoch_length;
-        while let Some((&last_height, &expected_hash)) = self.ancestor_hashes.range(height..).next()
-            && last_height > height
-            && let Some(checkpoint) = read_checkpoint(&setup.genesis, history, (last_height - 1) / epoch_length)
-        {
-            let first_height = (last_height - (last_height - 1) % epoch_length % MAX_PROOF_HEIGHTS).max(height + 1);
-            let get_priority = |Source { status, .. }: &Source| {
-                (status.holds_block(first_height) && status.holds_block(last_height)).then_some(())
-            };
-            let polled = downloader.poll_item(Item::Proof { first_height, last_height }, get_priority, |bytes, _| {
-                let headers = verify_proof(&*setup.keyring, &checkpoint, first_height, bytes)?.headers;
-                let hash = headers.get((last_height - first_height) as usize).map(|header| header.compute_hash());
-                ensure!(hash == Some(expected_hash), "the proof lacks block {expected_hash} at height {last_height}");
-                Ok(headers[0].parent)
-            });
-            let Some(parent) = ready!(polled) else { break };
-            self.ancestor_hashes.insert(first_height - 1, parent);
+        let mut heights = history.find_oldest_missing_heights(start)?;
+        while self.staged_ranges.contains_key(heights.end()) {
+            heights = history.find_oldest_missing_heights(heights.end() + 1)?;
         }
-        Poll::Ready(self.ancestor_hashes.contains_key(&height))
+        (heights.end() < newest_heights.start() && self.staged_ranges.len() < MAX_STAGED_RANGE_COUNT).then_some(())?;
+        self.ancestor_hashes.0.insert(gap_height, read_own_hash(setup, history, gap_height)?);
+        Some(heights)
     }
 
     /// Starts `heights` of a gap where some peer's history starts, if that is higher. A peer's claim may be false, so each

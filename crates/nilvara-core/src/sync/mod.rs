@@ -3,6 +3,7 @@
 //! Every byte is checked against a commit certificate before it is stored, so a malicious or stalled peer costs only
 //! time, and no rule of a block version is needed. The engine fetches recent blocks by itself.
 
+mod ancestor_hashes;
 mod ancestry;
 mod backfill;
 mod downloader;
@@ -26,7 +27,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 pub use history::{History, find_conflict, read_checkpoint};
 use nilvara_consensus::{Input, Keyring};
-use nilvara_types::{Certificate, CommittedBatch, EpochProof, Genesis, Hash, PeerId};
+use nilvara_types::{Certificate, CommittedBatch, EpochProof, FinalityProof, Genesis, Hash, PeerId};
 pub use protocol::{Item, Piece, Request};
 pub use server::answer_request;
 pub use snapshot::VerifiedSnapshot;
@@ -93,11 +94,15 @@ pub enum SyncEffect {
     /// last stored block.
     InstallSnapshot(Box<VerifiedSnapshot>),
     /// The next blocks of `heights`, which are the end of a result of [`History::take_missing_heights`].
-    /// The driver writes them before its next
-    /// poll, without an answer. A batch that starts at the first of `heights` abandons any incomplete range.
+    /// The driver writes them to a temporary file before its next poll, without an answer.
     ArchiveBatch {
         heights: RangeInclusive<u64>,
         batch: CommittedBatch,
+    },
+    /// Makes the range that ends at `last_height` part of the history, or discards its blocks if `proof` is `None`.
+    EndArchiveRange {
+        last_height: u64,
+        proof: Option<Box<FinalityProof>>,
     },
     /// Replaces the proof of one of [`History::list_damaged_epochs`], like `ArchiveBatch` without an answer.
     RepairEpochProof(Box<EpochProof>),

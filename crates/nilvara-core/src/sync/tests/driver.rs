@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use nilvara_consensus::{Conflict, Input};
-use nilvara_types::{EpochProof, FinalityProof, PeerId};
+use nilvara_types::{EpochProof, ExecutedBlock, FinalityProof, PeerId};
 
 use crate::sync::{
     test_history::{TestHistory, create_key},
@@ -41,6 +41,8 @@ pub struct Driver<'a> {
     /// By arrival time and request id.
     responses: BTreeMap<(Duration, u64), Option<Vec<u8>>>,
     link_idle_time: Duration,
+    /// By the last height of their range.
+    staged_blocks: BTreeMap<u64, Vec<ExecutedBlock>>,
 }
 
 impl<'a> Driver<'a> {
@@ -65,6 +67,7 @@ impl<'a> Driver<'a> {
             peers,
             responses: BTreeMap::new(),
             link_idle_time: now,
+            staged_blocks: BTreeMap::new(),
         }
     }
 
@@ -126,10 +129,14 @@ impl<'a> Driver<'a> {
                     self.synchronizer.handle_input(self.now, SyncInput::Applied);
                 }
             }
-            SyncEffect::ArchiveBatch { batch, .. } => {
-                history
-                    .blocks
-                    .extend(batch.blocks.into_iter().map(|(executed, _)| (executed.block.height(), executed)));
+            SyncEffect::ArchiveBatch { heights, batch } => {
+                let blocks = self.staged_blocks.entry(*heights.end()).or_default();
+                assert_eq!(batch.blocks[0].0.block.height(), heights.start() + blocks.len() as u64);
+                blocks.extend(batch.blocks.into_iter().map(|(executed, _)| executed));
+            }
+            SyncEffect::EndArchiveRange { last_height, proof } => {
+                let blocks = self.staged_blocks.remove(&last_height).filter(|_| proof.is_some());
+                history.blocks.extend(blocks.into_iter().flatten().map(|executed| (executed.block.height(), executed)));
             }
             SyncEffect::RepairEpochProof(proof) => {
                 let epoch = proof.finality.certificate.statement.epoch;

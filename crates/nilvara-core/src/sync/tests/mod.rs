@@ -355,11 +355,8 @@ fn backfill_fetches_the_oldest_missed_blocks_before_their_only_holder_prunes_the
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn backfill_fetches_blocks_that_their_only_holder_prunes_during_the_header_download() {
-    let first_height = backfill_from_pruning_holder(3, |item| matches!(item, Item::Proof { .. }));
-    assert!(first_height <= 60, "first_height is {first_height}");
-    assert_eq!(first_height, 1, "known issue");
+    assert_eq!(backfill_from_pruning_holder(3, |item| matches!(item, Item::Proof { .. })), 1);
 }
 
 #[test]
