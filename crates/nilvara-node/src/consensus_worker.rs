@@ -43,6 +43,10 @@ pub enum ConsensusTask {
     BlocksDiscarded(usize),
     /// The evidence of a conflict is durable.
     ConflictStored,
+    /// The stored block is an ancestor of `consensus.checkpoint`, which the node has yet to reach.
+    ResolveConflict {
+        checkpoint_height: u64,
+    },
     /// Gives a disk without a signing state its identity, unless an engine has started.
     AssignDiskIdentity,
     /// Starts the first engine at the base of an upgrade, unless a later snapshot has started one.
@@ -145,7 +149,10 @@ impl ConsensusWorker {
             ConsensusTask::Input(Input::Conflict(conflict)) if self.core.engine().is_none() => {
                 self.record_conflict(conflict);
             }
-            ConsensusTask::ConflictStored => (self.is_conflict_stored, self.next_status_time) = (true, Duration::ZERO),
+            ConsensusTask::ConflictStored => {
+                (self.is_conflict_stored, self.next_status_time) = (self.launcher.conflict.is_some(), Duration::ZERO)
+            }
+            ConsensusTask::ResolveConflict { checkpoint_height } => self.resolve_conflict(checkpoint_height),
             ConsensusTask::Input(Input::PayloadChecked { block, .. }) if self.discarded_blocks.contains(&block) => {}
             ConsensusTask::BlocksDiscarded(block_count) => drop(self.discarded_blocks.drain(..block_count)),
             ConsensusTask::Input(input) => self.core.handle_input(now, input),
@@ -275,6 +282,17 @@ impl ConsensusWorker {
             // The storage queue may be full, so the outcomes are withdrawn first.
             self.publish_status(self.context.read_clocks());
             self.context.send_to_storage(StorageTask::StoreConflict(conflict));
+        }
+    }
+
+    fn resolve_conflict(&mut self, checkpoint_height: u64) {
+        let epoch = checkpoint_height / self.context.genesis.parameters.epoch_length;
+        let is_overridden =
+            |conflict: &mut Conflict| conflict.evidence.iter().any(|certificate| certificate.statement.epoch < epoch);
+        if self.core.engine().is_none() && self.launcher.conflict.take_if(is_overridden).is_some() {
+            tracing::warn!(checkpoint_height, "the stored blocks lead to consensus.checkpoint, which ends the halt");
+            self.is_conflict_stored = false;
+            self.context.send_to_storage(StorageTask::ResolveConflict);
         }
     }
 

@@ -169,6 +169,7 @@ pub fn run_node(
     let sync_setup = SyncSetup {
         required_boundary: config.consensus.checkpoint,
         replays_history: config.storage.replay_history,
+        is_halted: recovered.conflict.is_some(),
         ..SyncSetup::new(genesis.clone(), setup.keyring.clone())
     };
     let upgrade = (!has_current_rules(&genesis, state.chain_snapshot.as_ref()))

@@ -43,6 +43,7 @@ pub enum StorageTask {
     },
     InstallSnapshot(Box<VerifiedSnapshot>),
     StoreConflict(Conflict),
+    ResolveConflict,
     /// Reports a lower `vote_risk` once the earlier tasks are durable.
     LowerRisk {
         height: u64,
@@ -111,6 +112,10 @@ impl StorageWorker {
                 self.store.commit()?;
                 tracing::warn!("the halt at height {} is stored, and survives a restart", conflict.height);
                 self.context.send_to_consensus(ConsensusTask::ConflictStored);
+            }
+            StorageTask::ResolveConflict => {
+                self.store.append_conflict_resolution()?;
+                self.store.commit()?;
             }
             StorageTask::LowerRisk { height, vote_risk } => {
                 self.store.commit()?;

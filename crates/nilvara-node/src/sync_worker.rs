@@ -97,6 +97,9 @@ impl SyncWorker {
                 Ok(()) => tracing::info!(epoch = proof.finality.certificate.statement.epoch, "replaced an epoch proof"),
                 Err(error) => tracing::warn!(%error, "cannot replace an epoch proof"),
             },
+            SyncEffect::ResolveConflict { checkpoint_height } => {
+                context.send_to_consensus(ConsensusTask::ResolveConflict { checkpoint_height })
+            }
             SyncEffect::StartEngine => self.engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task)),
             SyncEffect::Engine(input) => context.send_input(input),
         }

@@ -64,6 +64,7 @@ pub struct ReportingState {
     /// The height and hash of the last reported block, if later blocks are committed.
     pub lagging_block: Option<(u64, Hash)>,
     /// The lowest height that the conflict of [`LogState::evidence`] may touch, or 0 if that is unknown.
+    /// `u64::MAX` once a checkpoint has resolved the conflict.
     pub conflict_height: u64,
 }
 

@@ -170,7 +170,11 @@ impl Store {
             stored_height,
             final_block: state.get_reported_block(),
             tentative_blocks: store.log.read_tentative_blocks()?,
-            conflict: state.evidence.clone().map(|evidence| (evidence, state.reporting.conflict_height.max(1))),
+            conflict: state
+                .evidence
+                .clone()
+                .filter(|_| state.reporting.conflict_height < u64::MAX)
+                .map(|evidence| (evidence, state.reporting.conflict_height.max(1))),
         };
         Ok((store, recovered))
     }
@@ -339,6 +343,12 @@ impl Store {
             store.signers.prepare_markers()?;
             store.log.append_signing_record(&store.signers.record)
         })
+    }
+
+    /// Ends the halt of the stored conflict. Its evidence stays until another conflict replaces it.
+    pub fn append_conflict_resolution(&mut self) -> Result<()> {
+        let reporting = ReportingState { conflict_height: u64::MAX, ..self.log.state.reporting };
+        self.guard_write(|store| store.log.append_reporting_state(reporting))
     }
 
     /// Appends two conflicting certificates and the lowest height that they may touch, unless a stored conflict is as low.

@@ -43,11 +43,13 @@ pub struct SyncSetup {
     pub required_boundary: Option<Hash>,
     /// Whether an empty node replays every block instead of starting at a snapshot.
     pub replays_history: bool,
+    /// Whether the node has started with the evidence of a conflict.
+    pub is_halted: bool,
 }
 
 impl SyncSetup {
     pub fn new(genesis: Arc<Genesis>, keyring: Arc<dyn Keyring>) -> Self {
-        Self { genesis, keyring, required_boundary: None, replays_history: false }
+        Self { genesis, keyring, required_boundary: None, replays_history: false, is_halted: false }
     }
 
     /// Returns the height of `required_boundary`, or 0 without one. While `history` lacks it, returns `None`, and the
@@ -106,6 +108,11 @@ pub enum SyncEffect {
     },
     /// Replaces the proof of one of [`History::list_damaged_epochs`], like `ArchiveBatch` without an answer.
     RepairEpochProof(Box<EpochProof>),
+    /// Headers have led from `required_boundary`, which is at this height, to the stored block. So the driver ends a halt
+    /// whose certificates lie at or below it. No engine has run yet.
+    ResolveConflict {
+        checkpoint_height: u64,
+    },
     /// A replay or a repair has supplied `required_boundary`, so the driver starts the engine that it has withheld.
     StartEngine,
     /// An `Input::Syncing` or an `Input::Conflict`.

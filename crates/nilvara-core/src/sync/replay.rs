@@ -15,6 +15,7 @@ use nilvara_types::{
 
 use super::{
     SyncSetup,
+    ancestor_hashes::AncestorHashes,
     downloader::{Downloader, MAX_CONCURRENT_FETCHES, Source},
     history::{History, find_conflict, read_checkpoint, read_hash},
     protocol::{Item, MAX_PROOF_HEIGHTS},
@@ -59,6 +60,8 @@ pub struct Replay {
     pub proven_hash: Option<Hash>,
     /// While present, one block at a time is fetched, and only from this peer.
     pub probed_peer: Option<PeerId>,
+    /// Each range ends at the next of these, so that no block of another branch is stored below the highest.
+    pub required_hashes: AncestorHashes,
     /// The last height of a backfill. `None` follows the peers that are ahead.
     max_height: Option<u64>,
     /// Of the epoch that contains the height after `proven_height`.
@@ -83,6 +86,7 @@ impl Replay {
             proven_hash: read_hash(&setup.genesis, history, height),
             checkpoint: read_checkpoint(&setup.genesis, history, height / setup.genesis.parameters.epoch_length)?,
             probed_peer: None,
+            required_hashes: AncestorHashes::default(),
             max_height: None,
             next_proof: None,
             is_exhausted: false,
@@ -97,8 +101,13 @@ impl Replay {
         Some(Self { max_height: Some(*heights.end()), ..Self::new(setup, history, heights.start() - 1)? })
     }
 
+    fn find_required_block(&self) -> Option<(u64, Hash)> {
+        self.required_hashes.0.range(self.proven_height + 1..).next().map(|(height, hash)| (*height, *hash))
+    }
+
     fn get_end_height(&self) -> u64 {
-        self.checkpoint.get_end_height().min(self.max_height.unwrap_or(u64::MAX))
+        let max_height = self.max_height.or(self.find_required_block().map(|(height, _)| height));
+        self.checkpoint.get_end_height().min(max_height.unwrap_or(u64::MAX))
     }
 
     fn has_block(&self, source: &Source, height: u64) -> bool {
@@ -141,6 +150,7 @@ impl Replay {
         let last_height = self.get_end_height().min(self.proven_height + MAX_PROOF_HEIGHTS);
         let get_priority = |source @ Source { status, is_ahead, .. }: &Source| {
             (self.max_height.map_or(*is_ahead, |height| status.holds_block(height))
+                && self.find_required_block().is_none_or(|(height, _)| status.stored_height >= height)
                 && self.has_block(source, first_height))
             .then_some(status.stored_height.min(last_height))
         };
@@ -148,6 +158,13 @@ impl Replay {
             let proof = verify_proof(&*setup.keyring, &self.checkpoint, first_height, bytes)?;
             let (height, claimed_height) = (proof.certificate.statement.height, status.stored_height.min(last_height));
             ensure!(height >= claimed_height, "the proof ends at height {height}, expected {claimed_height}");
+            if let Some((height, hash)) = self.find_required_block() {
+                let header = proof.headers.get((height - first_height) as usize);
+                ensure!(
+                    header.map(BlockHeader::compute_hash) == Some(hash),
+                    "the proof lacks block {hash} at height {height}"
+                );
+            }
             Ok(proof)
         })
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use nilvara_ledger::SnapshotImporter;
-use nilvara_types::{BLOCK_VERSION, BlockRisk, Checkpoint, EpochProof, FinalityProof, Hash, SnapshotMetadata};
+use nilvara_types::{BLOCK_VERSION, BlockRisk, Checkpoint, EpochProof, FinalityProof, Hash, PeerId, SnapshotMetadata};
 
 use super::{
     SyncSetup,
@@ -59,6 +59,10 @@ pub struct SnapshotSelection {
     has_failed_epoch: bool,
     /// A boundary that `epoch_proofs` must still reach.
     required_boundary: Option<Hash>,
+    /// Its height, once they have reached it.
+    pub boundary_height: Option<u64>,
+    /// If present, the only source of the proofs up to that boundary.
+    pub boundary_peer: Option<PeerId>,
     min_height: u64,
     candidates: BTreeMap<u64, Candidate>,
     newest: Option<Box<VerifiedSnapshot>>,
@@ -74,6 +78,8 @@ impl SnapshotSelection {
             epoch_proofs: Vec::new(),
             has_failed_epoch: false,
             required_boundary,
+            boundary_height: None,
+            boundary_peer: None,
             min_height,
             candidates: BTreeMap::new(),
             newest: None,
@@ -84,7 +90,7 @@ impl SnapshotSelection {
     }
 
     /// Returns whether the verified epoch proofs include the required boundary, if there is one.
-    pub fn has_reached_boundary(&self) -> bool {
+    fn has_reached_boundary(&self) -> bool {
         self.required_boundary.is_none()
     }
 
@@ -135,9 +141,10 @@ impl SnapshotSelection {
             let epoch = self.get_last_epoch();
             let end_height = (epoch + 1) * self.first_checkpoint.epoch_length;
             let has_reached_boundary = self.has_reached_boundary();
-            let get_priority = |Source { status, .. }: &Source| {
+            let get_priority = |Source { peer, status, .. }: &Source| {
                 let height = if has_reached_boundary { status.snapshot_height } else { status.stored_height };
-                (height >= end_height).then_some(())
+                let is_allowed = has_reached_boundary || self.boundary_peer.is_none_or(|other| other == *peer);
+                (is_allowed && height >= end_height).then_some(())
             };
             if self.has_failed_epoch || downloader.sources.values().find_map(get_priority).is_none() {
                 return Poll::Ready(());
@@ -150,7 +157,7 @@ impl SnapshotSelection {
                 continue;
             };
             if self.required_boundary.take_if(|boundary| *boundary == checkpoint.boundary).is_some() {
-                self.min_height = self.min_height.max(end_height);
+                (self.min_height, self.boundary_height) = (self.min_height.max(end_height), Some(end_height));
             }
             self.epoch_proofs.push(proof);
             self.progress_time = downloader.now;

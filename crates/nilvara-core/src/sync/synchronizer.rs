@@ -10,12 +10,13 @@ use nilvara_types::{BackfillState, Certificate};
 
 use super::{
     SyncEffect, SyncInput, SyncProgress, SyncSetup,
+    ancestor_hashes::AncestorHashes,
     ancestry::{Ancestry, AncestryCheck},
     backfill::Backfill,
     downloader::Downloader,
     epoch_repair::EpochRepair,
     fork::{GapCheck, check_old_certificate},
-    history::{History, read_checkpoint},
+    history::{History, read_checkpoint, read_hash},
     probe::ReplayProbe,
     protocol::PeerStatus,
     replay::{Replay, ReplayOutput},
@@ -62,8 +63,12 @@ pub struct Synchronizer {
     gap_checks: Vec<GapCheck>,
     /// The result of [`SyncSetup::find_checkpoint_height`].
     checkpoint_height: Option<u64>,
-    /// Whether epoch proofs have led from the stored block to `required_boundary`, so that a replay may head for it.
-    is_boundary_proven: bool,
+    /// The height at which epoch proofs have led to `required_boundary`, so that a replay may head for it.
+    boundary_height: Option<u64>,
+    /// That boundary and its known ancestors.
+    boundary_ancestors: AncestorHashes,
+    /// Whether those include the stored block, or a snapshot that contains the boundary is being installed.
+    leads_to_boundary: bool,
     /// Whether the history has lacked `required_boundary`, and nothing has started an engine since.
     awaits_engine: bool,
     /// The lowest epoch whose start has not been compared with `required_boundary`.
@@ -82,6 +87,7 @@ pub struct Synchronizer {
     preferred_snapshot: bool,
     /// Whether a changed preference has ended a job since `own_height` last advanced.
     has_switched_job: bool,
+    selection_count: usize,
     unapplied_count: usize,
     is_syncing: bool,
     has_unproven_ancestry: bool,
@@ -101,7 +107,9 @@ impl Synchronizer {
             old_certificates: Vec::new(),
             gap_checks: Vec::new(),
             checkpoint_height: None,
-            is_boundary_proven: false,
+            boundary_height: None,
+            boundary_ancestors: AncestorHashes::default(),
+            leads_to_boundary: false,
             awaits_engine: false,
             unsearched_epoch: 0,
             own_height: 0,
@@ -111,6 +119,7 @@ impl Synchronizer {
             failed_job_count: 0,
             preferred_snapshot: false,
             has_switched_job: false,
+            selection_count: 0,
             unapplied_count: 0,
             is_syncing: false,
             has_unproven_ancestry: false,
@@ -259,10 +268,37 @@ impl Synchronizer {
     }
 
     /// The operator's checkpoint overrides the keys of earlier epochs, which may have leaked since.
+    /// Until the stored block is known to lead to the checkpoint, it may be on the wrong side, and the node halts.
     fn report_conflict(&mut self, conflict: Conflict) {
-        if conflict.height > self.checkpoint_height.unwrap_or(0) {
+        let checkpoint_height = self.checkpoint_height.or(self.boundary_height.filter(|_| self.leads_to_boundary));
+        if conflict.height > checkpoint_height.unwrap_or(0) {
+            self.setup.is_halted = true;
             self.downloader.effects.push(SyncEffect::Engine(Input::Conflict(conflict)));
         }
+    }
+
+    /// Yields whether the job may proceed. Below an unreached checkpoint, a replay and a halted node's download require that
+    /// headers lead from the checkpoint to the stored block, because leaked keys can certify any branch and its epoch proofs.
+    fn poll_boundary_ancestors(&mut self, history: &dyn History) -> Poll<bool> {
+        let is_required = match self.job {
+            Job::Replay(_) => true,
+            Job::DownloadSnapshot(_) => self.setup.is_halted,
+            _ => false,
+        };
+        let is_unproven = self.checkpoint_height.is_none() && !self.leads_to_boundary;
+        let Some(checkpoint_height) = self.boundary_height.filter(|_| is_required && is_unproven) else {
+            return Poll::Ready(true);
+        };
+        let stored_height = history.get_stored_height();
+        let hash = ready!(self.boundary_ancestors.poll_hash(&self.setup, &mut self.downloader, stored_height));
+        self.leads_to_boundary = hash.is_some() && hash == read_hash(&self.setup.genesis, history, stored_height);
+        if self.leads_to_boundary && std::mem::take(&mut self.setup.is_halted) {
+            self.downloader.effects.push(SyncEffect::ResolveConflict { checkpoint_height });
+        }
+        if let Job::Replay(replay) = &mut self.job {
+            replay.required_hashes = self.boundary_ancestors.clone();
+        }
+        Poll::Ready(self.leads_to_boundary)
     }
 
     /// Replaces a snapshot job by the probe's replay once that delivers, and ends the replay if it is too slow.
@@ -284,6 +320,9 @@ impl Synchronizer {
 
     /// Is ready after each step, and pending once the job waits.
     fn poll_job(&mut self, history: &dyn History) -> Poll<()> {
+        if !ready!(self.poll_boundary_ancestors(history)) {
+            self.end_job();
+        }
         let (setup, downloader) = (&self.setup, &mut self.downloader);
         match &mut self.job {
             Job::Idle => match self.select_job(history) {
@@ -302,24 +341,24 @@ impl Synchronizer {
                     ReplayOutput::End => drop(self.end_job()),
                 }
             }
-            Job::SelectSnapshot(selection) => match ready!(selection.poll_snapshot(setup, downloader)) {
-                Some(snapshot) => {
+            Job::SelectSnapshot(selection) => {
+                let snapshot = ready!(selection.poll_snapshot(setup, downloader));
+                let new_height = selection.boundary_height.filter(|_| self.boundary_height.is_none());
+                self.boundary_height = self.boundary_height.or(new_height);
+                self.boundary_ancestors.0.extend(new_height.zip(setup.required_boundary));
+                if let Some(snapshot) = snapshot {
                     self.proven_height = self.proven_height.max(snapshot.metadata.block.height());
                     match AncestryCheck::new(setup, history, snapshot) {
                         Some(check) => self.job = Job::CheckAncestry(check.into()),
                         None => drop(self.end_job()),
                     }
-                }
-                None => {
-                    let is_newly_proven = self.checkpoint_height.is_none()
-                        && !self.is_boundary_proven
-                        && selection.has_reached_boundary();
+                } else {
                     self.end_job();
-                    if is_newly_proven {
-                        (self.is_boundary_proven, self.failed_job_count) = (true, 0);
+                    if new_height.is_some() {
+                        self.failed_job_count = 0;
                     }
                 }
-            },
+            }
             Job::CheckAncestry(check) => {
                 let ancestry = ready!(check.poll_ancestry(setup, history, downloader));
                 self.has_unproven_ancestry = !matches!(ancestry, Ancestry::Proven);
@@ -338,7 +377,7 @@ impl Synchronizer {
                 if let (true, Job::DownloadSnapshot(download)) =
                     (ready!(download.poll_chunks(downloader)), self.end_job())
                 {
-                    self.awaits_engine = false;
+                    (self.awaits_engine, self.leads_to_boundary) = (false, true);
                     self.request_write(SyncEffect::InstallSnapshot(download.snapshot));
                 }
             }
@@ -386,14 +425,22 @@ impl Synchronizer {
         }
         let stall_timeout = NETWORK_STALL_TIMEOUT + 4 * Duration::from_millis(parameters.block_interval_ms);
         let awaits_snapshot = self.preferred_snapshot && now < self.network_height.1 + stall_timeout;
-        let may_replay = self.checkpoint_height.is_some() || self.is_boundary_proven && !awaits_snapshot;
+        let may_replay = self.checkpoint_height.is_some() || self.boundary_height.is_some() && !awaits_snapshot;
         if may_replay && retry_index.is_none_or(|index| index % 2 == 1) {
-            return Some(Job::Replay(Replay::new(setup, history, stored_height)?.into()));
+            let mut replay = Replay::new(setup, history, stored_height)?;
+            replay.required_hashes = self.boundary_ancestors.clone();
+            return Some(Job::Replay(replay.into()));
         }
         let checkpoint = read_checkpoint(&setup.genesis, history, stored_height / parameters.epoch_length)?;
         let required_boundary = setup.required_boundary.filter(|_| self.checkpoint_height.is_none());
         // Such a selection only proves the boundary.
         let min_height = if setup.replays_history && !may_replay { u64::MAX } else { self.own_height + 1 };
-        Some(Job::SelectSnapshot(SnapshotSelection::new(now, checkpoint, min_height, required_boundary).into()))
+        let mut selection = SnapshotSelection::new(now, checkpoint, min_height, required_boundary);
+        // One proof of another branch leads away from the boundary, so every second selection relies on one peer, in turn.
+        let peers = self.downloader.sources.values().filter(|source| source.is_ahead).map(|source| source.peer);
+        let peer_index = self.selection_count / 2 % peers.clone().count();
+        selection.boundary_peer = peers.clone().nth(peer_index).filter(|_| self.selection_count % 2 == 1);
+        self.selection_count += 1;
+        Some(Job::SelectSnapshot(selection.into()))
     }
 }

@@ -74,7 +74,9 @@ impl Cluster {
             }
             SyncEffect::Request { id, peer, body, timeout } => self.send_sync_request(index, id, peer, body, timeout),
             SyncEffect::Penalize { peer, reason } => self.execute_command(index, Command::Penalize { peer, reason }),
-            SyncEffect::StartEngine => unreachable!("a simulated node requires no boundary"),
+            SyncEffect::StartEngine | SyncEffect::ResolveConflict { .. } => {
+                unreachable!("a simulated node requires no boundary")
+            }
             SyncEffect::Engine(input) => self.handle_input(index, input),
             SyncEffect::StoreBatch(batch) => {
                 let blocks = Vec::from_iter(batch.blocks.into_iter().map(|(executed, _)| executed.block));

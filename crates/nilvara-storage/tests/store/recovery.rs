@@ -147,6 +147,21 @@ fn derived_files_are_rebuilt_from_the_log() {
 }
 
 #[test]
+fn a_resolved_conflict_is_not_recovered_and_a_higher_one_replaces_it() {
+    let fixture = Fixture::new(2, 6, SMALL_FILES);
+    let evidence = [1, 2].map(|height| fixture.create_proof(height).certificate);
+    let (mut store, _) = fixture.open_store().unwrap();
+    store.append_conflict(&evidence, 1).unwrap();
+    store.append_conflict_resolution().and_then(|()| store.commit()).unwrap();
+    drop(store);
+    let (mut store, recovered) = fixture.open_store().unwrap();
+    assert_eq!(recovered.conflict, None);
+    store.append_conflict(&evidence, 2).and_then(|()| store.commit()).unwrap();
+    drop(store);
+    assert_eq!(fixture.open_store().unwrap().1.conflict, Some((Box::new(evidence), 2)));
+}
+
+#[test]
 fn signing_state_evidence_and_tentative_blocks_survive_rotation() {
     let fixture = Fixture::new(12, 6, StoreOptions { segment_bytes: 0, ..SMALL_FILES });
     let (mut store, _) = fixture.open_store().unwrap();

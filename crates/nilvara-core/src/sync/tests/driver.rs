@@ -35,6 +35,7 @@ pub struct Driver<'a> {
     pub syncing_changes: Vec<bool>,
     /// The stored height at each `StartEngine`.
     pub engine_heights: Vec<u64>,
+    /// The unresolved ones.
     pub conflicts: Vec<Conflict>,
     pub synchronizer: Synchronizer,
     peers: Vec<Peer<'a>>,
@@ -150,6 +151,9 @@ impl<'a> Driver<'a> {
                 history.epoch_proofs.truncate((height / history.genesis.parameters.epoch_length) as usize);
                 history.snapshot = Some((snapshot.metadata, snapshot.importer.list_chunks().cloned().collect()));
                 self.synchronizer.handle_input(self.now, SyncInput::Applied);
+            }
+            SyncEffect::ResolveConflict { checkpoint_height } => {
+                self.conflicts.retain(|conflict| conflict.height > checkpoint_height)
             }
             SyncEffect::StartEngine => self.engine_heights.push(history.get_stored_height()),
             SyncEffect::Engine(Input::Syncing(is_syncing)) => self.syncing_changes.push(is_syncing),

@@ -495,11 +495,29 @@ fn an_old_certificate_in_a_gap_is_compared_with_the_proofs_of_peers() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_fork_below_a_checkpoint_that_the_node_has_not_reached_is_ignored() {
     let (source, rival) = (build_history(20), build_history(0).with_blocks(8, Some(5)));
     let (boundary, peers) = (Some(source.blocks[&12].block.hash()), [&rival, &source].map(create_honest_peer));
     let mut driver = Driver::new(build_history(7), peers.into(), |setup| setup.required_boundary = boundary);
     driver.reach_height(20, 60);
-    assert!(driver.conflicts.is_empty(), "known issue: the checkpoint counts only once the history contains it");
+    assert!(driver.conflicts.is_empty());
+}
+
+#[test]
+fn only_a_node_on_the_side_of_its_checkpoint_reaches_it_despite_a_fork() {
+    let (source, rival) = (build_history(20), build_history(0).with_blocks(22, Some(5)));
+    let mut pruned = source.clone();
+    pruned.prune_below(15);
+    let wrong_side = build_history(0).with_blocks(5, Some(5));
+    for (own, expected_height) in [(build_history(4), 20), (build_history(7), 20), (wrong_side, 5)] {
+        for (history, is_halted) in [(&source, false), (&pruned, false), (&pruned, true)] {
+            let distant_peer: Peer = Box::new(|request| (3 * ROUND_TRIP, read_response(history, request)));
+            let mut driver = Driver::new(own.clone(), vec![create_honest_peer(&rival), distant_peer], |setup| {
+                (setup.required_boundary, setup.is_halted) = (Some(source.blocks[&12].block.hash()), is_halted);
+            });
+            driver.run_until(200, |_| false);
+            let result = (driver.history.get_stored_height(), driver.conflicts.is_empty());
+            assert_eq!(result, (expected_height, expected_height == 20), "from height {}", own.get_stored_height());
+        }
+    }
 }
