@@ -112,6 +112,13 @@ impl Protocol {
         {
             self.store_block(block);
         }
+        if let Command::Broadcast {
+            message: ConsensusMessage::Attestation(_) | ConsensusMessage::Heartbeat(_),
+            source: Some(peer),
+        } = &command
+        {
+            self.peer_manager.record_signer_delivery(&self.context, *peer);
+        }
         let context = &mut self.context;
         match command {
             Command::Broadcast { message: ConsensusMessage::Attestation(attestation), source } => {
@@ -197,6 +204,17 @@ impl Protocol {
         self.clear_freed_slots();
     }
 
+    /// Returns whether the handshake with `address` has led to a peer. The driver then sends no `Hello`, at which that peer
+    /// would close the existing link.
+    pub fn end_duplicate_dial(&mut self, address: &str, node_key: NodeKey) -> bool {
+        self.peer_manager.end_duplicate_dial(&self.context, address, node_key)
+    }
+
+    /// Tells a simulated driver, in which an address stands for one node, that a dial would be a duplicate.
+    pub fn has_peer_address(&self, address: &str) -> bool {
+        self.context.list_links().any(|(_, link)| link.address.as_deref() == Some(address))
+    }
+
     pub fn handle_dial_failure(&mut self, address: &str) {
         self.peer_manager.handle_dial_failure(&self.context, address);
     }
@@ -257,9 +275,11 @@ impl Protocol {
         let context = &mut self.context;
         let now = context.now;
         match frame {
-            ControlFrame::Refusal(_) | ControlFrame::Hello(_) => {
-                context.penalize_peer(slot, "a handshake frame arrived on an active link")
+            ControlFrame::Refusal(_) => {
+                self.peer_manager.handle_eviction(context, slot);
+                self.clear_freed_slots();
             }
+            ControlFrame::Hello(_) => context.penalize_peer(slot, "a handshake frame arrived on an active link"),
             ControlFrame::Addresses(addresses) => {
                 if context.get_peer_mut(slot).limits.admit_addresses(now, addresses.len()) {
                     let source = context.get_peer(slot).link.ip_address;

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use nilvara_config::NetworkConfig;
-use nilvara_network::{Action, AddressScope, ControlFrame, Frame, Link, Protocol};
-use nilvara_types::PeerId;
+use nilvara_network::{Action, AddressScope, Command, ControlFrame, Frame, Link, Protocol};
+use nilvara_types::{Attestation, ConsensusMessage, Hash, PeerId, Phase, Signature, Statement};
 
 const PUBLIC_ADDRESSES: [&str; 3] = ["203.0.113.9:7421", "[2001:db8::1]:7421", "peer.example:7421"];
 const LOCAL_ADDRESSES: [&str; 9] = [
@@ -132,12 +132,13 @@ fn peers_without_an_address_leave_a_third_of_the_inbound_slots_to_others() {
         let address = (index > 20).then(|| format!("node{index}.invalid:7421"));
         protocol.handle_link(Link { peer, node_key: [index; 32], ip_address, address, is_outbound: false });
     }
+    // The trials of the peers above the limit end.
+    list_dials(&mut protocol);
     let peers = protocol.list_peers();
     assert_eq!((peers.len(), peers.iter().filter(|peer| peer.address.is_some()).count()), (18, 6));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_signer_without_an_address_gets_a_link_although_the_inbound_slots_are_full() {
     let config = NetworkConfig::default();
     let mut protocol = Protocol::new(&config, 1 << 20, [0; 32], 0);
@@ -148,11 +149,10 @@ fn a_signer_without_an_address_gets_a_link_although_the_inbound_slots_are_full()
     }
     let peers = protocol.list_peers();
     assert!(peers.len() >= config.max_inbound_peer_count);
-    assert!(peers.iter().any(|peer| peer.id == PeerId(signer_index.into())), "known issue");
+    assert!(peers.iter().any(|peer| peer.id == PeerId(signer_index.into())));
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn a_node_with_one_peer_dials_a_load_balanced_bootstrap_address_again() {
     let address = "10.0.0.1:7421".to_string();
     let config = NetworkConfig { bootstrap_addresses: vec![address.clone()], ..NetworkConfig::default() };
@@ -162,5 +162,24 @@ fn a_node_with_one_peer_dials_a_load_balanced_bootstrap_address_again() {
     // The peer knows no other founder, so only the load balancer leads to them.
     protocol.handle_frame(peer, Frame::Control(ControlFrame::Addresses(Vec::new())));
     assert_eq!(protocol.list_peers().len(), 1);
-    assert!(list_dials(&mut protocol).contains_key(&address), "known issue");
+    assert!(list_dials(&mut protocol).contains_key(&address));
+}
+
+#[test]
+fn a_peer_on_trial_replaces_an_idle_one_only_if_it_delivers_a_signature() {
+    let mut protocol = Protocol::new(&NetworkConfig::default(), 1 << 20, [0; 32], 0);
+    for index in 1..=30 {
+        let (peer, ip_address) = (PeerId(index.into()), [10, 0, 0, index].into());
+        protocol.handle_link(Link { peer, node_key: [index; 32], ip_address, address: None, is_outbound: false });
+    }
+    assert_eq!(protocol.list_peers().len(), 21);
+    let statement = Statement { epoch: 0, boundary: Hash::ZERO, height: 1, block: Hash::ZERO, phase: Phase::Prepare };
+    let signer_indexes = (1..=20).filter(|index| ![7, 19].contains(index));
+    for signer_index in signer_indexes.clone() {
+        let message =
+            ConsensusMessage::Attestation(Attestation { statement, signer_index, signature: Signature([0; 64]) });
+        protocol.handle_command(Command::Broadcast { message, source: Some(PeerId(signer_index.into())) });
+    }
+    list_dials(&mut protocol);
+    assert!(protocol.list_peers().iter().map(|peer| peer.id.0).eq(signer_indexes.map(u64::from)));
 }

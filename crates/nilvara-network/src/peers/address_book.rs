@@ -27,6 +27,9 @@ pub struct AddressRecord {
     /// When the address became unreachable.
     pub failure_time: Option<Duration>,
     pub next_dial_time: Duration,
+    pub refusal_count: u32,
+    /// Until then, only a node that lacks peers dials the address.
+    pub refusal_end_time: Duration,
 }
 
 #[derive(Default)]

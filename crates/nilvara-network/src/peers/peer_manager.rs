@@ -8,6 +8,9 @@
 //! - A few further addresses are tried until `nearby_peer_count` peers have about the shortest round trip.
 //! - The addresses that failed most recently are probed, and displace another peer once they answer, which rejoins the
 //!   sides of a partition.
+//!
+//! Links are anonymous, so a node with full inbound slots accepts a few more peers on trial. One that is the first to deliver
+//! a signer's message then replaces the inbound peer that has not done so for the longest time.
 
 use std::{
     cmp::Reverse,
@@ -23,7 +26,7 @@ use rand::{RngExt, seq::IteratorRandom};
 use super::address_book::{AddressBook, AddressRecord};
 use crate::{
     address_scope::AddressScope,
-    context::{Action, Context, Link, Slot},
+    context::{Action, Context, Link, MAX_PEERS, Slot},
     interface::NodeKey,
     wire::frame::{ControlFrame, Frame},
 };
@@ -35,6 +38,13 @@ const DIAL_RESERVATION: Duration = Duration::from_millis(1500);
 const REDIAL_INTERVAL: Duration = Duration::from_secs(4);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const REFUSAL_BACKOFF: Duration = Duration::from_secs(5);
+/// A node with this many outbound peers doubles that backoff with each refusal, which leaves the trials to nodes with fewer.
+const SUFFICIENT_PEER_COUNT: usize = 2;
+const MAX_BACKOFF_EXPONENT: u32 = 5;
+/// Outlasts two heartbeats at a delay bound of 5 s.
+const TRIAL_DURATION: Duration = Duration::from_secs(20);
+const INBOUND_SLOTS_PER_TRIAL: usize = 6;
+const MAX_BOOTSTRAP_INTERVAL: Duration = Duration::from_secs(600);
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the most recently failed addresses are probed.
@@ -68,6 +78,13 @@ struct OutboundPeer {
     is_recovered: bool,
 }
 
+struct InboundPeer {
+    /// Present while the peer exceeds `max_inbound_peer_count`.
+    trial_end_time: Option<Duration>,
+    /// When it was last the first to deliver a valid message of a signer.
+    delivery_time: Option<Duration>,
+}
+
 #[derive(Default)]
 pub struct PeerManager {
     pub book: AddressBook,
@@ -76,15 +93,18 @@ pub struct PeerManager {
     config: NetworkConfig,
     node_key: NodeKey,
     outbound_peers: BTreeMap<Slot, OutboundPeer>,
+    inbound_peers: BTreeMap<Slot, InboundPeer>,
     /// The start time of the latest dial of each address, until its result.
     dials: BTreeMap<String, Duration>,
     /// Outbound links that the acceptor has neither accepted nor refused, with their deadlines.
     pending_links: BTreeMap<PeerId, (Link, Duration)>,
     bans: VecDeque<(NodeKey, Duration)>,
     recent_accepts: VecDeque<(IpAddr, Duration)>,
-    /// The dialers that `check_inbound_share` has refused once.
+    /// The dialers that `check_inbound_share` or `admit_trial` has refused once.
     deferred_keys: VecDeque<NodeKey>,
     search_dial_count: usize,
+    bootstrap_dial_count: usize,
+    bootstrap_time: Duration,
     maintenance_time: Duration,
     probe_time: Duration,
     redraw_time: Duration,
@@ -126,6 +146,22 @@ impl PeerManager {
         }
     }
 
+    /// Returns whether the dial of `address` has led to a peer, and if so ends it.
+    pub fn end_duplicate_dial(&mut self, context: &Context, address: &str, node_key: NodeKey) -> bool {
+        let is_duplicate = context.list_links().any(|(_, link)| link.node_key == node_key);
+        if is_duplicate && let Some(record) = self.book.records.get_mut(address) {
+            (record.node_key, record.is_confirmed, record.failure_time) = (Some(node_key), true, None);
+            self.dials.remove(address);
+        }
+        is_duplicate
+    }
+
+    pub fn record_signer_delivery(&mut self, context: &Context, source: PeerId) {
+        if let Some(peer) = context.find_slot(source).and_then(|slot| self.inbound_peers.get_mut(&slot)) {
+            peer.delivery_time = Some(context.now);
+        }
+    }
+
     pub fn handle_link(&mut self, context: &mut Context, link: Link) {
         if link.is_outbound {
             if let Some(record) = self.get_record(&link) {
@@ -138,38 +174,97 @@ impl PeerManager {
             return self.refuse_link(context, &link);
         }
         self.add_addresses(context, link.ip_address, link.address.clone());
-        if self.check_inbound_share(context, &link)
-            && self.resolve_identity(context, &link)
-            && self.free_inbound_slot(context, &link)
-        {
+        let is_acceptable = self.check_inbound_share(context, &link) && self.resolve_identity(context, &link);
+        let has_slot = is_acceptable && self.free_inbound_slot(context, &link);
+        if has_slot || is_acceptable && self.admit_trial(&link) {
             // No dial can clear the failure while this link lasts, and a failed address is not shared.
             if let Some(record) = self.get_record(&link) {
                 record.failure_time = None;
             }
-            self.activate_link(context, link);
+            let trial_end_time = (!has_slot).then_some(context.now + TRIAL_DURATION);
+            let slot = self.activate_link(context, link);
+            self.inbound_peers.insert(slot, InboundPeer { trial_end_time, delivery_time: None });
         } else {
             self.refuse_link(context, &link);
         }
     }
 
+    fn send_refusal(&self, context: &mut Context, peer: PeerId, ip_address: IpAddr) {
+        let refusal = ControlFrame::Refusal(self.book.sample_addresses(&mut context.rng, ip_address));
+        context.actions.push(Action::Send(peer, Frame::Control(refusal)));
+    }
+
     fn refuse_link(&self, context: &mut Context, link: &Link) {
-        let refusal = ControlFrame::Refusal(self.book.sample_addresses(&mut context.rng, link.ip_address));
-        context.actions.extend([Action::Send(link.peer, Frame::Control(refusal)), Action::Close(link.peer)]);
+        self.send_refusal(context, link.peer, link.ip_address);
+        context.actions.push(Action::Close(link.peer));
+    }
+
+    /// Records the dialer, and returns whether it was new.
+    fn defer_dialer(&mut self, link: &Link) -> bool {
+        let is_new = !self.deferred_keys.contains(&link.node_key);
+        if is_new {
+            self.deferred_keys.push_front(link.node_key);
+            self.deferred_keys.truncate(MAX_DEFERRED_KEYS);
+        }
+        is_new
+    }
+
+    fn list_established_slots(&self) -> impl Iterator<Item = Slot> {
+        self.inbound_peers.iter().filter(|(_, peer)| peer.trial_end_time.is_none()).map(|(slot, _)| *slot)
+    }
+
+    /// Others can dial a node with an address, so it gets a trial only if it returns.
+    fn admit_trial(&mut self, link: &Link) -> bool {
+        let NetworkConfig { max_inbound_peer_count: slot_count, outbound_peer_count, .. } = self.config;
+        let max_count = slot_count + slot_count.div_ceil(INBOUND_SLOTS_PER_TRIAL);
+        self.inbound_peers.len() < max_count.min(MAX_PEERS - outbound_peer_count)
+            && (link.address.is_none() || !self.defer_dialer(link))
+    }
+
+    fn end_trials(&mut self, context: &mut Context) {
+        let now = context.now;
+        while let Some((&slot, peer)) =
+            self.inbound_peers.iter_mut().find(|(_, peer)| peer.trial_end_time.is_some_and(|time| now >= time))
+        {
+            *peer = InboundPeer { trial_end_time: None, delivery_time: peer.delivery_time.map(|_| now) };
+            let get_rank = |other: &Slot| {
+                let delivery_time = self.inbound_peers[other].delivery_time;
+                (delivery_time, (*other == slot) == delivery_time.is_some())
+            };
+            if self.list_established_slots().count() > self.config.max_inbound_peer_count
+                && let Some(evicted_slot) = self.list_established_slots().min_by_key(get_rank)
+            {
+                let Link { peer, ip_address, .. } = context.get_peer(evicted_slot).link;
+                self.send_refusal(context, peer, ip_address);
+                self.close_link(context, evicted_slot);
+            }
+        }
+    }
+
+    /// Ends an active link without counting its address as failed, which would have it probed at once.
+    pub fn handle_eviction(&mut self, context: &mut Context, slot: Slot) {
+        let link = self.close_link(context, slot);
+        if link.is_outbound {
+            self.record_refusal(context.now, &link);
+        }
+    }
+
+    fn record_refusal(&mut self, now: Duration, link: &Link) {
+        if let Some(record) = self.get_record(link) {
+            record.next_dial_time = now + REFUSAL_BACKOFF;
+            record.refusal_end_time = now + REFUSAL_BACKOFF * (1 << record.refusal_count);
+            record.refusal_count = (record.refusal_count + 1).min(MAX_BACKOFF_EXPONENT);
+        }
     }
 
     /// Returns `false` for a dialer's first link while this node has more inbound than outbound peers. The dialer then
     /// draws another address, which evens out the peer counts, and returns only if few nodes have a free slot.
     fn check_inbound_share(&mut self, context: &Context, link: &Link) -> bool {
         let inbound_count = context.get_slots().len() - self.outbound_peers.len();
-        let is_allowed = inbound_count <= self.config.outbound_peer_count
+        inbound_count <= self.config.outbound_peer_count
             || !self.is_large_network()
-            || self.deferred_keys.contains(&link.node_key)
-            || context.list_links().any(|(_, other)| other.node_key == link.node_key);
-        if !is_allowed {
-            self.deferred_keys.push_front(link.node_key);
-            self.deferred_keys.truncate(MAX_DEFERRED_KEYS);
-        }
-        is_allowed
+            || context.list_links().any(|(_, other)| other.node_key == link.node_key)
+            || !self.defer_dialer(link)
     }
 
     /// Counts an inbound link if it is within the limit. A new link has full token buckets, and a new key has no ban.
@@ -200,7 +295,10 @@ impl PeerManager {
         });
         if let Frame::Control(ControlFrame::Refusal(addresses)) = frame {
             self.add_addresses(context, link.ip_address, addresses.iter().cloned());
-        } else if (failure_time.is_some() || self.needs_peer(now, dial_duration))
+            self.record_refusal(now, &link);
+        } else if (failure_time.is_some()
+            || self.leads_to_other_group(&link, frame)
+            || self.needs_peer(now, dial_duration))
             && self.resolve_identity(context, &link)
         {
             self.free_outbound_slot(context, failure_time);
@@ -217,6 +315,14 @@ impl PeerManager {
         }
         context.actions.push(Action::Close(peer));
         None
+    }
+
+    /// Returns whether a bootstrap address has led to a node that names mostly unknown addresses.
+    fn leads_to_other_group(&self, link: &Link, first_frame: &Frame) -> bool {
+        let Frame::Control(ControlFrame::Addresses(addresses)) = first_frame else { return false };
+        let known_count = addresses.iter().filter(|address| self.book.records.contains_key(*address)).count();
+        2 * known_count < addresses.len()
+            && link.address.as_ref().is_some_and(|address| self.config.bootstrap_addresses.contains(address))
     }
 
     fn get_record(&mut self, link: &Link) -> Option<&mut AddressRecord> {
@@ -243,7 +349,7 @@ impl PeerManager {
     /// Returns whether `link` fits. If the slots are full, an IP address with more links than others loses one. Otherwise
     /// peers without an address yield those above two thirds, so that they cannot lock out a restarted signer.
     fn free_inbound_slot(&mut self, context: &mut Context, link: &Link) -> bool {
-        let inbound = || context.list_links().filter(|(_, other)| !other.is_outbound);
+        let inbound = || self.list_established_slots().map(|slot| (slot, &context.get_peer(slot).link));
         if inbound().count() < self.config.max_inbound_peer_count {
             return true;
         }
@@ -313,6 +419,7 @@ impl PeerManager {
         let link = context.remove_peer(slot);
         context.actions.push(Action::Close(link.peer));
         self.outbound_peers.remove(&slot);
+        self.inbound_peers.remove(&slot);
         self.freed_slots.push(slot);
         link
     }
@@ -341,6 +448,10 @@ impl PeerManager {
             return;
         }
         self.close_faulty_links(context);
+        self.end_trials(context);
+        if restart_if_due(&mut self.bootstrap_time, now, (now / 8).clamp(RETRY_INTERVAL, MAX_BOOTSTRAP_INTERVAL)) {
+            self.redial_bootstrap_address(context);
+        }
         if restart_if_due(&mut self.ping_time, now, PING_INTERVAL) {
             context.get_slots().iter().for_each(|slot| send_ping(context, slot));
         }
@@ -401,11 +512,23 @@ impl PeerManager {
         }
     }
 
+    /// A load balancer that has led to a peer, or to this node, may lead to another node next.
+    fn redial_bootstrap_address(&mut self, context: &mut Context) {
+        let addresses = &self.config.bootstrap_addresses;
+        self.bootstrap_dial_count += 1;
+        if let Some(address) = self.bootstrap_dial_count.checked_rem(addresses.len()).map(|index| &addresses[index])
+            && let Some(record) = self.book.records.get(address)
+            && (record.node_key == Some(self.node_key) || is_connected(context, address, record))
+        {
+            context.actions.push(Action::Dial(address.clone(), record.scope));
+        }
+    }
+
     fn is_dialable(&self, context: &Context, address: &str, record: &AddressRecord) -> bool {
-        // A load balancer that has led to this node may lead to another one next.
         let may_lead_elsewhere =
             || context.get_slots().is_empty() && self.config.bootstrap_addresses.iter().any(|other| other == address);
         context.now >= record.next_dial_time
+            && (context.now >= record.refusal_end_time || self.outbound_peers.len() < SUFFICIENT_PEER_COUNT)
             && (record.node_key != Some(self.node_key) || may_lead_elsewhere())
             && self.config.advertised_address.as_deref() != Some(address)
             && !is_connected(context, address, record)

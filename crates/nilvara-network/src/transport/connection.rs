@@ -141,6 +141,9 @@ impl Connection {
 
     fn report_link(&mut self, now: Duration, protocol: &mut Protocol, address: Option<String>) -> io::Result<()> {
         let node_key = get_remote_key(&self.quic).ok_or_else(|| create_data_error("the peer has no link key"))?;
+        if self.dialed_address.as_ref().is_some_and(|address| protocol.end_duplicate_dial(address, node_key)) {
+            return Err(io::Error::other("the node is already a peer"));
+        }
         let (ip_address, is_outbound) = (self.quic.remote_address().ip().to_canonical(), self.dialed_address.is_some());
         protocol.handle_link(Link { peer: self.peer, node_key, ip_address, address, is_outbound });
         self.quic.set_receive_window(VarInt::from_u32(RECEIVE_WINDOW_BYTES));

@@ -357,6 +357,35 @@ mod tests {
     }
 
     #[test]
+    fn a_second_dial_of_a_peer_leaves_its_link_open() {
+        let (mut nodes, mut now) = (dial_loopback_node(), Duration::ZERO);
+        let address = nodes[0].0.sockets.get_listen_address().to_string();
+        for dial_count in [1, 2] {
+            let is_complete = |(transport, protocol): &(Transport, Protocol)| {
+                transport.last_peer.0 == dial_count
+                    && transport.connections.values().all(|connection| connection.phase != Phase::Handshake)
+                    && !protocol.list_peers().is_empty()
+            };
+            while !nodes.iter().all(is_complete) {
+                now += Duration::from_millis(1);
+                assert!(now < Duration::from_secs(60), "dial {dial_count} has not ended");
+                for (transport, protocol) in &mut nodes {
+                    transport.read_sockets(now, protocol);
+                    for action in protocol.take_actions() {
+                        if let crate::Action::Send(peer, frame) = action {
+                            transport.queue_frame(now, protocol, peer, &frame);
+                        }
+                    }
+                    transport.write_sockets(now, protocol);
+                }
+            }
+            assert!(nodes.iter().all(|(_, protocol)| protocol.list_peers()[0].id == PeerId(1)));
+            let (transport, protocol) = &mut nodes[1];
+            transport.dial_address(now, protocol, address.clone(), AddressScope::Any);
+        }
+    }
+
+    #[test]
     fn flow_control_holds_a_peer_to_its_byte_rate() {
         let mut nodes = dial_loopback_node();
         let frame = Frame::Control(ControlFrame::Addresses(vec!["?".repeat(60_000)]));

@@ -209,6 +209,7 @@ impl Simulation {
                     observe_action(self.now, index, &action);
                     match action {
                         Action::Send(peer, frame) => self.send_frame(index, peer, frame),
+                        Action::Dial(address, _) if self.nodes[index].protocol.has_peer_address(&address) => {}
                         Action::Dial(address, _) => self.dial_address(index, address),
                         Action::Close(peer) => self.close_link(peer),
                         Action::Deliver(event, _) => self.nodes[index].relay_event(self.now, event),

@@ -70,6 +70,7 @@ impl Mesh {
             for action in node.protocol.take_actions() {
                 match action {
                     Action::Send(peer, frame) => messages.push((peer, node.design.encode_frame(frame))),
+                    Action::Dial(address, _) if node.protocol.has_peer_address(&address) => {}
                     Action::Dial(address, _) => transport.dial_address(now, index, address, |_| true),
                     Action::Close(peer) => transport.close_connection(now, index, peer),
                     Action::Deliver(event, _) => events.push(event),

@@ -94,6 +94,7 @@ impl Cluster {
                     delay => self.schedule_event(index, delay, super::LocalEvent::Frame(peer, frame)),
                 }
             }
+            Action::Dial(address, _) if self.get_protocol(index).has_peer_address(&address) => {}
             Action::Dial(address, _) => {
                 let transport = self.transport.as_mut().expect("the network model is links");
                 transport.dial_address(now, index, address, |target| self.conditions.is_connected(index, target));
