@@ -36,6 +36,8 @@ struct Sample {
     is_trusted: bool,
     is_signing: bool,
     is_lagging: bool,
+    /// When a heartbeat last said that the signer lags.
+    lag_time: Option<Duration>,
 }
 
 /// Sums of signer weight, this node's included.
@@ -52,6 +54,8 @@ pub(crate) struct Weights {
     pub lagging: u128,
     /// Has restarted within the last two heartbeat intervals.
     pub restarted: u128,
+    /// Is present, and has recently said that it lags. Excludes this node.
+    pub present_lagging: u128,
 }
 
 pub(crate) struct DelayMonitor {
@@ -127,6 +131,7 @@ impl DelayMonitor {
             is_trusted,
             is_signing,
             is_lagging,
+            lag_time: is_lagging.then_some(now.monotonic).or(previous.and_then(|sample| sample.lag_time)),
         }
     }
 
@@ -178,6 +183,10 @@ impl DelayMonitor {
         self.is_lagging(now, key) && is_quorum(self.weights.signing - self.weights.lagging, self.weights.total)
     }
 
+    fn has_lagged(&self, now: Duration, sample: &Sample) -> bool {
+        sample.lag_time.is_some_and(|time| now < time + self.timing.backoff_timeout)
+    }
+
     /// Returns whether another node with `key` is present and says that its disk is trusted.
     pub fn is_trusted(&self, now: Duration, key: &PublicKey) -> bool {
         self.find_present_sample(now, key).is_some_and(|sample| sample.is_trusted)
@@ -189,6 +198,7 @@ impl DelayMonitor {
             weights.present += weight;
             let has_restarted = sample.restart_time.is_some_and(|time| now < time + 2 * self.timing.heartbeat_interval);
             weights.restarted += weight * u128::from(has_restarted);
+            weights.present_lagging += weight * u128::from(self.has_lagged(now, &sample));
             weights.timely += weight * u128::from(self.is_timely(&sample));
             let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);
             weights.signing += signing_weight;

@@ -314,6 +314,9 @@ pub enum Effect {
     /// An unverified commit certificate below the heights that the engine retains. If the store has another block at its
     /// height within its epoch, and its signatures are valid, the driver answers with [`Input::Conflict`].
     CheckOldCertificate(Certificate),
+    /// The next certificate waits for signers whose links cannot carry the load, so the node holds back its clients'
+    /// transactions for this long. Repeated while that holds.
+    ThrottleTransactions(Duration),
     /// The driver stores the conflict, and replays it at each start. The engine signs and finalizes nothing further.
     Halt(Conflict),
 }

@@ -11,7 +11,8 @@ use nilvara_types::PeerId;
 pub enum Output {
     /// For [`nilvara_network::Protocol`].
     Command(Command),
-    /// For the miner, the ledger or the store. Never `Broadcast`, `Send`, `RequestBlock` or `Penalize`.
+    /// For the miner, the ledger or the store. Never `Broadcast`, `Send`, `RequestBlock`, `Penalize` or
+    /// `ThrottleTransactions`.
     Effect(Effect),
 }
 
@@ -89,6 +90,7 @@ impl<E: Engine + ?Sized> Core<E> {
                 Effect::Send { peer, message } => (Some(Command::Send { peer, message }), None),
                 Effect::RequestBlock { hash, peer } => (Some(Command::RequestBlock { hash, peer }), None),
                 Effect::Penalize { peer, reason } => (Some(Command::Penalize { peer, reason }), None),
+                Effect::ThrottleTransactions(duration) => (Some(Command::ThrottleTransactions(duration)), None),
                 // The fetch also relays the manifest, so it must not wait for the ledger.
                 Effect::CheckPayload { ref block, source } => {
                     (Some(Command::FetchPayload { block: block.clone(), source }), Some(effect))

@@ -65,18 +65,47 @@ pub enum RequestError {
 /// An instruction of the node. The methods of [`Network`](crate::Network) document the variants.
 #[derive(Clone, Debug)]
 pub enum Command {
-    Broadcast { message: ConsensusMessage, source: Option<PeerId> },
-    Send { peer: PeerId, message: ConsensusMessage },
-    RequestBlock { hash: Hash, peer: Option<PeerId> },
-    FetchPayload { block: Arc<Block>, source: Option<PeerId> },
-    PublishPayload { block: Arc<Block>, payload: Payload },
-    PublishTransactions { transactions: Vec<Transaction>, source: Option<PeerId> },
+    Broadcast {
+        message: ConsensusMessage,
+        source: Option<PeerId>,
+    },
+    Send {
+        peer: PeerId,
+        message: ConsensusMessage,
+    },
+    RequestBlock {
+        hash: Hash,
+        peer: Option<PeerId>,
+    },
+    FetchPayload {
+        block: Arc<Block>,
+        source: Option<PeerId>,
+    },
+    PublishPayload {
+        block: Arc<Block>,
+        payload: Payload,
+    },
+    PublishTransactions {
+        transactions: Vec<Transaction>,
+        source: Option<PeerId>,
+    },
     ReleaseTransactions(Payload),
     ForgetTransactions(Vec<Transaction>),
-    Prune { final_height: u64 },
+    /// Releases local transactions as during congestion for this long.
+    ThrottleTransactions(Duration),
+    Prune {
+        final_height: u64,
+    },
     DiscardBlocks(Vec<Hash>),
-    Respond { peer: PeerId, request_id: RequestId, body: Vec<u8> },
-    Penalize { peer: PeerId, reason: String },
+    Respond {
+        peer: PeerId,
+        request_id: RequestId,
+        body: Vec<u8>,
+    },
+    Penalize {
+        peer: PeerId,
+        reason: String,
+    },
 }
 
 impl Command {

@@ -107,6 +107,7 @@ impl Protocol {
             self.poll_time = self.context.now;
         }
         if let Command::Broadcast { message: ConsensusMessage::Block(block), .. }
+        | Command::Send { message: ConsensusMessage::Block(block), .. }
         | Command::FetchPayload { block, .. }
         | Command::PublishPayload { block, .. } = &command
         {
@@ -142,6 +143,12 @@ impl Protocol {
                 }
                 self.blocks.broadcast_message(message, source);
             }
+            Command::Send { peer, message: ConsensusMessage::Block(block) } => {
+                let gossip = GossipView { now: context.now, messages: &self.messages, tables: &self.signatures.tables };
+                if let Some(slot) = context.find_slot(peer) {
+                    BlockRelay::announce_block(context, gossip, slot, &block);
+                }
+            }
             Command::Send { peer, message } => self.send_frame(peer, Frame::from_message(message)),
             Command::RequestBlock { hash, peer } => self.blocks.request_block(context, hash, peer),
             Command::FetchPayload { block, source } => {
@@ -156,6 +163,12 @@ impl Protocol {
             }
             Command::ReleaseTransactions(payload) => self.transactions.cache.mark_final(&payload),
             Command::ForgetTransactions(transactions) => self.transactions.cache.mark_evicted(&transactions),
+            Command::ThrottleTransactions(duration) => {
+                if context.now > context.throttle_end_time {
+                    tracing::info!("the quorum waits for slow signers, so new transactions are held back");
+                }
+                context.throttle_end_time = context.now + duration;
+            }
             Command::Prune { final_height } => {
                 let retained_height = final_height.saturating_sub(RETAINED_FINAL_HEIGHTS);
                 self.blocks.remove_blocks_below(retained_height);
@@ -275,10 +288,7 @@ impl Protocol {
         let context = &mut self.context;
         let now = context.now;
         match frame {
-            ControlFrame::Refusal(_) => {
-                self.peer_manager.handle_eviction(context, slot);
-                self.clear_freed_slots();
-            }
+            ControlFrame::Refusal(_) => self.peer_manager.record_eviction(slot),
             ControlFrame::Hello(_) => context.penalize_peer(slot, "a handshake frame arrived on an active link"),
             ControlFrame::Addresses(addresses) => {
                 if context.get_peer_mut(slot).limits.admit_addresses(now, addresses.len()) {

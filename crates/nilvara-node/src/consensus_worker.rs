@@ -252,7 +252,11 @@ impl ConsensusWorker {
             }
             Effect::CheckOldCertificate(certificate) => context.check_old_certificate(certificate),
             Effect::Halt(conflict) => self.record_conflict(conflict),
-            Effect::Broadcast { .. } | Effect::Send { .. } | Effect::RequestBlock { .. } | Effect::Penalize { .. } => {
+            Effect::Broadcast { .. }
+            | Effect::Send { .. }
+            | Effect::RequestBlock { .. }
+            | Effect::Penalize { .. }
+            | Effect::ThrottleTransactions(_) => {
                 unreachable!("the core turns these effects into commands")
             }
         }

@@ -22,6 +22,7 @@ mod proposing;
 mod repair;
 mod reports;
 mod status;
+mod throttle;
 mod vote_basis;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -104,6 +105,7 @@ pub struct Consensus {
     restart_height: u64,
     /// When a heartbeat of another process with this key last arrived.
     duplicate_key_time: Option<Duration>,
+    throttle: throttle::Throttle,
     /// Whether another process with this key signs, or has answered a request of this one. This one then signs nothing
     /// until a restart.
     is_key_in_use: bool,
@@ -210,6 +212,7 @@ impl Consensus {
             resume_position: None,
             restart_height: 0,
             duplicate_key_time: None,
+            throttle: throttle::Throttle::default(),
             is_key_in_use,
             vote_bound,
             vote_basis,
@@ -404,6 +407,7 @@ impl Engine for Consensus {
         self.set_time(now.monotonic);
         if now.monotonic >= self.next_tick_time {
             self.run_periodic_tasks();
+            self.throttle_transactions();
         }
         self.deadline = self.next_tick_time;
         // A new block or epoch releases deferred messages.

@@ -98,7 +98,7 @@ impl Consensus {
             && self.tree.tip().height() < self.pool.checkpoint().get_end_height()
             && self.count_uncommitted_heights() <= MAX_UNCOMMITTED_HEIGHTS;
         match has_payload {
-            true => self.payload_limit.get_content(&self.timing, self.parameters()),
+            true => self.throttle.limit_content(self.payload_limit.get_content(&self.timing, self.parameters())),
             false => PayloadContent::Given(Arc::default()),
         }
     }

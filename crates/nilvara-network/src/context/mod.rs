@@ -100,6 +100,8 @@ pub struct Context {
     pub now: Duration,
     pub is_overloaded: bool,
     bandwidth_limit_end_time: Duration,
+    /// The end of the last `Command::ThrottleTransactions`.
+    pub throttle_end_time: Duration,
     pub rng: StdRng,
     pub actions: Vec<Action>,
     pub statistics: Statistics,
@@ -118,6 +120,7 @@ impl Context {
             now: Duration::ZERO,
             is_overloaded: false,
             bandwidth_limit_end_time: Duration::ZERO,
+            throttle_end_time: Duration::ZERO,
             rng,
             actions: Vec::new(),
             statistics: Statistics::default(),

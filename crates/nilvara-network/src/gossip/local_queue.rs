@@ -122,10 +122,11 @@ impl LocalQueue {
 }
 
 /// Requires that most peers lag, and also this node or all its outbound peers. So a slow node throttles nobody, and the
-/// claims of inbound peers alone do not throttle this one.
+/// claims of inbound peers alone do not throttle this one. The engine reports slow nodes that the quorum needs.
 pub fn is_network_congested(context: &Context, is_lagging: bool) -> bool {
     let peers = context.get_slots().iter().map(|slot| context.get_peer(slot));
     let mut timely_peers = peers.filter(|peer| !peer.send_window.is_peer_lagging);
-    2 * timely_peers.clone().count() < context.get_slots().len()
-        && (is_lagging || timely_peers.all(|peer| !peer.link.is_outbound))
+    context.now < context.throttle_end_time
+        || 2 * timely_peers.clone().count() < context.get_slots().len()
+            && (is_lagging || timely_peers.all(|peer| !peer.link.is_outbound))
 }

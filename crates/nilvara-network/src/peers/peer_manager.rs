@@ -76,6 +76,8 @@ struct OutboundPeer {
     book_size: usize,
     /// Whether the address had failed before.
     is_recovered: bool,
+    /// If so, the end of the link is no failure, which would have the address probed at once.
+    is_evicted: bool,
 }
 
 struct InboundPeer {
@@ -241,12 +243,9 @@ impl PeerManager {
         }
     }
 
-    /// Ends an active link without counting its address as failed, which would have it probed at once.
-    pub fn handle_eviction(&mut self, context: &mut Context, slot: Slot) {
-        let link = self.close_link(context, slot);
-        if link.is_outbound {
-            self.record_refusal(context.now, &link);
-        }
+    /// Records that the peer is about to close the link for lack of a slot.
+    pub fn record_eviction(&mut self, slot: Slot) {
+        self.outbound_peers.entry(slot).and_modify(|peer| peer.is_evicted = true);
     }
 
     fn record_refusal(&mut self, now: Duration, link: &Link) {
@@ -309,6 +308,7 @@ impl PeerManager {
                 dial_duration,
                 book_size: self.book.records.len(),
                 is_recovered: failure_time.is_some(),
+                is_evicted: false,
             };
             self.outbound_peers.insert(slot, outbound_peer);
             return Some(slot);
@@ -425,6 +425,12 @@ impl PeerManager {
     }
 
     pub fn handle_disconnect(&mut self, context: &mut Context, peer: PeerId) {
+        if let Some(slot) = context.find_slot(peer)
+            && self.outbound_peers.get(&slot).is_some_and(|peer| peer.is_evicted)
+        {
+            let link = self.close_link(context, slot);
+            return self.record_refusal(context.now, &link);
+        }
         let active_link = context.find_slot(peer).map(|slot| self.close_link(context, slot));
         let link = active_link.or_else(|| Some(self.pending_links.remove(&peer)?.0));
         if let Some(Link { is_outbound: true, address: Some(address), .. }) = link {

@@ -29,6 +29,10 @@ const MAX_REQUESTS: usize = 1024;
 const RECENT_COUNT: usize = 128;
 /// Added to two round trips to give the timeout of a request.
 const REQUEST_TIMEOUT_MARGIN: Duration = Duration::from_millis(150);
+/// The same while bandwidth is limited, when a second copy would delay the first.
+const LIMITED_TIMEOUT_MARGIN: Duration = Duration::from_secs(2);
+/// For this long, the node does not get a further copy of a block that it has not accepted.
+const REDELIVERY_INTERVAL: Duration = Duration::from_secs(5);
 /// On a congested link, a block with more inline votes and signatures is only announced. After a stall, a block has
 /// thousands that are too old for a reference. See `journal/fault-suite.md`.
 const MAX_CONGESTED_INLINE_ITEMS: usize = 256;
@@ -48,7 +52,7 @@ pub struct BlockRelay {
     pub certificates: CertificateRelay,
     unsent_blocks: Vec<(Arc<Block>, Option<PeerId>)>,
     /// The hash does not cover the signature, so a copy with a forged signature must not hide the real block.
-    delivered_blocks: VecDeque<(Hash, Signature)>,
+    delivered_blocks: VecDeque<(Hash, Signature, Duration)>,
     /// The peers that have sent each recent block, and so need no copy.
     block_senders: VecDeque<(Hash, BTreeSet<PeerId>)>,
     requests: BTreeMap<Hash, BlockRequest>,
@@ -76,7 +80,7 @@ impl BlockRelay {
 
     pub fn remove_block(&mut self, hash: &Hash) {
         self.blocks.remove(hash);
-        self.delivered_blocks.retain(|(delivered_hash, _)| delivered_hash != hash);
+        self.delivered_blocks.retain(|(delivered_hash, ..)| delivered_hash != hash);
     }
 
     pub fn remove_blocks_below(&mut self, height: u64) {
@@ -96,7 +100,7 @@ impl BlockRelay {
     }
 
     pub fn request_block(&mut self, context: &Context, hash: Hash, peer: Option<PeerId>) {
-        self.delivered_blocks.retain(|(delivered_hash, _)| *delivered_hash != hash);
+        self.delivered_blocks.retain(|(delivered_hash, ..)| *delivered_hash != hash);
         if self.requests.len() < MAX_REQUESTS {
             let request = self.requests.entry(hash).or_default();
             request.preferred_slot = peer.and_then(|peer| context.find_slot(peer));
@@ -117,17 +121,26 @@ impl BlockRelay {
         match frame {
             BlockFrame::Message(message) => match *message {
                 // The engine refuses a pruned block, so it must not suppress the complete one, which has the same hash.
-                ConsensusMessage::Block(block) if !block.has_pruned_signatures() => self.deliver_block(peer, block),
+                ConsensusMessage::Block(block) if !block.has_pruned_signatures() => {
+                    self.deliver_block(context.now, peer, block)
+                }
                 message => self.deliveries.push((peer, message)),
             },
             BlockFrame::CompactBlock(compact) => {
                 let hash = compact.header.compute_hash();
                 self.record_sender(hash, peer);
-                if self.blocks.contains_key(&hash) || self.delivered_blocks.contains(&(hash, compact.signature)) {
+                if let Some(block) = self.blocks.get(&hash) {
+                    // An announcement may repair an engine that has been replaced since it accepted the block.
+                    let message = (!compact.has_body()).then(|| ConsensusMessage::Block(block.clone()));
+                    return self.deliveries.extend(message.map(|message| (peer, message)));
+                }
+                if self.delivered_blocks.iter().any(|&(other_hash, signature, time)| {
+                    (other_hash, signature) == (hash, compact.signature) && context.now < time + REDELIVERY_INTERVAL
+                }) {
                     return;
                 }
                 if let Some(block) = gossip.resolve_block(&compact) {
-                    self.deliver_block(peer, Arc::new(block));
+                    self.deliver_block(context.now, peer, Arc::new(block));
                 } else if self.requests.len() < MAX_REQUESTS / 2 {
                     self.requests.entry(hash).or_default().untried_slots.insert(slot);
                 }
@@ -157,10 +170,17 @@ impl BlockRelay {
         }
     }
 
-    fn deliver_block(&mut self, source: PeerId, block: Arc<Block>) {
+    fn deliver_block(&mut self, now: Duration, source: PeerId, block: Arc<Block>) {
         self.requests.remove(&block.hash());
-        push_recent(&mut self.delivered_blocks, (block.hash(), block.signature()));
+        push_recent(&mut self.delivered_blocks, (block.hash(), block.signature(), now));
         self.deliveries.push((source, ConsensusMessage::Block(block)));
+    }
+
+    /// Lets the peer request `block`. It usually has a block that a repair sends, and only lacks the payload.
+    pub fn announce_block(context: &mut Context, gossip: GossipView, slot: Slot, block: &Block) {
+        let mut compact = gossip.compress_votes(block);
+        compact.remove_body();
+        context.send_frame(slot, Frame::Block(BlockFrame::CompactBlock(Arc::new(compact))));
     }
 
     fn send_block(&mut self, context: &mut Context, gossip: GossipView, block: &Block, source: Option<PeerId>) {
@@ -201,8 +221,8 @@ impl BlockRelay {
             let rank_slot = |&slot: &Slot| (Some(slot) != request.preferred_slot, context.get_round_trip(slot));
             let Some(slot) = candidates.min_by_key(rank_slot) else { return false };
             request.untried_slots.remove(slot);
-            request.retry_time =
-                context.now + context.get_round_trip(slot) + context.compute_timeout(slot, REQUEST_TIMEOUT_MARGIN);
+            let margin = if context.is_bandwidth_limited() { LIMITED_TIMEOUT_MARGIN } else { REQUEST_TIMEOUT_MARGIN };
+            request.retry_time = context.now + context.get_round_trip(slot) + context.compute_timeout(slot, margin);
             context.send_frame(slot, Frame::Block(BlockFrame::GetBlock(hash)));
             true
         });

@@ -35,10 +35,13 @@ const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
 /// Above this queueing delay, a request asks for part of a chunk, because a whole one would exceed the send window.
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(180);
 const MAX_SLOW_LINK_TRANSACTIONS: usize = 64;
+const SLOW_LINK_TIMEOUT_EXTENSION: Duration = Duration::from_secs(2);
 /// After this time without its keys, a whole chunk is requested.
 const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time a request is dropped, and can be repeated to the same peer.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(12);
+/// While bandwidth is limited, timeouts grow by twice the age of the fetch, up to this.
+const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(8);
 /// A small request is repeated to a nearer peer if that saves at least this time.
 const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
 /// The time without a request in flight after which the next peer is queried. Doubles with each pass over the peers.
@@ -248,8 +251,12 @@ impl PayloadFetch {
         }
         let is_slow = context.estimate_response_time(slot) > round_trip + SLOW_LINK_DELAY;
         let max_count = if is_slow { MAX_SLOW_LINK_TRANSACTIONS } else { usize::MAX };
-        let awaits_keys =
-            now < self.manifest_time + context.compute_deferral(KEY_TIMEOUT) + 2 * context.get_path_excess();
+        // On a full link, a late response waits for its send window, and a second copy would delay it further.
+        let is_limited = context.is_bandwidth_limited() || context.has_queued_links();
+        let extension = (2 * (now - self.manifest_time)).min(MAX_TIMEOUT_EXTENSION) * u32::from(is_limited)
+            + SLOW_LINK_TIMEOUT_EXTENSION * u32::from(is_slow && is_limited);
+        let awaits_keys = now
+            < self.manifest_time + context.compute_deferral(KEY_TIMEOUT) + 2 * context.get_path_excess() + extension;
         for (chunk_index, times) in &mut self.chunks {
             let is_full = if is_small {
                 provider.requests.len() >= if provider.has_timed_out { MIN_WINDOW } else { MAX_SMALL_REQUESTS }
@@ -272,7 +279,7 @@ impl PayloadFetch {
             let has_chunk = provider.availability.as_ref().is_some_and(|chunks| chunks.covers_range(&range));
             if has_chunk {
                 times.expected_time = now + round_trip;
-                times.overdue_time = now + round_trip + context.compute_timeout(slot, OVERDUE_MARGIN);
+                times.overdue_time = now + round_trip + context.compute_timeout(slot, OVERDUE_MARGIN) + extension;
                 self.query_time = self.query_time.max(times.overdue_time);
                 *request_count += usize::from(!is_small);
             } else if !(is_small && self.source == Some(slot) && assembly.has_keys(*chunk_index)) {

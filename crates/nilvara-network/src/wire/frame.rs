@@ -56,7 +56,7 @@ pub enum Frame {
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ControlFrame {
-    /// The acceptor's only frame on a link that it closes. Any other frame accepts the link.
+    /// The acceptor's last frame on a link that it closes. Any other first frame accepts the link.
     Refusal(#[borsh(deserialize_with = "read_list::<256, _, _>")] Vec<String>),
     Addresses(#[borsh(deserialize_with = "read_list::<256, _, _>")] Vec<String>),
     /// The sender's monotonic time in microseconds, which the `Pong` returns.

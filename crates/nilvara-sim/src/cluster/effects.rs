@@ -55,7 +55,11 @@ impl Cluster {
             Effect::DiscardBlocks(hashes) => {
                 self.get_process(index).unchecked_blocks.retain(|hash, _| !hashes.contains(hash))
             }
-            Effect::Broadcast { .. } | Effect::Send { .. } | Effect::RequestBlock { .. } | Effect::Penalize { .. } => {
+            Effect::Broadcast { .. }
+            | Effect::Send { .. }
+            | Effect::RequestBlock { .. }
+            | Effect::Penalize { .. }
+            | Effect::ThrottleTransactions(_) => {
                 unreachable!("the core turns this effect into a command")
             }
             Effect::CheckOldCertificate(certificate) => {

@@ -53,7 +53,6 @@ fn a_node_with_an_empty_disk_syncs_and_signs_again() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_the_load() {
     let options = SimulationOptions {
         network: NetworkModel::Links,
@@ -65,5 +64,5 @@ fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_t
         ..SimulationOptions::new(Profile::Fast, 6, u64::MAX, 0)
     };
     let report = run_simulation(&options).unwrap();
-    assert!(report.longest_stall_seconds < 25.0, "known issue: {report:?}");
+    assert!(report.longest_stall_seconds < 25.0, "{report:?}");
 }

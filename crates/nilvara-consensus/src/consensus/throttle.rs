@@ -1,0 +1,75 @@
+//! Limits payloads and new transactions while the quorum waits for signers on slow links.
+//!
+//! A claim to lag is not enough, because an attacker can make it. See `journal/bug-network-k37-slow-quorum-stalls.md`.
+
+use std::time::Duration;
+
+use nilvara_types::is_quorum;
+
+use super::Consensus;
+use crate::{Effect, PayloadContent};
+
+/// Of a single transfer. A header has only the number of its transactions.
+const TRANSACTION_BYTES: f64 = 160.0;
+const MIN_TRANSACTION_COUNT: f64 = 64.0;
+/// Per timely height: while some signer lags, and afterwards.
+const GROWTH_FACTOR: f64 = 1.1;
+const RECOVERY_FACTOR: f64 = 4.0;
+
+#[derive(Default)]
+pub(super) struct Throttle {
+    /// The height above the tip.
+    height: u64,
+    /// Since when it has had a validated block.
+    validation_time: Option<Duration>,
+    is_slow: bool,
+    max_transaction_count: Option<f64>,
+}
+
+impl Throttle {
+    pub fn limit_content(&self, mut content: PayloadContent) -> PayloadContent {
+        if let (PayloadContent::Mempool { max_bytes, .. }, Some(count)) = (&mut content, self.max_transaction_count) {
+            *max_bytes = ((count * TRANSACTION_BYTES) as u64).min(*max_bytes);
+        }
+        content
+    }
+}
+
+impl Consensus {
+    pub(super) fn throttle_transactions(&mut self) {
+        let (now, tip, delay_bound) = (self.now.monotonic, self.tree.tip(), self.timing.delay_bound);
+        let (height, max_bytes) = (tip.height() + 1, self.parameters().max_payload_bytes as f64);
+        let (weights, throttle) = (self.monitor.weights(), &mut self.throttle);
+        let has_lagging_signers = weights.present_lagging > 0 && is_quorum(weights.present, weights.total);
+        let needs_them = has_lagging_signers && !is_quorum(weights.present - weights.present_lagging, weights.total);
+        if throttle.height != height {
+            let growth = if throttle.is_slow {
+                1.0
+            } else if has_lagging_signers {
+                GROWTH_FACTOR
+            } else {
+                RECOVERY_FACTOR
+            };
+            let count = throttle.max_transaction_count.map(|count| count * growth);
+            let max_transaction_count = count.filter(|count| count * TRANSACTION_BYTES < max_bytes);
+            *throttle = Throttle { height, max_transaction_count, ..Throttle::default() };
+        }
+        let blocks = self.tree.list_blocks(height..=height).filter(|block| block.is_validated());
+        if let Some(count) = blocks.map(|block| block.block.header().payload.transaction_count).max() {
+            let wait = now - *throttle.validation_time.get_or_insert(now);
+            let is_suspected = needs_them || throttle.max_transaction_count.is_some();
+            throttle.is_slow = has_lagging_signers && wait >= if is_suspected { delay_bound } else { 3 * delay_bound };
+            if throttle.is_slow && count > 0 {
+                let count = (f64::from(count) * (delay_bound / 2).div_duration_f64(wait)).max(MIN_TRANSACTION_COUNT);
+                throttle.max_transaction_count = Some(count.min(throttle.max_transaction_count.unwrap_or(count)));
+            }
+        }
+        let tip_count = f64::from(tip.block.header().payload.transaction_count);
+        if throttle
+            .max_transaction_count
+            .is_some_and(|count| throttle.is_slow || has_lagging_signers && tip_count >= 0.75 * count)
+        {
+            self.effects.push(Effect::ThrottleTransactions(2 * self.timing.poll_interval));
+        }
+    }
+}
