@@ -7,11 +7,15 @@ from typing import Any
 
 import pytest
 import urllib3
+from founded_network import Node, is_ready
+from founded_network import fetch_json as poll_json
 from processes import start_process, stop_process
 
 from devnet import BINARY, create_address, run_devnet, wait_until
 from nilvara import Client, UnresolvedError
 from nilvara.transaction import Transfer, sign_transaction
+
+SHORT_EPOCH_OPTIONS = ["--no-proxy", "--parameter", "epoch_length=20"]
 
 
 def fetch_json(url: str, path: str) -> Any:
@@ -42,6 +46,36 @@ def test_both_sides_of_a_fork_withdraw_their_outcomes(tmp_path: Path) -> None:
             with pytest.raises(UnresolvedError, match=r"pending \(halted\)"):
                 Client([url]).wait_for_outcomes([transaction.id], timeout=3)
             assert fetch_json(url, f"accounts/{devnet.keys[0].address}")["error"]["code"] == "halted"
+
+
+def test_halt_below_an_unreached_checkpoint_ends_on_the_side_of_the_checkpoint(tmp_path: Path) -> None:
+    with ExitStack() as stack:
+        devnet = stack.enter_context(run_devnet(tmp_path, 1, *SHORT_EPOCH_OPTIONS))
+        shutil.copytree(devnet.directory, tmp_path / "rival/devnet", ignore=shutil.ignore_patterns("nodes", "devnet.*"))
+        rival = stack.enter_context(run_devnet(tmp_path / "rival", 1, *SHORT_EPOCH_OPTIONS))
+        node = Node(stack, devnet.directory / "observer", BINARY)
+
+        def start_node(peer_address: str) -> None:
+            node.settings |= {"hash_rate": 0, "network.bootstrap_addresses": [peer_address]}
+            node.start()
+
+        start_node(devnet.nodes[0]["peer_address"])
+        wait_until(lambda: is_ready(node.url))
+        node.stop()
+        height = fetch_json(devnet.urls[0], "status")["tip_height"] // 20 * 20 + 20
+        wait_until(lambda: fetch_json(devnet.urls[0], "status")["final_height"] >= height, 300)
+        node.settings["consensus.checkpoint"] = fetch_json(devnet.urls[0], f"blocks/{height}")["hash"]
+
+        stop_process(devnet.nodes[0]["pid"])
+        start_node(rival.nodes[0]["peer_address"])
+        wait_until(lambda: poll_json(node.url, "status").get("withheld_reason") == "halted")
+        node.stop()
+        stop_process(rival.nodes[0]["pid"])
+        start_process(stack, devnet.nodes[0]["command"])
+        for _ in range(2):
+            start_node(devnet.nodes[0]["peer_address"])
+            wait_until(lambda: is_ready(node.url))
+            node.stop()
 
 
 def test_node_reports_a_second_process_with_its_key(tmp_path: Path) -> None:

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use nilvara_consensus::{ChainSnapshot, Input, PayloadContent, PayloadRequest, PayloadVerdict};
 use nilvara_core::sync::{SyncInput, VerifiedSnapshot};
 use nilvara_http::SubmitError;
-use nilvara_ledger::{Admission, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection};
+use nilvara_ledger::{Admission, AdmissionError, BuiltPayload, ExecutedPayload, Ledger, Origin, Selection};
 use nilvara_network::Network;
 use nilvara_types::{Block, CommittedBatch, Hash, Payload, PublicKey, Transaction};
 
@@ -332,8 +332,10 @@ impl LedgerWorker {
                 self.network.penalize_peer(peer, "invalid transaction signature")
             }
             Submitter::Peer(peer) => {
-                let refusal_count =
-                    results.iter().filter(|result| result.is_err_and(|error| !error.is_retryable())).count();
+                // A sender can give an honest peer other candidates for a slot than this node has.
+                let is_charged =
+                    |error: AdmissionError| !error.is_retryable() && error != AdmissionError::TooManyConflicts;
+                let refusal_count = results.iter().filter(|result| result.is_err_and(is_charged)).count();
                 if refusal_count > 0 {
                     self.context.verifier.record_refusals(peer, refusal_count);
                 }

@@ -359,6 +359,22 @@ async fn a_finalization_of_a_replaced_engine_reaches_the_new_one() {
 }
 
 #[tokio::test]
+async fn conflicting_gossip_does_not_exhaust_the_budget_of_its_peer() {
+    let node = Node::start();
+    let (body, network_id) = (node.history.blocks[&1].payload[0].body(), node.context.network_id);
+    let sign_candidate = |fee| TransactionBody { fee, ..body.clone() }.sign(&network_id, &create_key()).unwrap();
+    let mut transactions = Vec::from_iter((body.fee..).take(5).map(sign_candidate));
+    assert!(verify_transactions(&network_id, &transactions));
+    transactions.resize(300_000, transactions[4].clone());
+    let create_gossip = |transactions| Submission { transactions, submitter: Submitter::Peer(PeerId(0)) };
+    let (reply, admission) = tokio::sync::oneshot::channel();
+    let last_submission = Submission { transactions: transactions[4..5].to_vec(), submitter: Submitter::Client(reply) };
+    node.submissions.send(vec![create_gossip(transactions), last_submission]).unwrap();
+    assert!(admission.await.unwrap()[0].is_err());
+    assert!(node.context.verifier.push_submission(create_gossip(Vec::new())));
+}
+
+#[tokio::test]
 async fn unfunded_gossip_exhausts_the_budget_of_its_peer_and_duplicates_do_not() {
     let node = Node::start();
     let (key, network_id) = (SecretKey::derive_insecure("unfunded", 0), node.context.network_id);
