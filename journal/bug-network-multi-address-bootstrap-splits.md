@@ -16,7 +16,12 @@ network would keep losing its links.
 
 **Cost.** One look-up per name every 10 s. The first link to a bootstrap node can be replaced once, by the dial of its address.
 
-**What remains.** One IP address that leads to several nodes, such as a load balancer's, still counts as one node. A node
-without peers dials it again if it has led to the node itself (`a_node_without_peers_dials_a_bootstrap_address_again_that_has_led_to_itself`).
-A node with a peer does not. The expected failure is `a_node_with_one_peer_dials_a_load_balanced_bootstrap_address_again`.
-A fix needs acceptors that keep the first of two links, which older releases do not. It was not attempted.
+## Load balancers
+
+One IP address that leads to several nodes still counted as one. The dialer learns the acceptor's key from TLS, so it now ends a handshake with an
+existing peer before its `Hello`, which works with every release. That makes it safe to dial the bootstrap addresses again, in turn, every eighth of the
+uptime and at least every 10 minutes. A node that names mostly unknown addresses displaces an outbound peer.
+
+**Tests.** `a_node_with_one_peer_dials_a_load_balanced_bootstrap_address_again` was the expected failure. `a_second_dial_of_a_peer_leaves_its_link_open` is new.
+
+**Cost.** About 50 further handshakes in a node's first 10 minutes (computed).

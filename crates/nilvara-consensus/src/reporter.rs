@@ -143,3 +143,25 @@ impl Reporter {
         Some((self.sequence, requests.iter().take(MAX_HEARTBEAT_NONCES).map(|request| request.nonce).collect()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::{Profile, Signature};
+
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_request_without_weight_spreads_although_another_peer_floods_the_first_node() {
+        let mut reporters = [(); 2].map(|()| Reporter::new(Timing::new(&Profile::Fast.to_parameters())));
+        let now = Now { monotonic: Duration::ZERO, wall_ms: 0 };
+        let mut relay_request = |source: u8, nonce| {
+            let (key, signature) = (PublicKey([source; 32]), Signature([0; 64]));
+            let request = ReportRequest { key, timestamp_ms: 0, nonce, signature };
+            let mut hops = reporters.iter_mut().zip([PeerId(source.into()), PeerId(0)]);
+            hops.all(|(reporter, peer)| reporter.record_request(now, peer, &request, 0.0))
+        };
+        assert!((0..1_000).any(|nonce| !relay_request(1, nonce)));
+        assert!(relay_request(2, 0), "known issue: the flood has used the first node's budget at the second");
+    }
+}

@@ -175,6 +175,20 @@ fn payloads_spread_although_a_quarter_of_the_nodes_lie_or_withhold() {
 }
 
 #[test]
+fn repeated_repairs_deliver_a_block_each_time_and_transfer_it_once() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+    let block = create_block(1, BlockBody { votes: vec![create_vote(1)], ..BlockBody::default() }, &[]);
+    let (peer, message) = (simulation.nodes[0].protocol.list_peers()[0].id, ConsensusMessage::Block(block.clone()));
+    for expected_count in [1, 0, 0] {
+        simulation.nodes[0].protocol.handle_command(Command::Send { peer, message: message.clone() });
+        let trace = trace_run(&mut simulation, SECOND);
+        let transfers = trace.frames.iter().filter(|frame| matches!(frame, Frame::Block(BlockFrame::Message(_))));
+        assert_eq!((transfers.count(), trace.list_messages(1).len()), (expected_count, 1));
+        simulation.nodes[1].protocol.handle_command(Command::FetchPayload { block: block.clone(), source: None });
+    }
+}
+
+#[test]
 fn a_stored_block_is_found_at_any_peer_until_it_is_pruned() {
     for final_height in [33, 34] {
         let mut simulation = connect_nodes(NetworkConfig::default(), 4);
