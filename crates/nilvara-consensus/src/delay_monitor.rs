@@ -223,12 +223,22 @@ impl DelayMonitor {
 
     /// Returns the delay within which a quorum reaches this node, or `None` if no quorum is present.
     pub fn measure_quorum_delay(&self, now: Duration, table: &SignerTable) -> Option<Duration> {
+        self.measure_delay(now, table, |weight| is_quorum(weight, self.weights.total))
+    }
+
+    /// Returns the delay within which a sufficient weight reaches this node.
+    pub fn measure_delay(
+        &self,
+        now: Duration,
+        table: &SignerTable,
+        is_sufficient: impl Fn(u128) -> bool,
+    ) -> Option<Duration> {
         let mut samples: Vec<_> = self.list_present_samples(now, table).collect();
         samples.sort_unstable_by_key(|(sample, _)| sample.delay);
         let mut weight_sum = 0;
         samples.into_iter().find_map(|(sample, weight)| {
             weight_sum += weight;
-            is_quorum(weight_sum, self.weights.total).then_some(sample.delay)
+            is_sufficient(weight_sum).then_some(sample.delay)
         })
     }
 }

@@ -56,7 +56,12 @@ impl Consensus {
         }
         let blocks = self.tree.list_blocks(height..=height).filter(|block| block.is_validated());
         if let Some(count) = blocks.map(|block| block.block.header().payload.transaction_count).max() {
-            let wait = now - *throttle.validation_time.get_or_insert(now);
+            // A delay that most signers share is not caused by a few slow links.
+            let is_majority = |weight| 2 * weight > weights.total;
+            let table = Some(&self.pool.checkpoint().table).filter(|_| has_lagging_signers);
+            let median_delay = table.and_then(|table| self.monitor.measure_delay(now, table, is_majority));
+            let wait = (now - *throttle.validation_time.get_or_insert(now))
+                .saturating_sub(3 * median_delay.unwrap_or_default());
             let is_suspected = needs_them || throttle.max_transaction_count.is_some();
             throttle.is_slow = has_lagging_signers && wait >= if is_suspected { delay_bound } else { 3 * delay_bound };
             if throttle.is_slow && count > 0 {

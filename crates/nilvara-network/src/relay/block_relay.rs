@@ -128,10 +128,11 @@ impl BlockRelay {
             },
             BlockFrame::CompactBlock(compact) => {
                 let hash = compact.header.compute_hash();
+                let is_repeated = self.block_senders.iter().any(|entry| entry.0 == hash && entry.1.contains(&peer));
                 self.record_sender(hash, peer);
                 if let Some(block) = self.blocks.get(&hash) {
-                    // An announcement may repair an engine that has been replaced since it accepted the block.
-                    let message = (!compact.has_body()).then(|| ConsensusMessage::Block(block.clone()));
+                    // A repetition may repair an engine that has been replaced since it accepted the block.
+                    let message = is_repeated.then(|| ConsensusMessage::Block(block.clone()));
                     return self.deliveries.extend(message.map(|message| (peer, message)));
                 }
                 if self.delivered_blocks.iter().any(|&(other_hash, signature, time)| {

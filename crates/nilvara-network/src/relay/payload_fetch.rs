@@ -35,12 +35,12 @@ const OVERDUE_MARGIN: Duration = Duration::from_millis(250);
 /// Above this queueing delay, a request asks for part of a chunk, because a whole one would exceed the send window.
 const SLOW_LINK_DELAY: Duration = Duration::from_millis(180);
 const MAX_SLOW_LINK_TRANSACTIONS: usize = 64;
-const SLOW_LINK_TIMEOUT_EXTENSION: Duration = Duration::from_secs(2);
 /// After this time without its keys, a whole chunk is requested.
 const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time a request is dropped, and can be repeated to the same peer.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(12);
-/// While bandwidth is limited, timeouts grow by twice the age of the fetch, up to this.
+/// While bandwidth is limited, the timeouts of an older fetch grow by twice its age.
+const SLOW_FETCH_AGE: Duration = Duration::from_secs(2);
 const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(8);
 /// A small request is repeated to a nearer peer if that saves at least this time.
 const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
@@ -252,9 +252,9 @@ impl PayloadFetch {
         let is_slow = context.estimate_response_time(slot) > round_trip + SLOW_LINK_DELAY;
         let max_count = if is_slow { MAX_SLOW_LINK_TRANSACTIONS } else { usize::MAX };
         // On a full link, a late response waits for its send window, and a second copy would delay it further.
-        let is_limited = context.is_bandwidth_limited() || context.has_queued_links();
-        let extension = (2 * (now - self.manifest_time)).min(MAX_TIMEOUT_EXTENSION) * u32::from(is_limited)
-            + SLOW_LINK_TIMEOUT_EXTENSION * u32::from(is_slow && is_limited);
+        let age = now - self.manifest_time;
+        let is_limited = age > SLOW_FETCH_AGE && (context.is_bandwidth_limited() || context.has_queued_links());
+        let extension = (2 * age).min(MAX_TIMEOUT_EXTENSION) * u32::from(is_limited);
         let awaits_keys = now
             < self.manifest_time + context.compute_deferral(KEY_TIMEOUT) + 2 * context.get_path_excess() + extension;
         for (chunk_index, times) in &mut self.chunks {

@@ -36,10 +36,6 @@ pub struct CompactBlock {
 }
 
 impl CompactBlock {
-    pub(crate) fn has_body(&self) -> bool {
-        !self.votes.is_empty()
-    }
-
     /// Returns how many votes and signatures are not references.
     pub(crate) fn count_inline_items(&self) -> usize {
         let votes =
