@@ -42,6 +42,15 @@ impl Consensus {
         let (weights, throttle) = (self.monitor.weights(), &mut self.throttle);
         let has_lagging_signers = weights.present_lagging > 0 && is_quorum(weights.present, weights.total);
         let needs_them = has_lagging_signers && !is_quorum(weights.present - weights.present_lagging, weights.total);
+        // A longer path, or an overload of most links, would keep every height slow at any limit.
+        let is_majority = |weight| 2 * weight > weights.total;
+        let measure_median_delay = || self.monitor.measure_delay(now, &self.pool.checkpoint().table, is_majority);
+        if is_majority(weights.present_lagging)
+            || has_lagging_signers && measure_median_delay().is_none_or(|delay| delay > delay_bound / 3)
+        {
+            *throttle = Throttle::default();
+            return;
+        }
         if throttle.height != height {
             let growth = if throttle.is_slow {
                 1.0
@@ -56,12 +65,7 @@ impl Consensus {
         }
         let blocks = self.tree.list_blocks(height..=height).filter(|block| block.is_validated());
         if let Some(count) = blocks.map(|block| block.block.header().payload.transaction_count).max() {
-            // A delay that most signers share is not caused by a few slow links.
-            let is_majority = |weight| 2 * weight > weights.total;
-            let table = Some(&self.pool.checkpoint().table).filter(|_| has_lagging_signers);
-            let median_delay = table.and_then(|table| self.monitor.measure_delay(now, table, is_majority));
-            let wait = (now - *throttle.validation_time.get_or_insert(now))
-                .saturating_sub(3 * median_delay.unwrap_or_default());
+            let wait = now - *throttle.validation_time.get_or_insert(now);
             let is_suspected = needs_them || throttle.max_transaction_count.is_some();
             throttle.is_slow = has_lagging_signers && wait >= if is_suspected { delay_bound } else { 3 * delay_bound };
             if throttle.is_slow && count > 0 {

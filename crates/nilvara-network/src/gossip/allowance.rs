@@ -15,7 +15,7 @@ const DECAY_PER_SECOND: f64 = 0.12;
 const MAX_DECAY_DURATION: Duration = Duration::from_secs(3);
 const GROWTH_PER_SECOND: f64 = 0.03;
 /// The growth has doubled after this time without congestion, and rises with its fourth power.
-const ACCELERATION_TIME: Duration = Duration::from_secs(7);
+const ACCELERATION_TIME: Duration = Duration::from_secs(5);
 /// Congestion after a longer pause lowers the limit to the recent rate.
 const EPISODE_GAP: Duration = Duration::from_secs(2);
 /// It does not lower it so far that the queue would need more flushes than this, because an idle node has no recent rate.

@@ -39,9 +39,9 @@ const MAX_SLOW_LINK_TRANSACTIONS: usize = 64;
 const KEY_TIMEOUT: Duration = Duration::from_secs(3);
 /// After this time a request is dropped, and can be repeated to the same peer.
 const REQUEST_LIFETIME: Duration = Duration::from_secs(12);
-/// While bandwidth is limited, the timeouts of an older fetch grow by twice its age.
+/// While bandwidth is limited, the timeouts of a slow link or an older fetch grow by this plus twice its age.
 const SLOW_FETCH_AGE: Duration = Duration::from_secs(2);
-const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(8);
+const MAX_TIMEOUT_EXTENSION: Duration = Duration::from_secs(10);
 /// A small request is repeated to a nearer peer if that saves at least this time.
 const MIN_HEDGE_GAIN: Duration = Duration::from_millis(20);
 /// The time without a request in flight after which the next peer is queried. Doubles with each pass over the peers.
@@ -253,8 +253,9 @@ impl PayloadFetch {
         let max_count = if is_slow { MAX_SLOW_LINK_TRANSACTIONS } else { usize::MAX };
         // On a full link, a late response waits for its send window, and a second copy would delay it further.
         let age = now - self.manifest_time;
-        let is_limited = age > SLOW_FETCH_AGE && (context.is_bandwidth_limited() || context.has_queued_links());
-        let extension = (2 * age).min(MAX_TIMEOUT_EXTENSION) * u32::from(is_limited);
+        let is_limited =
+            (is_slow || age > SLOW_FETCH_AGE) && (context.is_bandwidth_limited() || context.has_queued_links());
+        let extension = (SLOW_FETCH_AGE + 2 * age).min(MAX_TIMEOUT_EXTENSION) * u32::from(is_limited);
         let awaits_keys = now
             < self.manifest_time + context.compute_deferral(KEY_TIMEOUT) + 2 * context.get_path_excess() + extension;
         for (chunk_index, times) in &mut self.chunks {

@@ -34,8 +34,6 @@ pub fn create_transport_config(receive_window_bytes: u32) -> Arc<TransportConfig
     config
         .congestion_controller_factory(Arc::new(DelayControllerFactory))
         .ack_frequency_config(Some(ack_frequency))
-        // QUIC detects a lowered MTU only from losses without a small packet among them, which can take a minute.
-        .mtu_discovery_config(None)
         .initial_rtt(Duration::from_millis(100))
         // The transport applies its own timeouts, because a handshake needs a longer one than a link.
         .max_idle_timeout(None)

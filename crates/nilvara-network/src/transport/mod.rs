@@ -407,8 +407,6 @@ mod tests {
         }
         // The burst of 32 MiB and two stream windows are free, and the rest takes 8 MB/s.
         assert!(now > Duration::from_secs(4), "72 MiB arrived within {now:?}");
-        // Larger datagrams would all be lost once the path's MTU falls.
-        assert!(nodes[1].0.connections.values().all(|connection| connection.quic.current_mtu() == 1200));
     }
 
     #[test]

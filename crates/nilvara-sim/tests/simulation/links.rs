@@ -52,8 +52,7 @@ fn a_node_with_an_empty_disk_syncs_and_signs_again() {
     assert!(report.longest_stall_seconds < 15.0, "{report:?}");
 }
 
-#[test]
-fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_the_load() {
+fn run_slow_quorum(seed: u64) -> Report {
     let options = SimulationOptions {
         network: NetworkModel::Links,
         delay_mode: DelayMode::Ordinary,
@@ -61,8 +60,21 @@ fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_t
         transfer_rate: 1_000,
         max_duration: Duration::from_secs(70),
         faults: vec!["10s bandwidth 1Mbit 0-1".parse().unwrap()],
-        ..SimulationOptions::new(Profile::Fast, 6, u64::MAX, 0)
+        ..SimulationOptions::new(Profile::Fast, 6, u64::MAX, seed)
     };
-    let report = run_simulation(&options).unwrap();
+    run_simulation(&options).unwrap()
+}
+
+#[test]
+fn finality_continues_although_the_quorum_needs_nodes_whose_links_cannot_carry_the_load() {
+    let report = run_slow_quorum(0);
     assert!(report.longest_stall_seconds < 25.0, "{report:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn finality_continues_although_a_large_payload_precedes_the_limit_for_a_slow_quorum() {
+    let longest_stall_seconds =
+        (1..6).map(|seed| run_slow_quorum(seed).longest_stall_seconds).find(|seconds| *seconds >= 25.0);
+    assert_eq!(longest_stall_seconds, None, "known issue");
 }
