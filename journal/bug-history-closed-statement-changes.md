@@ -16,35 +16,52 @@ final. A bisection only finds where to start reading: 15 minutes earlier, by a m
 | Ascending timestamps as a block rule | The same, and old blocks do not follow it |
 | A bisection over fixed, aligned heights | It probes heights that are not final yet |
 
-**Tests.** `a_closed_boundary_depends_on_neither_the_final_nor_the_first_height` in `crates/nilvara-http/src/chain_clock.rs`.
+**Tests.** `a_closed_boundary_depends_on_neither_the_final_nor_the_first_height` in `crates/nilvara-http/src/routes/heights.rs`.
 
 **Cost.** A day closes two blocks later. A query reads 15 minutes of block summaries (3,600 in the `fast` profile, computed), which a
 pruning node must hold.
 
-## Clocks that differ by over 15 minutes
+## Clocks that differ by over 15 minutes (open)
 
-**Symptom.** A real node's clock ran two hours ahead for 25 s. Four of seven closed periods then became open again. After the fix none did (one run each).
+**Symptom.** A real node's clock ran two hours ahead for 25 s. Four of seven closed periods then became open again (one run).
 
-**Cause.** The bisection still depended on the final height, and could skip an earlier run of blocks that had closed the period.
+**Cause.** The bisection still depends on the final height, and can skip an earlier run of blocks that had closed the period.
+A run within the period's last 15 minutes is never skipped, so it ends the period early on all nodes. `c5a38ba` also closed the period
+during such a run, but then usually reopened it and closed it again at the right block. The upgrade changes that second statement.
 
-**Fix.** No search depends on the final height. A period closes when a clock first reaches its end, and that clock is a function of the
-chain's prefix. It follows the blocks' time by a limited step in both directions, so unlike a running maximum it recovers from false
-timestamps. Its state is cached every 256 heights, which also carries it past pruned blocks.
+**Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours` and `future_timestamps_shortly_before_the_boundary_do_not_move_it` are
+expected to fail.
+
+## Failed attempts
+
+A **chain clock** was written, run and reverted. It followed the blocks' time by a limited step in both directions, rose once to the
+median at height 128, and was cached every 256 heights. A period closed when that clock first reached its end. This depends only on the
+chain's prefix, and no period reopened in the run above. An independent, model-run test then upgraded real `c5a38ba` networks:
+
+| Trigger (two runs each) | Closed height at midnight, before and after the upgrade |
+|---|---|
+| Clocks 30 days ahead for the first 80 blocks | 408, 0. The current day was closed too, without its payments |
+| Clocks 2 hours ahead for 40 blocks, 80 s before midnight | 406, 140 |
+| Right clocks, and a genesis timestamp in the future | 411, 0 |
+
+Its other costs, computed:
+
+- On `fast`, each minute of a majority with future timestamps ended a period up to 31 minutes early, permanently.
+- An outage looks like false timestamps, so periods stayed open for 1/31 of its duration on `fast`, and 30% with 15 s blocks.
+- The first query after an upgrade read every block summary: about 12 minutes per year of chain (extrapolated).
+- A node that never held the blocks of the wrong clocks closed another height.
 
 | Rejected on paper | Reason |
 |---|---|
 | Accept any jump that 43 of 64 blocks confirm | A majority with a false date for 11 s would close every later day |
 | Ignore blocks that are ahead of the node's own clock | The answer changes when that clock passes them |
 
-**Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours`, `pruning_and_fetching_old_blocks_give_no_second_closed_boundary`.
-
-**Cost.** An outage looks like a run of false timestamps, so periods close later after one. On `fast`, each minute of a majority with false
-timestamps can end a period up to 31 minutes early (computed), and without a limit in the first 128 blocks, which cannot be told from a late launch. The first query after an upgrade reads every block summary that the background task
-has not reached. A node needs the blocks from a multiple of 256 heights before the period's end.
-
 ## Why no fix is possible
 
-This concerns a node that has never held the blocks of the wrong clocks. Take two chains whose timestamps are equal from its first block on. In
-one, earlier blocks were two hours ahead and closed the period. The node reads the same timestamps in both, and the right answers differ. Only
-refusing every date on such nodes, or the clock in a certified snapshot and so a new block version, would be exact.
-`a_node_that_never_held_the_blocks_of_wrong_clocks_closes_no_other_boundary` is expected to fail.
+This holds for rules that read only the chain. Take two executions with the same blocks, whose timestamps jump past the period's end and
+continue from there. In one the jump is an outage, so the rule must close the period at the jump after some number of blocks. In the other
+the clocks are wrong for that many blocks, and are then corrected. The rule must now either reopen the period, or omit its remaining payments.
+The chain clock chose the second, and a node that joins by a later snapshot cannot see that the period was closed.
+
+That does not exclude a permanent but early boundary on all nodes. It needs the clock in the certified state, and so a new block version,
+which was not attempted.

@@ -2,8 +2,6 @@
 
 mod backend;
 mod balances;
-mod chain_clock;
-mod clock_cache;
 mod context;
 mod cursor;
 mod dashboard;

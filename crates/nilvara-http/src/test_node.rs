@@ -79,7 +79,6 @@ pub struct TestNode {
     shutdown: CancellationToken,
     is_reporting: Mutex<bool>,
     block_risk: Mutex<BlockRisk>,
-    timestamp_function: Mutex<fn(u64) -> u64>,
 }
 
 impl TestNode {
@@ -151,7 +150,6 @@ impl TestNode {
             shutdown: CancellationToken::new(),
             is_reporting: Mutex::new(true),
             block_risk: Mutex::new(BLOCK_RISK),
-            timestamp_function: Mutex::new(|height| height * 1_000),
         };
         node.start_server();
         node
@@ -231,11 +229,6 @@ impl TestNode {
         *self.block_risk.lock() = risk;
     }
 
-    /// `function` maps the height of each further block to its `timestamp_ms`.
-    pub fn set_timestamp_function(&self, function: fn(u64) -> u64) {
-        *self.timestamp_function.lock() = function;
-    }
-
     pub fn set_report_time(&self, time: std::time::Instant) {
         self.backend.finality.send_modify(|state| state.record_report(time, &self.backend.genesis().parameters));
     }
@@ -281,7 +274,7 @@ impl TestNode {
             version: BLOCK_VERSION,
             height,
             parent,
-            timestamp_ms: self.timestamp_function.lock()(height),
+            timestamp_ms: height * 1_000,
             body_hash: body.compute_hash(),
             payload: built.commitment(),
             next_table_hash: get_next_table(height).map(|table| table.compute_hash()),

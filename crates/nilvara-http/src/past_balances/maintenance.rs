@@ -1,9 +1,9 @@
-//! Keeps the samples, the vote counts and the clock states up to date as blocks become final.
+//! Keeps the samples and the vote counts up to date as blocks become final.
 
 use std::sync::Arc;
 
 use super::{SPAN_LENGTH, closing_state::remove_unneeded_states, samples::sample_block, vote_counts::cache_counts};
-use crate::{clock_cache::cache_clock_state, context::Context, error::Result};
+use crate::{context::Context, error::Result};
 
 /// The ledger has only the newest state, so older blocks of one finalization would yield samples of the same height.
 const MAX_SAMPLED_BLOCK_COUNT: u64 = 4;
@@ -52,7 +52,7 @@ impl Progress {
         // Counting one missing span per call spreads the backlog after a sync or an upgrade.
         while self.counted_height + SPAN_LENGTH <= final_height {
             self.counted_height += SPAN_LENGTH;
-            if cache_counts(context, self.counted_height)? | cache_clock_state(context, self.counted_height)? {
+            if cache_counts(context, self.counted_height)? {
                 break;
             }
         }

@@ -30,10 +30,10 @@ use crate::{
 };
 
 /// The heights that one cache file covers.
-pub const SPAN_LENGTH: u64 = 256;
+const SPAN_LENGTH: u64 = 256;
 
 /// Returns the span of `span_length` heights that contains `height`. The first starts at height 1.
-pub fn get_span(height: u64, span_length: u64) -> RangeInclusive<u64> {
+fn get_span(height: u64, span_length: u64) -> RangeInclusive<u64> {
     let last_height = height.max(1).next_multiple_of(span_length);
     last_height + 1 - span_length..=last_height
 }

@@ -66,10 +66,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         );
         let view = find_height_before(&client, start_time).await?;
         from_height = view.height + 1;
-        is_period_over = view.is_closed;
-        if view.height == view.freshness.final_height {
+        if !view.is_closed {
             // The blocks that a lagging node finalizes next may still precede the date.
-            to_height = to_height.min(view.height);
+            (to_height, is_period_over) = (to_height.min(view.height), false);
         }
     }
     if let Some(date) = arguments.to_date {
