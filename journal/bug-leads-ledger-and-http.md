@@ -12,12 +12,13 @@
 | K80: the loser of a conflict in a lane of 5,000 transactions | `unknown` with `conflicting_id`, and `rejected` after a resend, also after SIGKILL. An unsigned id of that slot stayed `unknown` |
 | K83: the receipt of a compacted height | Valid against the genesis. The size limit was not reached |
 | A mistyped sequence number of a transaction behind a gap | `mistyped_id` for one digit, and `unknown` for six |
+| A policy change, signed outside the clients' API, takes a keyed payment's slot | The call reported `conflict`, and did not sign again. Two repetitions paid once. No client selects a shared lane for a policy |
 
 These leads were only read:
 
 | Lead | Result |
 |---|---|
-| `/recent` reads the final height twice | A page could include a block above its `final_height`. That field now covers the page. No test forces this race |
+| `/recent` reads the final height twice | A page could include a block above its `final_height`. That field now covers the page. `a_recent_page_has_no_event_above_its_final_height` forces this race |
 | A false timestamp at the head closes a day | Fixed in `bug-history-closed-statement-changes.md` |
 | A cut-off node answers a permanent 404 | Fixed in `bug-ledger-partitioned-node-refuses-final-transaction.md` |
 | The limit on operations rejects a dependent payment | Selection treats it like the growth limit of `bug-ledger-growth-limit-rejects-dependent-payment.md` |

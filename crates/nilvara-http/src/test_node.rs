@@ -65,6 +65,7 @@ struct TestBackend {
     consensus: Mutex<Arc<ConsensusStatus>>,
     tentative_block: Mutex<Option<Arc<Block>>>,
     submit_hook: Mutex<SubmitHook>,
+    status_hook: Mutex<Box<dyn FnMut() + Send>>,
     is_congested: Mutex<bool>,
     backfill_state: Mutex<BackfillState>,
     _directory: TempDir,
@@ -136,6 +137,7 @@ impl TestNode {
             consensus: Mutex::default(),
             tentative_block: Mutex::default(),
             submit_hook: Mutex::new(Box::new(|_| None)),
+            status_hook: Mutex::new(Box::new(|| {})),
             is_congested: Mutex::default(),
             backfill_state: Mutex::new(BackfillState::Complete),
             _directory: directory,
@@ -227,6 +229,11 @@ impl TestNode {
     /// Sets the bounds that are stored with each further block.
     pub fn set_block_risk(&self, risk: BlockRisk) {
         *self.block_risk.lock() = risk;
+    }
+
+    /// `hook` runs before each read of the consensus status, so it can change the node during a request.
+    pub fn set_status_hook(&self, hook: impl FnMut() + Send + 'static) {
+        *self.backend.status_hook.lock() = Box::new(hook);
     }
 
     pub fn set_report_time(&self, time: std::time::Instant) {
@@ -420,6 +427,7 @@ impl Backend for TestBackend {
     }
 
     fn get_consensus_status(&self) -> Arc<ConsensusStatus> {
+        self.status_hook.lock()();
         self.consensus.lock().clone()
     }
 

@@ -173,3 +173,17 @@ async fn an_accepted_transaction_stays_pending_until_the_block_that_displaces_it
         assert_eq!(get_state().await, expected);
     }
 }
+
+#[tokio::test]
+async fn a_recent_page_has_no_event_above_its_final_height() {
+    let (node, client) = start_node();
+    let node = std::sync::Arc::new(node);
+    let (weak_node, mut sequences) = (std::sync::Arc::downgrade(&node), 0..20);
+    node.set_status_hook(move || {
+        if let Some((node, sequence)) = weak_node.upgrade().zip(sequences.next()) {
+            node.finalize_transactions(&[node.sign_transfer(0, sequence, create_transfer(1, 5))]);
+        }
+    });
+    let page = client.get_recent_events(&derive_address(1), &Default::default()).await.unwrap();
+    assert!(page.events[0].position.height <= page.freshness.final_height);
+}
