@@ -195,11 +195,15 @@ impl Ledger {
         self.mempool.write().unsent_time = unsent_time;
     }
 
-    /// Returns, oldest first, up to `max_count` transactions of local clients that arrived by `arrived_by` and that no
-    /// validated block contains.
+    /// Returns up to `max_count` transactions of local clients that arrived by `arrived_by` and that no validated block
+    /// contains: the executable ones, and then the others, each oldest first.
     pub fn list_local_waiting(&self, arrived_by: Duration, max_count: usize) -> Vec<Transaction> {
-        let mempool = self.mempool.read();
-        let transactions = mempool.list_waiting(arrived_by).filter(|transaction| mempool.is_local(transaction.id()));
+        let mempool = &self.mempool.read();
+        let transactions = [true, false].into_iter().flat_map(|is_executable| {
+            mempool.list_waiting(arrived_by).filter(move |transaction| {
+                mempool.is_local(transaction.id()) && mempool.counts_as_executable(transaction.id()) == is_executable
+            })
+        });
         transactions.take(max_count).cloned().collect()
     }
 

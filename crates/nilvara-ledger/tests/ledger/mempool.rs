@@ -334,3 +334,11 @@ fn tentative_blocks_count_against_the_limit_beside_a_large_state() {
         assert!(!reader.limits_any_sender());
     }
 }
+
+#[test]
+fn transactions_behind_a_gap_do_not_keep_a_newer_one_from_being_gossiped_again() {
+    let mut chain = Setup::with_two_accounts().create_chain();
+    let transactions = [create_noop(0, 1), create_noop(0, 2), create_noop(1, 0)];
+    assert!(transactions.iter().all(|transaction| chain.admit_one(transaction).is_ok()));
+    assert_eq!(chain.ledger.list_local_waiting(SECOND, 2), [create_noop(1, 0), create_noop(0, 1)]);
+}
