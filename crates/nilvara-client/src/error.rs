@@ -48,6 +48,9 @@ pub enum Error {
          for an additional payment"
     )]
     ReferenceReuse(TransactionId),
+    /// The lane of the refused transaction can never open, or the transaction has expired outside a block.
+    #[error("the payment was not made, and can be sent again, because transaction {id} can never move funds: {cause}")]
+    PermanentRefusal { id: TransactionId, cause: String },
     /// The call can be a retry or a further payment, and has paid nothing. Holds the earlier payment's outcome.
     #[error(
         "no new payment was made: an identical one, whose call ended without an outcome, is final as transaction {}",

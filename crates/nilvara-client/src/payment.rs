@@ -93,6 +93,14 @@ impl Wallet {
         self.create_payment(transfer, None, Some(entry), None)
     }
 
+    /// Returns whether the final state shows that `transaction` never moves funds.
+    async fn is_refusal_permanent(&self, transaction: &Transaction) -> Result<bool, Error> {
+        let body = transaction.body();
+        let head = self.client.get_lane_head(&body.sender, body.lane).await?;
+        Ok(head.next_sequence <= body.sequence
+            && (head.final_height >= body.expiry_height || self.is_lane_unavailable(body.lane).await?))
+    }
+
     fn create_payment(
         &self,
         transfer: Transfer,
@@ -195,7 +203,7 @@ impl Payment<'_> {
             // An error before the signature tells the caller of a plain call that nothing was paid.
             entry.is_unresolved = entry.is_retry;
         }
-        let is_decided = matches!(result, Ok(_) | Err(Error::ReferenceReuse(_)));
+        let is_decided = matches!(result, Ok(_) | Err(Error::ReferenceReuse(_) | Error::PermanentRefusal { .. }));
         let is_refused = matches!(&result, Err(Error::Settlement(error))
                 if matches!(&error.cause, SettlementFailure::Refused(refusal) if !refusal.retryable));
         self.is_decided = is_decided || (is_refused && !self.is_resumed);
@@ -277,7 +285,16 @@ impl Payment<'_> {
                     wallet.client.switch_node(node_index);
                     continue;
                 }
-                result => result?.remove(0),
+                Err(error) => {
+                    if let (None, SettlementFailure::Refused(refusal)) = (&self.cursor, &error.cause)
+                        && let Ok(Ok(true)) =
+                            timeout(get_options().timeout, wallet.is_refusal_permanent(&transactions[0])).await
+                    {
+                        return Err(Error::PermanentRefusal { id: *transactions[0].id(), cause: refusal.to_string() });
+                    }
+                    return Err(error.into());
+                }
+                Ok(mut statuses) => statuses.remove(0),
             };
             self.cursor = self.cursor.take().or_else(|| LaneCursor::from_rejected(&transactions[0]));
             match (&mut self.cursor, status.position) {

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use nilvara_api::{ErrorCode, Event, Lane, LaneHead, MAX_HEAD_LENGTH, Reason, Status};
+use nilvara_api::{Account, ErrorCode, Event, Lane, LaneHead, MAX_HEAD_LENGTH, Reason, Status};
 use nilvara_types::{Guard, Link, Operation, PublicKey, Transaction, TransactionId, Transfer};
 use tokio::time::{Instant, sleep};
 
@@ -217,13 +217,18 @@ pub(crate) fn get_link(transaction: &Transaction) -> Link {
 }
 
 impl Wallet {
-    /// Returns whether no transaction can ever open the shared `lane`. A full pool and used cells stay so, and the lane is
-    /// read after them.
-    async fn is_lane_unavailable(&self, lane: u16) -> Result<bool, RequestError> {
+    /// Returns whether no transaction can ever open `lane`. A full pool and used cells stay so, and the lane is read after
+    /// them.
+    pub(crate) async fn is_lane_unavailable(&self, lane: u16) -> Result<bool, RequestError> {
         let sender = &self.address();
+        let needs_pool = |account: Account| match lane {
+            0 => false,
+            FIRST_BULK_LANE.. => account.guaranteed_cell_count == Some(0),
+            _ => account.should_reuse_lanes,
+        };
         let check_lane = |node: NodeClient| async move {
             Ok(node.get_prices().await?.sender_cells.reserve.is_none()
-                && node.get_account(sender).await?.guaranteed_cell_count == Some(0)
+                && needs_pool(node.get_account(sender).await?)
                 && node.get_lane_head(sender, lane).await?.next_sequence == 0)
         };
         self.client.call_any_node(check_lane).await

@@ -124,6 +124,8 @@ impl AdmissionError {
 pub struct SenderState {
     /// The next sequence of the transaction's lane in the final state.
     pub next_sequence: u64,
+    /// Whether no block can open that lane.
+    pub is_lane_unavailable: bool,
     pub native_balance: Amount,
     /// Present if the transaction opens a lane, or if its fee does not pay for its bytes.
     pub inclusion_price: Option<InclusionPrice>,
@@ -140,8 +142,11 @@ impl SenderState {
             tip.map_or(0, |tip| tip.compute_tip_value(index, cell)).max(cell.final_value)
         };
         let lane = CellKey { account, field: Field::Sequence(body.lane) };
+        let next_sequence = tables.get_final_cell_value(lane);
         Self {
-            next_sequence: tables.get_final_cell_value(lane),
+            next_sequence,
+            is_lane_unavailable: next_sequence == 0
+                && InclusionPrice::new(genesis, tables, lane, 0).compute_required_balance(1, 0).is_none(),
             native_balance: tables
                 .find_cell(CellKey { account, field: Field::Balance(NATIVE_ASSET) })
                 .map_or(0, read_balance),

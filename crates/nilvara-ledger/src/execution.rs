@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// The first block version with the rules that `docs/ledger.md` marks as new in version 3.
-const RULES_VERSION: u8 = 3;
+pub const RULES_VERSION: u8 = 3;
 
 /// Checks that no account which authorizes `body` is one for which anyone can sign.
 pub fn check_signer_order(body: &TransactionBody) -> Result<(), InvalidKey> {

@@ -120,6 +120,9 @@ impl Sender {
 
     /// Checks that the native balance covers the fees, bytes and new lanes of `body` and of the pending transactions.
     fn check_funds(&self, body: &TransactionBody, state: SenderState) -> Result<(), AdmissionError> {
+        if state.is_lane_unavailable {
+            return Err(AdmissionError::LaneCapacity(body.lane));
+        }
         let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(body.fee));
         if fees > u128::from(balance) || balance == 0 {
             return Err(AdmissionError::CannotPayFee { balance, required: fees });
@@ -127,11 +130,7 @@ impl Sender {
         let Some(price) = state.inclusion_price else { return Ok(()) };
         let lane_count = if body.sequence == 0 { self.new_lane_count + usize::from(self.is_new_lane(body)) } else { 0 };
         let reserve = price.compute_required_balance(lane_count, self.pending_byte_reserve.0.into());
-        let required = fees
-            + reserve.ok_or(match price.prepaid_count {
-                0 => AdmissionError::LaneCapacity(body.lane),
-                _ => AdmissionError::PrepaidLanesPending,
-            })?;
+        let required = fees + reserve.ok_or(AdmissionError::PrepaidLanesPending)?;
         if required > u128::from(balance) {
             Err(AdmissionError::CannotCoverReserve { balance, required })
         } else {

@@ -6,6 +6,7 @@ use nilvara_types::{Amount, Genesis, MAX_OPERATIONS, PAYLOAD_BYTES_PER_OPERATION
 
 use crate::{
     capacity::{Capacity, Pool},
+    execution::RULES_VERSION,
     tables::{CellKey, Field, RowCounts, Tables},
 };
 
@@ -89,7 +90,11 @@ pub struct PriceSchedule {
 impl PriceSchedule {
     #[inline]
     pub fn from_final_state(genesis: &Genesis, tables: &Tables) -> Self {
-        let capacity = Capacity::from_state(genesis, tables, |cell| tables.cells[cell].final_value);
+        let mut capacity = Capacity::from_state(genesis, tables, |cell| tables.cells[cell].final_value);
+        // The first block of `RULES_VERSION` raises the capacity, so no pool is permanently full before it.
+        if tables.final_version < RULES_VERSION {
+            capacity = capacity.max(Capacity::from_counts(tables.final_counts.pools));
+        }
         Self { operation_fee: genesis.operation_fee, capacity, counts: tables.final_counts }
     }
 
@@ -134,7 +139,7 @@ pub struct InclusionPrice {
     /// `None` if the pool of the transaction's lane is full.
     lane_price: Option<Amount>,
     /// How many lanes the sender can open without a reserve.
-    pub prepaid_count: usize,
+    prepaid_count: usize,
 }
 
 impl InclusionPrice {

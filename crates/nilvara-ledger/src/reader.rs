@@ -281,7 +281,7 @@ impl LedgerReader {
             let next_sequence = if follows_gap { next_sequence } else { sequence };
             mempool.check_capacity(
                 transaction,
-                SenderState { next_sequence, native_balance: balance, inclusion_price: None },
+                SenderState { next_sequence, native_balance: balance, ..SenderState::default() },
             )?;
         }
         if !follows_gap {

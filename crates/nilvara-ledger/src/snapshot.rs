@@ -299,6 +299,7 @@ impl SnapshotImporter {
             }
             tables.insert_lane_entries(&tables.build_lane_entries(rows.start.max(old_counts.cells)..rows.end));
         }
+        tables.final_version = self.block_version;
         (tables.final_height, tables.final_counts) = (self.height, tables.count_rows());
         Ok(native_supply)
     }

@@ -148,7 +148,7 @@ impl State {
     }
 
     /// Adds the lowest delta of the active branch to the final values, atomically for readers.
-    pub fn finalize_delta(&mut self, delta: &Delta) {
+    pub fn finalize_delta(&mut self, delta: &Delta, block_version: u8) {
         self.tip.add_differences(&self.tables.read().cells, &delta.differences, -1);
         self.tip.compact_sparse_shards(&self.tables.read().cells);
         let first_cell = self.tables.read().final_counts.cells;
@@ -161,6 +161,7 @@ impl State {
             *value = value.wrapping_add(difference);
         }
         tables.final_height += 1;
+        tables.final_version = block_version;
         tables.final_counts = delta.counts;
         let list_captures = || self.captures.iter().filter_map(Weak::upgrade);
         list_captures().for_each(|capture| capture.lock().record_differences(&delta.differences));

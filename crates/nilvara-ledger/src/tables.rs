@@ -160,6 +160,8 @@ pub struct Tables {
     pub capacity_cell: Option<CellIndex>,
     pool_counts: PoolCounts,
     pub final_height: u64,
+    /// The version of the final block, or 0 for the genesis.
+    pub final_version: u8,
     pub final_counts: RowCounts,
     pub account_indexes: AccountHashTable,
     /// The cell of each final lane, by the hash of its lane key. With the hash stored, growth needs no SHA-256.

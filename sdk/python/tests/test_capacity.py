@@ -3,6 +3,7 @@
 import json
 from decimal import Decimal
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
@@ -10,6 +11,7 @@ from devnet import create_address, run_command, run_devnet
 from nilvara import (
     Account,
     Draft,
+    PermanentRefusalError,
     PoolUsage,
     RejectedError,
     SecretKey,
@@ -117,3 +119,31 @@ def test_guard_conflict_is_the_outcome_if_a_full_ledger_has_no_lane_for_another_
             wallet.send_transfer(transfer, is_retry=True)
         wallet.send_transfer(transfer)
         assert client.get_balances(recipients[0])["NIL"] == Decimal("0.12")
+
+
+def test_payment_in_a_lane_that_can_never_open_leaves_the_journal(tmp_path: Path) -> None:
+    with run_devnet(tmp_path, 1, "--account-capacity", 8) as devnet:
+        client, key, recipient = devnet.client, devnet.keys[0], create_address()
+        noops = [sign_transaction(client.genesis, key, lane, 0, MAX_U64, [NOOP_TAG]) for lane in range(50)]
+        Wallet(client, key).settle_transactions(noops[:10])
+        pool = client.get_prices().sender_cells
+        Wallet(client, key).settle_transactions(noops[10 : 10 + pool.capacity - pool.count])
+        assert client.get_prices().sender_cells.reserve is None
+
+        # The three payments have the sequence numbers 0 to 2.
+        wallet, transfers = Wallet(client, key, lane=99), [Transfer(recipient, "USD", amount) for amount in (1, 2, 4)]
+        with pytest.raises(PermanentRefusalError, match="new lane 99"):
+            wallet.send_transfer(transfers[0])
+        for transfer in transfers[1:]:
+            with patch.object(wallet, "_settle_with_gap_filling", side_effect=OSError), pytest.raises(OSError):
+                wallet.send_transfer(transfer)
+
+        wallet = Wallet(client, key)
+        with pytest.raises(PermanentRefusalError, match="new lane 99"):
+            wallet.send_transfer(transfers[1], is_retry=True, timeout=60)
+        for transfer in transfers[:2]:
+            wallet.send_transfer(transfer)
+        arguments = ["--to", recipient, "--amount", 4, "--asset", "USD", "--devnet", devnet.directory]
+        run_command("transfer", "--key", devnet.key_files[0], *arguments, "--retry", expected_exit_code=1)
+        run_command("transfer", "--key", devnet.key_files[0], *arguments)
+        assert client.get_balances(recipient)["USD"] == 7

@@ -3,11 +3,13 @@
 import json
 import subprocess
 from pathlib import Path
+from unittest.mock import patch
 
 import pytest
 
 from devnet import BINARY, Devnet, create_address, run_command
-from nilvara import SecretKey, Transfer, UnresolvedError, Wallet
+from nilvara import PermanentRefusalError, SecretKey, Transfer, UnresolvedError, Wallet
+from nilvara._shared_lane import fetch_lane_head
 
 
 def test_unfunded_transfer_is_unresolved_and_settles_once_after_the_funding(devnet: Devnet, tmp_path: Path) -> None:
@@ -25,3 +27,22 @@ def test_unfunded_transfer_is_unresolved_and_settles_once_after_the_funding(devn
     funder.settle_transactions(funder.sign_transfers([Transfer(key.address, asset, 2) for asset in ("USD", "NIL")], 2))
     status = json.loads(run_command(*arguments, "--retry"))
     assert (status["id"], status["status"]) == (json.loads(refused.stdout)["id"], "final")
+
+
+def test_refused_transfer_leaves_the_journal_once_it_has_expired(devnet: Devnet, tmp_path: Path) -> None:
+    key_file, recipient = tmp_path / "empty.key", create_address()
+    run_command("key", "generate", key_file)
+    wallet = Wallet(devnet.client, SecretKey.from_file(key_file), lane=1, validity=60)
+    expiry_height = fetch_lane_head(devnet.client.pool, wallet.address, 1).final_height
+    with patch.object(wallet, "_get_expiry_height", return_value=expiry_height):
+        for amount in (1, 2):
+            with patch.object(wallet, "_settle_with_gap_filling", side_effect=OSError), pytest.raises(OSError):
+                wallet.send_transfer(Transfer(recipient, "USD", amount))
+
+    with pytest.raises(PermanentRefusalError, match="native balance is 0"):
+        wallet.send_transfer(Transfer(recipient, "USD", 1), is_retry=True)
+    arguments = ["--key", key_file, "--to", recipient, "--asset", "USD", "--devnet", devnet.directory]
+    run_command("transfer", *arguments, "--amount", 2, "--retry", expected_exit_code=1)
+    # These are new payments, which have not expired.
+    for amount in (1, 2):
+        run_command("transfer", *arguments, "--amount", amount, expected_exit_code=3)

@@ -132,6 +132,8 @@ fn lane_is_refused_permanently_only_once_the_prepaid_cells_are_final() {
     assert!(chain.admit_one(&noops[6]).unwrap_err().is_retryable());
     chain.append_final(&[], WHOLE_MEMPOOL);
     assert_eq!(chain.admit_one(&noops[6]), Err(AdmissionError::LaneCapacity(7)));
+    let successor = create_transaction(512, 7, 1, &[Operation::Noop]);
+    assert_eq!(chain.admit_one(&successor), Err(AdmissionError::LaneCapacity(7)));
 }
 
 #[test]
@@ -186,6 +188,22 @@ fn first_block_of_version_3_raises_the_capacity_of_a_larger_state_once() {
     chain.restart_from_snapshot(&setup);
     assert_eq!(pay_accounts(&mut chain, 1_200..1_799, USD), None);
     assert_eq!(pay_accounts(&mut chain, 1_799..1_800, USD), Some(StateFull));
+}
+
+#[test]
+fn no_lane_is_refused_permanently_before_the_first_block_of_version_3() {
+    let setup = create_setup();
+    let mut chain = setup.create_chain();
+    let noops = Vec::from_iter((1..4_000).map(|lane| create_transaction(0, lane, 0, &[Operation::Noop])));
+    let old_block = chain.create_settling_block(2, &noops);
+    chain.ledger.check_payload(&old_block, noops.into(), START).unwrap();
+    chain.finalize_block(&old_block);
+    for lane in [4_000, 4_001] {
+        assert!(chain.ledger.reader().get_state_prices().sender_cells.price.is_some());
+        chain.admit_one(&create_transaction(0, lane, 0, &[Operation::Noop])).unwrap();
+        chain.restart_from_snapshot(&setup);
+    }
+    assert_eq!(settle_operations(&mut chain, 0, 4_000, &[Operation::Noop]), None);
 }
 
 #[test]

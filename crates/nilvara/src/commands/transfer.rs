@@ -217,8 +217,11 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
              payment."
         )));
     }
-    if let Some(Err(error @ (Error::ReferenceReuse(_) | Error::ConcurrentCancellation(_)))) = result {
-        // No earlier transaction of this payment can settle after that row or cancellation.
+    if let Some(Err(
+        error @ (Error::ReferenceReuse(_) | Error::ConcurrentCancellation(_) | Error::PermanentRefusal { .. }),
+    )) = result
+    {
+        // No earlier transaction of this payment can settle after that row, cancellation or refusal.
         *is_first_attempt = Some(true);
         payment.acknowledge_outcome().map_err(|error| UnresolvedOutcome(error.into()))?;
         return Err(error.into());

@@ -14,7 +14,7 @@ from ._guard import FIRST_LINK, LINK_AFTER_TAG, NO_LINK, Guard, encode_link
 from ._history import scan_history, scan_lane
 from ._lane_index import LaneIndex, hash_row
 from ._nodes import NodePool
-from ._payment_key import compute_lock, list_locks, list_reference_lanes, list_row_lanes
+from ._payment_key import SHARED_LANES, compute_lock, list_locks, list_reference_lanes, list_row_lanes
 from .errors import InvalidInputError, RequestError
 from .genesis import Genesis
 from .transaction import Transaction, Transfer
@@ -56,6 +56,14 @@ def fetch_lane_head(pool: NodePool, address: str, lane: int) -> LaneHead:
     sequence, final_height = max((head["next_sequence"], head["final_height"]) for head in heads)
     pending = {text for head in heads if head["next_sequence"] == sequence for text in head["pending_transactions"]}
     return LaneHead(final_height, sequence, pending)
+
+
+def is_lane_unavailable(pool: NodePool, address: str, lane: int) -> bool:
+    """Returns whether no transaction can ever open `lane`. A full pool and used cells stay so."""
+    path = f"accounts/{address}"
+    prices, account, head = pool.fetch_in_order(["prices", path, f"{path}/lanes/{lane}/head"])
+    needs_pool = account.get("guaranteed_cell_count") == 0 if lane in SHARED_LANES else account["should_reuse_lanes"]
+    return lane != 0 and prices["sender_cells"]["reserve"] is None and needs_pool and not head["next_sequence"]
 
 
 def read_link(transaction: Transaction, genesis: Genesis) -> bytes:
@@ -161,8 +169,9 @@ class LaneCursor:
         if self.first_read_height is not None:
             if transaction_id := self._find_concurrent_row(self.first_read_height, read_height):
                 return transaction_id
-            if previous and previous.lane != self.lane and sequence == 0 and self._is_lane_unavailable():
-                return previous.id
+            rejected = previous if previous and previous.lane != self.lane and sequence == 0 else None
+            if rejected and is_lane_unavailable(self._pool, self._address, self.lane):
+                return rejected.id
         elif self.transfer.reference:
             read_height = min(read_height, self._check_rows())
             # A row with another idempotency key is in that key's lane, so only its lock locates it.
@@ -173,13 +182,6 @@ class LaneCursor:
         if self.signed_read_height is None:
             self.signed_read_height = read_height
         return NewAttempt(self.lane, sequence, self.nonce, Guard(read_height, list_locks([self.transfer]), link))
-
-    def _is_lane_unavailable(self) -> bool:
-        """Returns whether no transaction can ever open the lane. A full pool and used cells stay so."""
-        path = f"accounts/{self._address}"
-        prices, account, head = self._pool.fetch_in_order(["prices", path, f"{path}/lanes/{self.lane}/head"])
-        is_full = prices["sender_cells"]["reserve"] is None
-        return is_full and account.get("guaranteed_cell_count") == 0 and not head["next_sequence"]
 
     def _is_lane_current(self, next_sequence: int) -> bool:
         """Returns whether the lane ends at `next_sequence` on a node whose finality advances."""

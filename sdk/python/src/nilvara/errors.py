@@ -38,6 +38,16 @@ class RejectedError(NilvaraError):
         self.status = status
 
 
+class PermanentRefusalError(NilvaraError):
+    """The lane of the refused transaction can never open, or the transaction has expired outside a block."""
+
+    def __init__(self, transaction_id: str, cause: RequestError) -> None:
+        super().__init__(
+            f"the payment was not made, and can be sent again, because transaction {transaction_id} can never move "
+            f"funds: {cause}"
+        )
+
+
 class AlreadyPaidError(NilvaraError):
     """The call can be a retry or a further payment, and has paid nothing. `status` is the earlier payment's outcome."""
 

@@ -20,11 +20,26 @@ from ._lane_index import LaneIndex
 from ._lanes import compute_expiry_height, get_lane_state, merge_lane_views
 from ._operations import NOOP_TAG
 from ._payment_key import SHARED_LANES, hash_idempotency_key, list_guard_operations
-from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement, StatusCallback, check_max_risk
-from ._shared_lane import LaneCursor, NewAttempt, ReferenceReuseError, fetch_lane_head, read_link
+from ._settlement import (
+    DEFAULT_TIMEOUT,
+    MAX_BATCH_LENGTH,
+    STATE_ERROR_CODES,
+    Settlement,
+    StatusCallback,
+    check_max_risk,
+)
+from ._shared_lane import LaneCursor, NewAttempt, ReferenceReuseError, fetch_lane_head, is_lane_unavailable, read_link
 from .account import Account
 from .client import Client
-from .errors import AlreadyPaidError, InvalidInputError, RejectedError, RequestError, UnresolvedError, verify_condition
+from .errors import (
+    AlreadyPaidError,
+    InvalidInputError,
+    PermanentRefusalError,
+    RejectedError,
+    RequestError,
+    UnresolvedError,
+    verify_condition,
+)
 from .exchange import Offer
 from .genesis import Amount
 from .keys import SecretKey
@@ -89,7 +104,7 @@ class Wallet:
         max_risk: float = 1.0,
         on_status: StatusCallback | None = None,
     ) -> TransactionStatus:
-        """Returns once `transfer` is final, or raises `RejectedError` or `UnresolvedError`.
+        """Returns once `transfer` is final, or raises `RejectedError`, `PermanentRefusalError` or `UnresolvedError`.
 
         Calls with one `idempotency_key` pay at most once in total, in any processes and through any nodes. Without a
         key, the call resumes an identical payment of this machine that ended without an outcome, by an exception or a
@@ -121,7 +136,7 @@ class Wallet:
                             start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
                     try:
                         outcome = settle_payment(None, transaction, partial(self._journal.save_transaction, entry))
-                    except ReferenceReuseError:
+                    except (ReferenceReuseError, PermanentRefusalError):
                         self._journal.remove_entry(entry)
                         raise
                     if outcome.is_final and outcome.position and outcome.position.height <= start_height:
@@ -131,7 +146,7 @@ class Wallet:
                     return outcome
             except BaseException as error:
                 # A signal handler can raise at any point up to the return.
-                if entry and not isinstance(error, ReferenceReuseError):
+                if entry and not isinstance(error, (ReferenceReuseError, PermanentRefusalError)):
                     self._journal.restore_entry(entry)
                 raise
         if not outcome.is_final:
@@ -333,7 +348,9 @@ class Wallet:
                     if save_transaction:
                         save_transaction(transaction)
                     [outcome] = self._settle_with_gap_filling([transaction], timeout, max_risk, report_status)
-            except UnresolvedError:
+            except UnresolvedError as error:
+                if not cursor and isinstance(error.__cause__, RequestError):
+                    self._check_refusal(transaction, error.__cause__)
                 if not attempt_deadline <= time.monotonic() < deadline:
                     raise
                 self._pool.switch_node(node)
@@ -345,6 +362,18 @@ class Wallet:
             lane = SHARED_LANES[nonce % len(SHARED_LANES)]
             cursor = cursor or LaneCursor(self._lane_index, transfer, lane, nonce, guard.read_height, next_sequence=0)
             cursor.min_height = max(cursor.min_height, outcome.position.height)
+
+    def _check_refusal(self, transaction: Transaction, refusal: RequestError) -> None:
+        """Raises `PermanentRefusalError` if the final state shows that `transaction` never moves funds."""
+        if refusal.code not in {"state_full", *STATE_ERROR_CODES}:
+            return
+        with suppress(RequestError):
+            head = fetch_lane_head(self._pool, self.address, transaction.lane)
+            if head.next_sequence <= transaction.sequence and (
+                head.final_height >= transaction.expiry_height
+                or is_lane_unavailable(self._pool, self.address, transaction.lane)
+            ):
+                raise PermanentRefusalError(transaction.id, refusal) from refusal
 
     def _prepare_attempt(self, cursor: LaneCursor, previous: Transaction | None, deadline: float) -> Transaction | str:
         """Returns the transaction to send, or the id of the one that has decided the payment."""
