@@ -18,10 +18,22 @@
 
 ## Why no fix is possible
 
-An offer's id hashes the maker's signature, which a withdrawal does not contain and no node can compute. Let a maker sign offers A and B for
-one slot of the taker, and withdraw A. Both ids have the same lane key and sequence number, and a digest of bytes that no node has seen. A node
-cannot tell which one it is asked for, and B can still settle. So `rejected` for A implies a wrong answer for B. That holds for every stored
-withdrawal of an offer that the maker's address key has signed.
+This holds for the present statuses. An outcome is permanent, with its reason and position, and implies that the sequence number is used.
+After a final withdrawal the taker's slot is still free, so the same chain has three continuations:
 
-A new operation could include the signature. Its offer would still lack a permanent outcome, because a later block can contain the acceptance or
-a rival, which decides the fee, the position and the reason.
+| The slot later holds | Right answer |
+|---|---|
+| The acceptance | `rejected` with `offer_withdrawn`, at that position and with a fee |
+| A rival | `rejected` with `conflict`, at the rival's position |
+| Nothing | No outcome, and the sequence number is unused |
+
+Every `rejected` answer at the withdrawal is wrong in at least two of them. That holds however the offer was signed.
+
+Whether a node could recognize the id is a separate matter:
+
+| The offer is signed | Its id |
+|---|---|
+| By the maker's address key, in the operation | Hashes that signature, which a withdrawal lacks. A node cannot tell it from another offer for the same slot |
+| As a draft, with approvals | Follows from the terms, so a node could index it |
+
+So a new reason or field beside `unknown` could report the withdrawal of a draft-signed offer. That is an addition to the API with a new index, and was not built.

@@ -20,7 +20,8 @@ So the rule stops an honest payroll, and costs an attacker only the fees that it
 ## Why no fix is possible
 
 Keys are free. An execution in which many users each open an account equals one in which one user holds all those keys, so every rule admits
-both or neither. With bounded memory it must at some point refuse an account, or forget one.
+both or neither. With bounded memory it must at some point refuse an account, or forget one. That shows only that the pool can be filled, and not that it must
+stay full.
 
 | Option, on paper | Consequence |
 |---|---|
@@ -28,5 +29,11 @@ both or neither. With bounded memory it must at some point refuse an account, or
 | Rent | Takes the final funds of idle honest accounts |
 | Keep the last quarter for the founders | Closes the network to everyone else earlier, and for less |
 | State on disk | Moves the limit to the disk. It replaces the ledger's tables and snapshots |
+| Raise the capacity in place, by a new block version or a vote of the signers | Possible, and ends the stall until the pool is filled again. The first block of version 3 does so once. Every node needs the further memory |
+| Raise it by a fixed schedule | The same without coordination, but memory then has no bound |
+
+So the permanence is a property of today's rules, which have no such step; a successor network is the only way to more capacity. Adding one
+is a protocol change, and was not attempted. It would also invalidate what relies on a full pool staying full: `state_full` as a permanent refusal,
+the clients' release of such payments, and `policy_lane`. A released transaction that has not expired could then settle beside its replacement.
 
 Both tests above are expected to fail.
