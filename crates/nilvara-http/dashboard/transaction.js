@@ -42,7 +42,8 @@ const ADVICE = {
   halted: "Treat it as neither paid nor failed, and do not pay again. Tell the node's operator now.",
   not_seen:
     `Check the id and the network's name above. ${RESEND_ADVICE} Until then, do not make a new payment for it. ` +
-    "An offer that nobody has accepted reads the same, withdrawn or not: its maker's “nilvara cancel” tells which.",
+    "An offer that nobody has accepted reads the same, withdrawn or not. Its maker's “nilvara exchange withdraw” " +
+    "with the offer file withdraws it if it is still open, and reports the outcome.",
   history_unavailable: `Look it up on a node that stores the whole history. ${NO_NEW_PAYMENT}`,
   guard_conflict: "Search the sender's payments for the reference before you pay again: its client may have signed again.",
   conflict: "Open the transaction that won before you pay again: it may be the same payment.",

@@ -21,3 +21,12 @@ pub fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
         router.route(path, get(([(CONTENT_TYPE, media_type)], content)))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn advice_for_an_offer_names_the_command_of_its_maker() {
+        let advice = super::FILES.iter().find_map(|(.., content)| content.split_once("maker's ")).unwrap().1;
+        assert!(advice.starts_with("“nilvara exchange withdraw”"));
+    }
+}
