@@ -179,6 +179,10 @@ impl Client {
         if has_lost_shared_slot || outcome.reason == Some(Reason::GuardConflict) {
             return Err(CancellationError::PaymentMayContinue(*id).into());
         }
+        if outcome.status == Status::Final {
+            // An unwritable journal must not hide the outcome.
+            let _ = PaymentJournal::default().mark_settled_entry(id);
+        }
         if outcome.status == Status::Rejected {
             let get_min_height = || current_height.ok_or(CancellationError::StaleLane(*id));
             if is_shared_lane {

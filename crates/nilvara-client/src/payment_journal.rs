@@ -474,6 +474,22 @@ impl PaymentJournal {
         remove_files().map_err(|cause| self.convert_error(cause))
     }
 
+    /// Records that a cancellation has reported the abandoned transaction `id` as final. Its entry stays for a retry.
+    pub(crate) fn mark_settled_entry(&self, id: &TransactionId) -> io::Result<()> {
+        for path in self.list_paths("", &[".json"])? {
+            let (_directory_lock, markers) = (self.lock_directory()?, Markers::from_entry(&path));
+            if let Ok(Some(mut file)) = try_lock_file(&path)
+                && let Some(saved) = read_transaction(&mut file.0)?.filter(|saved| saved.id() == id)
+                && let Some(transfer) = get_sole_transfer(&saved)
+                && !markers.is_reported()?
+            {
+                markers.add_retry(transfer.amount, Path::new("cancel"))?;
+                markers.mark_reported()?;
+            }
+        }
+        Ok(())
+    }
+
     /// Removes the abandoned entries whose outcome a caller has received in another way.
     pub(crate) fn remove_resolved_entries(&self, has_outcome: impl Fn(&Transaction) -> bool) -> io::Result<()> {
         if self.list_paths("", &[".json"])?.is_empty() {

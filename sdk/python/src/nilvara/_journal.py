@@ -262,6 +262,15 @@ class PaymentJournal:
                         return Transaction.from_hex(attempt[0].to_hex(), self._genesis), attempt[1]
         return None
 
+    def mark_settled_entry(self, transaction_id: str) -> None:
+        """Records that a cancellation has reported an abandoned transaction as final. Its entry stays for a retry."""
+        for path in list(self._directory.glob("*.json")):
+            with suppress(OSError), self._lock_directory(), _lock_file(path, is_blocking=False) as file:
+                attempt, markers = self._read_attempt(file) if file else None, Markers(path)
+                if attempt and attempt[0].id == transaction_id and not markers.is_reported():
+                    markers.add_retry(attempt[1][0].amount, Path("cancel"))
+                    markers.mark_reported()
+
     def remove_resolved_entries(self, is_resolved: Callable[[Transaction], bool]) -> None:
         """Removes the abandoned entries whose outcome a caller has received in another way."""
         if not any(self._directory.glob("*.json")):

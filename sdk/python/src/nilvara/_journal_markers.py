@@ -5,6 +5,7 @@ reported the payment. The caller then no longer listens to `CALL`, whose entry m
 in minor units. Until the retry has the genesis, it is `x` and the amount's significant digits.
 
 `RETRY` is `ambiguous` if a retry could belong to either `CALL` or another call. No retry withdraws that marker.
+It is `cancel` if a cancellation has reported the payment as final, so that the call's own retry may still follow.
 
 `CALL.reported` states that the call has reported the payment, or that a retry has taken it over. The entry then counts
 only while it has a `retry` marker.

@@ -191,6 +191,7 @@ class Account:
             )
             raise UnresolvedError(message, [outcome], [])
         if outcome.is_final:
+            PaymentJournal(None, self._genesis).mark_settled_entry(outcome.id)
             return Cancellation(False, outcome)
         if lane in SHARED_LANES:
             attempt = Attempt.from_transaction(*decode_attempt(target.to_hex(), self._genesis)) if target else None
