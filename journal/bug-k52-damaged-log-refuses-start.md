@@ -1,18 +1,15 @@
-# A missing segment, or damage in the newest blocks, refused the start
+# A missing segment, or damage in the newest blocks, refuses the start
 
-Known from the manual.
+Known from the manual. Open: `a_store_without_an_old_segment_opens_for_repair` is expected to fail.
 
-**Cause.** Start-up needed every segment file, and had no way to end the log earlier.
+**Cause.** Start-up needs every segment file, and never ends the log earlier.
 
-**Fix.** A missing old segment counts as a damaged one, which the archive replaces. Treating it as a gap was rejected: the index would skip its
-heights, and omit them if the file came back. Damage that start-up reads moves the log from that segment on to `damaged-<number>/`. What remains
-is like a restored backup, so the marker decides the trust. A lost `log/pruned` is inferred.
+## Failed attempts
 
-A halted log is never shortened, because the evidence could be in the damaged part. Neither is one of an earlier format, which records
-no halt outside the log. `successor retire` and `create` do not repair, because a report must not lose blocks.
+An automatic repair counted a missing old segment as damaged, and moved the log from a damaged segment on to another directory. It worked
+while peers held the blocks. A rerun of the test of `bug-storage-lost-last-segment-undetected.md` then showed a node that started below the
+height that it had reported. By the code, the repair also moved the whole log aside if the previous segment was compacted, or if a pruned node's
+snapshots were missing, including blocks that only this node held. Putting the file back no longer helped.
 
-**Tests.** `a_store_without_an_old_segment_opens_for_repair`, which replaces a test of the refusal,
-`a_log_with_a_damaged_or_missing_last_segment_continues_untrusted_unless_it_has_halted`, `a_pruned_store_opens_without_its_pruning_file`, and
-`test_node_replaces_its_damaged_segments_from_peers` on real nodes.
-
-**Cost.** The moved files take space until the operator deletes them. The disk is untrusted until the node has signed again.
+A node cannot know whether the file still exists elsewhere, or whether a peer holds its blocks. The refusal costs one node's availability and
+loses nothing, so the repair was reverted. `tests/test_damaged_log.py` fails with it.

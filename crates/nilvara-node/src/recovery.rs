@@ -6,13 +6,10 @@ use anyhow::Context as _;
 use nilvara_config::{NodeConfig, read_opening_balances};
 use nilvara_consensus::ChainSnapshot;
 use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
-use nilvara_storage::{Recovered, Snapshot, StorageError, Store, StoreOptions, StoreReader, repair_log};
-use nilvara_types::{Genesis, PublicKey};
+use nilvara_storage::{Recovered, Snapshot, StorageError, StoreReader};
+use nilvara_types::Genesis;
 
-use crate::{snapshots::SnapshotAssembler, upgrade::open_store};
-
-/// A disk that corrupts every new segment must end the start.
-const MAX_REPAIR_COUNT: usize = 8;
+use crate::snapshots::SnapshotAssembler;
 
 pub struct RecoveredState {
     /// Holds the final state and the stored tentative blocks.
@@ -72,11 +69,9 @@ pub fn recover_state(
             heights.into_iter().try_for_each(|height| sender.send((height, store.read_executed_block(height))).ok())
         });
         receiver.into_iter().try_for_each(|(height, lookup)| {
-            let (executed, _) = lookup?.into_option().ok_or(StorageError::MissingSnapshot(height))?;
-            // The engine reads these proofs later, when the log can no longer be repaired.
-            if genesis.parameters.is_epoch_boundary(height) || height == recovered.stored_height {
-                store.read_finality_proof(height)?;
-            }
+            let (executed, _) = lookup?
+                .into_option()
+                .with_context(|| format!("no snapshot above the pruned height {height} is readable"))?;
             snapshots.apply_final_block(&mut ledger, &executed)
         })
     })
@@ -87,26 +82,4 @@ pub fn recover_state(
             .with_context(|| format!("the stored block at height {} does not execute", executed.block.height()))?;
     }
     Ok(RecoveredState { ledger, snapshots, chain_snapshot })
-}
-
-/// Opens the store and recovers its state, after ending the log below any damage that prevents that.
-pub fn open_and_recover(
-    config: &NodeConfig,
-    genesis: &Arc<Genesis>,
-    key: &PublicKey,
-    options: &StoreOptions,
-) -> anyhow::Result<(Store, Recovered, RecoveredState)> {
-    let try_recover = || -> anyhow::Result<_> {
-        let (store, recovered) = open_store(config, genesis, key, options.clone())?;
-        let state = recover_state(config, genesis, &store.create_reader(), &recovered)?;
-        Ok((store, recovered, state))
-    };
-    let repair = |error: &StorageError| repair_log(&config.data_directory, genesis, error);
-    for _ in 0..MAX_REPAIR_COUNT {
-        match try_recover() {
-            Err(error) if error.downcast_ref().map_or(Ok(false), repair)? => {}
-            result => return result,
-        }
-    }
-    try_recover()
 }

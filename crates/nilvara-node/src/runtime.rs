@@ -25,13 +25,13 @@ use crate::{
     dropped_id_file::DroppedIdFile,
     engine_launcher::{EngineLauncher, has_current_rules},
     ledger_worker::LedgerWorker,
-    recovery::open_and_recover,
+    recovery::recover_state,
     storage_worker::{StorageTask, StorageWorker},
     stored_history::StoredHistory,
     successor::wait_for_restart,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
-    upgrade::{LegacyRecord, UpgradeWorker},
+    upgrade::{LegacyRecord, UpgradeWorker, open_store},
     verifier::{Submission, Submitter, run_verifier},
 };
 
@@ -138,7 +138,7 @@ pub fn run_node(
     let previous_key = config.previous_key_file.as_deref().map(read_key_file).transpose()?;
     let store_options = build_store_options(&config, previous_key.as_ref());
     let min_free_bytes = store_options.min_free_bytes;
-    let (store, recovered, state) = open_and_recover(&config, &genesis, &key.public_key(), &store_options)?;
+    let (store, recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     let has_legacy_retirement = LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
     let has_retired_log =
         has_legacy_retirement || store.get_retirement_height().is_some_and(|height| height <= recovered.final_block.0);
@@ -149,6 +149,7 @@ pub fn run_node(
             inferred.path.display()
         );
     }
+    let state = recover_state(&config, &genesis, &store.create_reader(), &recovered)?;
     let setup = build_engine_setup(&config, genesis.clone(), key, previous_key, &recovered);
     if recovered.is_retired {
         config.hash_rate = 0.0;

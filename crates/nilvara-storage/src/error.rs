@@ -18,8 +18,6 @@ pub enum StorageError {
     Corrupt { path: PathBuf, offset: u64, cause: String },
     #[error("{} lacks log segment {number}", directory.display())]
     MissingSegment { directory: PathBuf, number: u64 },
-    #[error("no snapshot above the pruned height {0} is readable")]
-    MissingSnapshot(u64),
     #[error("data directory {} is in use by another process", .0.display())]
     Locked(PathBuf),
     #[error("{} names the format {found:?}, expected {expected:?}", path.display())]

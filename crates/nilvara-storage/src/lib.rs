@@ -20,7 +20,6 @@ mod index_maintenance;
 mod index_run;
 mod lineage;
 mod log;
-mod log_repair;
 mod model;
 mod pruned_headers;
 mod reader;
@@ -40,7 +39,6 @@ pub use directory::{IDENTITY_DIRECTORY, get_address_path, read_available_bytes, 
 pub use error::{Result, StorageError};
 pub use first_start::initialize_signing_state;
 pub use lineage::{InferredRetirement, record_legacy_successor};
-pub use log_repair::repair_log;
 pub use model::*;
 pub use nilvara_types::SnapshotMetadata;
 pub use reader::StoreReader;

@@ -16,7 +16,7 @@ use nilvara_types::{
 use crate::{
     Result, StorageError,
     block_record::{StoredBlock, encode_record, encode_record_without_payload},
-    directory::{ARCHIVE_DIRECTORY, HEADER_DIRECTORY},
+    directory::ARCHIVE_DIRECTORY,
     first_start::SignerRecord,
     history::{History, HistoryView},
     record::{RecordKind, read_optional_value_file, write_value_file},
@@ -29,7 +29,7 @@ use crate::{
     signers::SigningRecord,
 };
 
-pub const PRUNING_FILE: &str = "pruned";
+const PRUNING_FILE: &str = "pruned";
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct PruningBound {
@@ -37,19 +37,6 @@ struct PruningBound {
     first_readable_number: u64,
     /// The first segment that is kept: a block may be stored in an earlier segment than its finalization.
     first_kept_number: u64,
-}
-
-/// If the file is lost although the kept headers show that the node has pruned, the log starts at its first segment file.
-fn read_pruning_bound(directory: &Path) -> Result<PruningBound> {
-    let has_pruned =
-        || directory.with_file_name(HEADER_DIRECTORY).read_dir().is_ok_and(|mut files| files.next().is_some());
-    match read_optional_value_file(&directory.join(PRUNING_FILE)) {
-        Ok(None) if has_pruned() => {}
-        Err(error) if error.is_damage() => {}
-        bound => return Ok(bound?.unwrap_or_default()),
-    }
-    let first_readable_number = list_segments(directory, LOG_EXTENSION)?.first().map_or(0, |segment| segment.number);
-    Ok(PruningBound { first_readable_number, first_kept_number: 0 })
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -93,7 +80,7 @@ pub struct LogState {
 }
 
 impl LogState {
-    pub fn to_records(&self) -> Vec<(RecordKind, Vec<u8>)> {
+    fn to_records(&self) -> Vec<(RecordKind, Vec<u8>)> {
         let mut records = vec![(RecordKind::LogState, encode(self)), (RecordKind::Reporting, encode(&self.reporting))];
         records.extend(self.signers.iter().map(|entry| (RecordKind::Signer, encode(&entry))));
         records.extend(self.signing.iter().map(|record| (RecordKind::Signing, encode(record))));
@@ -159,17 +146,6 @@ fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry
     Ok((state, entries))
 }
 
-/// Returns the state at the end of the segment `id`, or `None` if that is pruned, compacted or damaged.
-pub fn read_final_state(directory: &Path, id: SegmentId) -> Result<Option<LogState>> {
-    let is_pruned = id.number < read_pruning_bound(directory)?.first_readable_number;
-    let read_state =
-        |segment: ScannedSegment| (!is_pruned && !segment.is_compacted()).then(|| replay_segment(&segment)).transpose();
-    match ScannedSegment::from_file(directory, id).and_then(read_state) {
-        Err(error) if error.is_damage() => Ok(None),
-        replayed => Ok(replayed?.map(|(state, _)| state)),
-    }
-}
-
 /// Returns the state of a log of the network `genesis`, and the timestamp of its last block, without writing to it.
 pub fn inspect_log(directory: &Path, genesis: &Genesis) -> Result<(Option<LogState>, u64)> {
     let mut last_state = None;
@@ -217,13 +193,16 @@ pub struct Log {
 impl Log {
     pub fn open(directory: PathBuf, network_id: NetworkId) -> Result<Self> {
         let create_missing_error = |number| StorageError::MissingSegment { directory: directory.clone(), number };
-        let bound = read_pruning_bound(&directory)?;
+        let bound: PruningBound = read_optional_value_file(&directory.join(PRUNING_FILE))?.unwrap_or_default();
         let mut segments = list_segments(&directory, LOG_EXTENSION)?;
-        segments.retain(|segment| segment.number >= bound.first_readable_number);
-        if let Some(pair) = segments.windows(2).find(|pair| pair[0].number == pair[1].number) {
-            return Err(create_missing_error(pair[0].number));
+        segments.retain(|segment| segment.number >= bound.first_kept_number);
+        if let Some((number, _)) = (bound.first_kept_number..).zip(&segments).find(|(number, id)| id.number != *number)
+        {
+            return Err(create_missing_error(number));
         }
-        let active = *segments.last().ok_or_else(|| create_missing_error(bound.first_readable_number))?;
+        segments.retain(|segment| segment.number >= bound.first_readable_number);
+        let (&active, sealed) =
+            segments.split_last().ok_or_else(|| create_missing_error(bound.first_readable_number))?;
 
         let scanned = ScannedSegment::from_file(&directory, active)?;
         if scanned.has_successor() {
@@ -238,28 +217,11 @@ impl Log {
         let log_files = SegmentFiles::new(directory.clone(), SegmentReader::open_logged);
         log_files.remove_files_below(bound.first_kept_number, LOG_EXTENSION)?;
         let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
-        // A missing segment counts as a damaged one. Its heights file has its id.
-        let sealed_numbers = bound.first_readable_number..active.number;
-        segments
-            .extend(heights_files.iter().chain([&SegmentId::FIRST]).filter(|id| sealed_numbers.contains(&id.number)));
-        segments.sort_by_key(|segment| segment.number);
-        segments.dedup_by_key(|segment| segment.number);
-        for &id in segments.iter().filter(|id| **id != active && heights_files.binary_search(id).is_err()) {
+        for &id in sealed.iter().filter(|id| heights_files.binary_search(id).is_err()) {
             match ScannedSegment::from_file(&directory, id).and_then(|segment| replay_segment(&segment)) {
                 // Without a heights file each read finds damage, which starts the repair.
                 Err(error) if error.is_damage() => tracing::warn!(%error, "a segment is damaged; peers can replace it"),
                 replayed => log_files.write_heights_file(id, &replayed?.1)?,
-            }
-        }
-        // Without that file too, it starts after the heights of the previous segment.
-        for index in (1..segments.len()).rev() {
-            let (previous, next) = (segments[index - 1], segments[index]);
-            if previous.number + 1 < next.number {
-                let first_height = match log_files.count_entries(previous) {
-                    Err(error) if error.is_damage() => continue,
-                    count => previous.first_height + count?,
-                };
-                segments.insert(index, SegmentId { number: previous.number + 1, first_height });
             }
         }
         let first_contiguous_height = segments[0].first_height.max(state.installed_height + 1);

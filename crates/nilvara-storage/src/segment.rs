@@ -31,11 +31,6 @@ pub struct SegmentId {
 impl SegmentId {
     pub const FIRST: Self = Self { number: 0, first_height: 1 };
 
-    pub fn from_path(path: &Path) -> Option<Self> {
-        let (number, first_height) = path.file_stem()?.to_str()?.split_once('-')?;
-        Some(Self { number: number.parse().ok()?, first_height: first_height.parse().ok()? })
-    }
-
     pub fn get_path(&self, directory: &Path, extension: &str) -> PathBuf {
         directory.join(format!("{:010}-{:012}.{extension}", self.number, self.first_height))
     }
@@ -43,8 +38,11 @@ impl SegmentId {
 
 /// Returns the segments that have a file with `extension`, in ascending order.
 pub fn list_segments(directory: &Path, extension: &str) -> Result<Vec<SegmentId>> {
-    let mut segments: Vec<_> =
-        list_files(directory, extension)?.iter().filter_map(|path| SegmentId::from_path(path)).collect();
+    let parse_name = |path: PathBuf| {
+        let (number, first_height) = path.file_stem()?.to_str()?.split_once('-')?;
+        Some(SegmentId { number: number.parse().ok()?, first_height: first_height.parse().ok()? })
+    };
+    let mut segments: Vec<_> = list_files(directory, extension)?.into_iter().filter_map(parse_name).collect();
     segments.sort_unstable();
     Ok(segments)
 }
@@ -99,13 +97,9 @@ impl ScannedSegment {
         }
     }
 
-    pub fn is_compacted(&self) -> bool {
-        matches!(self.records.first(), Some((RecordKind::CompactedLogState, _)))
-    }
-
     /// Only sealed segments are compacted.
     pub fn has_successor(&self) -> bool {
-        self.watermark.has_successor || self.is_compacted()
+        self.watermark.has_successor || matches!(self.records.first(), Some((RecordKind::CompactedLogState, _)))
     }
 
     /// Discards a torn group, and makes the complete ones durable.

@@ -92,20 +92,12 @@ impl SegmentFiles {
         Ok(())
     }
 
-    fn open_heights_file(&self, segment: SegmentId) -> Result<Arc<(RecordFile, Extent)>> {
-        self.heights_files.get_or_insert_with(&segment, || {
-            let file = RecordFile::open(&segment.get_path(&self.directory, HEIGHTS_EXTENSION))?;
-            file.read_header(0).map(|(_, extent)| Arc::new((file, extent)))
-        })
-    }
-
-    pub fn count_entries(&self, segment: SegmentId) -> Result<u64> {
-        Ok(self.open_heights_file(segment)?.1.length / ENTRY_BYTES)
-    }
-
     /// Returns `None` if `segment` ends below `height`.
     pub fn read_entry(&self, segment: SegmentId, height: u64) -> Result<Option<HeightEntry>> {
-        let heights_file = self.open_heights_file(segment)?;
+        let heights_file = self.heights_files.get_or_insert_with(&segment, || {
+            let file = RecordFile::open(&segment.get_path(&self.directory, HEIGHTS_EXTENSION))?;
+            file.read_header(0).map(|(_, extent)| Arc::new((file, extent)))
+        })?;
         let ((file, extent), index) = (&*heights_file, height - segment.first_height);
         (index < extent.length / ENTRY_BYTES)
             .then(|| file.decode_range(*extent, index * ENTRY_BYTES..(index + 1) * ENTRY_BYTES))

@@ -17,7 +17,7 @@ use crate::{
     record::{Extent, RecordFile, RecordKind, write_atomically},
 };
 
-pub const SNAPSHOT_EXTENSION: &str = "snapshot";
+const SNAPSHOT_EXTENSION: &str = "snapshot";
 const KEPT_SNAPSHOT_COUNT: usize = 2;
 /// A download on a slow link outlasts several snapshot intervals, so replaced snapshots stay open while peers read them.
 const MAX_REPLACED_COUNT: usize = 4;

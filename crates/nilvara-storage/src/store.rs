@@ -24,7 +24,6 @@ use crate::{
     index_maintenance::IndexWriter,
     lineage::{InferredRetirement, to_unix_ms},
     log::{Log, ReportingState, initialize_log},
-    log_repair::record_halt,
     record::write_value_file,
     segment::LOG_EXTENSION,
     signers::Signers,
@@ -150,9 +149,6 @@ impl Store {
             failure,
             directory,
         };
-        if store.log.state.evidence.is_some() {
-            record_halt(&store.directory.path)?;
-        }
         store.record_successor(genesis)?;
         store.register_keys()?;
         store.restore_last_block()?;
@@ -451,8 +447,6 @@ impl Store {
             // After a conflict, the certificates show which keys have signed both histories.
             if store.log.state.evidence.is_none() {
                 store.compactor.queue_old_segments();
-            } else {
-                record_halt(&store.directory.path)?;
             }
             Ok(())
         })
