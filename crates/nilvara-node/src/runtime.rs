@@ -141,7 +141,7 @@ pub fn run_node(
     let (store, recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     let has_legacy_retirement = LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
     let has_retired_log =
-        has_legacy_retirement || store.get_retirement_height().is_some_and(|height| height <= recovered.final_block.0);
+        store.get_retirement_height().map_or(has_legacy_retirement, |height| height <= recovered.final_block.0);
     if let Some(inferred) = store.get_inferred_retirement() {
         tracing::warn!(
             "the key counts as retired, because {} records that it has run on a newer successor with this network's name; \

@@ -300,6 +300,12 @@ impl Store {
         self.signers.raise_last_block(LastBlock::Known(height, hash))
     }
 
+    /// Raises a known last block to the reported block, which must be durable. A retired node follows a network that resumes.
+    fn advance_last_block(&mut self) -> Result<()> {
+        let (height, hash) = self.log.state.get_reported_block();
+        self.get_retirement_height().map_or(Ok(()), |_| self.signers.raise_last_block(LastBlock::Known(height, hash)))
+    }
+
     /// Brings a retired key's last block and the log's reported block to the higher of the two, as far as the log holds it.
     fn restore_last_block(&mut self) -> Result<()> {
         let Signers { key_states, record, last_block, .. } = &self.signers;
@@ -428,12 +434,15 @@ impl Store {
     pub fn commit(&mut self) -> Result<()> {
         self.guard_write(|store| {
             if !store.log.segment.has_uncommitted_records() {
+                // A crash may have separated the last commit from this write.
+                store.advance_last_block()?;
                 return store.directory.upgrade_format();
             }
             store.log.segment.commit_group()?;
             // The old format file proves an original directory until its first markers are durable.
             store.directory.upgrade_format()?;
             store.signers.advance_markers()?;
+            store.advance_last_block()?;
             if store.signers.is_legacy_original && store.signers.is_trusted {
                 erase_legacy_mark(&store.directory.path, &store.signers.key_states[0].0)?;
             }

@@ -262,3 +262,18 @@ fn a_store_without_an_old_segment_opens_for_repair() {
     fs::remove_file(&fixture.list_files("log", "log")[0]).unwrap();
     assert!(fixture.open_store().is_ok(), "known issue: a missing segment needs an operator");
 }
+
+#[test]
+fn a_block_that_a_retired_node_reports_raises_the_retirement_height_of_every_directory() {
+    let (fixture, key) = (Fixture::new(5, 6, SMALL_FILES), create_key().public_key());
+    let open_store = |name| {
+        let (directories, path) = ([fixture.path().join("keys")], fixture.path().join(name));
+        Store::open_with_key_state(&directories, &path, &fixture.genesis, &key, StoreOptions::default()).unwrap().0
+    };
+    let mut store = open_store("data");
+    store.append_signing_state(&[1]).and_then(|()| store.retire_key()).unwrap();
+    fixture.commit_heights(&mut store, 1..=5).unwrap();
+    store.append_reported_block(5, fixture.get_block(5).block.hash()).and_then(|()| store.commit()).unwrap();
+    drop(store);
+    assert_eq!(open_store("empty").get_retirement_height(), Some(5));
+}
