@@ -1,9 +1,12 @@
+import json
 from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 from processes import start_process, stop_process
-from retirement import assert_syncing, create_successor, run_restored_node, wait_for_height
+from retirement import assert_syncing, create_successor, retire_node, run_restored_node, wait_for_height
+
+from devnet import run_command, run_devnet
 
 
 @pytest.mark.parametrize("retires_backup", [False, True])
@@ -30,3 +33,28 @@ def test_node_that_first_retires_on_a_backup_serves_no_old_balance(tmp_path: Pat
         create_successor(devnet.nodes[0], tmp_path / "successor")
         start_process(stack, devnet.nodes[0]["command"])
         assert wait_for_height(devnet, 0, 1) >= reported_height
+
+
+def test_create_that_fails_to_record_the_predecessor_writes_no_configuration(tmp_path: Path) -> None:
+    with run_devnet(tmp_path) as devnet:
+        wait_for_height(devnet, 0, 2)
+        for index, node in enumerate(devnet.nodes):
+            stop_process(node["pid"])
+            retire_node(node, tmp_path / f"{index}.report")
+
+        def run_create(index: int, name: str, expected_exit_code: int = 0) -> str:
+            options = ["--json", "--config", devnet.nodes[index]["config_file"], "--output-directory", tmp_path / name]
+            reports = sorted(tmp_path.glob("*.report"))
+            return run_command("successor", "create", *options, *reports, expected_exit_code=expected_exit_code)
+
+        expected = json.loads(run_create(1, "reference"))
+        # A directory at the record's path fails `create` at that write.
+        record_path = devnet.directory / f"nodes/0/key-state/{expected['last_hash']}.predecessor"
+        record_path.mkdir()
+        run_create(0, "interrupted", expected_exit_code=1)
+        assert (tmp_path / "interrupted/genesis.json").exists()
+        assert not (tmp_path / "interrupted/node.toml").exists()
+
+        record_path.rmdir()
+        assert json.loads(run_create(0, "repeated"))["network_id"] == expected["network_id"]
+        assert (tmp_path / "repeated/node.toml").exists()
