@@ -80,7 +80,9 @@ impl StoreReader {
         let segments = &mut view.archived_segments;
         match result {
             // A contained segment would hide the blocks that replace its damaged ones.
-            Ok(()) => segments.retain(|first, other| *first <= first_height || other.number > segment.number),
+            Ok(()) => segments
+                .extract_if(first_height + 1..segment.number + 1, |_, other| other.number <= segment.number)
+                .for_each(drop),
             Err(_) => drop(segments.remove(&first_height)),
         }
         result
