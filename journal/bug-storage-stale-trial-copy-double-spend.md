@@ -8,7 +8,7 @@ mistake. The copies were trusted, and finalized a double spend.
 **Cause.** `c5a38ba` does not know `key-state`, so the marker still names the copy's log.
 
 **Fix.** A start looks beside the data directory and beside `key-state` for an original with which `c5a38ba` has signed since the marker. If there is
-one, the disk is untrusted. It is the check that [trusts that original](bug-operator-second-upgrade-after-rollback-stalls.md), so a backup there costs no trust.
+one, the disk is untrusted. It uses the times of the check that [trusts that original](bug-operator-second-upgrade-after-rollback-stalls.md), so a backup there costs no trust.
 
 **Test.** `only_an_original_that_is_newer_than_the_last_use_of_its_key_is_trusted`.
 

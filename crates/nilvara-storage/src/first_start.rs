@@ -106,8 +106,15 @@ fn read_last_change(path: &Path) -> Result<FileIdentity> {
     Ok(FileIdentity { inode: metadata.ino(), timestamp_ns })
 }
 
+/// Returns whether, after `use_time`, release c5a38ba has signed, which renames the file in `identity/`, and has stored a block.
+fn has_signed_since(data_directory: &Path, use_time: Option<SystemTime>, last_block_time: SystemTime) -> Result<bool> {
+    let directory = data_directory.join(IDENTITY_DIRECTORY);
+    let signing_time = fs::metadata(&directory).and_then(|metadata| metadata.modified()).with_path(&directory)?;
+    Ok(use_time < Some(signing_time.min(last_block_time)))
+}
+
 /// `use_time` is when another log has last claimed the key. An original still counts if the previous release has since signed
-/// with it, which renames the file in `identity/`, and has stored a block with a later `last_block_time`.
+/// with it.
 pub fn is_original(
     data_directory: &Path,
     key: &PublicKey,
@@ -124,15 +131,13 @@ pub fn is_original(
     let is_mark = use_time.is_none() && sequence == 0 && [encode(&birth), encode(&legacy_birth)].contains(&content);
     let Some(record) = record.filter(|_| !is_mark) else { return Ok(is_mark) };
     let format_file = read_last_change(&data_directory.join(FORMAT_FILE))?;
-    let directory = data_directory.join(IDENTITY_DIRECTORY);
-    let signing_time = fs::metadata(&directory).and_then(|metadata| metadata.modified()).with_path(&directory)?;
-    Ok(use_time < Some(signing_time.min(last_block_time))
+    Ok(has_signed_since(data_directory, use_time, last_block_time)?
         && sequence <= record.sequence
         && record.identity == [read_last_change(data_directory)?, format_file, legacy_birth])
 }
 
 /// Returns an original in one of `parent_directories` with which release c5a38ba has signed after the key's marker of `use_time`.
-/// That release leaves the marker as it is. Directories that cannot be read are skipped.
+/// That release leaves the marker as it is. A renamed or copied original counts too. Directories that cannot be read are skipped.
 pub fn find_newer_original<'a>(
     parent_directories: impl Iterator<Item = &'a Path>,
     genesis: &Genesis,
@@ -145,7 +150,8 @@ pub fn find_newer_original<'a>(
         }
         let (state, timestamp_ms) = inspect_log(&path.join(LOG_DIRECTORY), genesis)?;
         let last_block_time = SystemTime::UNIX_EPOCH + Duration::from_millis(timestamp_ms);
-        is_original(path, key, state.as_ref().and_then(|state| state.signers.get(key)), use_time, last_block_time)
+        Ok(state.is_some_and(|state| state.signers.contains_key(key))
+            && has_signed_since(path, use_time, last_block_time)?)
     };
     let entries = parent_directories.filter_map(|directory| fs::read_dir(directory).ok()).flatten().flatten();
     entries.map(|entry| entry.path()).find(|path| is_newer(path).unwrap_or(false))
@@ -162,7 +168,9 @@ mod tests {
     use nilvara_types::*;
 
     use super::*;
-    use crate::{Recovered, Store, StoreOptions, log::Log, record::RecordKind};
+    use crate::{
+        Recovered, Store, StoreOptions, identity::KeyState, lineage::to_unix_ms, log::Log, record::RecordKind,
+    };
 
     const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 
@@ -253,9 +261,19 @@ mod tests {
         }
     }
 
-    fn commit_first_block(path: &Path, timestamp_ms: u64) -> Log {
+    /// A third of the block's votes have `minority_timestamp_ms`.
+    fn commit_first_block(path: &Path, timestamp_ms: u64, minority_timestamp_ms: u64) -> Log {
         let parent = create_genesis().build_block();
-        let header = BlockHeader { height: 1, parent: parent.hash(), timestamp_ms, ..parent.header().clone() };
+        let timestamps_ms = [timestamp_ms, timestamp_ms, minority_timestamp_ms].into_iter().cycle();
+        let votes = timestamps_ms.zip(0..66).map(|(time_ms, nonce)| Vote::new(parent.hash(), KEYS[0], time_ms, nonce));
+        let body = BlockBody { votes: votes.collect(), ..BlockBody::default() };
+        let header = BlockHeader {
+            height: 1,
+            parent: parent.hash(),
+            timestamp_ms,
+            body_hash: body.compute_hash(),
+            ..parent.header().clone()
+        };
         let statement = Statement {
             epoch: 0,
             boundary: parent.hash(),
@@ -263,7 +281,7 @@ mod tests {
             block: header.compute_hash(),
             phase: Phase::Commit,
         };
-        let block = Block::from_header(header.clone()).into();
+        let block = Block::new(header.clone(), body, Signature([0; 64])).unwrap().into();
         let executed = ExecutedBlock { block, payload: Default::default(), rejections: Default::default() };
         let certificate = Certificate { statement, signatures: Default::default() };
         let proof = FinalityProof { headers: vec![header], certificate };
@@ -276,13 +294,13 @@ mod tests {
     #[test]
     fn a_successor_retires_no_key_from_a_network_that_has_committed_a_block_since_its_founding() {
         // The first block is newer than the successor's last one, as after `--allow-lost-finality`.
-        for (timestamp_ms, expected) in [(2, true), (1 << 42, false)] {
+        for (timestamp_ms, expected) in [(2, true), (to_unix_ms(SystemTime::now()) + 500_000, false)] {
             for is_damaged in [false, true] {
                 let directory = tempfile::tempdir().unwrap();
                 let (root, successor) =
                     (directory.path(), create_successor(Genesis { timestamp_ms: 1, ..create_genesis() }));
                 create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
-                drop(commit_first_block(&root.join("data"), timestamp_ms));
+                drop(commit_first_block(&root.join("data"), timestamp_ms, timestamp_ms));
                 drop(open_network(root, "successor", &successor, &KEYS[0]));
                 if is_damaged {
                     let hash = successor.find_predecessor_hash().unwrap();
@@ -294,6 +312,35 @@ mod tests {
                 assert_eq!((recovered.is_retired, recovered.is_disk_trusted), (expected, true));
                 assert!(!open_network(root, "successor", &successor, &KEYS[0]).1.is_retired);
             }
+        }
+    }
+
+    #[test]
+    fn a_block_of_miners_whose_clocks_were_ahead_ends_no_retirement() {
+        // Minutes from now. The successor was founded two hours ago.
+        for (is_trusted, majority_minutes, minority_minutes, expected) in [
+            (true, -60, -180, true),
+            (false, 0, -180, true),
+            (true, 60, 60, true),
+            (false, 60, 60, true),
+            (false, -60, -60, true),
+            (true, -60, -60, false),
+            (false, 0, -60, false),
+        ] {
+            let now_ms = to_unix_ms(SystemTime::now());
+            let to_timestamp = |minutes: i64| now_ms.saturating_add_signed(minutes * 60_000);
+            let (directory, successor) = (tempfile::tempdir().unwrap(), create_successor(create_genesis()));
+            let (root, path) = (directory.path(), directory.path().join("data"));
+            create_original(&path, &create_genesis(), &KEYS[..is_trusted.into()]);
+            drop(commit_first_block(&path, to_timestamp(majority_minutes), to_timestamp(minority_minutes)));
+            let state = KeyState::open_unlocked(&root.join("keys"), &KEYS[0], successor.compute_network_id()).unwrap();
+            state.record_successor(&successor, false, &[to_timestamp(-120)]).unwrap();
+            let recovered = open_store(root, "data", None).unwrap();
+            assert_eq!(
+                (recovered.is_retired, recovered.is_disk_trusted),
+                (expected, is_trusted),
+                "{majority_minutes} {minority_minutes}"
+            );
         }
     }
 
@@ -337,7 +384,7 @@ mod tests {
         drop(open_network(root, "data", &genesis, &PublicKey([9; 32])));
         fs::write(path.join(FORMAT_FILE), "nilvara-storage 1\n").unwrap();
         let timestamp_ms = crate::read_legacy_creation_time_ms(&path).unwrap().unwrap() + 1;
-        let mut log = commit_first_block(&path, timestamp_ms);
+        let mut log = commit_first_block(&path, timestamp_ms, timestamp_ms);
         for key in KEYS {
             log.segment.append_record(RecordKind::LegacySigningState, &encode(&(key, vec![1_u8]))).unwrap();
         }
@@ -397,6 +444,19 @@ mod tests {
             assert_eq!(is_trusted("trial"), !expected);
             assert_eq!(is_trusted("data"), expected);
         }
+    }
+
+    #[test]
+    fn the_copy_of_a_trial_is_untrusted_beside_a_newer_original_that_was_renamed() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, genesis) = (directory.path(), Genesis { timestamp_ms: 30_000, ..create_genesis() });
+        ["data", "trial"].iter().for_each(|name| create_original(&root.join(name), &genesis, &KEYS[..1]));
+        assert!(open_network(root, "trial", &genesis, &KEYS[0]).1.is_disk_trusted);
+        let marker_path = &list_files(&get_marker_directory(root, &genesis), "marker").unwrap()[0];
+        File::open(marker_path).unwrap().set_modified(SystemTime::UNIX_EPOCH + Duration::from_secs(20)).unwrap();
+        fs::rename(root.join("data"), root.join("data.old")).unwrap();
+        fs::rename(root.join("trial"), root.join("data")).unwrap();
+        assert!(!open_network(root, "data", &genesis, &KEYS[0]).1.is_disk_trusted);
     }
 
     #[test]

@@ -7,12 +7,13 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use nilvara_types::{Genesis, Hash, NetworkId, PublicKey};
+use nilvara_types::{Genesis, Hash, NetworkId, PublicKey, Vote};
 
 use crate::{
-    Result,
+    Result, StoreReader,
     directory::{IDENTITY_DIRECTORY, create_directory, has_previous_format, list_files},
     error::PathContext,
+    history::History,
     identity::KeyState,
     record::{read_optional_value_file, write_value_file},
 };
@@ -20,6 +21,10 @@ use crate::{
 const SUCCESSOR_FILE: &str = "successor";
 const LEGACY_USE_FILE: &str = "format-2";
 const PREDECESSOR_EXTENSION: &str = "predecessor";
+/// Miners with a third of the hash rate have none of this many votes with a probability below 1e-11.
+const REFUTING_VOTE_COUNT: usize = 64;
+/// A vote within this distance of the local clock counts as current.
+const MAX_VOTE_OFFSET_MS: u64 = 600_000;
 
 /// The network of the block whose hash is in the file's name, and in the name of a successor.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -34,14 +39,34 @@ struct PredecessorRecord {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct InferredRetirement {
     founding_time_ms: u64,
+    is_disk_trusted: bool,
     pub path: PathBuf,
 }
 
 impl InferredRetirement {
     /// A successor extends every committed block of its predecessor. So it has not replaced a network that has committed a
-    /// block after its founding.
-    pub fn is_refuted_by(&self, committed_timestamp_ms: u64) -> bool {
-        committed_timestamp_ms > self.founding_time_ms
+    /// block after its founding. A block's timestamp follows the majority's clocks, so every recent vote must confirm that.
+    pub(crate) fn is_refuted_by(&self, history: &History) -> bool {
+        let stored_height = history.view.read().get_stored_height();
+        let read_block = |height| history.read_height(height, |entry, file| entry.block.read_block(file).map(Some));
+        let heights = (1..=stored_height).rev().take(REFUTING_VOTE_COUNT);
+        let times_ms: Vec<_> = (heights.map_while(|height| read_block(height).ok()?.into_option()))
+            .flat_map(|block| Vec::from_iter(block.body().votes.iter().map(Vote::timestamp_ms)))
+            .take(REFUTING_VOTE_COUNT)
+            .collect();
+        let now_ms = to_unix_ms(SystemTime::now());
+        // A backup can end at any height, also one at which every clock was ahead.
+        let min_time_ms = if self.is_disk_trusted { 0 } else { now_ms.saturating_sub(MAX_VOTE_OFFSET_MS) };
+        times_ms.len() == REFUTING_VOTE_COUNT
+            && times_ms.iter().all(|time_ms| *time_ms > self.founding_time_ms)
+            && times_ms.iter().any(|time_ms| (min_time_ms..=now_ms + MAX_VOTE_OFFSET_MS).contains(time_ms))
+    }
+}
+
+impl StoreReader {
+    /// Returns whether the last stored blocks show that the successor of `inferred` has not replaced this network.
+    pub fn refutes_retirement(&self, inferred: &InferredRetirement) -> bool {
+        inferred.is_refuted_by(&self.history)
     }
 }
 
@@ -180,11 +205,15 @@ impl KeyState {
     }
 
     /// Returns the last founded of such networks that the timestamps confirm.
-    pub fn infer_retirement(&self, genesis: &Genesis) -> Result<Option<InferredRetirement>> {
+    pub fn infer_retirement(&self, genesis: &Genesis, is_disk_trusted: bool) -> Result<Option<InferredRetirement>> {
         let min_timestamp_ms = genesis.timestamp_ms.saturating_add(genesis.find_predecessor_hash().is_some().into());
         Ok((self.list_successors(genesis)?.into_iter())
             .filter(|(_, record)| record.timestamp_ms >= min_timestamp_ms)
-            .map(|(path, record)| InferredRetirement { path, founding_time_ms: record.founding_time_ms })
+            .map(|(path, record)| InferredRetirement {
+                path,
+                is_disk_trusted,
+                founding_time_ms: record.founding_time_ms,
+            })
             .max())
     }
 

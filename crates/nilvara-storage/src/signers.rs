@@ -145,7 +145,7 @@ impl Signers {
         let last_timestamp_ms = last_timestamp.ok().and_then(Lookup::into_option);
         let last_block_time =
             SystemTime::UNIX_EPOCH + Duration::from_millis(last_timestamp_ms.unwrap_or(genesis.timestamp_ms));
-        let (log, network_id) = (&log.state, genesis.compute_network_id());
+        let (history, log, network_id) = (&log.history, &log.state, genesis.compute_network_id());
         let creation_time_ms = read_legacy_creation_time_ms(data_directory)?;
         let is_legacy_original = creation_time_ms.is_some()
             && creation_time_ms < last_timestamp_ms
@@ -224,8 +224,8 @@ impl Signers {
         }
         for (_, state) in &signers.key_states {
             if !signers.is_retired && (!signers.is_trusted || state.has_legacy_use()?) {
-                let inferred = (state.infer_retirement(genesis)?)
-                    .filter(|inferred| !inferred.is_refuted_by(last_timestamp_ms.unwrap_or(0)));
+                let inferred = (state.infer_retirement(genesis, signers.is_trusted)?)
+                    .filter(|inferred| !inferred.is_refuted_by(history));
                 signers.inferred_retirement = signers.inferred_retirement.max(inferred);
             }
         }

@@ -21,19 +21,22 @@ impl std::error::Error for RestartRequest {}
 /// Returns `None` at once if no block can require a restart.
 pub fn wait_for_restart(store: &Store) -> impl Future<Output = Option<RestartRequest>> + use<> {
     let (reader, inferred) = (store.create_reader(), store.get_inferred_retirement().cloned());
-    let missing_height = store.get_retirement_height().filter(|height| *height > reader.get_stored_height());
+    let mut stored_height = reader.get_stored_height();
+    let missing_height = store.get_retirement_height().filter(|height| *height > stored_height);
     async move {
         if inferred.is_none() && missing_height.is_none() {
             return None;
         }
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            let Ok(lookup) = reader.read_summary(reader.get_stored_height()) else { continue };
-            let Some(last) = lookup.into_option() else { continue };
-            if missing_height.is_some_and(|height| height <= last.height) {
+            let previous_height = std::mem::replace(&mut stored_height, reader.get_stored_height());
+            if stored_height == previous_height {
+                continue;
+            }
+            if missing_height.is_some_and(|height| height <= stored_height) {
                 return Some(RestartRequest("it has fetched the blocks that it had reported final before its restore"));
             }
-            if inferred.as_ref().is_some_and(|inferred| inferred.is_refuted_by(last.timestamp_ms)) {
+            if inferred.as_ref().is_some_and(|inferred| reader.refutes_retirement(inferred)) {
                 return Some(RestartRequest("a committed block shows that the key has not retired"));
             }
         }
