@@ -18,3 +18,5 @@ can certify the true checkpoint on top of a false branch.
 
 **Cost.** One request per 128 heights before a replay towards a checkpoint, or before a halted node's snapshot. The log marks a resolved conflict with
 the height `u64::MAX`, and keeps its evidence, so that directory is no longer compacted.
+
+`test_halt_below_an_unreached_checkpoint_ends_on_the_side_of_the_checkpoint` shows it on real nodes, across restarts.

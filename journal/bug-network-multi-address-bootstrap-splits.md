@@ -25,3 +25,5 @@ uptime and at least every 10 minutes. A node that names mostly unknown addresses
 **Tests.** `a_node_with_one_peer_dials_a_load_balanced_bootstrap_address_again` was the expected failure. `a_second_dial_of_a_peer_leaves_its_link_open` is new.
 
 **Cost.** About 50 further handshakes in a node's first 10 minutes (computed).
+
+Four real founders, which a UDP load balancer kept in two pairs for 8 s, were ready after 13 s. Before, they were not within 30 s. One run each.

@@ -14,3 +14,5 @@ Tests: `a_signer_without_an_address_gets_a_link_although_the_inbound_slots_are_f
 `a_peer_on_trial_replaces_an_idle_one_only_if_it_delivers_a_signature` is new. The first test above now counts the peers after the trials have ended.
 
 Cost: up to 21 inbound links instead of 18. An attacker that redials every reachable node fast enough competes for the trials too.
+
+On real nodes, with one reachable node whose four slots were taken, a signer without an address signed after about 20 s. Before, it had not within 60 s. One run each.
