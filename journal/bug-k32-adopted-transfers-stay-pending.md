@@ -22,3 +22,9 @@ can be verified against the successor's network id, which `successor history` do
 
 An independent, model-run review agrees that the blocks must be adopted, and that old nodes cannot answer `final`. It notes that a receipt is
 impossible only against the old network id. One against the successor's is possible, and was not built.
+
+## Failed attempts
+
+`create` was changed to finalize every adopted block in the old directory, whatever its certificate's phase. The expected-failure test then passed.
+But two nodes that ran `create` with different reports, neither of which it warned about, reported different final blocks at height 2.
+The change was dropped. `old_nodes_that_adopt_rival_prepared_blocks_report_the_same_final_block` keeps that case.

@@ -346,6 +346,17 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "known issue")]
+    fn a_block_from_before_the_founding_ends_no_retirement_even_if_every_clock_was_ahead() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, timestamp_ms) = (directory.path(), to_unix_ms(SystemTime::now()) + 500_000);
+        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
+        drop(commit_first_block(&root.join("data"), timestamp_ms, timestamp_ms));
+        drop(open_network(root, "successor", &create_successor(create_genesis()), &KEYS[0]));
+        assert!(open_store(root, "data", None).unwrap().is_retired, "known issue");
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
     fn a_successor_of_another_network_with_the_same_name_retires_no_key() {
         let directory = tempfile::tempdir().unwrap();
         let successor = create_successor(Genesis { timestamp_ms: 1, ..create_genesis() });

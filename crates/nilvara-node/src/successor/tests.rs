@@ -343,6 +343,20 @@ fn every_old_node_reports_the_adopted_blocks_that_are_committed() {
 }
 
 #[test]
+fn old_nodes_that_adopt_rival_prepared_blocks_report_the_same_final_block() {
+    let fixtures = [create_fixture(), TestHistory::new(3, 4, 1).with_blocks(4, Some(2))];
+    let [(first_header, first_final_block), (second_header, second_final_block)] = fixtures.each_ref().map(|fixture| {
+        let ((node, _directory), reports) = (open_node(&fixtures[0], 1), [create_report(fixture, 2..=2)]);
+        let (config, successor) = (node.config.clone(), node.derive_successor(&reports).unwrap());
+        assert_eq!(successor.finality_risks, Vec::<String>::new());
+        node.finalize_adopted_blocks(&successor, &reports).unwrap();
+        (successor.last_header, StoppedNode::open(config).unwrap().recovered.final_block)
+    });
+    assert_ne!(first_header, second_header);
+    assert_eq!(first_final_block, second_final_block);
+}
+
+#[test]
 #[should_panic(expected = "known issue")]
 fn an_adopted_block_that_is_only_prepared_becomes_final_on_the_old_node() {
     let fixture = create_fixture();
