@@ -32,6 +32,10 @@ pub async fn check_readiness(State(context): SharedContext) -> Result<Json<NodeS
         None if consensus.signing.own_weight_share > 0.0 && !status.is_signing => {
             Err(HttpError::new(ErrorCode::NotReady, "the node has signer weight and does not sign"))
         }
+        // Other nodes cannot resume on its reports yet, so a rolling restore must wait.
+        None if consensus.signing.own_weight_share > 0.0 && !consensus.signing.is_disk_trusted => {
+            Err(HttpError::new(ErrorCode::NotReady, "the node has signer weight and its disk is not trusted yet"))
+        }
         None => Ok(Json(status)),
     }
 }

@@ -53,6 +53,16 @@ async fn status_and_readiness_report_withheld_finality() {
 }
 
 #[tokio::test]
+async fn a_signer_is_not_ready_until_its_disk_is_trusted() {
+    let (node, _) = start_node();
+    node.finalize_mempool();
+    node.update_consensus(|status| (status.signing.own_weight_share, status.signing.is_signing) = (0.25, true));
+    assert_error(get_json(&node, "/v1/ready").await, 503, "disk is not trusted");
+    node.update_consensus(|status| status.signing.is_disk_trusted = true);
+    assert_eq!(get_json(&node, "/v1/ready").await.0, 200);
+}
+
+#[tokio::test]
 async fn account_has_exact_balances_and_shows_sequence_gaps() {
     let (node, client) = start_node();
     let transactions = [0, 2, 3].map(|sequence| node.sign_transfer(0, sequence, create_transfer(8, (1 << 53) + 1)));
