@@ -21,11 +21,11 @@ keep that history. The same receipt now verifies at 1, from the genesis and from
 ## Stalls, and checkpoint files of version 1
 
 `vote_work` ignores stalls, and a file of version 1 has no history, so both hid lost work. The verifier therefore multiplies each epoch's share by its heights per second,
-relative to a reference that starts at `1/T` and falls like the reference hash rate. Unknown epochs count as lost. The test above has the stalls, and
+relative to a reference that starts at the [first epoch's rate](bug-receipt-slow-heights-lose-risk-figure.md) and falls like the reference hash rate. Unknown epochs count as lost. The test above has the stalls, and
 `a_checkpoint_of_version_1_does_not_hide_lost_work` the file.
 
 **Cost.** Once over 8% of the weight has left the founders, receipts of a healthy network can verify at 1: from a file of version 1, and while heights are a quarter slower than the
-reference. With heights of 0.8 s on `fast`, that lasts for about 60 signer windows (computed).
+reference.
 
 ## Why no fix is possible
 

@@ -15,7 +15,7 @@ pub const FIRST_BOUNDED_VERSION: u8 = 3;
 pub struct ProofHistory {
     pub works: WorkHistory,
     /// Like `works`, with each epoch's heights per `T`, in millionths. The proofs show only `k` votes per height, so they
-    /// cannot tell slow heights from stalls.
+    /// cannot tell slow heights from stalls. Epochs of earlier block versions have no entry, and count as without stalls.
     pub height_rates: WorkHistory,
     /// The timestamp of that boundary. `None` if earlier epochs are unknown, in which case all work counts as lost.
     pub end_time_ms: Option<u64>,
@@ -24,7 +24,7 @@ pub struct ProofHistory {
 /// What a verifier assumes beyond the proofs.
 #[derive(Clone, Copy, Debug)]
 pub enum Verifier {
-    /// `vote_work` is exact, and a height rate that has lasted for weeks has no stalls.
+    /// `vote_work` is exact, and a height rate that has lasted for weeks, or since the first epoch, has no stalls.
     Receipt,
     /// Nothing. The reference is at least `min_hash_rate` attempts per second.
     Node { min_hash_rate: f64 },
@@ -56,22 +56,27 @@ impl ProofHistory {
         let Some(end_time_ms) = &mut self.end_time_ms else { return };
         let duration_ms = boundary.timestamp_ms.abs_diff(std::mem::replace(end_time_ms, boundary.timestamp_ms));
         let target_ms = u128::from(parameters.epoch_length.saturating_mul(parameters.block_interval_ms)).max(1);
-        let height_rate = match boundary.version {
-            ..FIRST_BOUNDED_VERSION => FULL_HEIGHT_RATE,
-            _ => (u128::from(FULL_HEIGHT_RATE) * target_ms / target_ms.max(duration_ms.into())) as u64,
-        };
         self.works.add_epoch(parameters, boundary.vote_work);
-        self.height_rates.add_epoch(parameters, height_rate);
+        if boundary.version >= FIRST_BOUNDED_VERSION {
+            let height_rate = (u128::from(FULL_HEIGHT_RATE) * target_ms / target_ms.max(duration_ms.into())) as u64;
+            // The genesis states no height rate, so the median counts from the first epoch on.
+            let median_index = self.height_rates.0.len().min(self.works.0.len() - 1) / 2;
+            self.height_rates.add_value(parameters, height_rate, median_index);
+        }
     }
 
     /// Returns `I` of section W for each epoch of the window that precedes `epoch`.
     fn list_included_shares(&self, parameters: &Parameters, epoch: u64, verifier: Verifier) -> Vec<f64> {
+        // A height without a stall takes `T`, and is assumed to take at most `Δ/2` more to spread.
+        let max_height_ms = u128::from(parameters.block_interval_ms) + u128::from(parameters.delay_bound_ms / 2);
+        let genesis_height_rate =
+            (u128::from(FULL_HEIGHT_RATE) * u128::from(parameters.block_interval_ms) / max_height_ms.max(1)) as u64;
         let compute_share = |age: u64| {
             let compute_ratio = |history: &WorkHistory, genesis_value, min_reference: f64| {
-                let [value, peak, peak_age] = history.0.iter().nth_back(age as usize).copied().unwrap_or_default();
+                let [value, peak, peak_age] = *history.0.iter().nth_back(age as usize)?;
                 let reference =
                     apply_decay(parameters, peak, peak_age).max(apply_decay(parameters, genesis_value, epoch - age));
-                (value as f64 / reference.max(min_reference).max(1.0)).min(1.0)
+                Some((value as f64 / reference.max(min_reference).max(1.0)).min(1.0))
             };
             let (min_work, min_height_rate, error) = match verifier {
                 Verifier::Receipt => (0.0, 0.0, 1.0),
@@ -81,8 +86,8 @@ impl ProofHistory {
                     MAX_WORK_ERROR * MAX_WORK_ERROR,
                 ),
             };
-            compute_ratio(&self.works, parameters.initial_vote_work, min_work)
-                * compute_ratio(&self.height_rates, FULL_HEIGHT_RATE, min_height_rate)
+            compute_ratio(&self.works, parameters.initial_vote_work, min_work).unwrap_or(0.0)
+                * compute_ratio(&self.height_rates, genesis_height_rate, min_height_rate).unwrap_or(1.0)
                 / error
         };
         (0..epoch.min(parameters.window_epochs).min(MAX_WINDOW_EPOCHS)).map(compute_share).collect()

@@ -33,14 +33,17 @@ KEYS = sorted((SecretKey(bytes([index]) * 32) for index in range(10)), key=lambd
         ([(60, 100, 10)], 9, TABLE_RISK),
         ([(300, 100, 10), (180, 100, 10), (180, 100, 10)], 7, 1),
         ([(100, 100, 7), (100, 60, 10)], 7, 1),
-        ([(100, 60, 10), (100, 60, 10)], 7, 1),
-        ([(100, 60, 10)], 9, TABLE_RISK),
+        ([(100, 100, 7), (100, 60, 10), (100, 60, 10)], 7, 1),
+        ([(100, 100, 7), (100, 60, 10)], 9, TABLE_RISK),
+        ([(100, 31, 7), (100, 31, 7)], 7, TABLE_RISK),
+        ([(100, 31, 7), (100, 20, 10)], 7, 1),
+        ([(100, 12, 10), (100, 12, 10)], 7, 1),
         ([(60, 100, 7)], 9, 1),
         ([(60, 100, 7), (100, 100, 8)], 7, TABLE_RISK),
     ],
 )
 def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
-    vectors: Any, genesis: Genesis, windows: list[tuple[int, int]], signer_count: int, expected_risk: float
+    vectors: Any, genesis: Genesis, windows: list[tuple[int, int, int]], signer_count: int, expected_risk: float
 ) -> None:
     """Each of `windows` has percentages of the genesis hash rate and target height rate, and a signer count."""
     window_epochs, proof = genesis.parameters["window_epochs"], vectors["receipts"][0]["proof"]
@@ -60,7 +63,9 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
 
     timestamp_ms = 0
     history = ProofHistory(
-        ((genesis.parameters["initial_vote_work"], 0, 0),), ((FULL_HEIGHT_RATE, 0, 0),), timestamp_ms
+        ((genesis.parameters["initial_vote_work"], 0, 0),),
+        ((FULL_HEIGHT_RATE * windows[0][1] // 100, 0, 0),),
+        timestamp_ms,
     )
     first_anchor = anchor = TrustAnchor(
         genesis, replace(Checkpoint.from_genesis(genesis), epoch=1, table=table), history

@@ -210,8 +210,11 @@ async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
         (&[(60, 100, 10)], 9, TABLE_RISK),
         (&[(300, 100, 10), (180, 100, 10), (180, 100, 10)], 7, 1.0),
         (&[(100, 100, 7), (100, 60, 10)], 7, 1.0),
-        (&[(100, 60, 10), (100, 60, 10)], 7, 1.0),
-        (&[(100, 60, 10)], 9, TABLE_RISK),
+        (&[(100, 100, 7), (100, 60, 10), (100, 60, 10)], 7, 1.0),
+        (&[(100, 100, 7), (100, 60, 10)], 9, TABLE_RISK),
+        (&[(100, 31, 7), (100, 31, 7)], 7, TABLE_RISK),
+        (&[(100, 31, 7), (100, 20, 10)], 7, 1.0),
+        (&[(100, 12, 10), (100, 12, 10)], 7, 1.0),
         (&[(60, 100, 7)], 9, 1.0),
         (&[(60, 100, 7), (100, 100, 8)], 7, TABLE_RISK),
     ] {
@@ -234,6 +237,14 @@ async fn a_checkpoint_of_version_1_does_not_hide_lost_work() {
 #[tokio::test]
 #[should_panic(expected = "known issue")]
 async fn stalls_that_have_lasted_for_weeks_count_as_lost_work() {
-    let (receipt, file) = build_receipt_after(&[(100, 70, 10); 24], 7).await;
+    let windows = [&[(100, 100, 10)][..], &[(100, 70, 10); 24]].concat();
+    let (receipt, file) = build_receipt_after(&windows, 7).await;
+    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "known issue: they equal slow heights");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn stalls_since_the_first_epoch_count_as_lost_work() {
+    let (receipt, file) = build_receipt_after(&[(100, 60, 10); 2], 7).await;
     assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "known issue: they equal slow heights");
 }

@@ -25,6 +25,7 @@ class ProofHistory(NamedTuple):
 
     works: WorkHistory = ()
     # Like `works`, with each epoch's height rate. The proofs cannot tell slow heights from stalls.
+    # Epochs of earlier block versions have no entry, and count as without stalls.
     height_rates: WorkHistory = ()
     # The timestamp of that boundary. None if earlier epochs are unknown, in which case all work counts as lost.
     end_time_ms: int | None = None
@@ -33,22 +34,23 @@ class ProofHistory(NamedTuple):
 def append_epoch(genesis: Genesis, history: ProofHistory, boundary: BlockHeader) -> ProofHistory:
     if history.end_time_ms is None:
         return history
-    target_ms = max(1, genesis.parameters["epoch_length"] * genesis.get_block_interval_ms())
-    duration_ms = abs(boundary.timestamp_ms - history.end_time_ms) if boundary.version >= FIRST_BOUNDED_VERSION else 0
-    return ProofHistory(
-        _append_work(genesis, history.works, boundary.vote_work),
-        _append_work(genesis, history.height_rates, FULL_HEIGHT_RATE * target_ms // max(target_ms, duration_ms)),
-        boundary.timestamp_ms,
-    )
+    works = _append_work(genesis, history.works, boundary.vote_work, genesis.parameters["window_epochs"] // 2)
+    height_rates = history.height_rates
+    if boundary.version >= FIRST_BOUNDED_VERSION:
+        target_ms = max(1, genesis.parameters["epoch_length"] * genesis.get_block_interval_ms())
+        height_rate = FULL_HEIGHT_RATE * target_ms // max(target_ms, abs(boundary.timestamp_ms - history.end_time_ms))
+        # The genesis states no height rate, so the median counts from the first epoch on.
+        height_rates = _append_work(genesis, height_rates, height_rate, min(len(height_rates), len(works) - 1) // 2)
+    return ProofHistory(works, height_rates, boundary.timestamp_ms)
 
 
-def _append_work(genesis: Genesis, history: WorkHistory, vote_work: int) -> WorkHistory:
-    """Returns `history` with the epoch whose boundary has `vote_work`."""
+def _append_work(genesis: Genesis, history: WorkHistory, vote_work: int, median_index: int) -> WorkHistory:
+    """Returns `history` with the epoch whose boundary has `vote_work`. `median_index` counts in descending order."""
     window_epochs = genesis.parameters["window_epochs"]
     _, peak_work, peak_age = history[-1] if history else (0, 0, 0)
     history = history[max(0, len(history) + 1 - window_epochs) :]
     works = sorted([vote_work, *(entry[0] for entry in history)], reverse=True)
-    median_work = works[window_epochs // 2] if len(works) > window_epochs // 2 else 0
+    median_work = works[median_index] if len(works) > median_index else 0
     if median_work >= _apply_decay(genesis, peak_work, peak_age + 1):
         return (*history, (vote_work, median_work, 0))
     return (*history, (vote_work, peak_work, peak_age + 1))
@@ -88,10 +90,14 @@ def _compute_shares(genesis: Genesis, history: ProofHistory, checkpoint: Checkpo
     if table.signer_risk == 0 or not 3 * alpha < coverage <= 1:
         # The table is the founders' or that of an upgrade.
         return alpha, base_majority
+    # A height without a stall takes the block interval, and is assumed to spread within half of the delay bound.
+    interval_ms = genesis.get_block_interval_ms()
+    genesis_height_rate = FULL_HEIGHT_RATE * interval_ms // max(1, interval_ms + parameters["delay_bound_ms"] // 2)
     lost_share, expected_share = 0.0, alpha
     for age in range(min(checkpoint.epoch, window_epochs)):
         included_share = _compute_ratio(genesis, history.works, parameters["initial_vote_work"], checkpoint.epoch, age)
-        included_share *= _compute_ratio(genesis, history.height_rates, FULL_HEIGHT_RATE, checkpoint.epoch, age)
+        if age < len(history.height_rates):
+            included_share *= _compute_ratio(genesis, history.height_rates, genesis_height_rate, checkpoint.epoch, age)
         lost_share += (1 - included_share) / window_epochs
         expected_share += ((alpha / included_share if included_share > alpha else 1) - alpha) / window_epochs
     vote_count = parameters["epoch_length"] * genesis.get_votes_per_block()

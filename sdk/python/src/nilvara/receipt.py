@@ -80,7 +80,7 @@ class TrustAnchor:
     def to_json(self) -> str:
         checkpoint = self.checkpoint.to_bytes().hex()
         document = {"version": FORMAT_VERSION, "genesis": self.genesis.document, "checkpoint": checkpoint}
-        if self.history.height_rates:
+        if self.history.works:
             document |= {
                 "version": WORK_HISTORY_VERSION,
                 "work_history": self.history.works,
