@@ -7,7 +7,7 @@ The project's own documents listed this as a limit.
 **Cause.** The bound needs 41% of the reference rate from other miners, which a large node lacks in outages that the signers tolerate. It was exempt instead.
 
 **Fix.** Small signers wait for `vote_risk`, since their prepares are anchors. Signers up to a third wait for the bound against an attacker with `α` of the
-reference rate, which is the documented assumption. That needs 30%, and the rest of any quorum has over a third. From a third on, no rival certificate exists without the node.
+reference rate, which is the documented assumption. That needs 30%, which the rest of a quorum has [if it mines its weight](bug-consensus-quorum-cannot-meet-vote-bound.md). From a third on, no rival certificate exists without the node.
 
 **Tests.** `a_node_with_over_a_tenth_of_the_weight_waits_for_more_votes_than_the_attacker_has`, `the_smallest_signer_waits_for_its_vote_risk`, and
 `a_signer_with_under_a_third_of_the_weight_finalizes_with_the_smallest_quorum`. The simulator's `no-age-wait` also removes rule F3, which would hide the conflict that it must show.

@@ -106,7 +106,7 @@ impl ReportCollector {
         let has_honest_signer = weight as f64 > intersection_share * total_weight as f64;
         // A trusted disk has its own limits. Its node must resume even if the attacker may hold a third, since only new
         // blocks can restore the table.
-        (is_quorum(weight, total_weight) && (has_honest_signer || is_disk_trusted))
-            || (has_timed_out && is_reduced_quorum(weight, table) && has_honest_signer)
+        (is_quorum(weight, total_weight) || (has_timed_out && is_reduced_quorum(weight, table)))
+            && (has_honest_signer || is_disk_trusted)
     }
 }

@@ -41,6 +41,8 @@ pub(crate) struct InclusionHistory {
 pub(crate) struct SignerBound {
     /// The attacker exceeds this with a probability of at most the table's `signer_risk`.
     pub attacker_share: f64,
+    /// `attacker_share` for `α` of the reference hash rate, whatever the largest key has.
+    pub mined_share: f64,
     /// Signers above this include over half of the honest hash rate, so that no other history can have as many.
     pub majority_share: f64,
     /// By how much `majority_share` can be higher at a node that has only a snapshot and the epoch proofs.
@@ -142,7 +144,12 @@ impl InclusionHistory {
     pub fn compute_bound(&self, genesis: &Genesis, state: &ChainState, reference: Option<f64>) -> SignerBound {
         let (parameters, table, sample) = (&genesis.parameters, state.table(), state.build_signer_sample());
         let (alpha, window_epochs) = (parameters.attacker_share, parameters.window_epochs as f64);
-        let assumed = SignerBound { attacker_share: alpha, majority_share: (1.0 + alpha) / 2.0, joiner_margin: 0.0 };
+        let assumed = SignerBound {
+            attacker_share: alpha,
+            mined_share: alpha,
+            majority_share: (1.0 + alpha) / 2.0,
+            joiner_margin: 0.0,
+        };
         // The share of the window's weight that is in the table. Rule W adopts no table at or below `3α`.
         let coverage = sample.table_weight as f64 / (EPOCH_WEIGHT as f64 * window_epochs);
         if sample.vote_counts.is_empty() || table.signer_risk == 0.0 || coverage <= 3.0 * alpha || coverage > 1.0 {
@@ -164,8 +171,10 @@ impl InclusionHistory {
             [lost_share, 1.0 - (1.0 - lost_share) / MAX_WORK_ERROR.powi(2)].map(|lost_share| {
                 ((assumed.majority_share + lost_share + deviation) / coverage).min(assumed.majority_share + moved_share)
             });
+        let mined_share = ((expected_share + deviation) / coverage).min(assumed.attacker_share + moved_share);
         let bound = SignerBound {
-            attacker_share: ((expected_share + deviation) / coverage).min(assumed.attacker_share + moved_share),
+            attacker_share: mined_share,
+            mined_share,
             majority_share,
             joiner_margin: joiner_share - majority_share,
         };
@@ -212,6 +221,11 @@ impl SignerBound {
     /// Returns the share above which a set of signers has an honest one in common with every certificate.
     pub fn get_intersection_share(&self) -> f64 {
         1.0 / 3.0 + self.attacker_share
+    }
+
+    /// Like [`Self::get_intersection_share`], for reporters whose largest suspect key has `key_share` (rule R2).
+    pub fn get_report_share(&self, key_share: f64) -> f64 {
+        1.0 / 3.0 + if key_share >= 1.0 / 3.0 { self.attacker_share } else { self.mined_share }
     }
 
     /// Returns the share above which the signers of a commit certificate make it final (rule F1). `is_chain_unique`

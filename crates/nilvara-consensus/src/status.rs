@@ -61,6 +61,8 @@ pub struct SigningStatus {
     pub is_disk_trusted: bool,
     /// While rule R2 keeps the node from resuming: the share of the weight with a trusted report that it has caught up with.
     pub reported_weight_share: Option<f64>,
+    /// `1/3 + f` of rule R2, while it exceeds the reports to an untrusted disk although they have 60% of the weight.
+    pub required_report_share: Option<f64>,
     /// Whether another process has recently sent a heartbeat with this node's key, or has stopped this one from signing.
     pub is_key_duplicated: bool,
     /// Whether another process with this key has stopped this one from signing until a restart.

@@ -23,7 +23,7 @@ struct Anchor {
 pub(crate) enum VoteRequirement {
     #[default]
     None,
-    /// It has `α` of the reference hash rate. The other signers of any quorum exceed that, unless this one has a third.
+    /// It has `α` of the reference hash rate. The other signers of a quorum exceed that if they mine their weight.
     IncludedAttacker,
     /// It has `α` of the sum of its own and the reference hash rate, as `vote_risk` assumes.
     HiddenAttacker,
@@ -130,6 +130,7 @@ impl VoteRiskTracker {
         let chain: Vec<_> = tree.list_ancestors(tree.tip().hash()).collect();
         let (mut unit, mut summed_count, mut vote_sum, mut risk) = (0, 0, 0.0, 1.0_f64);
         let (formula, mut lowered) = (nilvara_risk::VoteBound::new(parameters), Vec::new());
+        let included_bound = nilvara_risk::IncludedAttackerBound::new(parameters);
         let (mut exceeds_included_attacker, mut supported) = (false, Vec::new());
         for (index, block) in chain.iter().enumerate() {
             if block.bound.vote_risk == Some(MIN_VOTE_RISK) {
@@ -147,9 +148,7 @@ impl VoteRiskTracker {
                 let age_seconds = (now - anchor.time).as_secs_f64();
                 let vote_rate = reference_hash_rate / unit as f64;
                 risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
-                let honest_rate = (1.0 - parameters.attacker_share) * vote_rate;
-                exceeds_included_attacker |=
-                    formula.compute_vote_risk(vote_sum, age_seconds, honest_rate) <= parameters.risk_bound;
+                exceeds_included_attacker |= included_bound.is_met(vote_sum, age_seconds, vote_rate);
             }
             if exceeds_included_attacker && block.bound.met_requirement == VoteRequirement::None {
                 supported.push(block.hash());

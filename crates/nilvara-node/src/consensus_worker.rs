@@ -354,6 +354,17 @@ impl ConsensusWorker {
                  and this node is not cut off, set consensus.reference_hash_rate to the remaining rate"
             );
         }
+        if let (Some(required_share), None) =
+            (status.signing.required_report_share, previous.signing.required_report_share)
+        {
+            tracing::warn!(
+                required_share,
+                reported_weight_share = status.signing.reported_weight_share,
+                "the disk is untrusted, and lost work or a large key raises the weight that must report to it; start the \
+                 missing trusted nodes, or if miners have left for good and no miner above attacker_share of the remaining \
+                 rate is hostile, set consensus.reference_hash_rate to that rate"
+            );
+        }
         if self.context.consensus_status.read().signing.is_key_duplicated && !previous.signing.is_key_duplicated {
             tracing::error!(
                 "another process runs with this node's key; stop one of them, and restart the other unless it signs"

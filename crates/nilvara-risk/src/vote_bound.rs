@@ -14,6 +14,9 @@ pub const MIN_WAITING_SHARE: f64 = 1.0 / 2_000.0;
 /// A signer with at most this share of the weight waits for its `vote_risk`. A larger one has too few other miners.
 pub const MAX_WAITING_SHARE: f64 = 0.1;
 
+/// The `θ` at which a third of the reference rate meets [`IncludedAttackerBound`] soonest, for an `α` of 0.25.
+const QUORUM_THETA: f64 = 0.2;
+
 /// The constants of the bound for one set of parameters. Votes and rates share one unit of work.
 #[derive(Clone, Copy, Debug)]
 pub struct VoteBound {
@@ -50,5 +53,37 @@ impl VoteBound {
     pub fn compute_required_support(&self, risk: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> f64 {
         (self.log_anchor_count - libm::log(risk)) / self.theta
             + self.get_min_rate_share() * reference_vote_rate * anchor_age_seconds
+    }
+}
+
+/// The bound against an attacker with `α` of the reference rate. A large `θ` is met sooner, but needs a higher vote rate
+/// than the rest of a quorum may have. So `vote_theta` shares `risk_bound` with a smaller value.
+#[derive(Clone, Copy, Debug)]
+pub struct IncludedAttackerBound {
+    /// By ascending `θ`.
+    bounds: [VoteBound; 2],
+    risk_per_theta: f64,
+}
+
+impl IncludedAttackerBound {
+    pub fn new(parameters: &Parameters) -> Self {
+        let bounds = [parameters.vote_theta.min(QUORUM_THETA), parameters.vote_theta].map(|vote_theta| {
+            let bound = VoteBound::new(&Parameters { vote_theta, ..*parameters });
+            VoteBound { attacker_growth: bound.attacker_growth * (1.0 - parameters.attacker_share), ..bound }
+        });
+        let theta_count = if parameters.vote_theta > QUORUM_THETA { 2.0 } else { 1.0 };
+        Self { bounds, risk_per_theta: parameters.risk_bound / theta_count }
+    }
+
+    /// Returns the share of the reference rate below which votes never meet the bound.
+    pub fn get_min_rate_share(&self) -> f64 {
+        self.bounds[0].get_min_rate_share()
+    }
+
+    /// Takes the arguments of [`VoteBound::compute_vote_risk`].
+    pub fn is_met(&self, support: f64, anchor_age_seconds: f64, reference_vote_rate: f64) -> bool {
+        self.bounds.iter().any(|bound| {
+            support >= bound.compute_required_support(self.risk_per_theta, anchor_age_seconds, reference_vote_rate)
+        })
     }
 }

@@ -120,6 +120,26 @@ impl Consensus {
         })
     }
 
+    /// Returns the share of the weight that the reports to an untrusted disk must exceed. Only a reporter can hide a
+    /// certificate, and a configured reference hash rate states that no miner above `α` of it is the attacker.
+    fn get_required_report_share(&self) -> f64 {
+        let is_suspect = |key: &PublicKey| {
+            self.get_configured_hash_rate().is_none() && self.report_collector.has_report(key, self.get_position())
+        };
+        let suspects = self.table().signers.iter().filter(|signer| is_suspect(&signer.key));
+        let largest_weight = suspects.map(|signer| signer.weight).max().unwrap_or(0);
+        self.signer_bound().get_report_share(largest_weight as f64 / self.table().compute_total_weight() as f64)
+    }
+
+    pub(super) fn find_unmet_report_share(&self) -> Option<f64> {
+        if self.signing.is_resumed() || self.signing.state().is_trusted {
+            return None;
+        }
+        let (weight, share) = (self.sum_reported_weight(), self.get_required_report_share());
+        let is_unmet = weight as f64 <= share * self.table().compute_total_weight() as f64;
+        (is_unmet && is_reduced_quorum(weight, self.table())).then_some(share)
+    }
+
     /// Rule R2, with this node's tip as `H`.
     pub(super) fn try_resume(&mut self) {
         let (epoch, height) = self.get_position();
@@ -130,7 +150,7 @@ impl Consensus {
                 self.now.monotonic,
                 self.sum_reported_weight(),
                 self.table(),
-                self.signer_bound().get_intersection_share(),
+                self.get_required_report_share(),
                 self.signing.state().is_trusted,
             )
         {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use nilvara_risk::{IncludedAttackerBound, VoteBound};
 use nilvara_types::{PendingReason, is_quorum};
 
 use super::Consensus;
@@ -51,12 +52,11 @@ impl Consensus {
 
     /// Returns whether the vote bound or the signer bound is out of reach at the present hash rate.
     fn is_hash_rate_low(&self) -> bool {
-        let honest_share = match self.get_vote_requirement() {
+        let min_rate_share = match self.get_vote_requirement() {
             VoteRequirement::None => 0.0,
-            VoteRequirement::IncludedAttacker => 1.0 - self.parameters().attacker_share,
-            VoteRequirement::HiddenAttacker => 1.0,
+            VoteRequirement::IncludedAttacker => IncludedAttackerBound::new(self.parameters()).get_min_rate_share(),
+            VoteRequirement::HiddenAttacker => VoteBound::new(self.parameters()).get_min_rate_share(),
         };
-        let min_rate_share = honest_share * nilvara_risk::VoteBound::new(self.parameters()).get_min_rate_share();
         // The bound ignores this node's votes.
         let other_hash_rate = self.vote_bound.hash_rate() - self.vote_bound.own_hash_rate();
         let is_commit_share_unattainable = self.finality.lacks_commit_weight
@@ -119,6 +119,7 @@ impl Consensus {
             is_signing: self.can_sign() && self.find_signer_index().is_some(),
             is_disk_trusted: self.signing.state().is_trusted,
             reported_weight_share: (!self.signing.is_resumed()).then(|| to_share(self.sum_reported_weight())),
+            required_report_share: self.find_unmet_report_share(),
             is_handover_pending: self.is_handover_pending(),
             is_key_in_use: self.is_key_in_use,
             is_key_duplicated: self.is_key_in_use

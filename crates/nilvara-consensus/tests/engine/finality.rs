@@ -296,14 +296,20 @@ fn a_node_with_over_a_tenth_of_the_weight_waits_for_more_votes_than_the_attacker
     assert!(cluster.get_status(0).is_hash_rate_low);
 }
 
-#[test]
-fn a_signer_with_under_a_third_of_the_weight_finalizes_with_the_smallest_quorum() {
-    let parameters = Parameters { initial_vote_work: 1, ..Profile::Fast.to_parameters() };
-    let mut cluster = Cluster::with_weights(&[21, 11, 11, 21], parameters);
-    cluster.nodes.iter_mut().zip([21, 11, 11, 21]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+/// Returns the final height of the first of four founders after a minute without the last one.
+pub fn run_without_last_founder(weights: [u64; 4], vote_counts: [usize; 4], vote_theta: f64) -> u64 {
+    let parameters = Parameters { initial_vote_work: 1, vote_theta, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_weights(&weights, parameters);
+    cluster.nodes.iter_mut().zip(vote_counts).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
     cluster.nodes[3].is_paused = true;
     cluster.run_seconds(60.0);
-    assert!(cluster.get_status(0).final_height > 20, "{:?}", cluster.get_status(0));
+    cluster.get_status(0).final_height
+}
+
+#[test]
+fn a_signer_with_under_a_third_of_the_weight_finalizes_with_the_smallest_quorum() {
+    let vote_theta = Profile::Fast.to_parameters().vote_theta;
+    assert!(run_without_last_founder([21, 11, 11, 21], [21, 11, 11, 21], vote_theta) > 20);
 }
 
 /// Returns the final height of a node with `weight` beside 5,000 of others, at a quarter of the reference hash rate.
@@ -353,4 +359,10 @@ fn a_configured_reference_rate_stays_outgrown_after_a_restart_until_its_value_ch
     cluster.options.reference_hash_rate = Some(129.0);
     cluster.restart_node(0, None);
     assert_eq!(cluster.get_status(0).reference_vote_rate, 129.0);
+}
+
+#[test]
+fn the_smallest_quorum_meets_the_vote_requirement_with_the_vote_theta_of_k51() {
+    let vote_theta = Profile::K51.to_parameters().vote_theta;
+    assert!(run_without_last_founder([21, 11, 11, 21], [21, 11, 11, 21], vote_theta) > 20);
 }

@@ -2,8 +2,8 @@
 
 use crate::{
     cluster::Cluster,
-    finality::run_small_node_at_low_hash_rate,
-    signer_bound::{get_attacker_share, run_epochs, start_cluster, start_small_cluster},
+    finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
+    signer_bound::{get_attacker_share, restore_node_after_departure, run_epochs, start_cluster, start_small_cluster},
 };
 
 #[test]
@@ -60,4 +60,18 @@ fn finality_resumes_by_itself_after_a_signer_has_left_a_network_far_below_its_re
 #[should_panic(expected = "known issue")]
 fn a_node_without_weight_waits_for_its_vote_risk() {
     assert_eq!(run_small_node_at_low_hash_rate(0), 0, "known issue: a quarter of the reference rate finalizes");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_restored_node_resumes_by_itself_after_a_quarter_of_the_hash_rate_has_left() {
+    let cluster = restore_node_after_departure([17, 16, 16], 0);
+    assert!(cluster.get_status(0).signing.is_signing, "known issue: it takes consensus.reference_hash_rate");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_signer_finalizes_with_a_quorum_that_mines_less_than_its_weight() {
+    let final_height = run_without_last_founder([1; 4], [23, 9, 9, 23], 0.2);
+    assert!(final_height > 0, "known issue: the other miners have 28% of the reference rate");
 }

@@ -299,3 +299,40 @@ fn a_joiner_far_below_the_reference_rate_needs_no_signer_that_has_left() {
     assert!(is_finalizing(&mut cluster, 0));
     assert!(is_finalizing(&mut cluster, index), "{:?}", cluster.get_status(index));
 }
+
+/// Returns a cluster whose node `index` has started with an untrusted disk, a window after the last of four founders left.
+/// The reference hash rate is 64 votes per step.
+pub fn restore_node_after_departure(vote_counts: [usize; 3], index: usize) -> Cluster {
+    let mut cluster = Cluster::with_parameters(4, create_parameters());
+    cluster.run_seconds(8.0);
+    cluster.nodes[3].is_paused = true;
+    cluster.nodes.iter_mut().zip(vote_counts).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    cluster.restart_node(index, Some(cluster.nodes[index].disk.clone()));
+    cluster.nodes[index].votes_per_step = vote_counts[index];
+    cluster.run_seconds(15.0);
+    cluster
+}
+
+#[test]
+fn a_restored_node_does_not_count_its_own_third_as_faulty_reports() {
+    let mut cluster = restore_node_after_departure([22, 21, 21], 0);
+    assert!(cluster.get_status(0).signing.is_disk_trusted && is_finalizing(&mut cluster, 0));
+}
+
+#[test]
+fn reference_hash_rate_lets_a_restored_node_resume_after_a_departure() {
+    let vote_counts = [17, 16, 16];
+    for restored_index in [0, 1] {
+        let mut cluster = restore_node_after_departure(vote_counts, restored_index);
+        let signing = cluster.get_status(restored_index).signing;
+        assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
+        cluster.options.reference_hash_rate = Some(49.0 * 8.0);
+        for (index, vote_count) in vote_counts.into_iter().enumerate() {
+            cluster.restart_node(index, None);
+            cluster.nodes[index].votes_per_step = vote_count;
+        }
+        cluster.run_seconds(30.0);
+        assert!(is_finalizing(&mut cluster, restored_index), "{:?}", cluster.get_status(restored_index));
+    }
+}
