@@ -3,7 +3,9 @@
 //! A truncated file looks like one without a last line break, so it is paid. The transaction of its last row then offers
 //! [`UNTERMINATED_ROW_FEE`] above the minimum fee, which tells later runs that the reference may continue.
 
+use nilvara_api::{is_number, unquote_reference};
 use nilvara_types::{Amount, Genesis, Transfer};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{PaymentFile, payment_matching::RowErrors, sent_history::SettledTransaction};
 
@@ -17,7 +19,15 @@ pub(crate) fn has_unterminated_row(genesis: &Genesis, fee: Amount, transfer_coun
 
 fn is_truncated_copy(copy: &Transfer, original: &Transfer) -> bool {
     (copy.recipient, &copy.asset, copy.amount) == (original.recipient, &original.asset, original.amount)
-        && original.reference.starts_with(&copy.reference)
+        && (original.reference.starts_with(&copy.reference)
+            || is_normalized_prefix(&copy.reference, &original.reference))
+}
+
+/// A truncation can separate a letter from its accent, make a sigma final, or leave only leading zeros.
+fn is_normalized_prefix(prefix: &str, reference: &str) -> bool {
+    let [prefix, reference] =
+        [prefix, reference].map(|text| String::from_iter(unquote_reference(text).nfd()).replace('ς', "σ"));
+    reference.starts_with(&prefix) || (prefix == "0" && !reference.is_empty() && is_number(&reference))
 }
 
 impl PaymentFile {
@@ -32,18 +42,18 @@ impl PaymentFile {
         let mut pairs = Vec::new();
         if let Some(paid) = transaction.transfers.last().filter(|paid| is_unterminated && !paid.reference.is_empty()) {
             let rows = self.payments.iter().filter(|row| is_truncated_copy(paid, &row.transfer));
-            pairs.extend(rows.map(|row| (row, paid, "its file")));
+            pairs.extend(rows.map(|row| (row, paid, "its file", "list both in the file")));
         }
         if let Some(row) = self.payments.last().filter(|row| row.is_unterminated) {
             let transfers = transaction.transfers.iter().filter(|paid| is_truncated_copy(&row.transfer, paid));
-            pairs.extend(transfers.map(|paid| (row, paid, "this file")));
+            pairs.extend(transfers.map(|paid| (row, paid, "this file", "end the file with a line break")));
         }
-        for (row, paid, file_name) in pairs {
+        for (row, paid, file_name, remedy) in pairs {
             if !row.result.status.is_settled() && !self.contains_payment(paid) {
                 let cause = format!(
                     "reference {:?} was paid to this recipient with this amount in transaction {}, and {file_name} ends \
-                     inside a reference without a line break, so it may be truncated; remove the row, or list both \
-                     payments in the file",
+                     inside a reference without a line break, so it may be truncated; if they are two payments, \
+                     {remedy}, and if they are one, remove the row",
                     paid.reference, transaction.id
                 );
                 errors.insert(row.row_number, cause);

@@ -38,3 +38,11 @@ async fn copy_of_a_file_does_not_pay_its_cancelled_row() {
     finalize_round(&node, prepare_file(&node, &copy, &Predecessors::default()).await).await;
     assert_eq!(get_dollar_balance(&node, FIRST_RECIPIENT).await, 0, "known issue: the copy has a new mtime");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn complete_file_without_a_last_line_break_does_not_block_a_longer_reference() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    assert_eq!(pay_rows(&node, &format!("{recipient},USD,1.00,INV-1")).await, [1, 0, 0]);
+    assert!(prepare_run(&[&node], &format!("{recipient},USD,1.00,INV-10\n")).await.is_ok(), "known issue");
+}

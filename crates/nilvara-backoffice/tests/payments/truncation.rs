@@ -46,3 +46,21 @@ async fn successor_recognizes_a_truncated_row_of_its_predecessor() {
         assert!(run.is_err_and(|error| error.to_string().contains("may be truncated")));
     }
 }
+
+#[tokio::test]
+async fn truncated_reference_is_recognized_in_an_equivalent_spelling() {
+    for references in [
+        ["0012", "123\n"],
+        ["00", "123\n"],
+        ["00123\n", "12"],
+        ["inv-12", "INV-123\n"],
+        ["Zürich 1", "Zu\u{308}rich 12\n"],
+        ["Zu", "Zürich\n"],
+        ["ΛΟΓΑΡΙΑΣ", "λογαριασμος\n"],
+    ] {
+        let node = TestNode::start();
+        let [first, second] = references.map(|end| format!("{},USD,1.00,{end}", derive_address(FIRST_RECIPIENT)));
+        assert_eq!(pay_rows(&node, &first).await, [1, 0, 0]);
+        assert!(get_error(&node, &second).await.contains("may be truncated"), "{references:?}");
+    }
+}
