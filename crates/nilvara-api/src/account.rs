@@ -48,6 +48,9 @@ pub struct Account {
     /// How many more cells for shared lanes and guards are exempt from raised prices. Null if all are.
     #[schema(required)]
     pub guaranteed_cell_count: Option<usize>,
+    /// Whether the account has the cell that its new locks share in a nearly full ledger.
+    #[serde(default)]
+    pub has_fallback_lock: bool,
     #[serde(flatten)]
     pub freshness: Freshness,
 }

@@ -43,15 +43,18 @@ pub(crate) async fn estimate_reserve(
             new_currencies.insert(currency);
         }
     }
-    let sender_reserve =
-        i128::from(prices.operation_fee) * BASE_CELL_FEE_COUNT * (new_lanes.len() + new_lock_count) as i128
-            + compute_surcharge(&prices, sender, new_lanes.len(), new_lock_count)?
-            + i128::from(prices.currency_reserve) * new_currencies.len() as i128
-            + i128::from(prices.operation_fee) * rows.iter().map(count_byte_fees).sum::<usize>() as i128;
+    let add_sender_cells = |reserve: i128| {
+        let creates_reserve_cell = sender.reserve == 0 && reserve > 0;
+        Ok(reserve + compute_cell_reserve(&prices, sender, new_lanes.len(), new_lock_count, creates_reserve_cell)?)
+    };
+    let sender_reserve = i128::from(prices.currency_reserve) * new_currencies.len() as i128
+        + i128::from(prices.operation_fee) * rows.iter().map(count_byte_fees).sum::<usize>() as i128;
     let bound = sender_reserve
         + compute_price(prices.accounts, recipients.len())
         + compute_price(prices.balances, recipients.values().map(HashSet::len).sum());
-    if bound <= available {
+    if let Ok(bound) = add_sender_cells(bound)
+        && bound <= available
+    {
         return Ok(bound);
     }
     let requests = stream::iter(recipients.keys()).map(|address| client.get_account(address));
@@ -65,21 +68,29 @@ pub(crate) async fn estimate_reserve(
         reserve += compute_price(prices.accounts, (balances.is_empty() && lanes.is_empty()).into())
             + compute_price(prices.balances, new_assets.count().saturating_sub(prepaid_count));
     }
-    Ok(reserve)
+    add_sender_cells(reserve)
 }
 
-/// Returns what the new cells of `sender` cost above their base price.
-fn compute_surcharge(prices: &Prices, sender: &Account, lane_count: usize, lock_count: usize) -> Result<i128> {
-    let (pool, Some(guaranteed_count)) = (prices.sender_cells, sender.guaranteed_cell_count) else { return Ok(0) };
-    // In a nearly full pool, all new locks share one cell. That cell and the reserve's can use up prepaid ones.
+/// Returns what the new lanes and locks of `sender` add to its reserve.
+fn compute_cell_reserve(
+    prices: &Prices,
+    sender: &Account,
+    lane_count: usize,
+    lock_count: usize,
+    creates_reserve_cell: bool,
+) -> Result<i128> {
+    let (pool, base_price) = (prices.sender_cells, i128::from(prices.operation_fee) * BASE_CELL_FEE_COUNT);
+    let Some(guaranteed_count) = sender.guaranteed_cell_count else {
+        return Ok(base_price * (lane_count + lock_count) as i128);
+    };
+    // In a nearly full pool, all new locks share one cell. That cell and the reserve's use prepaid ones after the first lane.
     let is_nearly_full = pool.count.saturating_mul(4) >= pool.capacity.saturating_mul(3);
-    let prepaid_count = guaranteed_count.saturating_sub(usize::from(is_nearly_full) + usize::from(sender.reserve == 0));
+    let creates_fallback_lock = is_nearly_full && !sender.has_fallback_lock;
+    let other_count = usize::from(creates_fallback_lock) + usize::from(creates_reserve_cell);
+    let prepaid_count = guaranteed_count.saturating_sub(other_count).max(guaranteed_count.min(1));
     let cell_count = (lane_count + if is_nearly_full { 0 } else { lock_count }).saturating_sub(prepaid_count);
-    if cell_count == 0 {
-        return Ok(0);
-    }
-    let price = pool.reserve.with_context(|| {
+    let price = pool.reserve.or((cell_count == 0).then_some(0)).with_context(|| {
         format!("the ledger is full, and the unpaid rows need {lane_count} new lanes; pay them with `nilvara transfer`")
     })?;
-    Ok((i128::from(price) - i128::from(prices.operation_fee) * BASE_CELL_FEE_COUNT) * cell_count as i128)
+    Ok(i128::from(price) * cell_count as i128 + base_price * i128::from(creates_fallback_lock))
 }

@@ -195,6 +195,11 @@ impl LedgerReader {
         }
     }
 
+    /// Returns whether `key` has the cell that its new locks share in a nearly full pool.
+    pub fn has_fallback_lock(&self, key: &PublicKey) -> bool {
+        self.tables.read().get_final_value(key, Field::FALLBACK_LOCK) != 0
+    }
+
     /// Returns the lowest sequence of a lane that no final block has consumed.
     pub fn get_next_sequence(&self, lane_key: &LaneKey) -> u64 {
         self.tables.read().get_final_sequence(lane_key)

@@ -98,8 +98,8 @@ async fn key_that_has_paid_something_else_on_the_predecessor_is_refused() {
     assert!(error.to_string().contains("different payment"), "{error}");
 }
 
-/// Over 512 accounts exist, and 35/48 of the sender cells are used, so that each costs 8 times its base price.
-fn start_crowded_node() -> TestNode {
+/// Over 512 accounts exist, and about `lane_count` of 3,200 sender cells are used. At 2,350, each costs 8 times its base price.
+fn start_crowded_node(lane_count: u16) -> TestNode {
     let balances = Vec::from_iter((1..=512_u16).map(|index| {
         let mut account = PublicKey([0; 32]);
         account.0[30..].copy_from_slice(&index.to_be_bytes());
@@ -112,7 +112,7 @@ fn start_crowded_node() -> TestNode {
         let body = TransactionBody { sender: derive_address(2), lane, ..template.body().clone() };
         Transaction::new(body, Signature([0; 64])).unwrap()
     };
-    node.finalize_transactions(&Vec::from_iter((1..=2_350).map(create_lane)));
+    node.finalize_transactions(&Vec::from_iter((1..=lane_count).map(create_lane)));
     node
 }
 
@@ -121,7 +121,7 @@ async fn file_is_refused_or_paid_completely_at_raised_prices() {
     const ROW_COUNT: u64 = 20;
     // The sender is a new account. The lower balance covers the reserves only at the base price.
     for (balance, expected_count) in [(80_000, 0), (400_000, ROW_COUNT)] {
-        let node = start_crowded_node();
+        let node = start_crowded_node(2_350);
         let funds =
             [Transfer { asset: Asset::NATIVE, ..create_transfer(9, balance) }, create_transfer(9, 100 * ROW_COUNT)];
         for (sequence, transfer) in (0..).zip(funds) {
@@ -143,5 +143,32 @@ async fn file_is_refused_or_paid_completely_at_raised_prices() {
         }
         let balance = client.get_account(&derive_address(3)).await.unwrap().balances["USD"];
         assert_eq!((balance - OPENING_BALANCE) / 100, expected_count);
+    }
+}
+
+#[tokio::test]
+async fn rows_can_use_every_prepaid_cell_of_a_crowded_ledger() {
+    for row_counts in [&[1, 1, 1, 1, 1][..], &[1, 4], &[5]] {
+        let node = start_crowded_node(3_100);
+        let funds = [Transfer { asset: Asset::NATIVE, ..create_transfer(9, 20_000) }, create_transfer(9, 1_000)];
+        for (sequence, transfer) in (0..).zip(funds) {
+            node.finalize_transactions(&[node.sign_transfer(0, sequence, transfer)]);
+        }
+        let (client, predecessors) = (create_client(&[&node]), Predecessors::default());
+        let mut rows = (0..).map(|index| format!("{},USD,1,INV-{index}\n", derive_address(3)));
+        let mut prepare_rows = |row_count| {
+            let (file, rows) =
+                (tempfile::NamedTempFile::new().unwrap(), String::from_iter(rows.by_ref().take(row_count)));
+            std::fs::write(&file, format!("recipient,asset,amount,reference\n{rows}")).unwrap();
+            let payments = PaymentFile::read(file.path(), Default::default(), node.genesis()).unwrap();
+            PaymentRun::prepare(client.clone(), derive_account_key(9), payments, create_scope(), &predecessors)
+        };
+        for &row_count in row_counts {
+            let transactions = prepare_rows(row_count).await.unwrap().sign_round().await.unwrap().0;
+            client.submit_transactions(&transactions, Duration::from_secs(60)).await.unwrap();
+            node.finalize_mempool();
+        }
+        assert_eq!(client.get_account(&derive_address(3)).await.unwrap().balances["USD"], OPENING_BALANCE + 500);
+        assert!(prepare_rows(1).await.is_err_and(|error| error.to_string().contains("reserves need")));
     }
 }

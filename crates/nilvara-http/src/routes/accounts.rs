@@ -60,6 +60,7 @@ pub async fn get_account(
         should_reuse_lanes: context.backend.ledger().should_reuse_lanes(&address),
         policy_lane: context.backend.ledger().select_policy_lane(&address),
         guaranteed_cell_count: context.backend.ledger().count_guaranteed_cells(&address),
+        has_fallback_lock: context.backend.ledger().has_fallback_lock(&address),
         freshness,
     }))
 }
