@@ -15,7 +15,10 @@ and `test_cancellation_does_not_deny_the_row_that_has_paid_its_transfer` on real
 
 **Cost.** Three lanes are read per reference. The answer is unknown without a current node that has them.
 
-**Remains.** The API omits the guard of a target in a block or behind a gap, so a keyed row is not found for it.
+**Keyed rows** were still missed while they were pending, and for a target in a block or behind a gap, whose guard the API omitted. `/content` now has
+`read_height`, and `cancel` reads every shared lane with a pending transaction: `cancelling_a_rejected_or_blocked_transfer_does_not_deny_a_keyed_row`,
+`cancelling_a_rejected_transfer_does_not_deny_a_pending_keyed_row`. For a target without a guard, or through a node of `c5a38ba`, the search
+starts at height 1, so the answer is unknown on a pruned node.
 
 ## Why no fix is possible
 

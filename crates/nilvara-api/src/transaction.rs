@@ -155,6 +155,9 @@ pub struct TransactionContent {
     pub sequence: u64,
     /// The last height at which the transaction can settle. Null if it never expires.
     pub expiry_height: Option<u64>,
+    /// The final height that the signer had read, as its guard states. Null without a guard.
+    #[schema(required)]
+    pub read_height: Option<u64>,
     /// In minor units of the native asset.
     #[serde_as(as = "DisplayFromStr")]
     #[schema(value_type = String)]

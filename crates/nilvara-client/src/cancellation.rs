@@ -1,6 +1,6 @@
 //! Cancels a pending transaction or withdraws an offer, and reports which side won. See `journal/cancellation.md`.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use nilvara_api::{Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus, WaitQuery};
 use nilvara_types::{
@@ -163,8 +163,10 @@ impl Client {
         let is_shared_lane = (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&body.lane);
         // The nodes discard the target's content once it has lost its slot.
         let target = self.find_target(body, id).await?;
-        let mut transfers = match &target {
-            Some(target) => list_transfers(target).collect(),
+        let (mut transfers, mut read_height) = match &target {
+            Some(target) => {
+                (list_transfers(target).collect(), target.body().find_guard().map_or(0, |guard| guard.read_height))
+            }
             None => self.fetch_transfers(id).await?,
         };
         let has_won = self.settle_transactions(&transactions, options, |_| {}).await?[0].status == Status::Final;
@@ -190,11 +192,14 @@ impl Client {
                 self.check_other_attempts(body, id, attempt, get_min_height()?).await?;
             }
             if transfers.is_empty() && outcome.conflicting_id.is_none() {
-                transfers = self.fetch_transfers(id).await?;
+                (transfers, read_height) = self.fetch_transfers(id).await?;
             }
-            let read_height = target.and_then(|target| Some(target.body().find_guard()?.read_height));
-            for transfer in transfers.iter().filter(|transfer| !transfer.reference.is_empty()) {
-                self.check_paying_rows(&body.sender, id, transfer, read_height, get_min_height()?).await?;
+            transfers.retain(|transfer| !transfer.reference.is_empty());
+            if !transfers.is_empty() {
+                let min_height = self.check_pending_rows(&body.sender, id, &transfers, get_min_height()?).await?;
+                for transfer in &transfers {
+                    self.check_paying_rows(&body.sender, id, transfer, read_height, min_height).await?;
+                }
             }
         }
         Ok(Cancellation::from_target(outcome))
@@ -211,27 +216,59 @@ impl Client {
         Ok(saved.into_iter().chain(pending.into_iter().map(|encoded| encoded.0)).find(|target| target.id() == id))
     }
 
-    /// Returns the transfers of `id`, or none unless it is pending on a node or in a final block.
-    async fn fetch_transfers(&self, id: &TransactionId) -> Result<Vec<Transfer>, Error> {
-        let fetch_views = |node: NodeClient| async move {
+    /// Returns the transfers of `id`, or none unless it is pending on a node or in a final block. Also returns its guard's
+    /// `read_height`, or 0 if that is unknown.
+    async fn fetch_transfers(&self, id: &TransactionId) -> Result<(Vec<Transfer>, u64), Error> {
+        let fetch_content = |node: NodeClient| async move {
             let status = node.get_transaction(id, WaitQuery::default()).await?;
             if status.status == Status::Unknown || status.conflicting_id.is_some() {
-                return Ok(Vec::new());
+                return Ok(None);
             }
-            Ok(node.get_transaction_content(id).await?.transfers)
+            Ok(Some(node.get_transaction_content(id).await?))
         };
-        let views = self.call_all_nodes(fetch_views).await?.into_iter().max_by_key(Vec::len).unwrap_or_default();
-        Ok(self.convert_transfers(&views).collect())
+        let contents = self.call_all_nodes(fetch_content).await?.into_iter().flatten();
+        Ok(contents.max_by_key(|content| content.read_height).map_or_else(Default::default, |content| {
+            (self.convert_transfers(&content.transfers).collect(), content.read_height.unwrap_or_default())
+        }))
+    }
+
+    /// Fails if a pending row, in the lane of any idempotency key, has the recipient, asset and reference of one of
+    /// `transfers`. Returns a final height that covers each row that has settled during the check.
+    async fn check_pending_rows(
+        &self,
+        sender: &PublicKey,
+        id: &TransactionId,
+        transfers: &[Transfer],
+        mut min_height: u64,
+    ) -> Result<u64, Error> {
+        let (rows, mut lanes) = (Vec::from_iter(transfers.iter().map(IndexKey::from_row)), BTreeSet::new());
+        for account in self.list_account_views(sender).await? {
+            min_height = min_height.max(account.height);
+            lanes.extend(account.lanes.iter().filter(|view| !view.pending_sequences.is_empty()).map(|view| view.lane));
+        }
+        for &lane in lanes.range(FIRST_BULK_LANE..FIRST_EXCHANGE_LANE) {
+            let head = self.get_lane_head(sender, lane).await?;
+            min_height = min_height.max(head.final_height);
+            for other in head.pending_transactions.iter().map(|encoded| &encoded.0).filter(|other| other.id() != id) {
+                // Only the guard of a row has an owner.
+                if other.body().find_guard().is_some_and(|guard| guard.owner != 0)
+                    && list_transfers(other).any(|row| rows.contains(&IndexKey::from_row(&row)))
+                {
+                    return Err(CancellationError::OtherAttempt { id: *id, other_id: (*other.id()).into() }.into());
+                }
+            }
+        }
+        Ok(min_height)
     }
 
     /// Fails if a final or pending row of `nilvara pay` has the recipient, asset and reference of `transfer`, which is a
-    /// part of the rejected `id`. `read_height` is that of its guard, if known. Rows up to it are other payments.
+    /// part of the rejected `id`. Rows up to `read_height` are other payments.
     async fn check_paying_rows(
         &self,
         sender: &PublicKey,
         id: &TransactionId,
         transfer: &Transfer,
-        read_height: Option<u64>,
+        read_height: u64,
         min_height: u64,
     ) -> Result<(), Error> {
         let (row, mut other_id) = (IndexKey::from_row(transfer), None);
@@ -251,11 +288,11 @@ impl Client {
                     inspect_attempt(Attempt::new(event.id, event.nonce, self.list_transfers(&event)));
                 }
             };
-            let from_height = read_height.unwrap_or_default().saturating_add(1);
+            let from_height = read_height.saturating_add(1);
             self.scan_lane(sender, lane, 0..head.next_sequence, from_height, inspect_event).await?;
         }
         // A row with an idempotency key is in that key's lane, so only its lock locates it.
-        if let (None, Some(read_height)) = (other_id, read_height) {
+        if other_id.is_none() && read_height < min_height {
             other_id = self.find_concurrent_row(sender, transfer, read_height, min_height).await?;
         }
         other_id.map_or(Ok(()), |other_id| {

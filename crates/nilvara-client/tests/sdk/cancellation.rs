@@ -3,8 +3,8 @@
 use std::slice::from_ref;
 
 use nilvara_client::{
-    CancellationError, Deduplication, Error, PaymentKey,
-    types::{PendingReason, Transaction, TransactionBody, TransactionId, Transfer},
+    CancellationError, Deduplication, Error, IdempotencyKey, PaymentKey,
+    types::{Guard, Operation, PendingReason, Transaction, TransactionBody, TransactionId, Transfer},
 };
 use nilvara_http::test_node::*;
 
@@ -114,4 +114,42 @@ async fn keyed_call_that_waits_behind_a_cancellation_signs_nothing() {
     assert!(matches!(result, Err(Error::ConcurrentCancellation(_))), "{result:?}");
     node.finalize_until(wallet.send_transfer_once(create_transfer(1, 5), "a", WAIT)).await.unwrap();
     assert_eq!(crate::get_balance_change(&client, 1, "USD").await, 5);
+}
+
+#[tokio::test]
+async fn cancelling_a_rejected_or_blocked_transfer_does_not_deny_a_keyed_row() {
+    // Sequence number 0 expires in a block, and 1 waits behind a gap. The row has height 1.
+    for (sequence, read_height) in [(0, Some(0)), (1, Some(0)), (0, None), (0, Some(1)), (1, Some(1))] {
+        let (node, key, transfer) = (TestNode::start(), derive_account_key(0), create_transfer(1, 5));
+        let client = create_client(&[&node]);
+        let sign_transfer = |lane, sequence, expiry_height, nonce, read_height: Option<u64>| {
+            let mut body = node.sign_transfer(0, sequence, transfer.clone()).body().clone();
+            let locks = vec![PaymentKey::from_transfer(&transfer).compute_lock(lane != 0)];
+            let guard = read_height.map(|read_height| Guard { read_height, locks, ..Guard::default() });
+            body.operations.extend(guard.map(Operation::Guard));
+            TransactionBody { lane, expiry_height, nonce: Some(nonce), ..body }.sign(client.network_id(), &key).unwrap()
+        };
+        let IdempotencyKey { lane, nonce } = "a".parse().unwrap();
+        let (row, target) =
+            (sign_transfer(lane, 0, u64::MAX, nonce, Some(0)), sign_transfer(0, sequence, 1, 7, read_height));
+        node.finalize_transactions(from_ref(&row));
+        client.submit_transactions(from_ref(&target), WAIT.timeout).await.unwrap();
+        node.finalize_mempool();
+        let result = cancel_id(&node, target.id()).await;
+        if read_height == Some(1) { assert!(result.unwrap()) } else { assert_other_attempt(result, &row) }
+    }
+}
+
+#[tokio::test]
+async fn cancelling_a_rejected_transfer_does_not_deny_a_pending_keyed_row() {
+    let (node, key, transfer) = (TestNode::start(), derive_account_key(0), create_transfer(1, OPENING_BALANCE + 1));
+    let (client, target) = (create_client(&[&node]), node.sign_transfer(0, 0, transfer.clone()));
+    node.finalize_transactions(from_ref(&target));
+    let IdempotencyKey { lane, nonce } = "a".parse().unwrap();
+    let mut body = TransactionBody { lane, nonce: Some(nonce), ..target.body().clone() };
+    let locks = vec![PaymentKey::from_transfer(&transfer).compute_lock(true)];
+    body.operations.push(Operation::Guard(Guard { owner: 1, locks, ..Guard::default() }));
+    let row = body.sign(client.network_id(), &key).unwrap();
+    client.submit_transactions(from_ref(&row), WAIT.timeout).await.unwrap();
+    assert_other_attempt(client.cancel_transaction(&key, target.id(), WAIT).await, &row);
 }

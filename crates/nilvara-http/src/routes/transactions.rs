@@ -167,6 +167,7 @@ pub async fn get_transaction_content(
         lane: body.lane,
         sequence: body.sequence,
         expiry_height: Some(body.expiry_height).filter(|&height| height < u64::MAX),
+        read_height: body.find_guard().map(|guard| guard.read_height),
         fee: body.fee,
         transfers: AccountFilter::default().list_transfers(&context, body),
     }))

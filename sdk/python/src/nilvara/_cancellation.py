@@ -4,12 +4,11 @@ from typing import NamedTuple, Self
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
 from ._encoding import Json, decode_hex
-from ._guard import Guard
 from ._history import scan_lane
 from ._lane_index import hash_row
 from ._nodes import NodePool
-from ._payment_key import list_row_lanes
-from ._shared_lane import MAX_HEAD_LENGTH, LaneHead, fetch_lane_head, find_concurrent_row
+from ._payment_key import SHARED_LANES, list_row_lanes
+from ._shared_lane import MAX_HEAD_LENGTH, LaneHead, ReferenceReuseError, fetch_lane_head, find_concurrent_row
 from .client import Client
 from .errors import UnresolvedError
 from .genesis import Genesis
@@ -46,6 +45,12 @@ class Attempt(NamedTuple):
         return self.nonce == target.nonce
 
 
+class TargetContent(NamedTuple):
+    transfers: list[Transfer]
+    # That of the transaction's guard, or 0 if it is unknown.
+    read_height: int
+
+
 def list_pending_attempts(head: LaneHead, genesis: Genesis) -> list[Attempt]:
     return [Attempt.from_transaction(*decode_attempt(text, genesis)) for text in head.pending_encodings]
 
@@ -77,18 +82,19 @@ def check_other_attempts(
         raise _create_attempt_error(outcome, other.id)
 
 
-def decode_transfers(transaction: Transaction, genesis: Genesis) -> list[Transfer]:
+def decode_transfers(transaction: Transaction, genesis: Genesis) -> TargetContent:
     _, views = decode_hex(transaction.to_hex(), lambda reader: read_transaction(reader, genesis))
-    return _convert_transfers(views, genesis)
+    guard = transaction.read_guard(genesis)
+    return TargetContent(_convert_transfers(views, genesis), guard.read_height if guard else 0)
 
 
-def fetch_transfers(client: Client, transaction_id: str) -> list[Transfer]:
+def fetch_transfers(client: Client, transaction_id: str) -> TargetContent:
     """Returns the transfers of a transaction, or none unless it is pending on a node or in a final block."""
     status = client.get_transaction(transaction_id)
     if status.status == "unknown" or status.conflicting_id:
-        return []
+        return TargetContent([], 0)
     content = client.pool.fetch_from_all(f"transactions/{transaction_id}/content")[0]
-    return _convert_transfers(content["transfers"], client.genesis)
+    return TargetContent(_convert_transfers(content["transfers"], client.genesis), content.get("read_height") or 0)
 
 
 def _convert_transfers(views: list[Json], genesis: Genesis) -> list[Transfer]:
@@ -99,31 +105,54 @@ def _convert_transfers(views: list[Json], genesis: Genesis) -> list[Transfer]:
     return [convert_view(view) for view in views if view["kind"] == "transfer"]
 
 
+def check_pending_rows(
+    pool: NodePool, address: str, outcome: TransactionStatus, transfers: list[Transfer], current_height: int | None
+) -> int | None:
+    """Raises `UnresolvedError` if a pending row, in the lane of any idempotency key, pays one of `transfers`.
+
+    Returns `current_height`, raised to cover each row that has settled during the check.
+    """
+    rows = {hash_row(PaymentTerms.from_transfer(transfer, pool.genesis)) for transfer in transfers}
+    accounts = pool.fetch_from_all(f"accounts/{address}")
+    height = max(int(account["height"]) for account in accounts)
+    lanes = {view["lane"] for account in accounts for view in account["lanes"] if view["pending_sequences"]}
+    for lane in lanes.intersection(SHARED_LANES):
+        head = fetch_lane_head(pool, address, lane)
+        height = max(height, head.final_height)
+        for other, terms in (decode_attempt(text, pool.genesis) for text in head.pending_encodings):
+            # Only the guard of a row has an owner.
+            guard = other.read_guard(pool.genesis)
+            if other.id != outcome.id and guard and guard.owner and not rows.isdisjoint(map(hash_row, terms)):
+                raise _create_attempt_error(outcome, other.id)
+    return None if current_height is None else max(current_height, height)
+
+
 def check_paying_rows(
     pool: NodePool,
     address: str,
     outcome: TransactionStatus,
     transfer: Transfer,
-    guard: Guard | None,
+    read_height: int,
     current_height: int | None,
 ) -> None:
     """Raises `UnresolvedError` if a final or pending row of `nilvara pay` pays `transfer`, a part of `outcome.id`.
 
-    `guard` is that of the same transaction, if it is known. Rows up to its `read_height` are other payments.
+    Rows up to `read_height` are other payments.
     """
-    row, from_height = (
-        hash_row(PaymentTerms.from_transfer(transfer, pool.genesis)),
-        guard.read_height + 1 if guard else 1,
-    )
+    row = hash_row(PaymentTerms.from_transfer(transfer, pool.genesis))
     for lane in list_row_lanes(transfer):
         head = _fetch_current_head(pool, address, lane, outcome, current_height, 0)
-        events = scan_lane(pool, address, lane, range(head.next_sequence), from_height)
+        events = scan_lane(pool, address, lane, range(head.next_sequence), read_height + 1)
         settled = [Attempt.from_event(event) for event in events if event["status"] == "final"]
         for attempt in settled + list_pending_attempts(head, pool.genesis):
             if attempt.id != outcome.id and attempt.nonce is None and row in map(hash_row, attempt.terms):
                 raise _create_attempt_error(outcome, attempt.id)
     # A row with an idempotency key is in that key's lane, so only its lock locates it.
-    if guard and (other_id := find_concurrent_row(pool, address, transfer, guard.read_height, current_height or 0)):
+    try:
+        other_id = find_concurrent_row(pool, address, transfer, read_height, current_height or 0)
+    except ReferenceReuseError as error:
+        other_id = error.transaction_id
+    if other_id:
         raise _create_attempt_error(outcome, other_id)
 
 

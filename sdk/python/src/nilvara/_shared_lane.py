@@ -31,6 +31,7 @@ class ReferenceReuseError(InvalidInputError):
             f"a row of `nilvara pay` has paid this recipient, asset and reference in transaction {transaction_id}; "
             "use a new reference for an additional payment"
         )
+        self.transaction_id = transaction_id
 
 
 class LaneHead(NamedTuple):

@@ -8,7 +8,14 @@ from typing import NamedTuple
 
 from ._address import parse_address
 from ._attempt import decode_attempt
-from ._cancellation import Attempt, check_other_attempts, check_paying_rows, decode_transfers, fetch_transfers
+from ._cancellation import (
+    Attempt,
+    check_other_attempts,
+    check_paying_rows,
+    check_pending_rows,
+    decode_transfers,
+    fetch_transfers,
+)
 from ._encoding import MAX_U64, Reader
 from ._journal import PaymentJournal
 from ._lanes import (
@@ -175,7 +182,7 @@ class Account:
         transaction_id = transaction_id.lower()
         # The nodes discard the target's content once it has lost its slot.
         target = self._find_target(transaction_id, lane)
-        transfers = decode_transfers(target, self._genesis) if target else fetch_transfers(self._client, transaction_id)
+        content = decode_transfers(target, self._genesis) if target else fetch_transfers(self._client, transaction_id)
         has_won = self._settle_transactions([cancellation, *fillers], timeout, max_risk=1.0)[0].is_final
         # Fails for a mistyped id whose original has reached a node during the wait.
         self._client.get_transaction(transaction_id)
@@ -196,12 +203,12 @@ class Account:
         if lane in SHARED_LANES:
             attempt = Attempt.from_transaction(*decode_attempt(target.to_hex(), self._genesis)) if target else None
             check_other_attempts(self._pool, self.address, cancellation, outcome, attempt, current_height)
-        if not transfers and not outcome.conflicting_id:
-            transfers = fetch_transfers(self._client, transaction_id)
-        guard = target.read_guard(self._genesis) if target else None
-        for transfer in transfers:
-            if transfer.reference:
-                check_paying_rows(self._pool, self.address, outcome, transfer, guard, current_height)
+        if not content.transfers and not outcome.conflicting_id:
+            content = fetch_transfers(self._client, transaction_id)
+        if transfers := [transfer for transfer in content.transfers if transfer.reference]:
+            current_height = check_pending_rows(self._pool, self.address, outcome, transfers, current_height)
+            for transfer in transfers:
+                check_paying_rows(self._pool, self.address, outcome, transfer, content.read_height, current_height)
         return Cancellation(True, outcome)
 
     def _find_current_height(self) -> int | None:
