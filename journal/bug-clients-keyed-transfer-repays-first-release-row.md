@@ -12,4 +12,4 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cost.** Three more lanes for such a reference.
 
-**Remains.** Another spelling than the row's, for the reason in `bug-clients-quoted-row-does-not-exclude-its-value.md`.
+**Remains.** An uncommon other spelling in the row, for the reason in `bug-clients-quoted-row-does-not-exclude-its-value.md`.

@@ -20,7 +20,9 @@ earlier releases. Journal entries keep their names.
 `"REFERENCE"`, which doubles its reads: `keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release`, and its Python equivalent.
 At 50 keyed payments per second on real nodes and a busy machine, the median was 2.3 s and p99 3.9 to 4.0 s, in three alternating runs with and without them.
 
-**Remains.** `123` does not determine the lane of `="00123"`. Zeros, spaces and apostrophes inside the quotation marks give more spellings than
-there are lanes, and no node indexes references. An exact check would read the sender's whole history in every keyed `transfer`, 256 times as
-much as now, and would fail on every pruned node. That was not built.
-`keyed_transfer_finds_a_quoted_row_of_the_previous_release_with_other_leading_zeros` is expected to fail.
+**Other spellings.** `123` does not determine the lane of `="00123"`. Both SDKs now also read the lanes of a quoted number with every zero padding up
+to 20 digits, and those of a text with en dashes, curly apostrophes or decomposed letters. A wallet reads each such lane once, after one request for its account:
+`keyed_transfer_finds_a_quoted_row_of_the_previous_release_with_other_leading_zeros`. A new wallet reads up to 40 more of the 1,024 lanes for a number (computed).
+
+**Remains.** Spaces and invisible characters give more spellings than there are lanes, and no node indexes references.
+`keyed_transfer_finds_a_row_of_the_previous_release_with_spaces_inside_its_quotation_marks` is expected to fail.

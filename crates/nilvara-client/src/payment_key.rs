@@ -7,11 +7,14 @@ use std::{collections::BTreeSet, str::FromStr};
 use nilvara_api::is_number;
 pub use nilvara_api::{normalize_reference, unquote_reference};
 use nilvara_types::{Domain, Guard, Hash, Lock, ParseError, PublicKey, Transfer};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::{BULK_LANE_COUNT, FIRST_BULK_LANE};
 
 /// A spreadsheet replaces the later digits of a number with zeros.
 const SPREADSHEET_DIGIT_COUNT: usize = 15;
+/// The widest zero padding that [`PaymentKey::list_legacy_lanes`] covers.
+const MAX_PADDED_DIGIT_COUNT: usize = 20;
 const MAX_KEY_LENGTH: usize = 255;
 
 /// The caller's name for one payment of one sender. At most one transaction with this key ever moves funds.
@@ -77,6 +80,22 @@ impl PaymentKey {
         let keys =
             cells.iter().flat_map(|cell| [Self::new(recipient, cell), Self::from_first_release(recipient, cell)]);
         keys.chain([Self::from_transfer(transfer)]).map(|key| key.compute_lane()).collect()
+    }
+
+    /// Returns the lanes in which the releases `9b2e6f3` and `c5a38ba` signed the common other spellings of the reference: a
+    /// quoted number with any leading zeros, and a text with typographic dashes or apostrophes, or with decomposed letters.
+    pub(crate) fn list_legacy_lanes(transfer: &Transfer) -> BTreeSet<u16> {
+        let (text, mut cells) = (unquote_reference(&transfer.reference), Vec::new());
+        if is_number(&text) {
+            for width in text.len()..=text.len().max(MAX_PADDED_DIGIT_COUNT) {
+                cells.extend(["", "="].map(|prefix| format!("{prefix}\"{text:0>width$}\"")));
+            }
+        } else {
+            for cell in [text.replace(" - ", " – "), text.replace('-', "–"), text] {
+                cells.extend([cell.replace('\'', "’"), cell.nfd().collect(), cell]);
+            }
+        }
+        cells.iter().map(|cell| Self::from_first_release(transfer.recipient, cell).compute_lane()).collect()
     }
 
     /// Returns the key after a spreadsheet has dropped digits of the reference, if that differs from `self`.

@@ -263,14 +263,22 @@ impl Wallet {
 
     /// Fails if a row without an idempotency key has paid the reference of `transfer`. Returns the height of that check.
     async fn check_rows(&self, transfer: &Transfer) -> Result<u64, Error> {
-        let check_lane = |lane| async move {
-            let head = self.client.get_lane_head(&self.address(), lane).await?;
-            match self.find_settled_event(lane, IndexKey::from_row(transfer), head.next_sequence).await? {
-                Some(row) => Err(Error::ReferenceReuse(row.id)),
-                None => Ok(head.final_height),
-            }
+        let check_lane = |lane, end_sequence| async move {
+            let row = self.find_settled_event(lane, IndexKey::from_row(transfer), end_sequence).await?;
+            row.map_or(Ok(()), |row| Err(Error::ReferenceReuse(row.id)))
         };
-        let read_heights = try_join_all(PaymentKey::list_row_lanes(transfer).into_iter().map(check_lane)).await?;
+        let check_head = |lane| async move {
+            let head = self.client.get_lane_head(&self.address(), lane).await?;
+            check_lane(lane, head.next_sequence).await.map(|()| head.final_height)
+        };
+        let read_heights = try_join_all(PaymentKey::list_row_lanes(transfer).into_iter().map(check_head)).await?;
+        let (sender, legacy_lanes) = (self.address(), PaymentKey::list_legacy_lanes(transfer));
+        let account = self.initial_account.get_or_try_init(|| self.client.get_account(&sender)).await?;
+        for view in &account.lanes {
+            if legacy_lanes.contains(&view.lane) {
+                check_lane(view.lane, view.next_sequence).await?;
+            }
+        }
         Ok(read_heights.into_iter().fold(u64::MAX, u64::min))
     }
 }

@@ -9,13 +9,16 @@ use std::{
     time::Duration,
 };
 
-use nilvara_api::{MAX_BATCH_LENGTH, TransactionStatus};
+use nilvara_api::{Account, MAX_BATCH_LENGTH, TransactionStatus};
 use nilvara_types::{
     LaneKey, MAX_OPERATIONS, Operation, PublicKey, SecretKey, Transaction, TransactionBody, TransactionFormatError,
     Transfer,
 };
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Client, Error, FIRST_EXCHANGE_LANE, PaymentJournal, RequestError, SettlementError, SettlementProgress, WaitOptions,
@@ -38,6 +41,8 @@ pub struct Wallet {
     pub(crate) journal: PaymentJournal,
     pub(crate) from_height: Option<u64>,
     pub(crate) lane_indexes: Mutex<HashMap<u16, LaneIndex>>,
+    /// The account before the first keyed payment. Its lanes have every row of an earlier release.
+    pub(crate) initial_account: OnceCell<Account>,
     pub(crate) key: SecretKey,
     lane: u16,
     validity: Duration,
@@ -65,6 +70,7 @@ impl Wallet {
             journal: PaymentJournal::default(),
             from_height: None,
             lane_indexes: Mutex::default(),
+            initial_account: OnceCell::new(),
             key,
             lane,
             validity: DEFAULT_VALIDITY,

@@ -297,8 +297,9 @@ def abandon_transfer(wallet: Wallet, transfer: Transfer) -> Transaction:
 
 
 @pytest.mark.parametrize("is_in_block", [False, True])
+@pytest.mark.parametrize("is_keyed", [False, True])
 def test_cancellation_does_not_deny_the_row_that_has_paid_its_transfer(
-    devnet: Devnet, client: Client, tmp_path: Path, is_in_block: bool
+    devnet: Devnet, client: Client, tmp_path: Path, is_in_block: bool, is_keyed: bool
 ) -> None:
     key, transfer = devnet.keys[1], Transfer(create_address(), "USD", 1, "INV-1")
     wallet = Wallet(client, key, 147)
@@ -308,7 +309,7 @@ def test_cancellation_does_not_deny_the_row_that_has_paid_its_transfer(
     else:
         target = abandon_transfer(wallet, transfer)
     assert Account(client, key.address).cancel_transaction(target.id, key)
-    pay_row(devnet, tmp_path, transfer)
+    pay_row(devnet, tmp_path, transfer, transfer.recipient if is_keyed else "")
     with pytest.raises(UnresolvedError, match="may be another attempt"):
         Account(client, key.address).cancel_transaction(target.id, key)
 
@@ -338,7 +339,10 @@ def test_row_excludes_a_transfer_that_differs_in_its_quotation_marks(
         wallet.send_transfer(transfer, idempotency_key=f"quoted-{cell}")
 
 
-@pytest.mark.parametrize(("cell", "reference"), [('="00123"', "00123"), ("o\u2019brien", "O\u2019Brien")])
+@pytest.mark.parametrize(
+    ("cell", "reference"),
+    [('="00123"', "00123"), ("o\u2019brien", "O\u2019Brien"), ('="00123"', "123"), ("a-1 \u2013 b", "A-1 - B")],
+)
 def test_keyed_transfer_finds_a_row_in_the_lane_of_an_earlier_release(
     devnet: Devnet, client: Client, cell: str, reference: str
 ) -> None:

@@ -109,9 +109,16 @@ async fn keyed_transfer_finds_a_quoted_row_in_the_lane_of_the_previous_release()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn keyed_transfer_finds_a_quoted_row_of_the_previous_release_with_other_leading_zeros() {
-    let node = start_node_with_previous_release_row(QUOTED_CELLS[0]);
+    for (cell, reference) in [(r#"="00123""#, "123"), (r#"="123""#, "0123"), (r#""00000000000000000123""#, "0123")] {
+        assert_reference_reuse(&start_node_with_previous_release_row(cell), reference).await;
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn keyed_transfer_finds_a_row_of_the_previous_release_with_spaces_inside_its_quotation_marks() {
+    let node = start_node_with_previous_release_row(r#"=" 123 ""#);
     let wallet = Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();
     let transfer = Transfer { reference: "123".into(), ..create_transfer(FIRST_RECIPIENT, 100) };
     let result = node.finalize_until(wallet.send_transfer_once(transfer, "a", WaitOptions::default())).await;
@@ -127,6 +134,7 @@ async fn keyed_transfer_finds_a_row_in_the_lane_of_the_first_release() {
     let body = TransactionBody { lane, nonce: None, ..node.sign_transfer(0, 0, row).body().clone() };
     node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()]);
     assert_reference_reuse(&node, reference).await;
+    assert_reference_reuse(&node, "INV-7 - May").await;
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 from ._attempt import PaymentTerms, list_terms
 from ._encoding import Json
 from ._history import scan_lane
+from ._lanes import fetch_account
 from ._nodes import NodePool
 
 
@@ -20,6 +21,14 @@ class LaneIndex:
         self._sequences: dict[int, dict[int, int]] = {}
         # The lane and nonce of each transaction read so far that its guard has rejected.
         self.guard_conflicts: set[tuple[int, int]] = set()
+        self._initial_sequences: dict[int, int] | None = None
+
+    def fetch_initial_sequence(self, lane: int) -> int:
+        """Returns the end of `lane` as of this method's first call. Every row of an earlier release is below it."""
+        if self._initial_sequences is None:
+            views = fetch_account(self.pool, self.address)["lanes"]
+            self._initial_sequences = {view["lane"]: view["next_sequence"] for view in views}
+        return self._initial_sequences.get(lane, 0)
 
     def find_settled_event(self, lane: int, key: int, end_sequence: int) -> Json | None:
         """Returns the settled transaction with the nonce or row `key`, after reading `lane` up to `end_sequence`."""

@@ -4,6 +4,7 @@ Both are a stored format, which the Rust SDK shares: clients that differ in them
 """
 
 import re
+import unicodedata
 from collections.abc import Iterable
 
 from ._address import parse_address
@@ -16,6 +17,8 @@ from .transaction import Transfer
 SHARED_LANES = range(31_744, 32_768)
 # A spreadsheet replaces the later digits of a number with zeros.
 SPREADSHEET_DIGIT_COUNT = 15
+# The widest zero padding that `list_legacy_lanes` covers.
+MAX_PADDED_DIGIT_COUNT = 20
 # Unicode's default ignorable code points, and the control characters that are not whitespace.
 INVISIBLE_PATTERN = re.compile(
     "[\x00-\x08\x0e-\x1f\x7f-\x84\x86-\x9f\xad\u034f\u061c\u115f\u1160\u17b4\u17b5\u180b-\u180f\u200b-\u200f"
@@ -73,6 +76,22 @@ def list_row_lanes(transfer: Transfer) -> list[int]:
         # Release `9b2e6f3` kept Unicode forms, and invisible and typographic characters.
         texts |= {normalize_reference(cell), convert_to_lower_case(" ".join(cell.lstrip("' ").split()))}
     return sorted({_compute_text_lane(transfer.recipient, text) for text in texts})
+
+
+def list_legacy_lanes(transfer: Transfer) -> list[int]:
+    """Returns the lanes in which the releases `9b2e6f3` and `c5a38ba` signed the common other spellings of a reference.
+
+    Those are a quoted number with any leading zeros, typographic dashes and apostrophes, and decomposed letters.
+    """
+    text, cells = unquote_reference(transfer.reference), []
+    if _is_number(text):
+        cells = [
+            f'{prefix}"{text.zfill(width + 1)}"' for width in range(MAX_PADDED_DIGIT_COUNT) for prefix in ("", "=")
+        ]
+    else:
+        for cell in (text.replace(" - ", " \u2013 "), text.replace("-", "\u2013"), text):
+            cells += [cell.replace("'", "\u2019"), unicodedata.normalize("NFD", cell), cell]
+    return sorted({_compute_text_lane(transfer.recipient, cell) for cell in set(cells)})
 
 
 def _compute_text_lane(recipient: str, text: str) -> int:

@@ -14,7 +14,14 @@ from ._guard import FIRST_LINK, LINK_AFTER_TAG, NO_LINK, Guard, encode_link
 from ._history import scan_history, scan_lane
 from ._lane_index import LaneIndex, hash_row
 from ._nodes import NodePool
-from ._payment_key import SHARED_LANES, compute_lock, list_locks, list_reference_lanes, list_row_lanes
+from ._payment_key import (
+    SHARED_LANES,
+    compute_lock,
+    list_legacy_lanes,
+    list_locks,
+    list_reference_lanes,
+    list_row_lanes,
+)
 from .errors import InvalidInputError, RequestError
 from .genesis import Genesis
 from .transaction import Transaction, Transfer
@@ -232,13 +239,15 @@ class LaneCursor:
 
     def _check_rows(self) -> int:
         """Fails if a row without an idempotency key has paid the reference. Returns the height of that check."""
-        read_heights = []
-        for lane in list_row_lanes(self.transfer):
-            head = fetch_lane_head(self._pool, self._address, lane)
-            if event := self.lane_index.find_settled_event(lane, hash_row(self._terms), head.next_sequence):
+        heads = {lane: fetch_lane_head(self._pool, self._address, lane) for lane in list_row_lanes(self.transfer)}
+        end_sequences = {
+            lane: self.lane_index.fetch_initial_sequence(lane) for lane in list_legacy_lanes(self.transfer)
+        }
+        end_sequences |= {lane: head.next_sequence for lane, head in heads.items()}
+        for lane, end_sequence in end_sequences.items():
+            if event := self.lane_index.find_settled_event(lane, hash_row(self._terms), end_sequence):
                 raise ReferenceReuseError(event["id"])
-            read_heights.append(head.final_height)
-        return min(read_heights)
+        return min(head.final_height for head in heads.values())
 
     def _check_terms(self, terms: list[PaymentTerms], transaction_id: str) -> None:
         if self._terms not in terms:
