@@ -73,6 +73,10 @@ pub struct Payment {
     pub(crate) nonce: Option<u64>,
     /// Whether the file ends in this row's reference, without a line break.
     pub(crate) is_unterminated: bool,
+    /// The same for its asset.
+    pub(crate) has_unterminated_asset: bool,
+    /// Whether the reference's cell has quotation marks, as after the edit of a refused `="00123"`.
+    pub(crate) has_quoted_reference: bool,
 }
 
 /// Valid payments with distinct identities, in the order of their file.
@@ -198,6 +202,8 @@ impl PaymentFile {
             lane,
             nonce,
             is_unterminated,
+            has_unterminated_asset: row.may_be_truncated("asset"),
+            has_quoted_reference: row.is_quoted("reference"),
         });
         Ok(())
     }

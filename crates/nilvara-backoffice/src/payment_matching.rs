@@ -31,7 +31,7 @@ impl PaymentFile {
         ensure!(
             errors.is_empty(),
             "{} unpaid rows have a reference that can be read with or without its quotation marks; remove the `=` or \
-             the space before the quoted cell, or the quotation marks:{}",
+             the space before the quoted cell, and keep one pair of straight quotation marks:{}",
             errors.len(),
             format_row_errors(&errors)
         );

@@ -11,9 +11,9 @@ use crate::Payment;
 const AMOUNT_BUCKET_COUNT: u64 = 64;
 
 /// A row and its copy with a damaged reference differ in their lanes. Both share the recipient, the asset and the amount,
-/// and at least one of them is not ASCII or `is_unterminated`, so that one takes this lock exclusively.
-fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transfer, is_unterminated: bool) -> Lock {
-    let is_exclusive = !reference.is_ascii() || is_unterminated;
+/// and at least one of them is not ASCII or `may_differ`, so that one takes this lock exclusively.
+fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transfer, may_differ: bool) -> Lock {
+    let is_exclusive = !reference.is_ascii() || may_differ;
     let bucket = Hash::compute(Domain::BulkPaymentLane, &(recipient, asset, amount)).get_prefix() % AMOUNT_BUCKET_COUNT;
     Lock::new(BULK_LANE_COUNT + bucket as u16, is_exclusive)
 }
@@ -21,7 +21,7 @@ fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transf
 pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_references: bool) -> Vec<Lock> {
     let mut locks = BTreeSet::new();
     for row in rows {
-        locks.insert(compute_amount_lock(&row.transfer, row.is_unterminated));
+        locks.insert(compute_amount_lock(&row.transfer, row.is_unterminated || row.has_quoted_reference));
         locks.extend(locks_references.then(|| PaymentKey::from_transfer(&row.transfer).compute_lock(true)));
     }
     locks.into_iter().collect()

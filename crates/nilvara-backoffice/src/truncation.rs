@@ -3,7 +3,8 @@
 //! A truncated file looks like one without a last line break, so it is paid. The transaction of its last row then offers
 //! [`UNTERMINATED_ROW_FEE`] above the minimum fee, which tells later runs that the reference may continue.
 
-use nilvara_api::{is_number, unquote_reference};
+use anyhow::{Result, bail};
+use nilvara_api::{Account, is_number, unquote_reference};
 use nilvara_types::{Amount, Genesis, Transfer};
 use unicode_normalization::UnicodeNormalization;
 
@@ -31,6 +32,22 @@ fn is_normalized_prefix(prefix: &str, reference: &str) -> bool {
 }
 
 impl PaymentFile {
+    /// Refuses a file that ends in the start of another currency's name, if `sender` or another row has that currency.
+    pub(crate) fn check_last_asset(&self, genesis: &Genesis, sender: &Account) -> Result<()> {
+        let last_row = self.payments.last().filter(|row| row.has_unterminated_asset && !row.result.status.is_settled());
+        let Some(last_row) = last_row else { return Ok(()) };
+        let code = &genesis.get_currency(&last_row.transfer.asset).code;
+        let issued_codes = sender.supplies.keys().map(|currency| format!("{}:{}", currency.code(), sender.address));
+        let row_codes = self.payments.iter().map(|row| genesis.get_currency(&row.transfer.asset).code.clone());
+        let mut codes = sender.balances.keys().cloned().chain(issued_codes).chain(row_codes);
+        if let Some(other) = codes.find(|other| other != code && other.starts_with(code)) {
+            bail!(
+                "the file ends in the asset {code}, which may be truncated from {other}; if it is complete, add a line break"
+            );
+        }
+        Ok(())
+    }
+
     /// Reports the unpaid rows that `transaction` may have paid with a shorter or a longer reference. A transfer that is
     /// itself a row of the file is no copy of another.
     pub(crate) fn check_truncation(

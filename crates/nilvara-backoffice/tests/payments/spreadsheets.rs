@@ -164,3 +164,17 @@ async fn copy_with_base_letters_or_truncated_digits_is_refused_in_either_order()
         }
     }
 }
+
+#[tokio::test]
+async fn row_without_its_equals_sign_excludes_the_open_row_of_the_previous_release() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let format_row = |cell| format!("{},USD,1,{cell}\n", derive_address(FIRST_RECIPIENT));
+    // Like the old row, this one shares only the lock of its amount with the new row.
+    let open_row = prepare_run(&[&node], &format_row("other")).await.unwrap().sign_round().await.unwrap().0.remove(0);
+    let mut body = open_row.body().clone();
+    let transfer = Transfer { reference: QUOTED_CELLS[0].into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    body.operations[0] = nilvara_types::Operation::Transfer(transfer);
+    assert_eq!(pay_rows(&node, &format_row(r#""00123""#)).await, [1, 0, 0]);
+    node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
+    assert_paid_once(&node, 1).await;
+}

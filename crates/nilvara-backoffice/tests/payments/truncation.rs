@@ -64,3 +64,20 @@ async fn truncated_reference_is_recognized_in_an_equivalent_spelling() {
         assert!(get_error(&node, &second).await.contains("may be truncated"), "{references:?}");
     }
 }
+
+#[tokio::test]
+async fn last_asset_that_starts_the_name_of_another_currency_needs_a_line_break() {
+    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+    let prepare_assets = async |assets: &[(u8, &str)]| {
+        let rows = assets.iter().map(|(index, asset)| format!("\n{},INV-{index},1.00,{asset}", derive_address(1)));
+        std::fs::write(&file, format!("recipient,reference,amount,asset{}", String::from_iter(rows))).unwrap();
+        reruns::prepare_file(&node, file.path(), &Predecessors::default()).await
+    };
+    let is_refused = |run: Result<PaymentRun>| run.is_err_and(|error| error.to_string().contains("may be truncated"));
+    let issued = format!("USD:{}", derive_address(0));
+    assert!(prepare_assets(&[(2, "USD")]).await.is_ok());
+    assert!(is_refused(prepare_assets(&[(1, &issued), (2, "USD")]).await));
+    assert_eq!(settle_run(&node, &mut prepare_assets(&[(1, &issued)]).await.unwrap()).await, [1, 0, 0]);
+    assert!(is_refused(prepare_assets(&[(2, "USD")]).await));
+    assert!(prepare_assets(&[(2, "USD\n")]).await.is_ok());
+}

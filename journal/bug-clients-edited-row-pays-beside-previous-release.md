@@ -1,0 +1,16 @@
+# The upgrade step for `="00123"` paid the row beside an open one of `c5a38ba`
+
+Found on real processes by an independent, model-run test of the clients' fixes.
+
+**Symptom.** A partitioned node held the old row. The new `pay` refused the file, the user removed the `=`, and both rows settled.
+
+**Cause.** A regression of that refusal. The two rows differ in lane and reference lock, and both took the lock of their amount shared.
+
+**Fix.** A row whose reference cell has quotation marks takes that lock exclusively. The error and the upgrade step keep them.
+
+**Test.** `row_without_its_equals_sign_excludes_the_open_row_of_the_previous_release`.
+
+**Cost.** Concurrent runs of files with quoted references need more rounds and fees, as with references that are not ASCII. That is why not every row takes the lock.
+
+**Remains.** As under `c5a38ba`, a cell that has also lost its quotation marks does not exclude that open row, and `00123` does not exclude an open transfer
+of that release with `="00123"`.
