@@ -2,14 +2,15 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use nilvara_api::{Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus, WaitQuery};
+use nilvara_api::{Encoded, Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus, WaitQuery};
 use nilvara_types::{
     Approvals, LaneKey, Operation, PublicKey, SecretKey, Transaction, TransactionBody, TransactionId, Transfer,
 };
+use tokio::time::{Instant, timeout};
 
 use crate::{
-    Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, NodeClient, Offer, PaymentJournal,
-    PaymentKey, WaitOptions, draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
+    Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, MIN_PREPARATION_TIMEOUT, NodeClient, Offer,
+    PaymentJournal, PaymentKey, WaitOptions, draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
 };
 
 /// The permanent result of a cancellation or a withdrawal.
@@ -60,6 +61,11 @@ pub enum CancellationError {
          its payment; repeat the cancellation"
     )]
     StaleLane(TransactionId),
+    #[error(
+        "transaction {0} never moves funds, but the timeout has passed during the search for a row that has made its \
+         payment; repeat the cancellation with a longer timeout"
+    )]
+    SearchTimeout(TransactionId),
     #[error("the withdrawal is {0}, so the offer is still open")]
     WithdrawalRejected(String),
 }
@@ -149,6 +155,7 @@ impl Client {
         id: &TransactionId,
         options: WaitOptions,
     ) -> Result<Cancellation, Error> {
+        let start_time = Instant::now();
         let cancellation = self.prepare_cancellation(key.address(), id).await?.sign_alone(key)?;
         let body = cancellation.body();
         let gaps = self.get_lane_state(&body.sender, body.lane).await?.list_gaps_below(id.sequence);
@@ -196,9 +203,12 @@ impl Client {
             }
             transfers.retain(|transfer| !transfer.reference.is_empty());
             if !transfers.is_empty() {
-                let min_height = self.check_pending_rows(&body.sender, id, &transfers, get_min_height()?).await?;
-                for transfer in &transfers {
-                    self.check_paying_rows(&body.sender, id, transfer, read_height, min_height).await?;
+                let search = self.find_other_row(&body.sender, id, &transfers, read_height, get_min_height()?);
+                let duration = options.timeout.saturating_sub(start_time.elapsed()).max(MIN_PREPARATION_TIMEOUT);
+                if let Some(other_id) =
+                    timeout(duration, search).await.map_err(|_| CancellationError::SearchTimeout(*id))??
+                {
+                    return Err(CancellationError::OtherAttempt { id: *id, other_id: other_id.into() }.into());
                 }
             }
         }
@@ -232,72 +242,56 @@ impl Client {
         }))
     }
 
-    /// Fails if a pending row, in the lane of any idempotency key, has the recipient, asset and reference of one of
-    /// `transfers`. Returns a final height that covers each row that has settled during the check.
-    async fn check_pending_rows(
+    /// Returns a final or pending row of `nilvara pay` with the recipient, asset and reference of one of `transfers`, which
+    /// belong to the rejected `id`. Rows up to `read_height` are other payments.
+    async fn find_other_row(
         &self,
         sender: &PublicKey,
         id: &TransactionId,
         transfers: &[Transfer],
-        mut min_height: u64,
-    ) -> Result<u64, Error> {
-        let (rows, mut lanes) = (Vec::from_iter(transfers.iter().map(IndexKey::from_row)), BTreeSet::new());
-        for account in self.list_account_views(sender).await? {
-            min_height = min_height.max(account.height);
-            lanes.extend(account.lanes.iter().filter(|view| !view.pending_sequences.is_empty()).map(|view| view.lane));
-        }
-        for &lane in lanes.range(FIRST_BULK_LANE..FIRST_EXCHANGE_LANE) {
-            let head = self.get_lane_head(sender, lane).await?;
-            min_height = min_height.max(head.final_height);
-            for other in head.pending_transactions.iter().map(|encoded| &encoded.0).filter(|other| other.id() != id) {
-                // Only the guard of a row has an owner.
-                if other.body().find_guard().is_some_and(|guard| guard.owner != 0)
-                    && list_transfers(other).any(|row| rows.contains(&IndexKey::from_row(&row)))
-                {
-                    return Err(CancellationError::OtherAttempt { id: *id, other_id: (*other.id()).into() }.into());
-                }
-            }
-        }
-        Ok(min_height)
-    }
-
-    /// Fails if a final or pending row of `nilvara pay` has the recipient, asset and reference of `transfer`, which is a
-    /// part of the rejected `id`. Rows up to `read_height` are other payments.
-    async fn check_paying_rows(
-        &self,
-        sender: &PublicKey,
-        id: &TransactionId,
-        transfer: &Transfer,
         read_height: u64,
         min_height: u64,
-    ) -> Result<(), Error> {
-        let (row, mut other_id) = (IndexKey::from_row(transfer), None);
-        let mut inspect_attempt = |attempt: Attempt| {
-            if attempt.id != *id && attempt.nonce.is_none() && attempt.rows.contains(&row) {
-                other_id = Some(attempt.id);
+    ) -> Result<Option<TransactionId>, Error> {
+        let rows = Vec::from_iter(transfers.iter().map(IndexKey::from_row));
+        let is_match = |row: Transfer| rows.contains(&IndexKey::from_row(&row));
+        let views = self.list_account_views(sender).await?.into_iter().flat_map(|account| account.lanes);
+        let pending_lanes: BTreeSet<_> =
+            views.filter(|view| !view.pending_sequences.is_empty()).map(|view| view.lane).collect();
+        for &lane in pending_lanes.range(FIRST_BULK_LANE..FIRST_EXCHANGE_LANE) {
+            for Encoded(other) in self.get_lane_head(sender, lane).await?.pending_transactions {
+                // Only the guard of a row has an owner.
+                let is_row =
+                    other.body().nonce.is_none() || other.body().find_guard().is_some_and(|guard| guard.owner != 0);
+                if is_row && other.id() != id && list_transfers(&other).any(is_match) {
+                    return Ok(Some(*other.id()));
+                }
             }
-        };
-        for lane in PaymentKey::list_row_lanes(transfer) {
-            let head = self.get_lane_head(sender, lane).await?;
-            if head.final_height < min_height {
-                return Err(CancellationError::StaleLane(*id).into());
-            }
-            head.pending_transactions.iter().for_each(|encoded| inspect_attempt(Attempt::from_transaction(&encoded.0)));
+        }
+        // This second reading covers the rows that have settled since the first.
+        let account = self.get_account(sender).await?;
+        if account.height < min_height {
+            return Err(CancellationError::StaleLane(*id).into());
+        }
+        let (row_lanes, mut other_id) =
+            (BTreeSet::from_iter(transfers.iter().flat_map(PaymentKey::list_row_lanes)), None);
+        for view in &account.lanes {
             let inspect_event = |event: Event| {
-                if event.status == Status::Final {
-                    inspect_attempt(Attempt::new(event.id, event.nonce, self.list_transfers(&event)));
+                if event.status == Status::Final && event.nonce.is_none() && self.list_transfers(&event).any(is_match) {
+                    other_id = Some(event.id);
                 }
             };
-            let from_height = read_height.saturating_add(1);
-            self.scan_lane(sender, lane, 0..head.next_sequence, from_height, inspect_event).await?;
+            if row_lanes.contains(&view.lane) {
+                self.scan_lane(sender, view.lane, 0..view.next_sequence, read_height.saturating_add(1), inspect_event)
+                    .await?;
+            }
         }
         // A row with an idempotency key is in that key's lane, so only its lock locates it.
-        if other_id.is_none() && read_height < min_height {
-            other_id = self.find_concurrent_row(sender, transfer, read_height, min_height).await?;
+        for transfer in transfers {
+            if other_id.is_none() && read_height < account.height {
+                other_id = self.find_concurrent_row(sender, transfer, read_height, account.height).await?;
+            }
         }
-        other_id.map_or(Ok(()), |other_id| {
-            Err(CancellationError::OtherAttempt { id: *id, other_id: other_id.into() }.into())
-        })
+        Ok(other_id)
     }
 
     /// Returns the highest final height of the nodes whose finality advances.

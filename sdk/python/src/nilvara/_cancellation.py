@@ -1,11 +1,13 @@
 """Finds the other attempts of the payments of a cancelled transaction. See journal/cancellation.md."""
 
+import time
 from typing import NamedTuple, Self
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
 from ._encoding import Json, decode_hex
 from ._history import scan_lane
 from ._lane_index import hash_row
+from ._lanes import fetch_account
 from ._nodes import NodePool
 from ._payment_key import SHARED_LANES, list_row_lanes
 from ._shared_lane import MAX_HEAD_LENGTH, LaneHead, ReferenceReuseError, fetch_lane_head, find_concurrent_row
@@ -68,7 +70,9 @@ def check_other_attempts(
     `current_height` is the final height of a node whose finality advances, if there is one.
     """
     lane, sequence = cancellation.lane, cancellation.sequence
-    head = _fetch_current_head(pool, address, lane, outcome, current_height, sequence + 1)
+    head = fetch_lane_head(pool, address, lane)
+    if current_height is None or head.final_height < current_height or head.next_sequence <= sequence:
+        raise _create_stale_error(outcome)
     attempts = list_pending_attempts(head, pool.genesis)
     # The target's signer has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
     first_sequence = max(0, sequence - (MAX_HEAD_LENGTH - 1))
@@ -105,68 +109,69 @@ def _convert_transfers(views: list[Json], genesis: Genesis) -> list[Transfer]:
     return [convert_view(view) for view in views if view["kind"] == "transfer"]
 
 
-def check_pending_rows(
-    pool: NodePool, address: str, outcome: TransactionStatus, transfers: list[Transfer], current_height: int | None
-) -> int | None:
-    """Raises `UnresolvedError` if a pending row, in the lane of any idempotency key, pays one of `transfers`.
-
-    Returns `current_height`, raised to cover each row that has settled during the check.
-    """
-    rows = {hash_row(PaymentTerms.from_transfer(transfer, pool.genesis)) for transfer in transfers}
-    accounts = pool.fetch_from_all(f"accounts/{address}")
-    height = max(int(account["height"]) for account in accounts)
-    lanes = {view["lane"] for account in accounts for view in account["lanes"] if view["pending_sequences"]}
-    for lane in lanes.intersection(SHARED_LANES):
-        head = fetch_lane_head(pool, address, lane)
-        height = max(height, head.final_height)
-        for other, terms in (decode_attempt(text, pool.genesis) for text in head.pending_encodings):
-            # Only the guard of a row has an owner.
-            guard = other.read_guard(pool.genesis)
-            if other.id != outcome.id and guard and guard.owner and not rows.isdisjoint(map(hash_row, terms)):
-                raise _create_attempt_error(outcome, other.id)
-    return None if current_height is None else max(current_height, height)
-
-
 def check_paying_rows(
     pool: NodePool,
     address: str,
     outcome: TransactionStatus,
-    transfer: Transfer,
-    read_height: int,
+    content: TargetContent,
     current_height: int | None,
+    deadline: float,
 ) -> None:
-    """Raises `UnresolvedError` if a final or pending row of `nilvara pay` pays `transfer`, a part of `outcome.id`.
+    """Raises `UnresolvedError` if a final or pending row of `nilvara pay` pays a transfer of `outcome.id`.
 
-    Rows up to `read_height` are other payments.
+    Rows up to `content.read_height` are other payments.
     """
-    row = hash_row(PaymentTerms.from_transfer(transfer, pool.genesis))
-    for lane in list_row_lanes(transfer):
-        head = _fetch_current_head(pool, address, lane, outcome, current_height, 0)
-        events = scan_lane(pool, address, lane, range(head.next_sequence), read_height + 1)
-        settled = [Attempt.from_event(event) for event in events if event["status"] == "final"]
-        for attempt in settled + list_pending_attempts(head, pool.genesis):
-            if attempt.id != outcome.id and attempt.nonce is None and row in map(hash_row, attempt.terms):
-                raise _create_attempt_error(outcome, attempt.id)
+    if not (transfers := [transfer for transfer in content.transfers if transfer.reference]):
+        return
+    rows = {hash_row(PaymentTerms.from_transfer(transfer, pool.genesis)) for transfer in transfers}
+
+    def check_row(row_id: str, terms: list[PaymentTerms]) -> None:
+        if row_id != outcome.id and not rows.isdisjoint(map(hash_row, terms)):
+            raise _create_attempt_error(outcome, row_id)
+
+    def check_deadline() -> None:
+        if time.monotonic() > deadline:
+            message = (
+                f"transaction {outcome.id} never moves funds, but the timeout has passed during the search for a row "
+                "that has made its payment; repeat the cancellation with a longer timeout"
+            )
+            raise UnresolvedError(message, [outcome], [])
+
+    views = (view for account in pool.fetch_from_all(f"accounts/{address}") for view in account["lanes"])
+    for lane in {view["lane"] for view in views if view["pending_sequences"] and view["lane"] in SHARED_LANES}:
+        check_deadline()
+        for text in fetch_lane_head(pool, address, lane).pending_encodings:
+            other, terms = decode_attempt(text, pool.genesis)
+            # Only the guard of a row has an owner.
+            if other.nonce is None or ((guard := other.read_guard(pool.genesis)) and guard.owner):
+                check_row(other.id, terms)
+    # This second reading covers the rows that have settled since the first.
+    account = fetch_account(pool, address)
+    if current_height is None or account["height"] < current_height:
+        raise _create_stale_error(outcome)
+    row_lanes = {lane for transfer in transfers for lane in list_row_lanes(transfer)}
+    for view in (view for view in account["lanes"] if view["lane"] in row_lanes):
+        check_deadline()
+        for event in scan_lane(pool, address, view["lane"], range(view["next_sequence"]), content.read_height + 1):
+            if event["status"] == "final" and event["nonce"] is None:
+                check_row(event["id"], list_terms(event["transfers"]))
     # A row with an idempotency key is in that key's lane, so only its lock locates it.
-    try:
-        other_id = find_concurrent_row(pool, address, transfer, read_height, current_height or 0)
-    except ReferenceReuseError as error:
-        other_id = error.transaction_id
-    if other_id:
-        raise _create_attempt_error(outcome, other_id)
+    for transfer in transfers:
+        check_deadline()
+        try:
+            other_id = find_concurrent_row(pool, address, transfer, content.read_height, account["height"])
+        except ReferenceReuseError as error:
+            other_id = error.transaction_id
+        if other_id:
+            raise _create_attempt_error(outcome, other_id)
 
 
-def _fetch_current_head(
-    pool: NodePool, address: str, lane: int, outcome: TransactionStatus, current_height: int | None, min_sequence: int
-) -> LaneHead:
-    head = fetch_lane_head(pool, address, lane)
-    if current_height is None or head.final_height < current_height or head.next_sequence < min_sequence:
-        message = (
-            f"transaction {outcome.id} never moves funds, but no node with advancing finality shows whether another "
-            "attempt has made its payment; repeat the cancellation"
-        )
-        raise UnresolvedError(message, [outcome], [])
-    return head
+def _create_stale_error(outcome: TransactionStatus) -> UnresolvedError:
+    message = (
+        f"transaction {outcome.id} never moves funds, but no node with advancing finality shows whether another "
+        "attempt has made its payment; repeat the cancellation"
+    )
+    return UnresolvedError(message, [outcome], [])
 
 
 def _create_attempt_error(outcome: TransactionStatus, other_id: str) -> UnresolvedError:

@@ -13,6 +13,8 @@ from .transaction import Transaction
 StatusCallback = Callable[[TransactionStatus], object]
 
 DEFAULT_TIMEOUT = 300.0
+# The reads before a signature or after a cancellation get this long even if the call's timeout is shorter.
+MIN_PREPARATION_TIMEOUT = 5.0
 MIN_RISK = 1e-30
 MAX_BATCH_LENGTH = 4096
 MAX_BODY_BYTES = 4 << 20

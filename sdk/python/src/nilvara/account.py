@@ -1,6 +1,7 @@
 """Prepares drafts for one account, cancels its transactions and replaces its keys."""
 
 import secrets
+import time
 from collections.abc import Iterable, Sequence
 from decimal import Decimal
 from itertools import chain, islice, takewhile
@@ -12,7 +13,6 @@ from ._cancellation import (
     Attempt,
     check_other_attempts,
     check_paying_rows,
-    check_pending_rows,
     decode_transfers,
     fetch_transfers,
 )
@@ -28,7 +28,7 @@ from ._lanes import (
 )
 from ._operations import NOOP_TAG, SET_POLICY_TAG, WITHDRAW_OFFER_TAG
 from ._payment_key import SHARED_LANES, list_guard_operations
-from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, Settlement
+from ._settlement import DEFAULT_TIMEOUT, MAX_BATCH_LENGTH, MIN_PREPARATION_TIMEOUT, Settlement
 from ._shared_lane import ReferenceReuseError, fetch_lane_head, find_concurrent_row
 from .client import Client
 from .draft import Draft, DraftKind
@@ -171,6 +171,7 @@ class Account:
 
         Like a `Wallet`, also sends a no-op for each lower sequence number that no node holds.
         """
+        start_time = time.monotonic()
         cancellation = self.prepare_cancellation(transaction_id).add_signature(key).to_transaction()
         lane, end_sequence = cancellation.lane, cancellation.sequence
         next_sequence, gaps = get_lane_state(self._pool, self.address, lane)
@@ -205,10 +206,8 @@ class Account:
             check_other_attempts(self._pool, self.address, cancellation, outcome, attempt, current_height)
         if not content.transfers and not outcome.conflicting_id:
             content = fetch_transfers(self._client, transaction_id)
-        if transfers := [transfer for transfer in content.transfers if transfer.reference]:
-            current_height = check_pending_rows(self._pool, self.address, outcome, transfers, current_height)
-            for transfer in transfers:
-                check_paying_rows(self._pool, self.address, outcome, transfer, content.read_height, current_height)
+        deadline = max(start_time + timeout, time.monotonic() + MIN_PREPARATION_TIMEOUT)
+        check_paying_rows(self._pool, self.address, outcome, content, current_height, deadline)
         return Cancellation(True, outcome)
 
     def _find_current_height(self) -> int | None:

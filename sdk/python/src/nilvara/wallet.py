@@ -23,6 +23,7 @@ from ._payment_key import SHARED_LANES, hash_idempotency_key, list_guard_operati
 from ._settlement import (
     DEFAULT_TIMEOUT,
     MAX_BATCH_LENGTH,
+    MIN_PREPARATION_TIMEOUT,
     STATE_ERROR_CODES,
     Settlement,
     StatusCallback,
@@ -52,8 +53,6 @@ WALLET_LANES = range(SHARED_LANES.start)
 MAX_GAP_LENGTH = 1 << 16
 GAP_CHECK_INTERVAL = 2.0
 EXPIRY_CACHE_DURATION = 5.0
-# The reads before a signature get this long even if the call's timeout is shorter.
-MIN_PREPARATION_TIMEOUT = 5.0
 
 
 class Wallet:
