@@ -12,4 +12,8 @@ makes the missing payment.
 
 **Test.** `retry_does_not_confirm_the_payment_that_a_plain_call_has_taken_over`, in both SDKs.
 
-**Cost.** A program that repeats without `--retry` leaves an empty file each time. Until a retry has used it, an identical retry beside a running call exits with 4.
+**Regression.** The unsigned entry outlasted the payment, and made later retries exit with 4 for good, as an independent, model-run test found on real processes.
+It is now named after the transaction, and removed with its entry, unless a retry has begun that has yet to count it:
+`payment_that_a_plain_call_has_resumed_and_reported_does_not_make_a_later_retry_ambiguous`.
+
+**Cost.** One more listing of the journal per payment.

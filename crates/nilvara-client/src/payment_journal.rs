@@ -397,9 +397,9 @@ impl PaymentJournal {
             let tag_part = terms_tag.as_ref().map(|tag| format!("{tag}-")).unwrap_or_default();
             let format_path =
                 |call_id: &str| self.directory.join(format!("{prefix}{tag_part}m{}-{call_id}.json", transfer.amount));
-            if !entry.is_retry && transaction.is_some() {
+            if let Some(resumed) = transaction.as_ref().filter(|_| !entry.is_retry) {
                 // This call may be meant as a second payment, so a retry must count two callers.
-                File::create_new(format_path(&format!("{:016x}", rand::random::<u64>())))?;
+                File::create(format_path(&format_second_call_id(resumed)))?;
             }
             let own_path = format_path(get_call_id(&entry.path));
             let id = transaction.as_ref().map(Transaction::id);
@@ -469,7 +469,11 @@ impl PaymentJournal {
             let (_directory_lock, markers) = (self.lock_directory()?, Markers::from_entry(&entry.path));
             let Some(transaction) = &entry.transaction else { return remove_call_files(&entry.path) };
             markers.withdraw_retry()?;
-            if markers.has_retry(transaction)? { markers.mark_reported() } else { remove_call_files(&entry.path) }
+            if markers.has_retry(transaction)? {
+                return markers.mark_reported();
+            }
+            self.remove_second_call(transaction)?;
+            remove_call_files(&entry.path)
         };
         remove_files().map_err(|cause| self.convert_error(cause))
     }
@@ -498,8 +502,21 @@ impl PaymentJournal {
         let _directory_lock = self.lock_directory()?;
         for path in self.list_paths("", &[".json"])? {
             if let Some(mut file) = try_lock_file(&path)?
-                && read_transaction(&mut file.0)?.is_some_and(|transaction| has_outcome(&transaction))
+                && let Some(transaction) = read_transaction(&mut file.0)?.filter(&has_outcome)
             {
+                self.remove_second_call(&transaction)?;
+                remove_call_files(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the unsigned entry of the plain calls that have resumed `transaction`, unless a retry has yet to count it.
+    /// Needs the directory's lock.
+    fn remove_second_call(&self, transaction: &Transaction) -> io::Result<()> {
+        for path in self.list_paths("", &[&format!("-{}.json", format_second_call_id(transaction))])? {
+            let prefix = get_file_name(&path).split('-').next().unwrap_or_default();
+            if self.list_paths(&format!("{prefix}-retry-"), &[".call"])?.is_empty() {
                 remove_call_files(&path)?;
             }
         }
@@ -520,6 +537,10 @@ impl PaymentJournal {
     fn convert_error(&self, cause: io::Error) -> Error {
         Error::Journal { directory: self.directory.clone(), cause }
     }
+}
+
+fn format_second_call_id(transaction: &Transaction) -> String {
+    format!("{:.16}", transaction.id().digest.to_string())
 }
 
 fn format_prefix(sender: &PublicKey, key: &PaymentKey) -> String {

@@ -83,10 +83,10 @@ def test_journal_is_shared_with_the_command_line(devnet: Devnet, tmp_path: Path)
     transaction_id = run_transfer(devnet, transfer, "--lane", "9", "--timeout", "0s", expected_exit_code=3)
     with pytest.raises(KeyboardInterrupt, match=transaction_id):
         wallet.send_transfer(transfer, on_status=interrupt_call)
-    unsigned_file, entry_file = sorted(tmp_path.glob("payments-v1/*.json"), key=Path.read_text)
+    _, entry_file = sorted(tmp_path.glob("payments-v1/*.json"), key=Path.read_text)
     saved = Transaction.from_hex(json.loads(entry_file.read_text())["transaction"], devnet.client.genesis)
     assert [outcome.id for outcome in wallet.settle_transactions([saved])] == [transaction_id]
-    assert {path: path.read_text() for path in tmp_path.glob("payments-v1/*.json")} == {unsigned_file: ""}
+    assert not list(tmp_path.glob("payments-v1/*.json"))
     matches = devnet.client.find_transfers(transfer.recipient, "GEBU\u0308HR")
     assert [event.outcome.id for event in matches.events] == [transaction_id]
     assert (

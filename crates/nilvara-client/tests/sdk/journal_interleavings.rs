@@ -231,3 +231,16 @@ async fn failed_retry_keeps_only_the_entry_of_an_identical_call() {
         assert_eq!(begin_plain_call().is_resumed(), is_identical, "{amount} {asset}");
     }
 }
+
+#[tokio::test]
+async fn payment_that_a_plain_call_has_resumed_and_reported_does_not_make_a_later_retry_ambiguous() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let begin_call = |deduplication| wallet.begin_payment(create_transfer(1, 5), deduplication).unwrap();
+    let id = sign_payment(&mut begin_call(Deduplication::Journal)).await;
+    drop(begin_call(Deduplication::Journal));
+    assert_eq!(report_payment(begin_call(Deduplication::Journal)).await, id);
+    let mut running = begin_call(Deduplication::Journal);
+    sign_payment(&mut running).await;
+    assert!(begin_call(Deduplication::Retry).is_resumed());
+}

@@ -69,6 +69,10 @@ def _format_prefix(sender_key: bytes, terms: PaymentTerms) -> str:
     return compute_hash(Domain.PAYMENT_JOURNAL, sender_key + terms.journal_key)[:16].hex()
 
 
+def _format_second_call_id(transaction: Transaction) -> str:
+    return transaction.id[-64:][:16]
+
+
 def _remove_call_files(path: Path) -> None:
     """Removes the entry at `path` and its markers. Needs the directory's lock."""
     path.unlink(missing_ok=True)
@@ -240,6 +244,8 @@ class PaymentJournal:
             entry.lock.close()
             markers.withdraw_retry()
             if not markers.has_retry(entry.amount):
+                if entry.transaction:
+                    self._remove_second_call(entry.transaction)
                 entry.is_removed = not markers.is_reported()
                 _remove_call_files(entry.path)
             elif entry.transaction:
@@ -280,7 +286,14 @@ class PaymentJournal:
                 with _lock_file(path, is_blocking=False) as file:
                     attempt = self._read_attempt(file) if file else None
                 if attempt and is_resolved(attempt[0]):
+                    self._remove_second_call(attempt[0])
                     _remove_call_files(path)
+
+    def _remove_second_call(self, transaction: Transaction) -> None:
+        """Removes the unsigned entry of a plain call that resumed `transaction`, unless a retry has yet to count it."""
+        for path in list(self._directory.glob(f"*-{_format_second_call_id(transaction)}.json")):
+            if not any(self._directory.glob(f"{path.name.partition('-')[0]}-retry-*.call")):
+                _remove_call_files(path)
 
     def _list_candidates(self, key_prefix: str, infix: str, reference: str) -> Iterator[Path]:
         # An earlier release derived the prefix of a non-ASCII reference from its runtime's Unicode version.
@@ -313,11 +326,11 @@ class PaymentJournal:
             is_reported, is_ambiguous = markers.is_reported(), markers.is_ambiguous(terms.amount)
             candidates.append(_Candidate(path, saved, not is_abandoned, is_reported, is_ambiguous, is_resolved))
         stem = f"{key_prefix}{infix}{terms_tag}-m{terms.amount}"
-        own_path, unsigned_path = (self._directory / f"{stem}-{secrets.token_hex(8)}.json" for _ in range(2))
+        own_path = self._directory / f"{stem}-{secrets.token_hex(8)}.json"
         selected = _select_candidate(candidates, terms.amount, own_path, is_retry)
-        if selected and not is_retry:
+        if selected and selected.transaction and not is_retry:
             # This call may be meant as a second payment, so a retry must count two callers.
-            unsigned_path.touch()
+            (self._directory / f"{stem}-{_format_second_call_id(selected.transaction)}.json").touch()
         if selected and not selected.is_running:
             selected.path.rename(own_path)
             Markers(selected.path).remove_all()
