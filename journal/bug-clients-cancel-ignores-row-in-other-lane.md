@@ -25,3 +25,5 @@ starts at height 1, so the answer is unknown on a pruned node.
 For an id that nobody else holds: two unsent transfers for one slot differ only in a digest that covers a random 64-bit nonce. A row has paid one and not the
 other, and `cancel` cannot tell which it was given. Answering unknown for both would end the cancellation of unsent payments for every account
 that has used `pay`. The answer stays true of the transaction. `cancelling_an_unsent_transfer_does_not_deny_the_row_that_has_paid_it` is expected to fail.
+
+A second model has checked this argument.

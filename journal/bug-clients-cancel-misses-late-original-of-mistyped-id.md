@@ -20,3 +20,5 @@ Found by a model-run reading of the code, and reproduced on real processes.
 Without the journal, only the transaction's bytes connect its digest with its sequence number. A mistyped id and the id of an unsent
 transaction for that slot look the same. A checksum would [break deployed clients](transaction-ids.md#mistyped-ids).
 `unsent_id_with_a_mistyped_sequence_number_does_not_read_as_cancelled` is expected to fail.
+
+A second model has checked this argument.

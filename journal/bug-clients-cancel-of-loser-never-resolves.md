@@ -17,3 +17,5 @@ An id alone does not prove its network or its spelling, so the answer stays unkn
 wrong sequence number cannot be told from a loser's, and that payment can still settle.
 
 **Test.** `cancelling_a_loser_that_the_node_has_never_seen_reports_its_conflict` is expected to fail.
+
+A second model has checked this argument.

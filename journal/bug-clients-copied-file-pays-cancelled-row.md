@@ -25,3 +25,5 @@ Take two rows with one lane. Either is signed on another machine, reaches no nod
 slot, so both executions give the same chain. A later file with the first row must be refused in one and paid in the other. Refusing in both would
 call every later row of that lane cancelled. The target's digest in the cancellation would not help, because it also covers the other rows of
 the transaction and a random owner. The row is paid at most once in every case.
+
+A second model has checked this argument. It covers a target that no node holds. For a pending one, a cancellation would need a new format to name the rows.

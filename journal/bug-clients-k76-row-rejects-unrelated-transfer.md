@@ -20,3 +20,5 @@ In block version 3, one common bucket rejects a transfer, and a sender has 2,048
 references some row shares one with another's transfer. Without the exclusion, both would pay. Exact exclusion needs state per reference, and so a new block version.
 
 **Test.** `unrelated_row_with_the_same_lock_does_not_reject_a_batch` is expected to fail.
+
+A second model has checked this argument.

@@ -22,3 +22,5 @@ calls, which then leave their entries for it.
 In one execution, a process is slow, a retry pays for it, and the process then calls `send_transfer`. In the other, the process is killed before that call,
 the retry pays, and a process that started at the same time makes a second, intended payment. The SDK receives the same calls at the same times, and must pay
 once in the first and twice in the second. Only the caller can tell them apart, which is what an idempotency key does.
+
+A second model has checked this argument. Refusing in both would refuse ordinary plain calls after a retry.

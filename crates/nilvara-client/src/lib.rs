@@ -29,6 +29,7 @@ mod payment;
 mod payment_journal;
 mod payment_key;
 mod receipt;
+mod returned_payments;
 mod rival_payments;
 mod settlement;
 mod shared_lane;

@@ -168,7 +168,11 @@ impl Payment<'_> {
     /// Removes the journal entry if [`Self::settle`] has decided the payment. An identical call is then a new payment.
     pub fn acknowledge_outcome(&mut self) -> Result<(), Error> {
         let Some(entry) = self.entry.take_if(|_| self.is_decided) else { return Ok(()) };
-        entry.journal.clone().remove_entry(entry).map_err(|cause| Error::UnresolvedPayment(cause.into()))
+        entry
+            .journal
+            .clone()
+            .remove_entry(entry, self.defers_acknowledgement)
+            .map_err(|cause| Error::UnresolvedPayment(cause.into()))
     }
 
     /// Whether an earlier call has signed this payment, as far as is known yet.

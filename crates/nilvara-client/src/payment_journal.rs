@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, PaymentKey, VersionedFile, is_same_payment,
     journal_markers::{Markers, format_significant_digits, get_call_id, list_paths},
+    returned_payments::{release_record, retain_record, visit_abandoned_records},
 };
 
 /// Keeps the name of a `call` file below 255 bytes.
@@ -252,6 +253,7 @@ impl PaymentJournal {
         terms_tag: Option<String>,
         is_retry: bool,
     ) -> Result<JournalEntry, Error> {
+        release_record();
         let (prefix, digits) = (format_prefix(sender, key), format_significant_digits(amount));
         let arguments_hash = Hash::compute(Domain::PaymentJournal, &format!("{asset} {amount}"));
         let call_prefix = format!("{prefix}-{:.16}", arguments_hash.to_string());
@@ -389,6 +391,17 @@ impl PaymentJournal {
                         None if unsigned.any(|other| other.is_running) => {
                             return Ok(Err(Error::UnresolvedPayment(Error::RunningPayment.into())));
                         }
+                        None => {
+                            let mut returned = None;
+                            visit_abandoned_records(&self.directory, &prefix, |mut file| {
+                                returned = returned.take().or(read_transaction(&mut file)?.filter(is_identical));
+                                Ok(())
+                            })?;
+                            if let Some(other) = returned {
+                                return Ok(Err(Error::AmbiguousRetry(*other.id())));
+                            }
+                            None
+                        }
                         joined => joined,
                     };
                 }
@@ -464,7 +477,8 @@ impl PaymentJournal {
     }
 
     /// Records that the payment of `entry` is reported. The entry stays for a retry that has started later.
-    pub(crate) fn remove_entry(&self, entry: JournalEntry) -> Result<(), Error> {
+    /// Unless `is_received`, the caller has yet to get the outcome, and the thread retains a record.
+    pub(crate) fn remove_entry(&self, entry: JournalEntry, is_received: bool) -> Result<(), Error> {
         let remove_files = || {
             let (_directory_lock, markers) = (self.lock_directory()?, Markers::from_entry(&entry.path));
             let Some(transaction) = &entry.transaction else { return remove_call_files(&entry.path) };
@@ -473,7 +487,12 @@ impl PaymentJournal {
                 return markers.mark_reported();
             }
             self.remove_second_call(transaction)?;
-            remove_call_files(&entry.path)
+            if is_received {
+                return remove_call_files(&entry.path);
+            }
+            entry.file.0.unlock()?;
+            retain_record(&self.directory, get_file_name(&entry.path))?;
+            markers.remove_all()
         };
         remove_files().map_err(|cause| self.convert_error(cause))
     }

@@ -4,6 +4,7 @@ import multiprocessing
 import os
 import socket
 from collections.abc import Callable
+from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +13,7 @@ import pytest
 from devnet import Devnet, create_address, run_command, start_command
 from nilvara import (
     Account,
+    AmbiguousRetryError,
     Client,
     Genesis,
     InvalidInputError,
@@ -392,10 +394,7 @@ def test_keyed_call_that_waits_behind_a_cancellation_signs_nothing(
     assert wallet.send_transfer(transfer, idempotency_key="a").is_final
 
 
-@pytest.mark.parametrize(
-    "is_killed",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue"))],
-)
+@pytest.mark.parametrize("is_killed", [False, True])
 def test_call_that_ends_after_removing_its_entry_pays_once(devnet: Devnet, client: Client, is_killed: bool) -> None:
     transfer, remove_call_files = Transfer(create_address(), "USD", 1), _journal._remove_call_files
 
@@ -412,5 +411,18 @@ def test_call_that_ends_after_removing_its_entry_pays_once(devnet: Devnet, clien
     process = multiprocessing.get_context("fork").Process(target=send_transfer)
     process.start()
     process.join()
-    Wallet(client, devnet.keys[1], 150).send_transfer(transfer, is_retry=True)
+    with pytest.raises(AmbiguousRetryError) if is_killed else nullcontext():
+        Wallet(client, devnet.keys[1], 150).send_transfer(transfer, is_retry=True)
     assert client.get_balances(transfer.recipient)["USD"] == 1
+
+
+def test_cancellation_of_a_batch_does_not_ask_all_nodes_for_each_transfer(
+    devnet: Devnet, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    key, paths, fetch_from_all = devnet.keys[1], [], client.pool.fetch_from_all
+    wallet = Wallet(client, key, 151)
+    transfers = [Transfer(create_address(), "USD", 2**56, f"INV-{index}") for index in range(50)]
+    [outcome] = wallet.settle_transactions(wallet.sign_transfers(transfers, len(transfers)))
+    monkeypatch.setattr(client.pool, "fetch_from_all", lambda path: paths.append(path) or fetch_from_all(path))
+    assert Account(client, key.address).cancel_transaction(outcome.id, key).is_cancelled
+    assert len(paths) < len(transfers)

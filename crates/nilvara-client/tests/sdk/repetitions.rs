@@ -193,3 +193,25 @@ async fn guard_conflict_is_the_outcome_if_a_full_ledger_has_no_lane_for_another_
     }
     assert_eq!(get_balance_change(&client, 1, "NIL").await, 10);
 }
+
+#[tokio::test]
+async fn retry_pays_nothing_for_a_process_that_was_killed_as_its_call_returned() {
+    let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
+    let client = create_client(&[&node]);
+    let (wallet, restarted) = (open_wallet(&client).await, open_wallet(&client).await);
+    let id = node.finalize_until(wallet.send_transfer(transfer.clone(), WAIT)).await.unwrap().id;
+    // A killed process leaves its files without their locks.
+    for directory in wallet.state_directory.path().read_dir().unwrap().flatten() {
+        let copy = restarted.state_directory.path().join(directory.file_name());
+        std::fs::create_dir_all(&copy).unwrap();
+        for file in directory.path().read_dir().unwrap().flatten() {
+            std::fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+        }
+    }
+    let result = node.finalize_until(restarted.retry_transfer(transfer.clone(), WAIT)).await;
+    assert!(matches!(result, Err(Error::AmbiguousRetry(other_id)) if other_id == id), "{result:?}");
+    node.finalize_until(restarted.send_transfer(transfer.clone(), WAIT)).await.unwrap();
+    assert!(restarted.begin_payment(create_transfer(1, 6), Deduplication::Retry).is_ok());
+    assert!(!wallet.begin_payment(transfer, Deduplication::Retry).unwrap().is_resumed());
+    assert_eq!(wallet.state_directory.path().join("returned-v1").read_dir().unwrap().count(), 0);
+}

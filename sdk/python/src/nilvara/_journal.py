@@ -24,6 +24,7 @@ from ._attempt import PaymentTerms, decode_attempt
 from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, format_json, parse_versioned_json
 from ._fork import register_fork_handler
 from ._journal_markers import Markers
+from ._returned_payments import release_record, retain_record
 from .errors import AmbiguousRetryError, InvalidInputError, NilvaraError, UnresolvedError
 from .genesis import Currency, Genesis
 from .transaction import Transaction
@@ -35,6 +36,7 @@ else:
 
 LOCK_POLL_INTERVAL = 0.01
 ISSUER_SUFFIX_LENGTH = 16
+RETURNED_DIRECTORY_NAME = "returned-v1"
 
 
 @contextmanager
@@ -182,6 +184,7 @@ class PaymentJournal:
         state_home = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
         state_directory = state_directory or os.environ.get("NILVARA_STATE_DIRECTORY") or Path(state_home, "nilvara")
         self._directory, self._genesis = Path(state_directory, "payments-v1").absolute(), genesis
+        self._returned_directory = self._directory.with_name(RETURNED_DIRECTORY_NAME)
 
     def has_foreign_entry(self, sender_key: bytes, terms: PaymentTerms, is_retry: bool) -> bool:
         """Returns whether a payment with this recipient and reference is unresolved on another network."""
@@ -201,6 +204,7 @@ class PaymentJournal:
 
         With `is_retry`, raises `UnresolvedError` instead if a running call may be about to sign that payment.
         """
+        release_record()
         asset = (
             terms.asset.replace(":", "_") if ":" in terms.asset else self._genesis.get_currency(terms.asset).asset_id
         )
@@ -244,9 +248,12 @@ class PaymentJournal:
             entry.lock.close()
             markers.withdraw_retry()
             if not markers.has_retry(entry.amount):
+                entry.is_removed = not markers.is_reported()
                 if entry.transaction:
                     self._remove_second_call(entry.transaction)
-                entry.is_removed = not markers.is_reported()
+                    self._returned_directory.mkdir(exist_ok=True)
+                    path = entry.path.replace(self._returned_directory / entry.path.name)
+                    _try_lock(retain_record(path), is_blocking=False)
                 _remove_call_files(entry.path)
             elif entry.transaction:
                 markers.mark_reported()
@@ -328,6 +335,8 @@ class PaymentJournal:
         stem = f"{key_prefix}{infix}{terms_tag}-m{terms.amount}"
         own_path = self._directory / f"{stem}-{secrets.token_hex(8)}.json"
         selected = _select_candidate(candidates, terms.amount, own_path, is_retry)
+        if is_retry and not (selected and selected.transaction):
+            self._check_returned_payments(key_prefix + infix, sender_key, terms)
         if selected and selected.transaction and not is_retry:
             # This call may be meant as a second payment, so a retry must count two callers.
             (self._directory / f"{stem}-{_format_second_call_id(selected.transaction)}.json").touch()
@@ -349,6 +358,16 @@ class PaymentJournal:
             else:
                 _remove_call_files(other.path)
         return JournalEntry(own_path, file, lock, selected.transaction, True, terms.amount, selected.is_reported)
+
+    def _check_returned_payments(self, prefix: str, sender_key: bytes, terms: PaymentTerms) -> None:
+        """Raises `AmbiguousRetryError` if a killed process has left the record of an identical payment."""
+        for path in self._returned_directory.glob(f"{prefix}*.json"):
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                register_fork_handler(file, lambda inherited: inherited.close())
+                # The owner removes a record before it releases the lock.
+                attempt = self._read_attempt(file) if _try_lock(file, is_blocking=False) and path.exists() else None
+                if attempt and (attempt[0].sender_key, attempt[1]) == (sender_key, [terms]):
+                    raise AmbiguousRetryError(attempt[0].id)
 
     def _inspect_entry(
         self, path: Path, includes_running: bool = True
