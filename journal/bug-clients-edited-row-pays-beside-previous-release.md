@@ -14,3 +14,5 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 
 **Remains.** As under `c5a38ba`, a cell that has also lost its quotation marks does not exclude that open row, and `00123` does not exclude an open transfer
 of that release with `="00123"`.
+That needs a third lock, and `bug-clients-quoted-row-pays-beside-previous-release.md` has the failed attempts with two.
+`row_without_its_equals_sign_excludes_an_open_transfer_of_the_previous_release` is expected to fail.

@@ -17,3 +17,5 @@ It is now named after the transaction, and removed with its entry, unless a retr
 `payment_that_a_plain_call_has_resumed_and_reported_does_not_make_a_later_retry_ambiguous`.
 
 **Cost.** One more listing of the journal per payment.
+After the report, the first caller's retry can again join a third identical call, as under `c5a38ba`. That needs a second payment without the key or other
+reference that the manual requires beside an abandoned one.

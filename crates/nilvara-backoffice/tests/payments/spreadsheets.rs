@@ -178,3 +178,16 @@ async fn row_without_its_equals_sign_excludes_the_open_row_of_the_previous_relea
     node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
     assert_paid_once(&node, 1).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn row_without_its_equals_sign_excludes_an_open_transfer_of_the_previous_release() {
+    let node = TestNode::start();
+    let transfer = Transfer { reference: QUOTED_CELLS[0].into(), ..create_transfer(FIRST_RECIPIENT, 100) };
+    let locks = vec![PaymentKey::new(transfer.recipient, &transfer.reference).compute_lock(false)];
+    let mut body = node.sign_transfer(0, 0, transfer).body().clone();
+    body.operations.push(nilvara_types::Operation::Guard(nilvara_types::Guard { locks, ..Default::default() }));
+    assert_eq!(pay_rows(&node, &format!("{},USD,1,\"00123\"\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
+    let signed = body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
+    assert!(!node.finalize_transactions(&[signed]).rejections.0.is_empty(), "known issue");
+}

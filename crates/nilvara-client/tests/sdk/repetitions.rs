@@ -198,8 +198,9 @@ async fn guard_conflict_is_the_outcome_if_a_full_ledger_has_no_lane_for_another_
 async fn retry_pays_nothing_for_a_process_that_was_killed_as_its_call_returned() {
     let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
     let client = create_client(&[&node]);
-    let (wallet, restarted) = (open_wallet(&client).await, open_wallet(&client).await);
+    let wallet = open_wallet(&client).await;
     let id = node.finalize_until(wallet.send_transfer(transfer.clone(), WAIT)).await.unwrap().id;
+    let restarted = open_wallet(&client).await;
     // A killed process leaves its files without their locks.
     for directory in wallet.state_directory.path().read_dir().unwrap().flatten() {
         let copy = restarted.state_directory.path().join(directory.file_name());
