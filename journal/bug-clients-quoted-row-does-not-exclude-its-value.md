@@ -26,3 +26,17 @@ to 20 digits, and those of a text with en dashes, curly apostrophes or decompose
 
 **Remains.** Spaces and invisible characters give more spellings than there are lanes, and no node indexes references.
 `keyed_transfer_finds_a_row_of_the_previous_release_with_spaces_inside_its_quotation_marks` is expected to fail.
+
+## Failed attempts
+
+Reading all 1,024 lanes once per wallet covers every spelling, but its cost grows with the sender's whole history, in every `transfer` command and new process.
+Time until the first status of a new Python wallet's keyed payment with a numeric reference, after 100,000 rows, in three alternating runs on two real nodes and a busy 32-core VM:
+
+| Added lanes | Seconds |
+|---|---|
+| None | 0.05, 0.05, 0.05 |
+| Common spellings | 0.11, 0.11, 0.11 |
+| All | 2.25, 2.09, 1.82 |
+
+At 13 payments per second, that exceeds the default timeout of 300 s after about two weeks (computed), also for senders that never ran an earlier release.
+It was not kept. An exact fix needs an index of references in the nodes.

@@ -519,7 +519,10 @@ impl PaymentJournal {
             return Ok(());
         }
         let _directory_lock = self.lock_directory()?;
-        for path in self.list_paths("", &[".json"])? {
+        let mut paths = self.list_paths("", &[".json"])?;
+        // The loop removes unsigned entries, so it must not open them.
+        paths.retain(|path| path.metadata().is_ok_and(|file| file.len() > 0));
+        for path in paths {
             if let Some(mut file) = try_lock_file(&path)?
                 && let Some(transaction) = read_transaction(&mut file.0)?.filter(&has_outcome)
             {

@@ -289,7 +289,8 @@ class PaymentJournal:
         if not any(self._directory.glob("*.json")):
             return
         with self._lock_directory():
-            for path in list(self._directory.glob("*.json")):
+            # The loop removes unsigned entries, so it must not open them.
+            for path in [path for path in self._directory.glob("*.json") if path.stat().st_size]:
                 with _lock_file(path, is_blocking=False) as file:
                     attempt = self._read_attempt(file) if file else None
                 if attempt and is_resolved(attempt[0]):
