@@ -278,8 +278,10 @@ class PaymentJournal:
     def mark_settled_entry(self, transaction_id: str) -> None:
         """Records that a cancellation has reported an abandoned transaction as final. Its entry stays for a retry."""
         for path in list(self._directory.glob("*.json")):
-            with suppress(OSError), self._lock_directory(), _lock_file(path, is_blocking=False) as file:
-                attempt, markers = self._read_attempt(file) if file else None, Markers(path)
+            with suppress(OSError), self._lock_directory():
+                # Inspecting an entry that another call has removed would create it again.
+                attempt = self._inspect_entry(path, includes_running=False)[1] if path.exists() else None
+                markers = Markers(path)
                 if attempt and attempt[0].id == transaction_id and not markers.is_reported():
                     markers.add_retry(attempt[1][0].amount, Path("cancel"))
                     markers.mark_reported()
