@@ -26,8 +26,11 @@ pruning node must hold.
 **Symptom.** A real node's clock ran two hours ahead for 25 s. Four of seven closed periods then became open again (one run).
 
 **Cause.** The bisection still depends on the final height, and can skip an earlier run of blocks that had closed the period.
-A run within the period's last 15 minutes is never skipped, so it ends the period early on all nodes. `c5a38ba` also closed the period
-during such a run, but then usually reopened it and closed it again at the right block. The upgrade changes that second statement.
+
+The search also ignores a run that is 15 minutes or more past the period's end, once the time returns below that end. Otherwise such a run in
+the last 15 minutes changed a statement that `c5a38ba` had closed correctly. A period that ends in an outage still closes at once, and its
+query reads up to 4,096 more summaries. A run with a smaller excess ends the period early, on all nodes. `c5a38ba` closed the period during
+such a run too, but could then close it again at a later block. The upgrade changes that second statement.
 
 **Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours` and `future_timestamps_shortly_before_the_boundary_do_not_move_it` are
 expected to fail.

@@ -21,6 +21,8 @@ const MEDIAN_RADIUS: u64 = 2;
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 15 * 60_000;
 /// The bisection for that start compares the median timestamp of this many blocks.
 const BISECTION_WINDOW_LENGTH: u64 = 31;
+/// After a jump of the time over a boundary, this many blocks are searched for a return to the time before it.
+const MAX_JUMP_LENGTH: u64 = 4_096;
 
 /// The last final block before a time.
 #[utoipa::path(get, path = "/v1/heights", params(HeightQuery), responses(
@@ -79,7 +81,7 @@ fn find_boundary(
         return Ok(None);
     }
     let start_height = *get_window(candidates.start - 1).start();
-    let (mut timestamps, mut estimate) = (Vec::new(), None);
+    let (mut timestamps, mut estimate, mut closed) = (Vec::new(), None, None);
     for height in start_height..=last_height {
         // Only the first blocks of the chain have a smaller radius on every node.
         let radius = MEDIAN_RADIUS.min(height - start_height);
@@ -90,13 +92,20 @@ fn find_boundary(
         let index = (height - start_height) as usize;
         if height + radius > last_height {
             estimate = estimate.or((timestamps[index] >= timestamp_ms).then_some(height - 1));
-        } else if (radius == MEDIAN_RADIUS || start_height == 1)
-            && compute_median(&timestamps[index - radius as usize..]) >= timestamp_ms
-        {
-            return Ok(Some(Boundary { height: height - 1, closing_height: Some(end_height) }));
+        } else if radius == MEDIAN_RADIUS || start_height == 1 {
+            let Some(excess_ms) = compute_median(&timestamps[index - radius as usize..]).checked_sub(timestamp_ms)
+            else {
+                closed = None;
+                continue;
+            };
+            let boundary = closed.get_or_insert(Boundary { height: height - 1, closing_height: Some(end_height) });
+            // A larger excess comes from an outage, or from wrong clocks if the time returns below `timestamp_ms`.
+            if excess_ms < MAX_CLOCK_DIFFERENCE_MS || height - boundary.height >= MAX_JUMP_LENGTH {
+                break;
+            }
         }
     }
-    Ok(Some(Boundary { height: estimate.unwrap_or(last_height), closing_height: None }))
+    Ok(closed.or(Some(Boundary { height: estimate.unwrap_or(last_height), closing_height: None })))
 }
 
 fn compute_median(timestamps: &[u64]) -> u64 {
@@ -149,22 +158,32 @@ mod tests {
         assert!(boundaries.iter().all(|boundary| *boundary == boundaries[0]), "known issue");
     }
 
-    /// The clocks are 30 days ahead at `false_heights`.
-    fn find_height_900(false_heights: RangeInclusive<u64>) -> u64 {
-        let read_timestamp =
-            |height| Ok(height * INTERVAL_MS + u64::from(false_heights.contains(&height)) * 30 * 86_400_000);
+    /// The clocks are `offset_ms` ahead at `false_heights`.
+    fn find_height_900(false_heights: RangeInclusive<u64>, offset_ms: u64) -> u64 {
+        let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from(false_heights.contains(&height)) * offset_ms);
         find_boundary(1..=1_000, 900 * INTERVAL_MS + 1, &read_timestamp).unwrap().unwrap().height
     }
 
     #[test]
-    fn future_timestamps_of_the_genesis_or_of_early_blocks_do_not_move_a_boundary() {
-        assert_eq!([0..=0, 1..=80, 140..=180].map(find_height_900), [900; 3]);
+    fn a_run_of_timestamps_in_the_far_future_does_not_move_a_boundary() {
+        for false_heights in [0..=0, 1..=80, 140..=180, 850..=890] {
+            assert_eq!(find_height_900(false_heights, 30 * 86_400_000), 900);
+        }
     }
 
     #[test]
     #[should_panic(expected = "known issue")]
     fn future_timestamps_shortly_before_the_boundary_do_not_move_it() {
-        assert_eq!(find_height_900(850..=860), 900, "known issue");
+        assert_eq!(find_height_900(850..=860, 600_000), 900, "known issue");
+    }
+
+    #[test]
+    fn a_period_that_ends_in_an_outage_closes_after_three_blocks() {
+        let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from(height > 100) * 7_200_000);
+        for last_height in [103, 104, 300, 10_000] {
+            let boundary = find_boundary(1..=last_height, 500 * INTERVAL_MS, &read_timestamp).unwrap();
+            assert_eq!(boundary, Some(Boundary { height: 100, closing_height: Some(103) }));
+        }
     }
 
     #[test]
