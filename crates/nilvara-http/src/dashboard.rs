@@ -26,7 +26,7 @@ pub fn build_router<S: Clone + Send + Sync + 'static>() -> Router<S> {
 mod tests {
     #[test]
     fn advice_for_an_offer_names_the_command_of_its_maker() {
-        let advice = super::FILES.iter().find_map(|(.., content)| content.split_once("maker's ")).unwrap().1;
-        assert!(advice.starts_with("“nilvara exchange withdraw”"));
+        let advice = super::FILES.iter().find_map(|(.., content)| content.split_once("maker's “")).unwrap().1;
+        assert!(advice.starts_with("nilvara exchange withdraw”"));
     }
 }
