@@ -79,4 +79,4 @@ This concerns the attacker's power to stop finality. Let three of eight equal mi
 To finalize although they fall silent, it must accept any three of the five. Two such sets share one miner, which can be the attacker's, so a partition finalizes both. This holds for any assignment of weight.
 Keeping the absent miners' weight holds the attacker's figure at 25%, but then all five together have no quorum.
 
-The argument does not cover halts. Vacant weight for lost work would prevent conflicting certificates, but it changes block validity, and stops the chain where now only finality waits. That was not tried.
+The argument does not cover halts. Vacant weight for lost work would prevent conflicting certificates, but it changes block validity, and stops the chain where now only finality waits. That was not tried. Neither was a rule that commits only after prepares of over `1/3 + f`, and then halts only on conflicting commits.

@@ -23,6 +23,8 @@ A node without weight does not wait: `a_node_without_weight_waits_for_its_vote_r
 
 ## Why no fix is possible
 
-This holds for a node that puts nothing into the chain. Let the attacker mine a secret history slowly, with future timestamps, and replay it at full speed.
+This holds only for a node that puts nothing into the chain. Let the attacker mine a secret history slowly, with future timestamps, and replay it at full speed.
 If no block depends on a value of the node, it receives the same messages at the same times as if that history were public. Blocks carry only votes and signers' signatures, so the node
 would have to mine. At one vote per 4 s it earns weight, and is a signer that waits. At a rate below the weight floor, its finality would advance only every 20 s (computed).
+
+An independent, model-run review points out that this is a cost, not an impossibility. Two fixes are left to try: let such a node mine and earn that weight, or mine each anchor under a fresh key.

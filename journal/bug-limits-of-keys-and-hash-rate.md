@@ -17,9 +17,9 @@ node cannot tell apart, in one of which it must finalize.
 | A miner holds a third over several keys, at a low `signer_risk` | Its messages equal those of as many independent miners, and keys cost nothing. Refusing them would refuse every honest network |
 | A third of the hash rate, with control of the network, finalizes two histories | Each side sees two thirds of the weight, as when an honest third is down. Tolerating that outage and excluding this fork contradict each other without a delay bound (Dwork, Lynch and Stockmeyer, 1988). The lower limit of 26.6% during restarts is [gone within the assumed share](bug-history-k14-attacker-gains-third-double-spend.md), and remains for an attacker above it |
 | A cut-off node accepts a secret history of over 41% of the reference rate, with stolen keys | It equals the public history after 59% of the miners have stopped. A higher limit only moves the figure, and stops finality in outages that the signers tolerate |
-| A node that starts cut off, with too low a configured rate | It has no other source for the rate than the operator and the history that it is judging |
+| A node that starts cut off, with too low a configured rate | It cannot know whether the operator is right, and so whether to wait. The reported `vote_risk` could still come from its stored rate, which the setting now replaces. That was not tried |
 | Copies of a key that never see each other | Each behaves as the only one, and each side sees a single signer |
-| A quorum of old keys presents another history to a joining node | Both histories are valid from the genesis, so only a recent checkpoint from outside separates them. Work does not: it can be mined slowly, under any timestamps |
+| A quorum of old keys presents another history to a joining node | Both histories are valid from the genesis, so only a recent checkpoint from outside separates them. Past work does not: it can be mined slowly, under any timestamps |
 | A thief hands a stolen key's weight to its own key | The key is the only proof of ownership, so the thief equals an owner that replaces it. The weight ages out within one window unless the thief mines, as it would under the stolen key |
 
 `crates/nilvara-consensus/tests/engine/known_issues.rs` shows the first and the fifth row. The simulator's `stolen_keys` and `attacks` tests show the second and third.
@@ -47,6 +47,7 @@ Both ran on simulated engines, and were removed.
 **Cumulative work against old keys.** A joiner gets boundary headers and certificates. A header's `vote_work` is a claim that only those certificates support, so a quorum of old keys
 states any total for free, and its proofs differ from the honest ones in nothing that the joiner can check. The votes themselves are 44 million a day on `fast` (computed), and peers may have pruned them.
 Present work is checkable, and every signer below a third checks it with the vote bound before it reports either history final.
+That does not cover a joiner, which has no weight or takes it from the forged snapshot. It could mine one anchor and meet the bound once before its first final block. That was not tried.
 
 For a halt, take a rival certificate of an old epoch. In one execution, leaked keys signed it today. In the other, a third of the weight signed it then, and a cut-off node reported it final.
 The evidence is the same, and a short rival's votes can be mined at any time. A node that ignores it in the first keeps answering `final` for one of two final histories in the second.

@@ -7,7 +7,7 @@ from the founders. From 8% on two thirds were too few, and from 42% on all signe
 
 **Cause.** The reference height rate started at `1/T`, which only a network without delay reaches.
 
-**Fix.** It starts at the median of the epochs so far, and at least at `1/(T + Δ/2)`. Epochs of earlier block versions do not set it. Nodes still count every slow height as a stall.
+**Fix.** It starts at the median of the epochs so far, and at least at `1/(T + Δ/2)`. Epochs of earlier block versions do not set it.
 
 **Test.** The cases with 31% of the target height rate in `signer_risk_is_one_unless_the_certificates_cover_the_lost_work`, in both SDKs.
 

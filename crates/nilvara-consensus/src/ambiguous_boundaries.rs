@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use nilvara_risk::{FIRST_BOUNDED_VERSION, ProofHistory, Verifier, compute_signed_share};
-use nilvara_types::{BlockHeader, Certificate, Checkpoint, EpochProof, Parameters, PublicKey, SignerTable};
+use nilvara_risk::{FIRST_BOUNDED_VERSION, ProofHistory, compute_signed_share};
+use nilvara_types::{Certificate, Checkpoint, EpochProof, Parameters, PublicKey, SignerTable};
 
 use crate::{EngineSetup, signer_bound::MAX_HISTORY_WINDOWS};
 
@@ -66,12 +66,11 @@ impl AmbiguousBoundaries {
         if first_epoch == end_epoch {
             return result;
         }
-        let verifier = Verifier::Node { min_hash_rate: setup.options.reference_hash_rate.unwrap_or(0.0) };
-        let (mut history, mut checkpoint) = (ProofHistory::from_genesis(genesis), Checkpoint::from_genesis(genesis));
-        for epoch in first_epoch.saturating_sub(history_epochs)..end_epoch {
+        // A boundary's `vote_work` covers only the last heights of its epoch, so all work counts as lost.
+        let (history, mut checkpoint) = (ProofHistory::default(), Checkpoint::from_genesis(genesis));
+        for epoch in first_epoch.saturating_sub(1)..end_epoch {
             let height = (epoch + 1) * parameters.epoch_length;
             let Some(EpochProof { finality, next_table }) = read_proof(epoch) else {
-                history.add_epoch(parameters, &BlockHeader::default());
                 result.untracked_height = result.untracked_height.max(height);
                 continue;
             };
@@ -85,7 +84,7 @@ impl AmbiguousBoundaries {
                 }
                 let (intersection_share, majority_share) = match header.version {
                     ..FIRST_BOUNDED_VERSION => (1.0, 1.0),
-                    _ => history.compute_thresholds(genesis, &checkpoint, verifier),
+                    _ => history.compute_thresholds(genesis, &checkpoint),
                 };
                 let signed_share = compute_signed_share(&checkpoint.table, certificate);
                 if signed_share > intersection_share.max(majority_share) {
@@ -93,7 +92,6 @@ impl AmbiguousBoundaries {
                 }
                 result.record_boundary(parameters, &checkpoint, signed_share, intersection_share);
             }
-            history.add_epoch(parameters, header);
             checkpoint =
                 Checkpoint { epoch: epoch + 1, boundary: header.compute_hash(), table: next_table, ..checkpoint };
         }
@@ -139,5 +137,42 @@ impl AmbiguousBoundaries {
                 .iter()
                 .filter(|boundary| heights.contains(&boundary.height))
                 .all(|boundary| boundary.is_settled_by(keys))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use nilvara_risk::EPOCH_WEIGHT;
+    use nilvara_types::{
+        BLOCK_VERSION, BlockHeader, FinalityProof, Genesis, Hash, Phase, Profile, SecretKey, Signature, Signer,
+        Statement,
+    };
+
+    use super::*;
+
+    /// Miners that are down except at the end of each epoch leave its `vote_work` and its duration unchanged.
+    #[test]
+    fn the_vote_work_of_a_boundary_does_not_exclude_a_rival() {
+        let parameters = Profile::Fast.to_parameters();
+        let weight = EPOCH_WEIGHT * parameters.window_epochs / 10;
+        let derive_key = |index| SecretKey::derive_insecure("boundaries", index);
+        let mut signers = Vec::from_iter((0..10).map(|index| Signer { key: derive_key(index).public_key(), weight }));
+        signers.sort_by_key(|signer| signer.key);
+        let genesis = Arc::new(Genesis::new("test", 0, parameters, &[], signers[..4].to_vec(), &[]));
+        let setup = EngineSetup::new(genesis, Arc::new(derive_key(0)), SecretKey::derive_insecure_seed("", 0));
+        let parameters = &setup.genesis.parameters;
+        let build_proof = |epoch| {
+            let (height, hash) = ((epoch + 1) * parameters.epoch_length, Hash::default());
+            let (timestamp_ms, vote_work) = (height * parameters.block_interval_ms, parameters.initial_vote_work);
+            let header = BlockHeader { version: BLOCK_VERSION, height, timestamp_ms, vote_work, ..Default::default() };
+            let statement = Statement { epoch, boundary: hash, height, block: hash, phase: Phase::Commit };
+            let signatures = Arc::new((0..8).map(|index| (index, Signature([0; 64]))).collect());
+            let finality = FinalityProof { headers: vec![header], certificate: Certificate { statement, signatures } };
+            Some(EpochProof { finality, next_table: SignerTable { signers: signers.clone(), signer_risk: 1e-12 } })
+        };
+        let boundaries = AmbiguousBoundaries::from_proofs(&setup, parameters.window_epochs, build_proof);
+        assert!(!boundaries.excludes_rivals(0, parameters.window_epochs * parameters.epoch_length, &[]));
     }
 }

@@ -2,7 +2,7 @@
 
 use nilvara_types::{BlockHeader, Certificate, Checkpoint, Genesis, Parameters, SignerTable};
 
-use crate::{EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, MAX_WORK_ERROR, SecurityBits, WorkHistory, work_history::apply_decay};
+use crate::{EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, SecurityBits, WorkHistory, work_history::apply_decay};
 
 /// The height rate of an epoch whose heights take `T`.
 const FULL_HEIGHT_RATE: u64 = 1_000_000;
@@ -10,7 +10,8 @@ const FULL_HEIGHT_RATE: u64 = 1_000_000;
 /// Earlier block versions have other weight rules.
 pub const FIRST_BOUNDED_VERSION: u8 = 3;
 
-/// What the epoch proofs up to a boundary say about lost work.
+/// What the epoch proofs up to a boundary say about lost work. It assumes that a boundary's `vote_work` holds for its
+/// epoch, and that a height rate that has lasted for weeks, or since the first epoch, has no stalls.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ProofHistory {
     pub works: WorkHistory,
@@ -19,15 +20,6 @@ pub struct ProofHistory {
     pub height_rates: WorkHistory,
     /// The timestamp of that boundary. `None` if earlier epochs are unknown, in which case all work counts as lost.
     pub end_time_ms: Option<u64>,
-}
-
-/// What a verifier assumes beyond the proofs.
-#[derive(Clone, Copy, Debug)]
-pub enum Verifier {
-    /// `vote_work` is exact, and a height rate that has lasted for weeks, or since the first epoch, has no stalls.
-    Receipt,
-    /// Nothing. The reference is at least `min_hash_rate` attempts per second.
-    Node { min_hash_rate: f64 },
 }
 
 /// Returns the share of the weight of `table` that has signed the verified `certificate`.
@@ -66,35 +58,26 @@ impl ProofHistory {
     }
 
     /// Returns `I` of section W for each epoch of the window that precedes `epoch`.
-    fn list_included_shares(&self, parameters: &Parameters, epoch: u64, verifier: Verifier) -> Vec<f64> {
+    fn list_included_shares(&self, parameters: &Parameters, epoch: u64) -> Vec<f64> {
         // A height without a stall takes `T`, and is assumed to take at most `Δ/2` more to spread.
         let max_height_ms = u128::from(parameters.block_interval_ms) + u128::from(parameters.delay_bound_ms / 2);
         let genesis_height_rate =
             (u128::from(FULL_HEIGHT_RATE) * u128::from(parameters.block_interval_ms) / max_height_ms.max(1)) as u64;
         let compute_share = |age: u64| {
-            let compute_ratio = |history: &WorkHistory, genesis_value, min_reference: f64| {
+            let compute_ratio = |history: &WorkHistory, genesis_value| {
                 let [value, peak, peak_age] = *history.0.iter().nth_back(age as usize)?;
                 let reference =
                     apply_decay(parameters, peak, peak_age).max(apply_decay(parameters, genesis_value, epoch - age));
-                Some((value as f64 / reference.max(min_reference).max(1.0)).min(1.0))
+                Some((value as f64 / reference.max(1.0)).min(1.0))
             };
-            let (min_work, min_height_rate, error) = match verifier {
-                Verifier::Receipt => (0.0, 0.0, 1.0),
-                Verifier::Node { min_hash_rate } => (
-                    min_hash_rate / parameters.get_vote_rate(),
-                    FULL_HEIGHT_RATE as f64,
-                    MAX_WORK_ERROR * MAX_WORK_ERROR,
-                ),
-            };
-            compute_ratio(&self.works, parameters.initial_vote_work, min_work).unwrap_or(0.0)
-                * compute_ratio(&self.height_rates, genesis_height_rate, min_height_rate).unwrap_or(1.0)
-                / error
+            compute_ratio(&self.works, parameters.initial_vote_work).unwrap_or(0.0)
+                * compute_ratio(&self.height_rates, genesis_height_rate).unwrap_or(1.0)
         };
         (0..epoch.min(parameters.window_epochs).min(MAX_WINDOW_EPOCHS)).map(compute_share).collect()
     }
 
     /// Returns `f` and `majority` of section W for the table of `checkpoint`, whose epoch follows this history.
-    fn compute_shares(&self, genesis: &Genesis, checkpoint: &Checkpoint, verifier: Verifier) -> (f64, f64) {
+    fn compute_shares(&self, genesis: &Genesis, checkpoint: &Checkpoint) -> (f64, f64) {
         let (parameters, table) = (&genesis.parameters, &checkpoint.table);
         let (alpha, window_epochs) = (parameters.attacker_share, parameters.window_epochs as f64);
         let base_majority = (1.0 + alpha) / 2.0;
@@ -104,7 +87,7 @@ impl ProofHistory {
             return (alpha, base_majority);
         }
         let (mut lost_share, mut expected_share) = (0.0, alpha);
-        for included_share in self.list_included_shares(parameters, checkpoint.epoch, verifier) {
+        for included_share in self.list_included_shares(parameters, checkpoint.epoch) {
             lost_share += (1.0 - included_share) / window_epochs;
             expected_share +=
                 (if included_share > alpha { alpha / included_share } else { 1.0 } - alpha) / window_epochs;
@@ -129,14 +112,14 @@ impl ProofHistory {
         certificate: &Certificate,
         is_chain_unique: bool,
     ) -> bool {
-        let (intersection_share, majority_share) = self.compute_thresholds(genesis, checkpoint, Verifier::Receipt);
+        let (intersection_share, majority_share) = self.compute_thresholds(genesis, checkpoint);
         let signed_share = compute_signed_share(&checkpoint.table, certificate);
         signed_share > intersection_share && (is_chain_unique || signed_share > majority_share)
     }
 
     /// Returns `1/3 + f` and `majority` for the table of `checkpoint`, whose epoch follows this history.
-    pub fn compute_thresholds(&self, genesis: &Genesis, checkpoint: &Checkpoint, verifier: Verifier) -> (f64, f64) {
-        let (mut attacker_share, mut majority_share) = self.compute_shares(genesis, checkpoint, verifier);
+    pub fn compute_thresholds(&self, genesis: &Genesis, checkpoint: &Checkpoint) -> (f64, f64) {
+        let (mut attacker_share, mut majority_share) = self.compute_shares(genesis, checkpoint);
         if checkpoint.table.compute_reported_risk(genesis) >= 1.0 {
             let key_share = checkpoint.table.compute_largest_share();
             attacker_share = attacker_share.max(key_share);

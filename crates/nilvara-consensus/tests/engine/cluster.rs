@@ -22,7 +22,7 @@ pub struct Disk {
     pub final_block: Option<(u64, Hash)>,
     /// Where a restarted engine starts.
     pub snapshot: Option<ChainSnapshot>,
-    epoch_proofs: BTreeMap<u64, EpochProof>,
+    pub epoch_proofs: BTreeMap<u64, EpochProof>,
     pub previous_key: Option<SecretKey>,
 }
 
@@ -51,7 +51,7 @@ pub struct Cluster {
     pub options: EngineOptions,
     /// The parent, the height and the node's key of each [`Effect::ExpectProposal`].
     pub expected_proposals: Vec<(Hash, u64, PublicKey)>,
-    genesis: Arc<Genesis>,
+    pub genesis: Arc<Genesis>,
     time: Duration,
     nonce: u64,
 }

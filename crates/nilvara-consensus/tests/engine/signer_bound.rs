@@ -6,7 +6,7 @@ use crate::cluster::{Cluster, Disk};
 
 const WINDOW_EPOCHS: u64 = 3;
 
-fn create_parameters() -> Parameters {
+pub fn create_parameters() -> Parameters {
     Parameters {
         initial_vote_work: 1,
         epoch_length: 40,

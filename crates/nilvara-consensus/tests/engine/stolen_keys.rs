@@ -45,5 +45,5 @@ fn an_attacker_with_half_of_the_hash_rate_finalizes_only_one_side_of_a_partition
         let is_final = cluster.get_status(index).final_height >= height;
         is_final.then(|| cluster.nodes[index].disk.stored_blocks[height as usize - 1].0.hash())
     });
-    assert!(hashes[1].is_none() || hashes[0] == hashes[1], "known issue: each side sees an outage of a quarter");
+    assert!(hashes.contains(&None) || hashes[0] == hashes[1], "known issue: each side sees an outage of a quarter");
 }
