@@ -9,7 +9,7 @@ In both the first node stayed at `low_hash_rate`, while the other two finalized.
 
 **Fix (B).** `IncludedAttackerBound` also evaluates `θ = 0.2`, which needs 30.4%. Each of the two values gets half of `risk_bound`, so their union keeps it. `fast` is unchanged.
 
-**Test.** `the_smallest_quorum_meets_the_vote_requirement_with_the_vote_theta_of_k51`.
+**Test.** `the_smallest_quorum_meets_the_vote_requirement_with_the_vote_theta_of_k51`. On real `k51` nodes with 30, 20, 20 and 30%, the first one finalized within 300 s, and before the fix not in 360 s (one run each).
 
 **Cost.** On the 15 s profiles such a signer needs 3% more votes of margin. On `k51` the smallest quorum takes about 17 minutes (both computed).
 
