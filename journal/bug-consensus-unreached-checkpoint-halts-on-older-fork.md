@@ -15,6 +15,8 @@ can certify the true checkpoint on top of a false branch.
 
 **Tests.** `a_fork_below_a_checkpoint_that_the_node_has_not_reached_is_ignored` was the expected failure. Its driver now removes a resolved conflict.
 `only_a_node_on_the_side_of_its_checkpoint_reaches_it_despite_a_fork` and `a_resolved_conflict_is_not_recovered_and_a_higher_one_replaces_it` are new.
+They passed without the comparison of the stored block, and without the replay's required headers. These tests fail then:
+`a_node_on_another_branch_stays_halted_after_epoch_proofs_have_led_to_its_checkpoint` and `a_replay_towards_the_checkpoint_stores_no_certified_block_of_another_branch`.
 
 **Cost.** One request per 128 heights before a replay towards a checkpoint, or before a halted node's snapshot. The log marks a resolved conflict with
 the height `u64::MAX`, and keeps its evidence, so that directory is no longer compacted.

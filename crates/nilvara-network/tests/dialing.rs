@@ -183,3 +183,45 @@ fn a_peer_on_trial_replaces_an_idle_one_only_if_it_delivers_a_signature() {
     list_dials(&mut protocol);
     assert!(protocol.list_peers().iter().map(|peer| peer.id.0).eq(signer_indexes.map(u64::from)));
 }
+
+/// Completes a dial of `address`, whose node accepts the link by sending `addresses`.
+fn connect_outbound_peer(protocol: &mut Protocol, index: u8, address: &str, addresses: Vec<String>) {
+    let (peer, ip_address, address) = (PeerId(index.into()), [10, 0, 0, index].into(), Some(address.into()));
+    protocol.handle_link(Link { peer, node_key: [index; 32], ip_address, address, is_outbound: true });
+    protocol.handle_frame(peer, Frame::Control(ControlFrame::Addresses(addresses)));
+}
+
+#[test]
+fn a_bootstrap_address_replaces_a_peer_only_if_it_leads_to_unknown_nodes() {
+    for (named_address, expected_peer) in [("known.invalid:7421", 1), ("unknown.invalid:7421", 2)] {
+        let address = "balancer.invalid:7421";
+        let bootstrap_addresses = vec![address.into()];
+        let config =
+            NetworkConfig { bootstrap_addresses, outbound_peer_count: 1, nearby_peer_count: 0, ..Default::default() };
+        let mut protocol = Protocol::new(&config, 1 << 20, [0; 32], 0);
+        connect_outbound_peer(&mut protocol, 1, address, vec!["known.invalid:7421".into()]);
+        connect_outbound_peer(&mut protocol, 2, address, vec![named_address.into()]);
+        assert_eq!(Vec::from_iter(protocol.list_peers().iter().map(|peer| peer.id.0)), [expected_peer]);
+    }
+}
+
+#[test]
+fn a_node_with_two_other_peers_doubles_its_backoff_with_each_eviction() {
+    let mut protocol = Protocol::new(&NetworkConfig::default(), 1 << 20, [0; 32], 0);
+    let (address, mut now) = ("full.invalid:7421", Duration::ZERO);
+    for index in [1, 2] {
+        connect_outbound_peer(&mut protocol, index, &format!("node{index}.invalid:7421"), vec![address.into()]);
+    }
+    for expected_seconds in [5, 10, 20] {
+        connect_outbound_peer(&mut protocol, 3, address, Vec::new());
+        protocol.handle_frame(PeerId(3), Frame::Control(ControlFrame::Refusal(Vec::new())));
+        protocol.handle_disconnect(PeerId(3));
+        let backoff_seconds = (1..60).find(|_| {
+            now += Duration::from_secs(1);
+            protocol.set_time(now);
+            protocol.poll();
+            protocol.take_actions().iter().any(|action| matches!(action, Action::Dial(other, _) if other == address))
+        });
+        assert_eq!(backoff_seconds, Some(expected_seconds));
+    }
+}

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
 use nilvara_consensus::{
     ChainSnapshot, Consensus, ConsensusStatus, Effect, Engine, EngineOptions, EngineSetup, Input, LOCAL_PEER,
-    MiningJob, Now, PayloadVerdict,
+    MiningJob, Now, PayloadContent, PayloadVerdict,
 };
 use nilvara_types::{
     Block, BlockRisk, Certificate, ConsensusMessage, EpochProof, Genesis, Hash, Parameters, PayloadCommitment, PeerId,
@@ -36,6 +36,10 @@ pub struct Node {
     pub relay_peer: Option<PeerId>,
     pub is_paused: bool,
     pub is_lagging: bool,
+    /// If present, collects the answers to [`Effect::CheckPayload`] in place of `inputs`.
+    pub delayed_checks: Option<Vec<Input>>,
+    /// Whether the engine has emitted [`Effect::ThrottleTransactions`].
+    pub has_throttled: bool,
     pub clock_offset_ms: i64,
     pub votes_per_step: usize,
     pub latest_snapshot: Option<ChainSnapshot>,
@@ -47,6 +51,10 @@ pub struct Node {
 pub struct Cluster {
     pub nodes: Vec<Node>,
     pub penalty_count: usize,
+    /// The number of transactions that each payload from the mempool claims.
+    pub transaction_count: u32,
+    /// The lowest `max_bytes` of those payloads.
+    pub min_payload_limit: u64,
     /// For the nodes that start next.
     pub options: EngineOptions,
     /// The parent, the height and the node's key of each [`Effect::ExpectProposal`].
@@ -81,6 +89,8 @@ impl Cluster {
         let mut cluster = Self {
             nodes: Vec::new(),
             penalty_count: 0,
+            transaction_count: 0,
+            min_payload_limit: u64::MAX,
             options: EngineOptions::default(),
             expected_proposals: Vec::new(),
             genesis,
@@ -131,6 +141,8 @@ impl Cluster {
             relay_peer: None,
             is_paused: false,
             is_lagging: false,
+            delayed_checks: None,
+            has_throttled: false,
             clock_offset_ms,
             votes_per_step,
             latest_snapshot: None,
@@ -261,11 +273,16 @@ impl Cluster {
             }
             Effect::BuildPayload(request) => {
                 let state_root = self.genesis.parameters.is_snapshot_height(request.height).then_some(Hash::ZERO);
-                let commitment = PayloadCommitment { state_root, ..PayloadCommitment::default() };
+                let mut commitment = PayloadCommitment { state_root, ..PayloadCommitment::default() };
+                if let PayloadContent::Mempool { max_bytes, .. } = request.content {
+                    commitment.transaction_count = self.transaction_count;
+                    self.min_payload_limit = self.min_payload_limit.min(max_bytes);
+                }
                 node.inputs.push(Input::PayloadBuilt { request_id: request.request_id, commitment });
             }
             Effect::CheckPayload { block, .. } => {
-                node.inputs.push(Input::PayloadChecked { block: block.hash(), verdict: PayloadVerdict::Valid })
+                let inputs = node.delayed_checks.as_mut().unwrap_or(&mut node.inputs);
+                inputs.push(Input::PayloadChecked { block: block.hash(), verdict: PayloadVerdict::Valid })
             }
             Effect::Persist { signing_state, blocks, messages } => {
                 node.disk.signing_state = Some(signing_state);
@@ -294,6 +311,7 @@ impl Cluster {
             }
             Effect::Snapshot(snapshot) => node.latest_snapshot = Some(snapshot),
             Effect::RiskLowered { height, vote_risk } => node.lowered_risks.push((height, vote_risk)),
+            Effect::ThrottleTransactions(_) => node.has_throttled = true,
             Effect::Penalize { .. } => self.penalty_count += 1,
             _ => {}
         }

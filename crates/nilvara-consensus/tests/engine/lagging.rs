@@ -1,6 +1,8 @@
 //! Leaders whose links lag (rule L2).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
+
+use nilvara_consensus::Input;
 
 use crate::cluster::Cluster;
 
@@ -25,4 +27,43 @@ fn a_lagging_leader_abstains_without_delaying_others_but_only_while_a_quorum_doe
         assert!(block_count + 1 >= normal_count, "{lagging_count} nodes lag: {block_count} of {normal_count} blocks");
     }
     cluster.assert_progress();
+}
+
+/// Of seven nodes, the first `lagging_count` say that they lag, and the first `slow_count` get their payloads 4 s late.
+/// Messages reach the last node `delay_step_count` steps late.
+fn run_with_slow_payloads(lagging_count: usize, slow_count: usize, delay_step_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(7);
+    cluster.transaction_count = 1_000;
+    let mut messages = VecDeque::from(vec![Vec::new(); delay_step_count]);
+    let mut run_steps = |cluster: &mut Cluster, step_count| {
+        for _ in 0..step_count {
+            let inputs = &mut cluster.nodes[6].inputs;
+            messages.push_back(inputs.extract_if(.., |input| matches!(input, Input::Message { .. })).collect());
+            inputs.extend(messages.pop_front().unwrap());
+            cluster.run_steps(1);
+        }
+    };
+    cluster.nodes[..lagging_count].iter_mut().for_each(|node| node.is_lagging = true);
+    run_steps(&mut cluster, 160);
+    cluster.nodes[..slow_count].iter_mut().for_each(|node| node.delayed_checks = Some(Vec::new()));
+    run_steps(&mut cluster, 32);
+    cluster.nodes.iter_mut().for_each(|node| node.inputs.extend(node.delayed_checks.take().unwrap_or_default()));
+    run_steps(&mut cluster, 80);
+    cluster
+}
+
+#[test]
+fn payloads_and_origins_are_limited_only_if_the_quorum_has_waited_for_the_lagging_signers() {
+    for (slow_count, expected) in [(3, true), (0, false)] {
+        let cluster = run_with_slow_payloads(3, slow_count, 0);
+        assert_eq!([cluster.nodes[6].has_throttled, cluster.min_payload_limit < 160_000], [expected; 2]);
+    }
+}
+
+#[test]
+fn origins_are_not_limited_if_most_signers_lag_or_are_distant() {
+    for (lagging_count, step_count) in [(4, 0), (3, 6)] {
+        let cluster = run_with_slow_payloads(lagging_count, 3, step_count);
+        assert!(!cluster.nodes[6].has_throttled, "{lagging_count} nodes lag, with a delay of {step_count} steps");
+    }
 }

@@ -189,6 +189,34 @@ fn repeated_repairs_deliver_a_block_each_time_and_transfer_it_once() {
 }
 
 #[test]
+fn a_repair_delivers_a_block_that_the_node_has_not_accepted_again_after_five_seconds() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+    simulation.nodes[1].is_silent = true;
+    let block = create_block(1, BlockBody { votes: vec![create_vote(1)], ..BlockBody::default() }, &[]);
+    let (peer, message) = (simulation.nodes[0].protocol.list_peers()[0].id, ConsensusMessage::Block(block));
+    for expected_count in [1, 0, 1] {
+        simulation.nodes[0].protocol.handle_command(Command::Send { peer, message: message.clone() });
+        assert_eq!(trace_run(&mut simulation, 3 * SECOND).list_messages(1).len(), expected_count);
+    }
+}
+
+#[test]
+fn a_node_on_a_slow_link_receives_a_large_payload_about_once() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 8);
+    let transactions = create_transactions(0..6_000);
+    let block = (0..7).map(|index| publish_payload(&mut simulation, index, &transactions)).last().unwrap();
+    simulation.nodes[7].megabits = 1.0;
+    broadcast_message(&mut simulation, 0, ConsensusMessage::Block(block));
+    let trace = trace_run(&mut simulation, 60 * SECOND);
+    let count_transactions = |frame: &Frame| match frame {
+        Frame::Payload(_, PayloadFrame::Chunk { transactions, .. }) => transactions.len(),
+        _ => 0,
+    };
+    let sent_count: usize = trace.frames.iter().map(count_transactions).sum();
+    assert!(trace.has_payload(7, &transactions) && sent_count < 9_000, "{sent_count} transactions were sent");
+}
+
+#[test]
 fn a_stored_block_is_found_at_any_peer_until_it_is_pruned() {
     for final_height in [33, 34] {
         let mut simulation = connect_nodes(NetworkConfig::default(), 4);

@@ -521,3 +521,31 @@ fn only_a_node_on_the_side_of_its_checkpoint_reaches_it_despite_a_fork() {
         }
     }
 }
+
+#[test]
+fn a_node_on_another_branch_stays_halted_after_epoch_proofs_have_led_to_its_checkpoint() {
+    let (source, own) = (build_history(20), build_history(0).with_blocks(5, Some(5)));
+    // A peer whose status shows the fork would not be asked for proofs.
+    let peers = vec![create_misleading_peer(&source, 20, ROUND_TRIP)];
+    let mut driver = Driver::new(own, peers, |setup| setup.required_boundary = Some(source.blocks[&12].block.hash()));
+    assert!(driver.run_until(30, |driver| !driver.conflicts.is_empty()));
+    assert!(!driver.run_until(90, |driver| driver.conflicts.is_empty() || driver.history.get_stored_height() > 5));
+}
+
+#[test]
+fn a_replay_towards_the_checkpoint_stores_no_certified_block_of_another_branch() {
+    let (source, rival) = (build_history(20), build_history(0).with_blocks(5, Some(5)));
+    let boundary = Some(source.blocks[&12].block.hash());
+    // The holder of the true branch serves its headers once, and then leaves the replay to the other peer.
+    let has_served_headers = std::cell::Cell::new(false);
+    let holder: Peer = Box::new(|request| {
+        let is_late = matches!(request.item, Item::Proof { first_height: 5, .. }) && has_served_headers.replace(true);
+        (if is_late { NEVER } else { ROUND_TRIP }, read_response(&source, request))
+    });
+    let mut driver = Driver::new(build_history(4), vec![create_honest_peer(&rival), holder], |setup| {
+        (setup.required_boundary, setup.replays_history) = (boundary, true);
+    });
+    driver.run_until(120, |_| false);
+    assert!(has_served_headers.get());
+    assert!(driver.history.blocks.iter().all(|(height, block)| *block == source.blocks[height]));
+}
