@@ -15,7 +15,7 @@ First simulated, and then shown by an independent, model-run test of real nodes:
 | The first large payload can precede the limit | Not fixed |
 
 The limit needs a real wait, so claims to lag cannot start it alone. An origin's rate also recovers sooner now: its growth doubles after 5 s without
-congestion instead of 7 s. That was not measured in a steady overload, nor on the 64 nodes whose recovery took 55 s.
+congestion instead of 7 s. That may [cost a few percent](bug-network-k50-slow-recovery-after-overload.md) in a steady overload.
 
 **Results**, as the longest time without a new final block at any node:
 

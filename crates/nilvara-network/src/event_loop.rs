@@ -40,6 +40,7 @@ pub struct Status {
     pub statistics: Statistics,
     pub backlog: Duration,
     pub is_backlog_full: bool,
+    pub admission_limit: Option<usize>,
     pub is_congested: bool,
     pub utilization: Utilization,
 }
@@ -88,6 +89,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             status.lock().is_congested = self.protocol.is_congested();
             status.lock().backlog = self.protocol.get_backlog();
             status.lock().is_backlog_full = self.protocol.is_backlog_full();
+            status.lock().admission_limit = self.protocol.get_admission_limit();
             if now >= peer_list_time {
                 peer_list_time = now + PEER_LIST_INTERVAL;
                 status.lock().peers = self.protocol.list_peers();

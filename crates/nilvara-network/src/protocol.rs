@@ -462,6 +462,11 @@ impl Protocol {
         self.transactions.get_backlog(self.context.now)
     }
 
+    /// Returns how many bytes of a client's request the node accepts, if its backlog has recently been full.
+    pub fn get_admission_limit(&self) -> Option<usize> {
+        self.transactions.get_admission_limit(self.context.now)
+    }
+
     /// Returns whether the unsent local transactions need over about 5 s at the recent rate. The node then refuses clients.
     pub fn is_backlog_full(&self) -> bool {
         self.transactions.is_backlog_full(self.context.now)

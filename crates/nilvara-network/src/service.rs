@@ -199,6 +199,11 @@ impl Network {
         self.status.lock().backlog
     }
 
+    /// Returns how many bytes of a client's request the node accepts, if its backlog has recently been full.
+    pub fn get_admission_limit(&self) -> Option<usize> {
+        self.status.lock().admission_limit
+    }
+
     /// Returns whether the unsent local transactions need over about 5 s at the recent rate. The node then refuses clients.
     pub fn is_backlog_full(&self) -> bool {
         self.status.lock().is_backlog_full

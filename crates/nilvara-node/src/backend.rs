@@ -88,7 +88,15 @@ impl NodeBackend {
     }
 
     /// Returns no results if the backlog of the network or of the verifier is at its limit.
-    async fn verify_and_admit(&self, transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
+    /// Returns only those of the first transactions if the others exceed the network's admission limit.
+    async fn verify_and_admit(&self, mut transactions: Vec<Transaction>) -> Vec<Result<(), SubmitError>> {
+        if let Some(mut remaining_bytes) = self.network.get_admission_limit() {
+            transactions.retain(|transaction| {
+                let is_admitted = remaining_bytes > 0;
+                remaining_bytes = remaining_bytes.saturating_sub(transaction.encoded_length());
+                is_admitted
+            });
+        }
         let (reply, results) = oneshot::channel();
         if transactions.is_empty()
             || self.network.is_backlog_full()

@@ -12,8 +12,11 @@ use crate::{
 const DELEGATION_TIMEOUT: Duration = Duration::from_millis(700);
 /// The queue is full once it holds more than it has released in about this time.
 const CAPACITY_DURATION: Duration = Duration::from_secs(5);
-/// A queue with a shorter backlog is never full, because an idle node has no rate yet.
+/// A queue with a shorter backlog does not become full, because an idle node has no rate yet.
 const MIN_FULL_BACKLOG: Duration = Duration::from_secs(1);
+/// An overload lasts until the queue has not been full for this long.
+const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_ADMISSION_BYTES: usize = 64 << 10;
 
 struct QueuedItem {
     id: ItemId,
@@ -35,6 +38,7 @@ pub struct LocalQueue {
     /// The released bytes, decayed over [`CAPACITY_DURATION`] up to `release_time`.
     recent_bytes: f64,
     release_time: Duration,
+    overload_end_time: Duration,
 }
 
 impl LocalQueue {
@@ -53,7 +57,14 @@ impl LocalQueue {
     }
 
     pub fn is_full(&self, now: Duration) -> bool {
-        self.get_backlog(now) > MIN_FULL_BACKLOG && self.queued_bytes as f64 > self.recent_bytes
+        let min_backlog = if now < self.overload_end_time { Duration::ZERO } else { MIN_FULL_BACKLOG };
+        self.get_backlog(now) > min_backlog && self.queued_bytes as f64 > self.recent_bytes
+    }
+
+    /// Returns the bytes that one submission may add during an overload. Refused clients have collected large requests by
+    /// then, each of which could take a node of a large network half a minute.
+    pub fn get_admission_limit(&self, now: Duration) -> Option<usize> {
+        (now < self.overload_end_time).then_some(MIN_ADMISSION_BYTES.max(self.recent_bytes as usize))
     }
 
     /// Returns the items of one flush. If most windows have space for all of them, they go down this node's tree.
@@ -106,6 +117,9 @@ impl LocalQueue {
         self.recent_bytes *= (-elapsed.div_duration_f64(CAPACITY_DURATION)).exp();
         self.recent_bytes += released_bytes as f64;
         self.is_blocked = !self.items.is_empty();
+        if self.is_full(context.now) {
+            self.overload_end_time = context.now + OVERLOAD_TIMEOUT;
+        }
         released
     }
 

@@ -268,6 +268,10 @@ impl<T: Item> Gossip<T> {
         self.local_queue.get_backlog(now)
     }
 
+    pub fn get_admission_limit(&self, now: Duration) -> Option<usize> {
+        self.local_queue.get_admission_limit(now)
+    }
+
     pub fn is_backlog_full(&self, now: Duration) -> bool {
         self.local_queue.is_full(now)
     }

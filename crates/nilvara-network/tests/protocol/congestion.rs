@@ -144,3 +144,61 @@ fn keys_arrive_in_one_copy_after_congestion() {
     });
     assert!(congested_count < NETWORK_SIZE && idle_count > NETWORK_SIZE, "{congested_count} and {idle_count} frames");
 }
+
+#[test]
+fn a_throttled_origin_holds_transactions_back_until_the_throttle_ends() {
+    let mut simulation = connect_nodes(NetworkConfig::default(), 2);
+    simulation.nodes[0].protocol.handle_command(Command::ThrottleTransactions(3 * SECOND));
+    submit_transactions(&mut simulation, 0, &create_transactions(0..1_000));
+    let counts = [2, 20].map(|seconds| trace_run(&mut simulation, seconds * SECOND).count_transactions(1));
+    assert!(counts[0] < 100 && counts[0] + counts[1] == 1_000, "{counts:?}");
+}
+
+/// Runs for one second, in which each node's client adds `rates` to its `unsent_counts`. It submits those in requests of up
+/// to 4,096, as far as the node admits them.
+fn run_clients(simulation: &mut Simulation, rates: [usize; MESH_SIZE], unsent_counts: &mut [usize; MESH_SIZE]) {
+    let transaction_bytes = create_transaction(0, 0, 1).encoded_length();
+    for _ in 0..10 {
+        for (index, unsent_count) in unsent_counts.iter_mut().enumerate() {
+            *unsent_count += rates[index] / 10;
+            let protocol = &simulation.nodes[index].protocol;
+            if !protocol.is_backlog_full() {
+                let max_count = protocol.get_admission_limit().unwrap_or(usize::MAX) / transaction_bytes;
+                let count = max_count.min(4_096).min(*unsent_count);
+                let sender_index = simulation.now.as_millis() as u64 + index as u64;
+                let request = (0..count as u64).map(|sequence| create_transaction(sender_index, sequence, 1));
+                submit_transactions(simulation, index, &Vec::from_iter(request));
+                *unsent_count -= count;
+            }
+        }
+        simulation.run_for(SECOND / 10, |_, _, _| {});
+    }
+}
+
+/// Offers about three times the capacity for a minute. The clients then abandon all but the share of `steady_rates` in what
+/// was refused, and continue at those rates. Returns the seconds until no transaction waits for over a second.
+fn measure_recovery_seconds(steady_rates: [usize; MESH_SIZE]) -> usize {
+    let (mut simulation, mut unsent_counts) = (connect_nodes(NetworkConfig::default(), MESH_SIZE), [0; MESH_SIZE]);
+    simulation.nodes.iter_mut().for_each(|node| node.megabits = 3.0);
+    let rates = steady_rates.map(|rate| rate + 300);
+    (0..60).for_each(|_| run_clients(&mut simulation, rates, &mut unsent_counts));
+    unsent_counts = std::array::from_fn(|index| unsent_counts[index] * steady_rates[index] / rates[index]);
+    let has_recovered = |_: &usize| {
+        run_clients(&mut simulation, steady_rates, &mut unsent_counts);
+        unsent_counts == [0; MESH_SIZE] && simulation.nodes.iter().all(|node| node.protocol.get_backlog() < SECOND)
+    };
+    (1..200).find(has_recovered).expect("the backlog ends within 200 s")
+}
+
+#[test]
+fn the_queues_drain_soon_after_an_overload_with_large_requests() {
+    let seconds = measure_recovery_seconds([0; MESH_SIZE]);
+    assert!(seconds <= 20, "the queues took {seconds} s");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_clients_of_the_busiest_nodes_recover_within_45_seconds_of_an_overload() {
+    let seconds = measure_recovery_seconds([190, 130, 50, 20, 20, 20, 20, 20, 20, 20, 20, 20]);
+    assert!(seconds <= 45, "known issue: the recovery took {seconds} s");
+}
