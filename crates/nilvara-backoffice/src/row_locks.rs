@@ -2,20 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use nilvara_client::{BULK_LANE_COUNT, FIRST_BULK_LANE, PaymentKey};
-use nilvara_types::{Domain, Hash, Lock, Transfer};
+use nilvara_client::{FIRST_BULK_LANE, PaymentKey};
+use nilvara_types::{Lock, Transfer};
 
 use crate::Payment;
 
-/// These follow the buckets of references.
-const AMOUNT_BUCKET_COUNT: u64 = 64;
-
 /// A row and its copy with a damaged reference differ in their lanes. Both share the recipient, the asset and the amount,
 /// and at least one of them is not ASCII or `may_differ`, so that one takes this lock exclusively.
-fn compute_amount_lock(Transfer { recipient, asset, amount, reference }: &Transfer, may_differ: bool) -> Lock {
-    let is_exclusive = !reference.is_ascii() || may_differ;
-    let bucket = Hash::compute(Domain::BulkPaymentLane, &(recipient, asset, amount)).get_prefix() % AMOUNT_BUCKET_COUNT;
-    Lock::new(BULK_LANE_COUNT + bucket as u16, is_exclusive)
+fn compute_amount_lock(row: &Transfer, may_differ: bool) -> Lock {
+    nilvara_client::compute_amount_lock(row, !row.reference.is_ascii() || may_differ)
 }
 
 pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_references: bool) -> Vec<Lock> {

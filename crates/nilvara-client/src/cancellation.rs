@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     Client, Draft, DraftKind, Error, FIRST_BULK_LANE, FIRST_EXCHANGE_LANE, MIN_PREPARATION_TIMEOUT, NodeClient, Offer,
-    PaymentJournal, PaymentKey, WaitOptions, draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
+    PaymentJournal, PaymentKey, WaitOptions, compute_amount_lock, draft::IMMEDIATE_VALIDITY, lane_index::IndexKey,
 };
 
 /// The permanent result of a cancellation or a withdrawal.
@@ -285,11 +285,30 @@ impl Client {
                     .await?;
             }
         }
-        // A row with an idempotency key is in that key's lane, so only its lock locates it.
+        // A row with an idempotency key is in that key's lane, so only its locks locate it.
+        let mut locks = BTreeSet::new();
         for transfer in transfers {
-            if other_id.is_none() && read_height < account.height {
-                other_id = self.find_concurrent_row(sender, transfer, read_height, account.height).await?;
+            locks.extend(PaymentKey::list_versions(transfer).iter().map(|key| key.compute_lock(true)));
+            locks.extend([false, true].map(|is_exclusive| compute_amount_lock(transfer, is_exclusive)));
+        }
+        for lock in locks {
+            if other_id.is_some() {
+                break;
             }
+            let inspect_event = |event: Event| {
+                if event.status == Status::Final && self.list_transfers(&event).any(is_match) {
+                    other_id = Some(event.id);
+                }
+                Ok::<_, Error>(())
+            };
+            self.scan_filtered_history(
+                sender,
+                read_height.saturating_add(1),
+                account.height,
+                Some(lock),
+                inspect_event,
+            )
+            .await?;
         }
         Ok(other_id)
     }

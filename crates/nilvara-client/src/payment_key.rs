@@ -16,6 +16,8 @@ const SPREADSHEET_DIGIT_COUNT: usize = 15;
 /// The widest zero padding that [`PaymentKey::list_legacy_lanes`] covers.
 const MAX_PADDED_DIGIT_COUNT: usize = 20;
 const MAX_KEY_LENGTH: usize = 255;
+/// These follow the buckets of references.
+const AMOUNT_BUCKET_COUNT: u64 = 64;
 
 /// The caller's name for one payment of one sender. At most one transaction with this key ever moves funds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -127,6 +129,12 @@ pub(crate) fn create_guard<'a>(transfers: impl IntoIterator<Item = &'a Transfer>
     let transfers = transfers.into_iter().filter(|transfer| !transfer.reference.is_empty());
     let locks: BTreeSet<_> = transfers.flat_map(PaymentKey::list_versions).map(|key| key.compute_lock(false)).collect();
     (!locks.is_empty()).then(|| Guard { read_height, locks: locks.into_iter().collect(), ..Guard::default() })
+}
+
+/// Every row of a bulk payment takes this lock, also one that takes no lock on its reference.
+pub fn compute_amount_lock(Transfer { recipient, asset, amount, .. }: &Transfer, is_exclusive: bool) -> Lock {
+    let bucket = Hash::compute(Domain::BulkPaymentLane, &(recipient, asset, amount)).get_prefix() % AMOUNT_BUCKET_COUNT;
+    Lock::new(BULK_LANE_COUNT + bucket as u16, is_exclusive)
 }
 
 fn select_lane(hash: &Hash) -> u16 {

@@ -56,10 +56,10 @@ def intercept_first_submission(wallet: Wallet, callback: Callable[[Transaction],
     wallet._settle_with_gap_filling = run_callback  # type: ignore[method-assign]
 
 
-def pay_row(devnet: Devnet, directory: Path, transfer: Transfer, idempotency_key: str = "") -> None:
+def pay_row(devnet: Devnet, directory: Path, transfer: Transfer, idempotency_key: str = "", *options: str) -> None:
     row = ",".join(map(str, [*transfer, idempotency_key]))
     (directory / "rows.csv").write_text(f"recipient,asset,amount,reference,idempotency_key\n{row}\n")
-    run_command("pay", directory / "rows.csv", "--key", devnet.key_files[1], "--node", devnet.urls[0])
+    run_command("pay", directory / "rows.csv", "--key", devnet.key_files[1], "--node", devnet.urls[0], *options)
 
 
 def test_report_resolves_the_entries_of_all_joined_retries(devnet: Devnet, client: Client) -> None:
@@ -426,3 +426,18 @@ def test_cancellation_of_a_batch_does_not_ask_all_nodes_for_each_transfer(
     monkeypatch.setattr(client.pool, "fetch_from_all", lambda path: paths.append(path) or fetch_from_all(path))
     assert Account(client, key.address).cancel_transaction(outcome.id, key).is_cancelled
     assert len(paths) < len(transfers)
+
+
+@pytest.mark.parametrize(("asset", "reference"), [("USD", "INV-1"), ("GOLD:{issuer}", "Geb\xfchr")])
+def test_cancellation_does_not_deny_a_keyed_row_without_a_reference_lock(
+    devnet: Devnet, client: Client, tmp_path: Path, asset: str, reference: str
+) -> None:
+    key = devnet.keys[1]
+    transfer = Transfer(create_address(), asset.format(issuer=key.address), 1, reference)
+    target = abandon_transfer(Wallet(client, key, 152), transfer)
+    pay_row(devnet, tmp_path, transfer._replace(reference="other"))
+    assert Account(client, key.address).cancel_transaction(target.id, key).is_cancelled
+    pay_row(devnet, tmp_path, transfer, transfer.recipient, "--ignore-other-transfers")
+    with pytest.raises(UnresolvedError, match="may be another attempt"):
+        Account(client, key.address).cancel_transaction(target.id, key)
+    run_command("cancel", target.id, "--key", devnet.key_files[1], "--node", devnet.urls[0], expected_exit_code=3)

@@ -5,12 +5,12 @@ from typing import NamedTuple, Self
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
 from ._encoding import Json, decode_hex
-from ._history import scan_lane
+from ._history import scan_history, scan_lane
 from ._lane_index import hash_row
 from ._lanes import fetch_account
 from ._nodes import NodePool
-from ._payment_key import SHARED_LANES, list_row_lanes
-from ._shared_lane import MAX_HEAD_LENGTH, LaneHead, ReferenceReuseError, fetch_lane_head, find_concurrent_row
+from ._payment_key import SHARED_LANES, compute_lock, list_amount_locks, list_reference_lanes, list_row_lanes
+from ._shared_lane import MAX_HEAD_LENGTH, LaneHead, fetch_lane_head
 from .client import Client
 from .errors import UnresolvedError
 from .genesis import Genesis
@@ -155,15 +155,15 @@ def check_paying_rows(
         for event in scan_lane(pool, address, view["lane"], range(view["next_sequence"]), content.read_height + 1):
             if event["status"] == "final" and event["nonce"] is None:
                 check_row(event["id"], list_terms(event["transfers"]))
-    # A row with an idempotency key is in that key's lane, so only its lock locates it.
-    for transfer in transfers:
+    # A row with an idempotency key is in that key's lane, so only its locks locate it.
+    locks = {compute_lock(lane, is_exclusive=True) for transfer in transfers for lane in list_reference_lanes(transfer)}
+    locks.update(lock for transfer in transfers for lock in list_amount_locks(transfer, pool.genesis))
+    for lock in sorted(locks):
         check_deadline()
-        try:
-            other_id = find_concurrent_row(pool, address, transfer, content.read_height, account["height"])
-        except ReferenceReuseError as error:
-            other_id = error.transaction_id
-        if other_id:
-            raise _create_attempt_error(outcome, other_id)
+        for event in scan_history(pool, address, content.read_height + 1, account["height"], lock):
+            if event["status"] == "final":
+                check_row(event["id"], list_terms(event["transfers"]))
+            check_deadline()
 
 
 def _create_stale_error(outcome: TransactionStatus) -> UnresolvedError:

@@ -10,11 +10,15 @@ from collections.abc import Iterable
 from ._address import parse_address
 from ._encoding import Domain, compute_hash, encode_string
 from ._guard import Guard
+from ._operations import encode_funds
 from ._unicode import convert_to_lower_case, normalize_nfkc
 from .errors import InvalidInputError
+from .genesis import Genesis
 from .transaction import Transfer
 
 SHARED_LANES = range(31_744, 32_768)
+# These follow the buckets of references.
+AMOUNT_BUCKET_COUNT = 64
 # A spreadsheet replaces the later digits of a number with zeros.
 SPREADSHEET_DIGIT_COUNT = 15
 # The widest zero padding that `list_legacy_lanes` covers.
@@ -104,6 +108,13 @@ def _compute_text_lane(recipient: str, text: str) -> int:
 def compute_lock(lane: int, is_exclusive: bool = False) -> int:
     """A row of `nilvara pay` takes the exclusive lock of its reference's `lane`, and any other transfer the shared."""
     return 2 * (lane - SHARED_LANES.start) + is_exclusive
+
+
+def list_amount_locks(transfer: Transfer, genesis: Genesis) -> list[int]:
+    """Every row of `nilvara pay` takes one of these, also a row that takes no lock on its reference."""
+    funds = encode_funds(genesis, transfer.recipient, transfer.asset, transfer.amount)
+    bucket = len(SHARED_LANES) + int.from_bytes(compute_hash(Domain.BULK_PAYMENT_LANE, funds)[:8]) % AMOUNT_BUCKET_COUNT
+    return [2 * bucket, 2 * bucket + 1]
 
 
 def list_locks(transfers: Iterable[Transfer]) -> list[int]:
