@@ -1,4 +1,4 @@
-# A file that was cut inside its last asset paid another currency (partly open)
+# A file that was cut inside its last asset paid another currency
 
 Found on real processes by an independent, model-run test of the clients' fixes.
 
@@ -6,11 +6,9 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 
 **Cause.** Only amounts, references and keys were checked for truncation.
 
-**Fix.** Without a line break, the last asset must not start the name of a currency that the sender holds or issues, or that another row has.
+**Fix.** `pay` refuses a file that ends in a bare currency code without a line break, unless that row is paid. The error names the row, the cause and the remedy.
+A first fix refused only the start of a currency that the sender or the file had. It missed a first issue, whose truncated file equals a complete one in `USD`.
 
 **Test.** `last_asset_that_starts_the_name_of_another_currency_needs_a_line_break`.
 
-**Cost.** Such a sender's complete file needs the line break.
-
-**Remains.** The first issue of a currency, in the last row only. The truncated file and the ledger then equal those of an ordinary payment in `USD`, so a fix
-would refuse every file that ends in an asset without a line break. `first_issue_that_is_truncated_before_its_issuer_pays_no_genesis_currency` is expected to fail.
+**Cost.** A complete file whose last column is the asset needs the line break.

@@ -141,7 +141,7 @@ impl PaymentRun {
                 run.mark_recorded_cancellations(predecessors);
             }
             run.file.check_unpaid_references()?;
-            run.file.check_last_asset(run.client.genesis(), &account)?;
+            run.file.check_last_asset(run.client.genesis())?;
             run.check_balances(&account)?;
             run.check_reserves(&account).await?;
         }

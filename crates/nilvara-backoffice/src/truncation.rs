@@ -4,8 +4,8 @@
 //! [`UNTERMINATED_ROW_FEE`] above the minimum fee, which tells later runs that the reference may continue.
 
 use anyhow::{Result, bail};
-use nilvara_api::{Account, is_number, unquote_reference};
-use nilvara_types::{Amount, Genesis, Transfer};
+use nilvara_api::{is_number, unquote_reference};
+use nilvara_types::{Amount, Asset, Genesis, Transfer};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::{PaymentFile, payment_matching::RowErrors, sent_history::SettledTransaction};
@@ -32,17 +32,18 @@ fn is_normalized_prefix(prefix: &str, reference: &str) -> bool {
 }
 
 impl PaymentFile {
-    /// Refuses a file that ends in the start of another currency's name, if `sender` or another row has that currency.
-    pub(crate) fn check_last_asset(&self, genesis: &Genesis, sender: &Account) -> Result<()> {
-        let last_row = self.payments.last().filter(|row| row.has_unterminated_asset && !row.result.status.is_settled());
-        let Some(last_row) = last_row else { return Ok(()) };
-        let code = &genesis.get_currency(&last_row.transfer.asset).code;
-        let issued_codes = sender.supplies.keys().map(|currency| format!("{}:{}", currency.code(), sender.address));
-        let row_codes = self.payments.iter().map(|row| genesis.get_currency(&row.transfer.asset).code.clone());
-        let mut codes = sender.balances.keys().cloned().chain(issued_codes).chain(row_codes);
-        if let Some(other) = codes.find(|other| other != code && other.starts_with(code)) {
+    /// Refuses an unpaid last row that ends in a bare currency code. Any sender can issue a currency whose name starts
+    /// with that code. A truncated issuer is no valid address.
+    pub(crate) fn check_last_asset(&self, genesis: &Genesis) -> Result<()> {
+        if let Some(row) = self.payments.last()
+            && row.has_unterminated_asset
+            && matches!(row.transfer.asset, Asset::Genesis(_))
+            && !row.result.status.is_settled()
+        {
+            let (row_number, code) = (row.row_number, &genesis.get_currency(&row.transfer.asset).code);
             bail!(
-                "the file ends in the asset {code}, which may be truncated from {other}; if it is complete, add a line break"
+                "row {row_number}: the file ends in the asset {code} without a line break, so it may be truncated from \
+                 {code}:ISSUER; if it is complete, add a line break"
             );
         }
         Ok(())

@@ -46,13 +46,3 @@ async fn complete_file_without_a_last_line_break_does_not_block_a_longer_referen
     assert_eq!(pay_rows(&node, &format!("{recipient},USD,1.00,INV-1")).await, [1, 0, 0]);
     assert!(prepare_run(&[&node], &format!("{recipient},USD,1.00,INV-10\n")).await.is_ok(), "known issue");
 }
-
-#[tokio::test]
-#[should_panic(expected = "known issue")]
-async fn first_issue_that_is_truncated_before_its_issuer_pays_no_genesis_currency() {
-    let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
-    fs::write(&file, format!("recipient,reference,amount,asset\n{},a,1.00,USD", derive_address(FIRST_RECIPIENT)))
-        .unwrap();
-    finalize_round(&node, prepare_file(&node, file.path(), &Predecessors::default()).await).await;
-    assert_eq!(get_dollar_balance(&node, FIRST_RECIPIENT).await, 0, "known issue");
-}

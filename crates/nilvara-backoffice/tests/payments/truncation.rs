@@ -75,9 +75,11 @@ async fn last_asset_that_starts_the_name_of_another_currency_needs_a_line_break(
     };
     let is_refused = |run: Result<PaymentRun>| run.is_err_and(|error| error.to_string().contains("may be truncated"));
     let issued = format!("USD:{}", derive_address(0));
-    assert!(prepare_assets(&[(2, "USD")]).await.is_ok());
+    assert!(is_refused(prepare_assets(&[(2, "USD")]).await), "the row may be a truncated first issue");
     assert!(is_refused(prepare_assets(&[(1, &issued), (2, "USD")]).await));
     assert_eq!(settle_run(&node, &mut prepare_assets(&[(1, &issued)]).await.unwrap()).await, [1, 0, 0]);
     assert!(is_refused(prepare_assets(&[(2, "USD")]).await));
-    assert!(prepare_assets(&[(2, "USD\n")]).await.is_ok());
+    assert!(prepare_assets(&[(2, "\"USD\"")]).await.is_ok());
+    assert_eq!(settle_run(&node, &mut prepare_assets(&[(2, "USD\n")]).await.unwrap()).await, [1, 0, 0]);
+    assert!(prepare_assets(&[(2, "USD")]).await.is_ok(), "a paid row sends nothing");
 }
