@@ -1,4 +1,4 @@
-# A plain call and a retry both reported one payment
+# A plain call and a retry both reported one payment (partly open)
 
 Suspected by an independent, model-run test of the payment journal.
 
@@ -19,3 +19,19 @@ It is now named after the transaction, and removed with its entry, unless a retr
 **Cost.** One more listing of the journal per payment.
 After the report, the first caller's retry can again join a third identical call, as under `c5a38ba`. That needs a second payment without the key or other
 reference that the manual requires beside an abandoned one.
+
+**Remains.** A retry that begins after the resumed payment is reported joins a third identical call that runs.
+`late_retry_of_a_payment_that_a_plain_call_has_reported_does_not_join_a_third_call` is expected to fail.
+
+## Failed attempts
+
+Two executions give the journal the same four calls: one times out, a plain call resumes and reports it, another plain call runs, and a retry begins.
+
+| Execution | The second call is | The retry belongs to | Joining is |
+|---|---|---|---|
+| As the manual prescribes | The first caller's repetition | The running call | Right |
+| The open bug | A second payment without a key or another reference | The first call | Wrong |
+
+The only answer that is safe in both is exit code 4, and the record for it can never be removed, because the retry can be arbitrarily late.
+The first fix did that, and caused the regression above: on real processes, a program that followed the manual made two of three payments, and each
+further retry failed. Only the caller can distinguish the executions, with an idempotency key.

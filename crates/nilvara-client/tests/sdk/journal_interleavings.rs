@@ -244,3 +244,19 @@ async fn payment_that_a_plain_call_has_resumed_and_reported_does_not_make_a_late
     sign_payment(&mut running).await;
     assert!(begin_call(Deduplication::Retry).is_resumed());
 }
+
+/// The journal receives the same calls as in the previous test, but from three callers.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn late_retry_of_a_payment_that_a_plain_call_has_reported_does_not_join_a_third_call() {
+    let node = TestNode::start();
+    let wallet = open_wallet(&create_client(&[&node])).await;
+    let begin_call = |deduplication| wallet.begin_payment(create_transfer(1, 5), deduplication);
+    sign_payment(&mut begin_call(Deduplication::Journal).unwrap()).await;
+    report_payment(begin_call(Deduplication::Journal).unwrap()).await;
+    let mut third_call = begin_call(Deduplication::Journal).unwrap();
+    let third_id = sign_payment(&mut third_call).await;
+    if let Ok(first_callers_retry) = begin_call(Deduplication::Retry) {
+        assert_ne!(report_payment(first_callers_retry).await, third_id, "known issue");
+    }
+}
