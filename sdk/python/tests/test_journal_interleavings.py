@@ -1,7 +1,7 @@
 """Identical calls without a key that time out, are killed and are retried beside each other."""
 
 import random
-from contextlib import ExitStack
+from contextlib import AbstractContextManager, ExitStack
 from pathlib import Path
 
 import pytest
@@ -9,6 +9,7 @@ import pytest
 from devnet import Devnet, create_address, run_command
 from nilvara import AmbiguousRetryError, Client, Transfer, UnresolvedError, Wallet
 from nilvara._attempt import PaymentTerms
+from nilvara._journal import PaymentJournal
 
 
 class JournalCall:
@@ -145,3 +146,19 @@ def test_failed_retry_keeps_only_the_entry_of_an_identical_call(
     run_command("transfer", *terms, "--retry", "--devnet", tmp_path / "missing", expected_exit_code=3)
     running.report_payment()
     assert running.entry.path.exists() == is_identical
+
+
+def test_cancellation_does_not_create_an_entry_that_its_call_has_removed(
+    devnet: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    wallet = Wallet(Client(devnet.urls[0]), devnet.keys[1], state_directory=tmp_path)
+    call = JournalCall(wallet, Transfer(create_address(), "USD", 5))
+    transaction_id, journal = call.sign_payment(), PaymentJournal(tmp_path, wallet._genesis)
+
+    def lock_directory_after_report() -> AbstractContextManager[None]:
+        call.report_payment()
+        return wallet._journal._lock_directory()
+
+    monkeypatch.setattr(journal, "_lock_directory", lock_directory_after_report)
+    journal.mark_settled_entry(transaction_id)
+    assert not list(tmp_path.glob("payments-v1/*.json"))
