@@ -122,6 +122,8 @@ impl AdmissionError {
 /// What the state says about the sender of a transaction.
 #[derive(Clone, Copy, Default)]
 pub struct SenderState {
+    /// No block can contain a transaction of a sender without an account, even with a fee of 0.
+    pub has_account: bool,
     /// The next sequence of the transaction's lane in the final state.
     pub next_sequence: u64,
     /// Whether no block can open that lane.
@@ -144,6 +146,7 @@ impl SenderState {
         let lane = CellKey { account, field: Field::Sequence(body.lane) };
         let next_sequence = tables.get_final_cell_value(lane);
         Self {
+            has_account: true,
             next_sequence,
             is_lane_unavailable: next_sequence == 0
                 && InclusionPrice::new(genesis, tables, lane, 0).compute_required_balance(1, 0).is_none(),

@@ -124,7 +124,7 @@ impl Sender {
             return Err(AdmissionError::LaneCapacity(body.lane));
         }
         let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(body.fee));
-        if fees > u128::from(balance) || balance == 0 {
+        if fees > u128::from(balance) || !state.has_account {
             return Err(AdmissionError::CannotPayFee { balance, required: fees });
         }
         let Some(price) = state.inclusion_price else { return Ok(()) };

@@ -342,3 +342,19 @@ fn transactions_behind_a_gap_do_not_keep_a_newer_one_from_being_gossiped_again()
     assert!(transactions.iter().all(|transaction| chain.admit_one(transaction).is_ok()));
     assert_eq!(chain.ledger.list_local_waiting(SECOND, 2), [create_noop(1, 0), create_noop(0, 1)]);
 }
+
+#[test]
+fn network_without_fees_admits_every_existing_account() {
+    let mut setup = Setup::new(&[(0, USD, 100), (1, USD, 100)]);
+    setup.genesis.operation_fee = 0;
+    let mut chain = setup.create_chain();
+    let transactions = [0, 5].map(|sender| {
+        edit_transaction(create_transaction(sender, 0, 0, &[create_transfer(1, USD, 1)]), |body| body.fee = 0)
+    });
+    assert_eq!(chain.ledger.reader().precheck_transactions(&transactions)[0], Ok(Admitted));
+    assert_eq!(chain.admit_one(&transactions[0]), Ok(Admitted));
+    assert_eq!(chain.admit_one(&transactions[1]), Err(AdmissionError::CannotPayFee { balance: 0, required: 0 }));
+    let executed = chain.append_final(&[], WHOLE_MEMPOOL);
+    assert_eq!(*executed.transactions, transactions[..1]);
+    assert!(executed.rejections.0.is_empty());
+}
