@@ -71,7 +71,8 @@ pub enum Error {
     #[error(
         "no new payment was made: this retry can repeat either the call that has signed transaction {0}, or another \
          identical call. Once all of them have ended, compare the account's history with the intended payments, and \
-         send a missing one as a new payment"
+         send a missing one as a new payment. A killed SDK process counts as such a call until you delete its file \
+         `returned-*` below the state directory"
     )]
     AmbiguousRetry(TransactionId),
     #[error("a running call with this recipient, asset and reference is about to sign; wait for its result")]

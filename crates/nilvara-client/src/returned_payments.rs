@@ -13,6 +13,8 @@ use std::{
 use crate::journal_markers::list_paths;
 
 const DIRECTORY_NAME: &str = "returned-v1";
+/// With this prefix and without an extension, no release takes a record for a journal entry.
+const RECORD_PREFIX: &str = "returned-";
 
 struct Record {
     path: PathBuf,
@@ -32,10 +34,14 @@ thread_local! {
 /// Moves the unlocked entry `name` out of the journal, and makes it this thread's record. Needs the journal's lock.
 pub(crate) fn retain_record(journal_directory: &Path, name: &str) -> io::Result<()> {
     let (directory, entry_path) = (journal_directory.with_file_name(DIRECTORY_NAME), journal_directory.join(name));
-    let (path, file) = (directory.join(name), File::options().write(true).open(&entry_path)?);
+    let record_name = format!("{RECORD_PREFIX}{}", name.trim_end_matches(".json"));
+    let (mut path, file) = (directory.join(&record_name), File::options().write(true).open(&entry_path)?);
     file.lock()?;
-    fs::create_dir_all(directory)?;
-    fs::rename(entry_path, &path)?;
+    if fs::create_dir_all(directory).and_then(|()| fs::rename(&entry_path, &path)).is_err() {
+        // Only the journal's directory is known to be writable.
+        path = journal_directory.join(record_name);
+        fs::rename(entry_path, &path)?;
+    }
     let _ = LAST_RECORD.try_with(|record| record.set(Some(Record { path, _locked_file: file })));
     Ok(())
 }
@@ -51,10 +57,12 @@ pub(crate) fn visit_abandoned_records(
     mut visit_file: impl FnMut(File) -> io::Result<()>,
 ) -> io::Result<()> {
     let directory = journal_directory.with_file_name(DIRECTORY_NAME);
-    if !directory.try_exists()? {
-        return Ok(());
+    let prefix = format!("{RECORD_PREFIX}{prefix}");
+    let mut paths = list_paths(journal_directory, &prefix, &[""])?;
+    if directory.is_dir() {
+        paths.extend(list_paths(&directory, &prefix, &[""])?);
     }
-    for path in list_paths(&directory, prefix, &[".json"])? {
+    for path in paths {
         let file = match File::options().read(true).write(true).open(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
             result => result?,

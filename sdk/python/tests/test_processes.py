@@ -4,6 +4,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -22,6 +23,15 @@ if os.fork():
     os.wait()
 response = client.pool.nodes[0]._send_request("status", None)
 print(response.connection.sock.getsockname()[1])
+"""
+PROCESS_SCRIPT = """
+import multiprocessing, sys
+from nilvara import Client, SecretKey, Transfer, Wallet
+def send_payment(lane):
+    wallet = Wallet(Client(sys.argv[1]), SecretKey.from_file(sys.argv[2]), lane)
+    wallet.send_transfer(Transfer(sys.argv[3], "USD", 1))
+send_payment(160)
+multiprocessing.get_context("fork").Process(target=send_payment, args=[161]).start()
 """
 WORKER_SCRIPT = """
 import sys, threading
@@ -87,3 +97,11 @@ def test_calls_wait_together_and_sign_nothing_after_their_timeout(
     for call in calls:
         with pytest.raises(RequestError, match="timeout has passed"):
             call.result()
+
+
+def test_worker_process_exits_without_a_record_or_a_traceback(devnet: Devnet, tmp_path: Path) -> None:
+    arguments = [devnet.urls[0], devnet.key_files[1], recipient := create_address()]
+    command = [sys.executable, "-W", "ignore::DeprecationWarning", "-c", PROCESS_SCRIPT, *arguments]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert (result.stderr, list(tmp_path.glob("returned-v1/*"))) == ("", [])
+    assert Client(devnet.urls[0]).get_balances(recipient)["USD"] == 2

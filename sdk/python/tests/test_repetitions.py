@@ -395,7 +395,12 @@ def test_keyed_call_that_waits_behind_a_cancellation_signs_nothing(
 
 
 @pytest.mark.parametrize("is_killed", [False, True])
-def test_call_that_ends_after_removing_its_entry_pays_once(devnet: Devnet, client: Client, is_killed: bool) -> None:
+@pytest.mark.parametrize("is_record_directory_writable", [False, True])
+def test_call_that_ends_after_removing_its_entry_pays_once(
+    devnet: Devnet, client: Client, tmp_path: Path, is_killed: bool, is_record_directory_writable: bool
+) -> None:
+    if not is_record_directory_writable:
+        (tmp_path / "returned-v1").touch()
     transfer, remove_call_files = Transfer(create_address(), "USD", 1), _journal._remove_call_files
 
     def end_call(path: Path) -> None:

@@ -196,13 +196,26 @@ async fn guard_conflict_is_the_outcome_if_a_full_ledger_has_no_lane_for_another_
 
 #[tokio::test]
 async fn retry_pays_nothing_for_a_process_that_was_killed_as_its_call_returned() {
+    check_retry_after_kill(true).await;
+}
+
+#[tokio::test]
+async fn payment_needs_no_writable_directory_beside_the_journal() {
+    check_retry_after_kill(false).await;
+}
+
+async fn check_retry_after_kill(is_record_directory_writable: bool) {
     let (node, transfer) = (TestNode::start(), create_transfer(1, 5));
     let client = create_client(&[&node]);
     let wallet = open_wallet(&client).await;
+    let record_directory = wallet.state_directory.path().join("returned-v1");
+    if !is_record_directory_writable {
+        std::fs::write(&record_directory, "").unwrap();
+    }
     let id = node.finalize_until(wallet.send_transfer(transfer.clone(), WAIT)).await.unwrap().id;
     let restarted = open_wallet(&client).await;
     // A killed process leaves its files without their locks.
-    for directory in wallet.state_directory.path().read_dir().unwrap().flatten() {
+    for directory in wallet.state_directory.path().read_dir().unwrap().flatten().filter(|entry| entry.path().is_dir()) {
         let copy = restarted.state_directory.path().join(directory.file_name());
         std::fs::create_dir_all(&copy).unwrap();
         for file in directory.path().read_dir().unwrap().flatten() {
@@ -214,5 +227,7 @@ async fn retry_pays_nothing_for_a_process_that_was_killed_as_its_call_returned()
     node.finalize_until(restarted.send_transfer(transfer.clone(), WAIT)).await.unwrap();
     assert!(restarted.begin_payment(create_transfer(1, 6), Deduplication::Retry).is_ok());
     assert!(!wallet.begin_payment(transfer, Deduplication::Retry).unwrap().is_resumed());
-    assert_eq!(wallet.state_directory.path().join("returned-v1").read_dir().unwrap().count(), 0);
+    if is_record_directory_writable {
+        assert_eq!(record_directory.read_dir().unwrap().count(), 0);
+    }
 }

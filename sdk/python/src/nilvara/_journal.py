@@ -24,7 +24,7 @@ from ._attempt import PaymentTerms, decode_attempt
 from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, format_json, parse_versioned_json
 from ._fork import register_fork_handler
 from ._journal_markers import Markers
-from ._returned_payments import release_record, retain_record
+from ._returned_payments import list_records, release_record, retain_record
 from .errors import AmbiguousRetryError, InvalidInputError, NilvaraError, UnresolvedError
 from .genesis import Currency, Genesis
 from .transaction import Transaction
@@ -36,7 +36,6 @@ else:
 
 LOCK_POLL_INTERVAL = 0.01
 ISSUER_SUFFIX_LENGTH = 16
-RETURNED_DIRECTORY_NAME = "returned-v1"
 
 
 @contextmanager
@@ -184,7 +183,6 @@ class PaymentJournal:
         state_home = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
         state_directory = state_directory or os.environ.get("NILVARA_STATE_DIRECTORY") or Path(state_home, "nilvara")
         self._directory, self._genesis = Path(state_directory, "payments-v1").absolute(), genesis
-        self._returned_directory = self._directory.with_name(RETURNED_DIRECTORY_NAME)
 
     def has_foreign_entry(self, sender_key: bytes, terms: PaymentTerms, is_retry: bool) -> bool:
         """Returns whether a payment with this recipient and reference is unresolved on another network."""
@@ -251,9 +249,7 @@ class PaymentJournal:
                 entry.is_removed = not markers.is_reported()
                 if entry.transaction:
                     self._remove_second_call(entry.transaction)
-                    self._returned_directory.mkdir(exist_ok=True)
-                    path = entry.path.replace(self._returned_directory / entry.path.name)
-                    _try_lock(retain_record(path), is_blocking=False)
+                    _try_lock(retain_record(entry.path), is_blocking=False)
                 _remove_call_files(entry.path)
             elif entry.transaction:
                 markers.mark_reported()
@@ -364,7 +360,7 @@ class PaymentJournal:
 
     def _check_returned_payments(self, prefix: str, sender_key: bytes, terms: PaymentTerms) -> None:
         """Raises `AmbiguousRetryError` if a killed process has left the record of an identical payment."""
-        for path in self._returned_directory.glob(f"{prefix}*.json"):
+        for path in list_records(self._directory, prefix):
             with suppress(FileNotFoundError), path.open("r+b") as file:
                 register_fork_handler(file, lambda inherited: inherited.close())
                 # The owner removes a record before it releases the lock.

@@ -66,7 +66,8 @@ class AmbiguousRetryError(NilvaraError):
         super().__init__(
             "no new payment was made: this retry can repeat either the call that has signed transaction "
             f"{transaction_id}, or another identical call. Once all of them have ended, compare the account's history "
-            "with the intended payments, and send a missing one as a new payment"
+            "with the intended payments, and send a missing one as a new payment. A killed SDK process counts as such "
+            "a call until you delete its file `returned-*` below the state directory"
         )
 
 
