@@ -10,9 +10,13 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 
 **Test.** `row_without_its_equals_sign_excludes_the_open_row_of_the_previous_release`.
 
-**Cost.** Concurrent runs of files with quoted references need more rounds and fees, as with references that are not ASCII. That is why not every row takes the lock.
+**Regression.** Exporters quote every cell. In an independent, model-run test on real nodes, 24 such files of 200 rows lost over 16,500 fees to each other, and up to 50 rows
+stayed rejected. The lock is now exclusive only if no exporter explains the quotation marks, or for a number that a spreadsheet would rewrite:
+`unrelated_rows_that_an_exporter_has_quoted_do_not_reject_each_other`.
 
-**Remains.** As under `c5a38ba`, a cell that has also lost its quotation marks does not exclude that open row, and `00123` does not exclude an open transfer
+**Cost.** Concurrent runs of files with such references, as with quoted, zero-padded numbers, need more rounds and fees, as with references that are not ASCII. That is why not every row takes the lock.
+
+**Remains.** As under `c5a38ba`, a cell that has also lost its quotation marks, or whose marks an exporter explains, does not exclude that open row, and `00123` does not exclude an open transfer
 of that release with `="00123"`.
 That needs a third lock, and `bug-clients-quoted-row-pays-beside-previous-release.md` has the failed attempts with two.
 `row_without_its_equals_sign_excludes_an_open_transfer_of_the_previous_release` is expected to fail.

@@ -9,8 +9,8 @@ use std::{
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
-use nilvara_api::Reason;
-use nilvara_client::{IdempotencyKey, PaymentKey};
+use nilvara_api::{Reason, is_number};
+use nilvara_client::{IdempotencyKey, PaymentKey, SPREADSHEET_DIGIT_COUNT};
 use nilvara_config::{TableFormat, TableRow, TextEncoding, parse_written_amount};
 use nilvara_types::{Amount, Asset, Genesis, PublicKey, TransactionFormatError, TransactionId, Transfer};
 use serde::Serialize;
@@ -75,7 +75,7 @@ pub struct Payment {
     pub(crate) is_unterminated: bool,
     /// The same for its asset.
     pub(crate) has_unterminated_asset: bool,
-    /// Whether the reference's cell has quotation marks, as after the edit of a refused `="00123"`.
+    /// See [`may_have_edited_reference`].
     pub(crate) has_quoted_reference: bool,
 }
 
@@ -203,7 +203,7 @@ impl PaymentFile {
             nonce,
             is_unterminated,
             has_unterminated_asset: row.may_be_truncated("asset"),
-            has_quoted_reference: row.is_quoted("reference"),
+            has_quoted_reference: may_have_edited_reference(row),
         });
         Ok(())
     }
@@ -260,6 +260,14 @@ impl PaymentFile {
 fn is_joined_row_a_payment(row: &TableRow, genesis: &Genesis) -> bool {
     (row.is_joined_cell_ignored() || !row.get_joined_text("reference").is_empty())
         && row.has_joined_amount("recipient", genesis)
+}
+
+/// Returns whether the reference's quotation marks may remain from the edit of a refused `="00123"`: a spreadsheet would
+/// rewrite the number, or no exporter explains them. An exporter quotes all text, or cells with a delimiter.
+fn may_have_edited_reference(row: &TableRow) -> bool {
+    let text = row.get_text("reference");
+    let needs_formula = is_number(text) && (text.starts_with('0') || text.len() > SPREADSHEET_DIGIT_COUNT);
+    row.is_quoted("reference") && (needs_formula || !(row.is_quoted("recipient") || text.contains([',', ';'])))
 }
 
 fn describe_truncation(row: &TableRow, column: &str) -> String {

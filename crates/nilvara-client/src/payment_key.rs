@@ -12,7 +12,7 @@ use unicode_normalization::UnicodeNormalization;
 use crate::{BULK_LANE_COUNT, FIRST_BULK_LANE};
 
 /// A spreadsheet replaces the later digits of a number with zeros.
-const SPREADSHEET_DIGIT_COUNT: usize = 15;
+pub const SPREADSHEET_DIGIT_COUNT: usize = 15;
 /// The widest zero padding that [`PaymentKey::list_legacy_lanes`] covers.
 const MAX_PADDED_DIGIT_COUNT: usize = 20;
 const MAX_KEY_LENGTH: usize = 255;

@@ -15,7 +15,7 @@ async fn finalize_round(node: &TestNode, run: Result<PaymentRun>) {
     }
 }
 
-async fn get_dollar_balance(node: &TestNode, index: u64) -> u64 {
+pub async fn get_dollar_balance(node: &TestNode, index: u64) -> u64 {
     let account = create_client(&[node]).get_account(&derive_address(index)).await.unwrap();
     account.balances.get("USD").copied().unwrap_or_default()
 }

@@ -191,3 +191,15 @@ async fn row_without_its_equals_sign_excludes_an_open_transfer_of_the_previous_r
     let signed = body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
     assert!(!node.finalize_transactions(&[signed]).rejections.0.is_empty(), "known issue");
 }
+
+#[tokio::test]
+async fn unrelated_rows_that_an_exporter_has_quoted_do_not_reject_each_other() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    let mut transactions = Vec::new();
+    for (quote, reference) in [("\"", "INV-1"), ("\"", "123"), ("", "Smith, J."), ("\"", "INV-2")] {
+        let row = format!("{quote}{recipient}{quote},USD,1.00,\"{reference}\"\n");
+        transactions.extend(prepare_run(&[&node], &row).await.unwrap().sign_round().await.unwrap().0);
+    }
+    node.finalize_transactions(&transactions);
+    assert_eq!(known_issues::get_dollar_balance(&node, FIRST_RECIPIENT).await, 400);
+}
