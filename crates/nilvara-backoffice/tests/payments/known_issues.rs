@@ -46,3 +46,11 @@ async fn complete_file_without_a_last_line_break_does_not_block_a_longer_referen
     assert_eq!(pay_rows(&node, &format!("{recipient},USD,1.00,INV-1")).await, [1, 0, 0]);
     assert!(prepare_run(&[&node], &format!("{recipient},USD,1.00,INV-10\n")).await.is_ok(), "known issue");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn complete_file_without_a_last_line_break_does_not_block_a_number_of_the_same_width() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+    assert_eq!(pay_rows(&node, &format!("{recipient},USD,1.00,00012")).await, [1, 0, 0]);
+    assert!(prepare_run(&[&node], &format!("{recipient},USD,1.00,00125\n")).await.is_ok(), "known issue");
+}
