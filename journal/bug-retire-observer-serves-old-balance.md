@@ -6,7 +6,7 @@ Found on real processes by an independent, model-run test of the fixes to retire
 
 **Cause.** Only start-up, `retire` and `create` raised `last-block`.
 
-**Fix.** Each commit raises it before the node reports a higher block. It also binds a key that retired under `9b2e6f3`.
+**Fix.** Each commit raises it before the node reports a higher block. It also binds a key that retired under `9b2e6f3`, [unless its directory is a copy](bug-retire-copied-9b2e6f3-directory-serves-old-balance.md).
 
 **Test.** `a_block_that_a_retired_node_reports_raises_the_retirement_height_of_every_directory`.
 

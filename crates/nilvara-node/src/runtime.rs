@@ -8,7 +8,7 @@ use nilvara_config::{NodeConfig, read_genesis, read_key_file};
 use nilvara_consensus::{Conflict, EngineOptions, EngineSetup, Input};
 use nilvara_core::sync::{SyncInput, SyncSetup, Synchronizer};
 use nilvara_network::{ActionHook, Event, NetworkSetup};
-use nilvara_storage::{Recovered, StoreOptions, get_address_path};
+use nilvara_storage::{Recovered, Store, StoreOptions, get_address_path};
 use nilvara_types::{Genesis, SecretKey};
 use tokio::{
     net::TcpListener,
@@ -31,7 +31,7 @@ use crate::{
     successor::wait_for_restart,
     sync_server::{RequestQueue, serve_requests},
     sync_worker::SyncWorker,
-    upgrade::{LegacyRecord, UpgradeWorker, open_store},
+    upgrade::{UpgradeWorker, open_store},
     verifier::{Submission, Submitter, run_verifier},
 };
 
@@ -125,6 +125,11 @@ fn build_engine_setup(
     }
 }
 
+/// Returns whether the key has retired, and `recovered` is known to have every block that its node has reported final.
+pub(crate) fn has_retired_log(store: &Store, recovered: &Recovered) -> bool {
+    store.get_retirement_height().is_some_and(|height| height <= recovered.final_block.0)
+}
+
 /// Runs a node until SIGTERM, SIGINT or a failed write. The process must exit afterwards, which ends the threads that
 /// hold no durable state.
 pub fn run_node(
@@ -139,9 +144,7 @@ pub fn run_node(
     let store_options = build_store_options(&config, previous_key.as_ref());
     let min_free_bytes = store_options.min_free_bytes;
     let (store, recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
-    let has_legacy_retirement = LegacyRecord::from_recovered(&recovered)?.is_some_and(|record| record.is_retired());
-    let has_retired_log =
-        store.get_retirement_height().map_or(has_legacy_retirement, |height| height <= recovered.final_block.0);
+    let has_retired_log = has_retired_log(&store, &recovered);
     if let Some(inferred) = store.get_inferred_retirement() {
         tracing::warn!(
             "the key counts as retired, because {} records that it has run on a newer successor with this network's name; \

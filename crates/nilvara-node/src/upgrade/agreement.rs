@@ -241,13 +241,27 @@ impl Agreement {
         })
     }
 
+    /// Returns whether no quorum can form without the signers that have reported.
+    fn requires_copies(&self) -> bool {
+        let other_signers = self.list_unreported_signers(u64::MAX, Duration::ZERO);
+        let other_weight = other_signers.map(|signer| u128::from(signer.weight)).sum();
+        !is_quorum(other_weight, self.checkpoint.table.compute_total_weight())
+    }
+
+    /// Returns the signers without a report since `start_time`, except those that take part and need not report.
+    pub fn list_missing_signers(&self, start_time: Duration) -> impl Iterator<Item = &Signer> {
+        let requires_copies = self.requires_copies();
+        self.list_unreported_signers(u64::MAX, start_time).filter(move |signer| {
+            requires_copies
+                || self.checkpoint.table.find_index(&signer.key).and_then(|index| self.find_round(index)).is_none()
+        })
+    }
+
     /// Signs a report per [`REPORT_INTERVAL`] until the decision. A trusted disk reports only once no quorum can form without
     /// copies.
     pub fn sign_report(&mut self, keyring: &dyn Keyring, base: Base, is_copy: bool, wall_time: Duration) {
         let Some(index) = self.checkpoint.table.find_index(&keyring.public_key()) else { return };
-        let other_signers = self.list_unreported_signers(u64::MAX, Duration::ZERO);
-        let other_weight = other_signers.map(|signer| u128::from(signer.weight)).sum();
-        let is_needed = is_copy || !is_quorum(other_weight, self.checkpoint.table.compute_total_weight());
+        let is_needed = is_copy || self.requires_copies();
         let report = Ballot { step: Step::Report, round: to_report_round(wall_time), base };
         if is_needed && self.find_decision().is_none() && self.is_newer(report, self.find_ballot(index, Step::Report)) {
             self.sign_ballot(keyring, index, report);

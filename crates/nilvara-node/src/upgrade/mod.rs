@@ -195,7 +195,7 @@ impl UpgradeWorker {
         let weight_share = agreement.compute_participating_share();
         tracing::warn!(weight_share, "the upgrade waits for signers with over two thirds of the weight");
         if self.legacy_record.is_some() && !self.is_disk_trusted {
-            let signers = agreement.list_unreported_signers(u64::MAX, self.start_time).take(MAX_LOGGED_SIGNERS);
+            let signers = agreement.list_missing_signers(self.start_time).take(MAX_LOGGED_SIGNERS);
             tracing::warn!(
                 missing_signers = ?Vec::from_iter(signers.map(|signer| signer.key.to_string())),
                 "data_directory is a copy or a restored backup, so it counts only once every signer waits for the upgrade; \

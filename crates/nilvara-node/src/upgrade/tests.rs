@@ -230,3 +230,33 @@ fn reports_that_are_replayed_to_a_backup_soon_after_the_decision_do_not_count() 
     let unreported_count = backup.list_unreported_signers(base.height, Duration::from_secs(1_030)).count();
     assert_ne!(unreported_count, 0);
 }
+
+#[test]
+fn a_copy_with_a_retirement_of_9b2e6f3_may_lack_reported_blocks() {
+    let directory = extract_archive("9b2e6f3-boundary");
+    let config = nilvara_config::NodeConfig::read(&directory.path().join("devnet/nodes/0/node.toml")).unwrap();
+    let genesis = nilvara_config::read_genesis(&config.genesis_file).unwrap();
+    let key = nilvara_config::read_key_file(&config.key_file).unwrap().public_key();
+    let (mut store, mut recovered) = open_store(&config, &genesis, &key, Default::default()).unwrap();
+    recovered.legacy_signing_state =
+        Some(encode(&(1_u8, 0_u64, u64::MAX, (0_u64, Hash::ZERO), 0_u64, 0_u64, None::<Certificate>)));
+    store.retire_key().unwrap();
+    assert!(!crate::runtime::has_retired_log(&store, &recovered));
+    store.record_last_block().unwrap();
+    assert!(crate::runtime::has_retired_log(&store, &recovered));
+}
+
+#[test]
+fn a_signer_that_proposes_is_missing_only_if_its_report_is_required() {
+    for (copy_count, expected_indexes) in [(1, [2]), (3, [3])] {
+        let (checkpoint, mut node) = (create_checkpoint(), create_agreement(Ballots::default()));
+        for index in [1, 3] {
+            node.sign_ballots(Duration::ZERO, &get_keyring(&checkpoint, index), Some(create_base(1)));
+        }
+        for index in 0..copy_count {
+            node.sign_report(&get_keyring(&checkpoint, index), create_base(1), true, Duration::ZERO);
+        }
+        let missing_keys = Vec::from_iter(node.list_missing_signers(Duration::ZERO).map(|signer| signer.key));
+        assert_eq!(missing_keys, expected_indexes.map(|index| checkpoint.table.signers[index].key));
+    }
+}
