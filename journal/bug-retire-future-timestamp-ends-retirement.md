@@ -13,6 +13,7 @@ not be over ten minutes ahead of the local clock. On an untrusted disk it must a
 **Test.** `a_block_of_miners_whose_clocks_were_ahead_ends_no_retirement`.
 
 **Cost.** A key that wrongly counts as retired waits longer if a miner's clock is behind. On an untrusted disk it waits until the network commits without it.
+Both [can stop finality](bug-retire-rehearsed-key-retired-again.md).
 
 **Limit.** This remains evidence from clocks. It is wrong if every miner of those votes was ahead by more than the time until the founding, and the disk is trusted or starts within
 ten minutes of their false time. Opening the retired directory once with this release replaces the inference with a record.

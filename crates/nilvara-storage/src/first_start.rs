@@ -19,6 +19,7 @@ use crate::{
     },
     error::PathContext,
     identity::{FileIdentity, erase_marker},
+    lineage::to_unix_ms,
     log::inspect_log,
     record::read_value_file,
 };
@@ -144,8 +145,13 @@ pub fn find_newer_original<'a>(
     key: &PublicKey,
     use_time: Option<SystemTime>,
 ) -> Option<PathBuf> {
+    // Any key's signature changes `identity/`, but only one of `key` renames its file, which sets that file's ctime.
+    let min_change_ns = i128::from(use_time.map_or(0, to_unix_ms)) * 1_000_000;
+    let is_unchanged = |path: &PathBuf| read_last_change(path).is_ok_and(|change| change.timestamp_ns < min_change_ns);
     let is_newer = |path: &Path| -> Result<bool> {
-        if !has_previous_format(path) || list_files(&path.join(IDENTITY_DIRECTORY), &key.to_string())?.is_empty() {
+        if !has_previous_format(path)
+            || list_files(&path.join(IDENTITY_DIRECTORY), &key.to_string())?.iter().all(is_unchanged)
+        {
             return Ok(false);
         }
         let (state, timestamp_ms) = inspect_log(&path.join(LOG_DIRECTORY), genesis)?;
@@ -168,9 +174,7 @@ mod tests {
     use nilvara_types::*;
 
     use super::*;
-    use crate::{
-        Recovered, Store, StoreOptions, identity::KeyState, lineage::to_unix_ms, log::Log, record::RecordKind,
-    };
+    use crate::{Recovered, Store, StoreOptions, identity::KeyState, log::Log, record::RecordKind};
 
     const KEYS: [PublicKey; 2] = [PublicKey([1; 32]), PublicKey([2; 32])];
 
@@ -468,6 +472,54 @@ mod tests {
         fs::rename(root.join("data"), root.join("data.old")).unwrap();
         fs::rename(root.join("trial"), root.join("data")).unwrap();
         assert!(!open_network(root, "data", &genesis, &KEYS[0]).1.is_disk_trusted);
+    }
+
+    #[test]
+    fn a_disk_stays_trusted_beside_a_copy_with_which_only_another_key_has_signed() {
+        let (directory, use_time) = (tempfile::tempdir().unwrap(), SystemTime::now() + Duration::from_secs(3_600));
+        let signing_time = use_time + Duration::from_secs(10);
+        let (root, genesis) =
+            (directory.path(), Genesis { timestamp_ms: to_unix_ms(signing_time), ..create_genesis() });
+        create_original(&root.join("data"), &genesis, &KEYS[..1]);
+        create_original(&root.join("copy"), &genesis, &KEYS);
+        assert!(open_network(root, "data", &genesis, &KEYS[0]).1.is_disk_trusted);
+        let marker_path = &list_files(&get_marker_directory(root, &genesis), "marker").unwrap()[0];
+        File::open(marker_path).unwrap().set_modified(use_time).unwrap();
+        File::open(root.join("copy/identity")).unwrap().set_modified(signing_time).unwrap();
+        assert!(open_network(root, "data", &genesis, &KEYS[0]).1.is_disk_trusted);
+    }
+
+    /// Records a successor of the block `[seed; 32]` for the first key.
+    fn record_founding(root: &Path, seed: u8, founding_time_ms: u64) {
+        let successor = Genesis { name: create_genesis().format_successor_name(&Hash([seed; 32])), ..create_genesis() };
+        let state = KeyState::open_unlocked(&root.join("keys"), &KEYS[0], successor.compute_network_id()).unwrap();
+        state.record_successor(&successor, false, &[founding_time_ms]).unwrap();
+    }
+
+    #[test]
+    fn a_refutation_holds_in_every_directory_but_for_no_other_successor() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
+        drop(commit_first_block(&root.join("data"), 30, 30));
+        record_founding(root, 1, 10);
+        record_founding(root, 2, 20);
+        for (name, expected) in [("empty", true), ("data", false), ("empty", false)] {
+            assert_eq!(open_store(root, name, None).unwrap().is_retired, expected, "{name}");
+        }
+        record_founding(root, 3, 15);
+        assert!(open_store(root, "empty", None).unwrap().is_retired);
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_block_since_the_founding_ends_a_retirement_even_if_one_clock_is_behind() {
+        let directory = tempfile::tempdir().unwrap();
+        let root = directory.path();
+        create_original(&root.join("data"), &create_genesis(), &KEYS[..1]);
+        record_founding(root, 1, 20);
+        drop(commit_first_block(&root.join("data"), 30, 10));
+        assert!(!open_store(root, "data", None).unwrap().is_retired, "known issue: the other clocks may be ahead");
     }
 
     #[test]

@@ -21,6 +21,7 @@ use crate::{
 const SUCCESSOR_FILE: &str = "successor";
 const LEGACY_USE_FILE: &str = "format-2";
 const PREDECESSOR_EXTENSION: &str = "predecessor";
+const REFUTATION_EXTENSION: &str = "refuted";
 /// Miners with a third of the hash rate have none of this many votes with a probability below 1e-11.
 const REFUTING_VOTE_COUNT: usize = 64;
 /// A vote within this distance of the local clock counts as current.
@@ -46,7 +47,7 @@ pub struct InferredRetirement {
 impl InferredRetirement {
     /// A successor extends every committed block of its predecessor. So it has not replaced a network that has committed a
     /// block after its founding. A block's timestamp follows the majority's clocks, so every recent vote must confirm that.
-    pub(crate) fn is_refuted_by(&self, history: &History) -> bool {
+    fn is_refuted_by(&self, history: &History) -> bool {
         let stored_height = history.view.read().get_stored_height();
         let read_block = |height| history.read_height(height, |entry, file| entry.block.read_block(file).map(Some));
         let heights = (1..=stored_height).rev().take(REFUTING_VOTE_COUNT);
@@ -204,17 +205,30 @@ impl KeyState {
         Ok(successor.map(|(path, record)| record.name.unwrap_or_else(|| path.display().to_string())))
     }
 
-    /// Returns the last founded of such networks that the timestamps confirm.
-    pub fn infer_retirement(&self, genesis: &Genesis, is_disk_trusted: bool) -> Result<Option<InferredRetirement>> {
+    /// Returns the last founded of such networks that the timestamps confirm, and that no log has refuted. Records those that
+    /// `history` refutes, because a backup cannot repeat the refutation while the network waits for this key.
+    pub(crate) fn infer_retirement(
+        &self,
+        genesis: &Genesis,
+        is_disk_trusted: bool,
+        history: &History,
+    ) -> Result<Option<InferredRetirement>> {
         let min_timestamp_ms = genesis.timestamp_ms.saturating_add(genesis.find_predecessor_hash().is_some().into());
-        Ok((self.list_successors(genesis)?.into_iter())
-            .filter(|(_, record)| record.timestamp_ms >= min_timestamp_ms)
-            .map(|(path, record)| InferredRetirement {
-                path,
-                is_disk_trusted,
-                founding_time_ms: record.founding_time_ms,
-            })
-            .max())
+        let mut last_founded = None;
+        for (path, record) in self.list_successors(genesis)? {
+            let directory_name = path.parent().and_then(Path::file_name).expect("the file is in a key's directory");
+            let refutation_path = self.directory.join(directory_name).with_extension(REFUTATION_EXTENSION);
+            if record.timestamp_ms < min_timestamp_ms || refutation_path.try_exists().with_path(&refutation_path)? {
+                continue;
+            }
+            let inferred = InferredRetirement { path, is_disk_trusted, founding_time_ms: record.founding_time_ms };
+            if inferred.is_refuted_by(history) {
+                write_value_file(&refutation_path, &true)?;
+            } else {
+                last_founded = last_founded.max(Some(inferred));
+            }
+        }
+        Ok(last_founded)
     }
 
     /// Omits a successor of the same base name only if both lineages are recorded, and have different first networks.

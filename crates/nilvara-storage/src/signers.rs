@@ -224,8 +224,7 @@ impl Signers {
         }
         for (_, state) in &signers.key_states {
             if !signers.is_retired && (!signers.is_trusted || state.has_legacy_use()?) {
-                let inferred = (state.infer_retirement(genesis, signers.is_trusted)?)
-                    .filter(|inferred| !inferred.is_refuted_by(history));
+                let inferred = state.infer_retirement(genesis, signers.is_trusted, history)?;
                 signers.inferred_retirement = signers.inferred_retirement.max(inferred);
             }
         }
