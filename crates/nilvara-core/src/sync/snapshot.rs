@@ -169,9 +169,13 @@ impl SnapshotSelection {
         let get_priority = |source: &Source| get_snapshot_priority(source, height);
         if let Candidate::Claimed = self.candidates[&height] {
             let item = Item::Proof { first_height: height, last_height: height };
-            let proof = ready!(downloader.poll_item(item, get_priority, |bytes, _| {
-                verify_proof(keyring, &self.build_checkpoint(epoch), height, bytes)
-            }));
+            // The epoch's keys may also have certified another boundary than the one to which the epoch proofs lead.
+            let proof = match self.epoch_proofs.get((epoch - self.first_checkpoint.epoch) as usize) {
+                Some(EpochProof { finality, .. }) if finality.headers[0].height == height => Some(finality.clone()),
+                _ => ready!(downloader.poll_item(item, get_priority, |bytes, _| {
+                    verify_proof(keyring, &self.build_checkpoint(epoch), height, bytes)
+                })),
+            };
             // No engine can start from the consensus state of an earlier version.
             let proof = proof.filter(|proof| proof.headers[0].version == BLOCK_VERSION);
             if self.newest.is_none() && proof.as_ref().is_some_and(|proof| proof.headers[0].chain_state_hash.is_some())

@@ -549,3 +549,19 @@ fn a_replay_towards_the_checkpoint_stores_no_certified_block_of_another_branch()
     assert!(has_served_headers.get());
     assert!(driver.history.blocks.iter().all(|(height, block)| *block == source.blocks[height]));
 }
+
+#[test]
+fn a_snapshot_of_another_branch_at_the_height_of_the_checkpoint_is_not_installed() {
+    let empty = TestHistory::new(4, 12, 3);
+    let [source, rival] = [None, Some(5)].map(|fork_height| empty.clone().with_blocks(14, fork_height));
+    let boundary = source.blocks[&12].block.hash();
+    let slow_peer: Peer = Box::new(|request| {
+        let is_late = matches!(request.item, Item::Proof { first_height: 12, last_height: 12 });
+        (if is_late { NEVER } else { 3 * ROUND_TRIP }, read_response(&source, request))
+    });
+    let peers = vec![create_honest_peer(&rival), slow_peer];
+    let mut driver = Driver::new(empty, peers, |setup| setup.required_boundary = Some(boundary));
+    assert!(driver.run_until(200, |driver| driver.history.get_stored_height() >= 12));
+    assert!(driver.history.snapshot == source.snapshot);
+    driver.reach_height(14, 400);
+}
