@@ -7,8 +7,8 @@ left the other two `syncing` as well. The manual promised recovery at 60%, and t
 
 **Cause.** Rule R2 needs reports above `1/3 + f`. `f` included any key with a third, even the restored node's own. The threshold also applied to trusted disks below two thirds.
 
-**Fix.** Only a reporter can hide a certificate, so the large key counts only if it reports, and not with `consensus.reference_hash_rate`, which states the attacker's rate.
-That drops a precaution against attackers above `α` for nodes with that setting; rule F1 keeps it. A trusted disk resumes at 60% whatever `f` is: the model check lets it resume without reports.
+**Fix.** Only a reporter can hide a certificate, so the large key counts only if it reports.
+Ignoring it under `consensus.reference_hash_rate` [allowed a fork](bug-consensus-configured-rate-lets-dominant-key-fork.md). A trusted disk resumes at 60% whatever `f` is: the model check lets it resume without reports.
 The node logs `required_share` with the remedy, and the manual has both.
 
 **Tests.** `a_restored_node_does_not_count_its_own_third_as_faulty_reports` and `reference_hash_rate_lets_a_restored_node_resume_after_a_departure`.

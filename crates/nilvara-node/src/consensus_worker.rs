@@ -361,8 +361,8 @@ impl ConsensusWorker {
                 required_share,
                 reported_weight_share = status.signing.reported_weight_share,
                 "the disk is untrusted, and lost work or a large key raises the weight that must report to it; start the \
-                 missing trusted nodes, or if miners have left for good and no miner above attacker_share of the remaining \
-                 rate is hostile, set consensus.reference_hash_rate to that rate"
+                 missing trusted nodes, or if miners have left for good, set consensus.reference_hash_rate to the \
+                 remaining rate; that setting does not lower the share that a key with a third requires"
             );
         }
         if self.context.consensus_status.read().signing.is_key_duplicated && !previous.signing.is_key_duplicated {

@@ -121,11 +121,9 @@ impl Consensus {
     }
 
     /// Returns the share of the weight that the reports to an untrusted disk must exceed. Only a reporter can hide a
-    /// certificate, and a configured reference hash rate states that no miner above `α` of it is the attacker.
+    /// certificate.
     fn get_required_report_share(&self) -> f64 {
-        let is_suspect = |key: &PublicKey| {
-            self.get_configured_hash_rate().is_none() && self.report_collector.has_report(key, self.get_position())
-        };
+        let is_suspect = |key: &PublicKey| self.report_collector.has_report(key, self.get_position());
         let suspects = self.table().signers.iter().filter(|signer| is_suspect(&signer.key));
         let largest_weight = suspects.map(|signer| signer.weight).max().unwrap_or(0);
         self.signer_bound().get_report_share(largest_weight as f64 / self.table().compute_total_weight() as f64)

@@ -7,8 +7,8 @@ use crate::{
     cluster::Cluster,
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
-        create_parameters, get_attacker_share, restore_node_after_departure, run_epochs, start_cluster,
-        start_small_cluster,
+        configure_rate_after_restore, create_parameters, get_attacker_share, restore_node_after_departure, run_epochs,
+        start_cluster, start_small_cluster,
     },
 };
 
@@ -109,4 +109,11 @@ fn epoch_proofs_show_an_outage_that_ends_before_each_boundary() {
         intersection_share > 1.0 / 3.0 + get_attacker_share(&cluster),
         "known issue: vote_work covers only the last heights"
     );
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_restored_node_resumes_beside_an_honest_key_with_a_third() {
+    let signing = configure_rate_after_restore(1).get_status(1).signing;
+    assert!(signing.is_signing, "known issue: the other reporters have under a third of the weight");
 }

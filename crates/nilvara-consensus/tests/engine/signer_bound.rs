@@ -320,19 +320,29 @@ fn a_restored_node_does_not_count_its_own_third_as_faulty_reports() {
     assert!(cluster.get_status(0).signing.is_disk_trusted && is_finalizing(&mut cluster, 0));
 }
 
+/// Restarts all nodes of [`restore_node_after_departure`] with their true hash rate configured. Node 0 has over a third.
+pub fn configure_rate_after_restore(restored_index: usize) -> Cluster {
+    let vote_counts = [17, 16, 16];
+    let mut cluster = restore_node_after_departure(vote_counts, restored_index);
+    let signing = cluster.get_status(restored_index).signing;
+    assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
+    cluster.options.reference_hash_rate = Some(49.0 * 8.0);
+    for (index, vote_count) in vote_counts.into_iter().enumerate() {
+        cluster.restart_node(index, None);
+        cluster.nodes[index].votes_per_step = vote_count;
+    }
+    cluster.run_seconds(30.0);
+    cluster
+}
+
 #[test]
 fn reference_hash_rate_lets_a_restored_node_resume_after_a_departure() {
-    let vote_counts = [17, 16, 16];
-    for restored_index in [0, 1] {
-        let mut cluster = restore_node_after_departure(vote_counts, restored_index);
-        let signing = cluster.get_status(restored_index).signing;
-        assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
-        cluster.options.reference_hash_rate = Some(49.0 * 8.0);
-        for (index, vote_count) in vote_counts.into_iter().enumerate() {
-            cluster.restart_node(index, None);
-            cluster.nodes[index].votes_per_step = vote_count;
-        }
-        cluster.run_seconds(30.0);
-        assert!(is_finalizing(&mut cluster, restored_index), "{:?}", cluster.get_status(restored_index));
-    }
+    let mut cluster = configure_rate_after_restore(0);
+    assert!(is_finalizing(&mut cluster, 0), "{:?}", cluster.get_status(0));
+}
+
+#[test]
+fn reference_hash_rate_does_not_exempt_a_reporting_key_with_a_third() {
+    let signing = configure_rate_after_restore(1).get_status(1).signing;
+    assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
 }
