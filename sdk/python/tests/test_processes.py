@@ -33,6 +33,20 @@ def send_payment(lane):
 send_payment(160)
 multiprocessing.get_context("fork").Process(target=send_payment, args=[161]).start()
 """
+UNJOINED_THREAD_SCRIPT = """
+import multiprocessing, os, signal, sys, threading
+from nilvara import Client, SecretKey, Transfer, Wallet
+has_paid = threading.Event()
+def send_payment():
+    Wallet(Client(sys.argv[1]), SecretKey.from_file(sys.argv[2]), 162).send_transfer(Transfer(sys.argv[3], "USD", 1))
+    has_paid.set()
+    threading.main_thread().join()
+    os.kill(os.getpid(), signal.SIGKILL)
+def run_worker():
+    threading.Thread(target=send_payment).start()
+    has_paid.wait(180)
+multiprocessing.get_context("fork").Process(target=run_worker).start()
+"""
 WORKER_SCRIPT = """
 import sys, threading
 from nilvara import Client
@@ -105,3 +119,9 @@ def test_worker_process_exits_without_a_record_or_a_traceback(devnet: Devnet, tm
     result = subprocess.run(command, capture_output=True, text=True, check=True)
     assert (result.stderr, list(tmp_path.glob("returned-v1/*"))) == ("", [])
     assert Client(devnet.urls[0]).get_balances(recipient)["USD"] == 2
+
+
+def test_record_of_a_thread_outlasts_the_target_of_its_worker_process(devnet: Devnet, tmp_path: Path) -> None:
+    arguments = [devnet.urls[0], devnet.key_files[1], create_address()]
+    subprocess.run([sys.executable, "-c", UNJOINED_THREAD_SCRIPT, *arguments], check=True)
+    assert len(list(tmp_path.glob("returned-v1/*"))) == 1

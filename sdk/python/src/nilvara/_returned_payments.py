@@ -25,8 +25,8 @@ class _Record:
         self.file = path.open("r+b", buffering=0)
         register_fork_handler(self.file, lambda inherited: inherited.close())
         # Unlike `weakref.finalize`, this also runs at the exit of a worker process, and never in a forked child.
-        # The interpreter's exit stops a daemon thread at any point, so its record must stay.
-        exit_priority = None if threading.current_thread().daemon else 0
+        # Any other thread may still run at that point, so its record stays until the thread ends.
+        exit_priority = 0 if threading.current_thread() is threading.main_thread() else None
         Finalize(self, _remove_record, (path, self.file), exitpriority=exit_priority)
 
 
