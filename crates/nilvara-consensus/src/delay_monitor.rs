@@ -38,6 +38,8 @@ struct Sample {
     is_lagging: bool,
     /// When a heartbeat last said that the signer lags.
     lag_time: Option<Duration>,
+    /// When the signer last ended an absence before which it did not lag.
+    return_time: Option<Duration>,
 }
 
 /// Sums of signer weight, this node's included.
@@ -56,6 +58,8 @@ pub(crate) struct Weights {
     pub restarted: u128,
     /// Is present, and has recently said that it lags. Excludes this node.
     pub present_lagging: u128,
+    /// Has ended an absence within the last two heartbeat intervals, and did not lag before it.
+    pub returned: u128,
 }
 
 pub(crate) struct DelayMonitor {
@@ -115,6 +119,10 @@ impl DelayMonitor {
         let delay = Duration::from_millis(delay_ms as u64);
         let full_time = self.samples.get(&heartbeat.key).map_or(Duration::ZERO, |sample| sample.full_time);
         let interval = self.timing.min_heartbeat_interval;
+        let return_time = self.samples.get(&heartbeat.key).and_then(|sample| {
+            let is_absent = self.find_present_sample(now.monotonic, &heartbeat.key).is_none();
+            (is_absent && !self.has_lagged(sample.arrival_time, sample)).then_some(now.monotonic).or(sample.return_time)
+        });
         Sample {
             arrival_time: now.monotonic,
             full_time: full_time.clamp(now.monotonic, now.monotonic + interval * HEARTBEAT_BURST) + interval,
@@ -132,6 +140,7 @@ impl DelayMonitor {
             is_signing,
             is_lagging,
             lag_time: is_lagging.then_some(now.monotonic).or(previous.and_then(|sample| sample.lag_time)),
+            return_time,
         }
     }
 
@@ -196,8 +205,9 @@ impl DelayMonitor {
         let mut weights = Weights { total: table.compute_total_weight(), ..Weights::default() };
         for (sample, weight) in self.list_present_samples(now, table) {
             weights.present += weight;
-            let has_restarted = sample.restart_time.is_some_and(|time| now < time + 2 * self.timing.heartbeat_interval);
-            weights.restarted += weight * u128::from(has_restarted);
+            let is_recent = |time| now < time + 2 * self.timing.heartbeat_interval;
+            weights.restarted += weight * u128::from(sample.restart_time.is_some_and(is_recent));
+            weights.returned += weight * u128::from(sample.return_time.is_some_and(is_recent));
             weights.present_lagging += weight * u128::from(self.has_lagged(now, &sample));
             weights.timely += weight * u128::from(self.is_timely(&sample));
             let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);

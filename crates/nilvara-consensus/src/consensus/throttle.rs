@@ -12,8 +12,9 @@ use crate::{Effect, PayloadContent};
 /// Of a single transfer. A header has only the number of its transactions.
 const TRANSACTION_BYTES: f64 = 160.0;
 const MIN_TRANSACTION_COUNT: f64 = 64.0;
-/// Per timely height: while some signer lags, and afterwards.
+/// Per timely height while some signer lags, and per second of a longer block interval.
 const GROWTH_FACTOR: f64 = 1.1;
+/// Per height while no signer lags.
 const RECOVERY_FACTOR: f64 = 4.0;
 
 #[derive(Default)]
@@ -39,13 +40,16 @@ impl Consensus {
     pub(super) fn throttle_transactions(&mut self) {
         let (now, tip, delay_bound) = (self.now.monotonic, self.tree.tip(), self.timing.delay_bound);
         let (height, max_bytes) = (tip.height() + 1, self.parameters().max_payload_bytes as f64);
+        let interval_seconds = (self.parameters().block_interval_ms / 1_000) as i32;
         let (weights, throttle) = (self.monitor.weights(), &mut self.throttle);
         let has_lagging_signers = weights.present_lagging > 0 && is_quorum(weights.present, weights.total);
         let needs_them = has_lagging_signers && !is_quorum(weights.present - weights.present_lagging, weights.total);
         // A longer path, or an overload of most links, would keep every height slow at any limit.
         let is_majority = |weight| 2 * weight > weights.total;
         let measure_median_delay = || self.monitor.measure_delay(now, &self.pool.checkpoint().table, is_majority);
-        if is_majority(weights.present_lagging)
+        // A wait during the absence of a prompt signer does not measure the quorum that includes it again.
+        if weights.returned > 0
+            || is_majority(weights.present_lagging)
             || has_lagging_signers && measure_median_delay().is_none_or(|delay| delay > delay_bound / 3)
         {
             *throttle = Throttle::default();
@@ -55,7 +59,7 @@ impl Consensus {
             let growth = if throttle.is_slow {
                 1.0
             } else if has_lagging_signers {
-                GROWTH_FACTOR
+                GROWTH_FACTOR.powi(interval_seconds).clamp(GROWTH_FACTOR, RECOVERY_FACTOR)
             } else {
                 RECOVERY_FACTOR
             };

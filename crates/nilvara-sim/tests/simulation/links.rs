@@ -78,3 +78,17 @@ fn finality_continues_although_a_large_payload_precedes_the_limit_for_a_slow_quo
         (1..6).map(|seed| run_slow_quorum(seed).longest_stall_seconds).find(|seconds| *seconds >= 25.0);
     assert_eq!(longest_stall_seconds, None, "known issue");
 }
+
+#[test]
+fn payload_limit_ends_when_prompt_signers_return() {
+    let report = run_links(80, &["5s bandwidth 1Mbit 4", "20s crash 2,3", "60s restart 2,3"]);
+    assert!(report.final_transfer_count > report.pending_transfer_count, "{report:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn restarted_signers_do_not_limit_their_own_payloads_for_a_slow_node() {
+    let report = run_links(105, &["5s bandwidth 1Mbit 4", "20s crash 2,3", "60s restart 2,3"]);
+    // Without any payload limit, 66,595 transfers are final.
+    assert!(report.final_transfer_count > 60_000, "known issue: {report:?}");
+}
