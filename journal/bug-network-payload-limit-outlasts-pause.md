@@ -26,3 +26,7 @@ The real results after the fix are single runs of a build of opt-level 1 on a bu
 A restarted signer has seen no absence, so it can start a limit of its own while it catches up. Later slow heights renew that limit while any signer lags.
 In four simulated runs of 105 s, 0, 0, 9 and 26% fewer transfers were final than without any limit. No fix was attempted, for lack of time.
 `restarted_signers_do_not_limit_their_own_payloads_for_a_slow_node` is expected to fail.
+
+With 25 Mbit/s on all links, a 25% `combined` attacker and a 40 s partition, p99 stayed under 10 s after 75, 10 and 40 s in three real runs. It took 20 to 70 s
+before this fix, and 5 to 35 s before the limit existed. In the slowest run the backlog was normal after 40 s, and a later 5 s interval had no outcome.
+Whether the limit contributes was not determined.
