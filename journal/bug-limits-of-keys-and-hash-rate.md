@@ -17,7 +17,7 @@ node cannot tell apart, in one of which it must finalize.
 | A miner holds a third over several keys, at a low `signer_risk` | Its messages equal those of as many independent miners, and keys cost nothing. Refusing them would refuse every honest network |
 | A third of the hash rate, with control of the network, finalizes two histories | Each side sees two thirds of the weight, as when an honest third is down. Tolerating that outage and excluding this fork contradict each other without a delay bound (Dwork, Lynch and Stockmeyer, 1988). The lower limit of 26.6% during restarts is [gone within the assumed share](bug-history-k14-attacker-gains-third-double-spend.md), and remains for an attacker above it |
 | A cut-off node accepts a secret history of over 41% of the reference rate, with stolen keys | It equals the public history after 59% of the miners have stopped. A higher limit only moves the figure, and stops finality in outages that the signers tolerate |
-| A node that starts cut off, with too low a configured rate | It cannot know whether the operator is right, and so whether to wait. The reported `vote_risk` could still come from its stored rate, which the setting now replaces. That was not tried |
+| A node that starts cut off, with too low a configured rate | It cannot know whether the operator is right, and so whether to wait. The reported `vote_risk` [no longer depends on it](bug-k17-configured-rate-understates-vote-risk.md) |
 | Copies of a key that never see each other | Each behaves as the only one, and each side sees a single signer |
 | A quorum of old keys presents another history to a joining node | Both histories are valid from the genesis, so only a recent checkpoint from outside separates them. Past work does not: it can be mined slowly, under any timestamps |
 | A thief hands a stolen key's weight to its own key | The key is the only proof of ownership, so the thief equals an owner that replaces it. The weight ages out within one window unless the thief mines, as it would under the stolen key |

@@ -120,18 +120,20 @@ impl VoteRiskTracker {
     }
 
     /// Lowers the bounds of the tip and its ancestors. Returns the height and the new bound of each block whose bound is
-    /// newly established or has fallen tenfold.
+    /// newly established or has fallen tenfold. `met_requirement` assumes `reference_hash_rate`, and `vote_risk`
+    /// assumes `risk_hash_rate`, which must not be lower.
     pub fn update_bounds(
         now: Duration,
         tree: &mut BlockTree,
         parameters: &Parameters,
         reference_hash_rate: f64,
+        risk_hash_rate: f64,
     ) -> Vec<(u64, f64)> {
         let chain: Vec<_> = tree.list_ancestors(tree.tip().hash()).collect();
         let (mut unit, mut summed_count, mut vote_sum, mut risk) = (0, 0, 0.0, 1.0_f64);
         let (formula, mut lowered) = (nilvara_risk::VoteBound::new(parameters), Vec::new());
         let included_bound = nilvara_risk::IncludedAttackerBound::new(parameters);
-        let (mut exceeds_included_attacker, mut supported) = (false, Vec::new());
+        let (mut met_requirement, mut supported) = (VoteRequirement::None, Vec::new());
         for (index, block) in chain.iter().enumerate() {
             if block.bound.vote_risk == Some(MIN_VOTE_RISK) {
                 break;
@@ -147,23 +149,26 @@ impl VoteRiskTracker {
                 summed_count = index + 1;
                 let age_seconds = (now - anchor.time).as_secs_f64();
                 let vote_rate = reference_hash_rate / unit as f64;
-                risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, vote_rate));
-                exceeds_included_attacker |= included_bound.is_met(vote_sum, age_seconds, vote_rate);
+                risk = risk.min(formula.compute_vote_risk(vote_sum, age_seconds, risk_hash_rate / unit as f64));
+                if formula.compute_vote_risk(vote_sum, age_seconds, vote_rate) <= parameters.risk_bound {
+                    met_requirement = VoteRequirement::HiddenAttacker;
+                } else if included_bound.is_met(vote_sum, age_seconds, vote_rate) {
+                    met_requirement = met_requirement.max(VoteRequirement::IncludedAttacker);
+                }
             }
-            if exceeds_included_attacker && block.bound.met_requirement == VoteRequirement::None {
-                supported.push(block.hash());
+            if met_requirement > block.bound.met_requirement {
+                supported.push((block.hash(), met_requirement));
             }
             let is_lower = block.bound.vote_risk.is_none_or(|old| risk == MIN_VOTE_RISK || risk <= old / 10.0);
             if risk <= parameters.risk_bound && is_lower {
                 lowered.push((block.hash(), block.height(), risk));
             }
         }
-        for hash in supported {
-            tree.get_block_mut(&hash).bound.met_requirement = VoteRequirement::IncludedAttacker;
+        for (hash, requirement) in supported {
+            tree.get_block_mut(&hash).bound.met_requirement = requirement;
         }
         for (hash, _, risk) in &lowered {
-            let bound = &mut tree.get_block_mut(hash).bound;
-            (bound.vote_risk, bound.met_requirement) = (Some(*risk), VoteRequirement::HiddenAttacker);
+            tree.get_block_mut(hash).bound.vote_risk = Some(*risk);
         }
         lowered.into_iter().map(|(_, height, risk)| (height, risk)).collect()
     }

@@ -9,7 +9,7 @@ use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extr
 pub const SIGNING_STATE_VERSION: u8 = 2;
 
 /// The first byte of a signing state in which a [`VoteBasis`] precedes the limits and certificates.
-const VOTE_BASIS_VERSION: u8 = 4;
+const VOTE_BASIS_VERSION: u8 = 5;
 
 /// Returns the basis at the start of `bytes`, if there is one, and the remaining bytes.
 pub(super) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {

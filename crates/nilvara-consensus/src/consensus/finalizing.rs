@@ -33,8 +33,14 @@ impl Consensus {
 
     pub(super) fn update_vote_risks(&mut self) {
         let hash_rate = self.get_reference_hash_rate();
-        let lowered =
-            VoteRiskTracker::update_bounds(self.now.monotonic, &mut self.tree, &self.genesis.parameters, hash_rate);
+        let risk_hash_rate = hash_rate.max(self.vote_basis.unconfigured_hash_rate);
+        let lowered = VoteRiskTracker::update_bounds(
+            self.now.monotonic,
+            &mut self.tree,
+            &self.genesis.parameters,
+            hash_rate,
+            risk_hash_rate,
+        );
         let (stored_height, final_height) = (self.tree.stored().height(), self.finality.height);
         if self.finality.conflict.is_none() {
             let reported = lowered.into_iter().filter(|(height, _)| *height <= stored_height);

@@ -168,7 +168,7 @@ impl Consensus {
             stored_rate,
             &references,
         );
-        vote_basis.reference_hash_rate = stored_rate.max(references.last().copied().unwrap_or(0.0));
+        vote_basis.raise_hash_rates(references.last().copied().unwrap_or(0.0));
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
             signer_bounds: BTreeMap::new(),

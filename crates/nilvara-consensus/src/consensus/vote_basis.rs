@@ -31,6 +31,8 @@ pub(super) struct VoteBasis {
     /// The height up to which `reference_hash_rate` has fallen as far as it may.
     decay_height: u64,
     pub reference_hash_rate: f64,
+    /// `reference_hash_rate` as if no setting had ever lowered it. `vote_risk` assumes at least this rate.
+    pub unconfigured_hash_rate: f64,
     pub configured_rate: Option<ConfiguredRate>,
     pub requirement: VoteRequirement,
     pub inclusion: InclusionHistory,
@@ -61,7 +63,19 @@ impl VoteBasis {
         let max_height = now.wall_ms.saturating_sub(genesis.timestamp_ms) / parameters.block_interval_ms;
         let genesis_rate = parameters.initial_vote_work as f64 * parameters.get_vote_rate();
         let reference_hash_rate = genesis_rate * compute_decay(parameters, height.min(max_height));
-        Self { height, decay_height: height, reference_hash_rate, ..Self::default() }
+        Self {
+            height,
+            decay_height: height,
+            reference_hash_rate,
+            unconfigured_hash_rate: reference_hash_rate,
+            ..Self::default()
+        }
+    }
+
+    /// Raises both stored hash rates to at least `min_rate`.
+    pub fn raise_hash_rates(&mut self, min_rate: f64) {
+        self.reference_hash_rate = self.reference_hash_rate.max(min_rate);
+        self.unconfigured_hash_rate = self.unconfigured_hash_rate.max(min_rate);
     }
 
     /// Takes the `reference_hash_rate` of the engine's options. An unchanged one keeps the rate that has outgrown it.
@@ -78,11 +92,15 @@ impl Consensus {
         if stored.height() < self.vote_basis.height {
             return;
         }
-        let is_bounded = self.tree.list_ancestors(stored.hash()).any(|block| block.bound.vote_risk.is_some());
+        let is_bounded = self
+            .tree
+            .list_ancestors(stored.hash())
+            .any(|block| block.bound.met_requirement == VoteRequirement::HiddenAttacker);
         let basis = &mut self.vote_basis;
         if is_bounded {
             let decay = compute_decay(&self.genesis.parameters, stored.height() - basis.decay_height);
             basis.reference_hash_rate *= decay;
+            basis.unconfigured_hash_rate *= decay;
             if let Some(rate) = &mut basis.configured_rate {
                 rate.effective = rate.setting.max(rate.effective * decay);
             }
@@ -101,7 +119,7 @@ impl Consensus {
     /// A higher rate only makes both bounds more cautious, so it needs no final block.
     pub(super) fn raise_reference_rate(&mut self) {
         let chain_rate = self.tree.committed().state.get_reference_hash_rate(&self.genesis);
-        self.vote_basis.reference_hash_rate = self.vote_basis.reference_hash_rate.max(chain_rate);
+        self.vote_basis.raise_hash_rates(chain_rate);
     }
 
     pub(super) fn raise_configured_rate(&mut self) {
@@ -118,7 +136,7 @@ impl Consensus {
 
     fn is_reference_rate_high(&self) -> bool {
         let chain_rate = self.tree.committed().state.get_reference_hash_rate(&self.genesis);
-        self.vote_basis.reference_hash_rate > RATE_HEADROOM * chain_rate
+        self.vote_basis.unconfigured_hash_rate > RATE_HEADROOM * chain_rate
     }
 
     /// Returns whether the node must mine a vote: to meet the bound that it waits for, or rarely to lower its reference rate.

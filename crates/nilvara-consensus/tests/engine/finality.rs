@@ -366,3 +366,39 @@ fn the_smallest_quorum_meets_the_vote_requirement_with_the_vote_theta_of_k51() {
     let vote_theta = Profile::K51.to_parameters().vote_theta;
     assert!(run_without_last_founder([21, 11, 11, 21], [21, 11, 11, 21], vote_theta) > 20);
 }
+
+#[test]
+fn a_configured_reference_rate_lowers_no_vote_risk_even_after_its_removal() {
+    let parameters = Parameters {
+        initial_vote_work: 4,
+        epoch_length: 20,
+        window_epochs: 2,
+        snapshot_interval: 20,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    for (setting, seconds) in [(Some(512.0), 90.0), (None, 20.0)] {
+        cluster.options.reference_hash_rate = setting;
+        let start_height = cluster.get_status(0).final_height;
+        cluster.nodes[0].disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+        cluster.restart_node(0, None);
+        cluster.run_seconds(seconds);
+        let (node, status) = (&cluster.nodes[0], cluster.get_status(0));
+        assert!(status.final_height > start_height + 20, "setting {setting:?}: {status:?}");
+        let has_stored_risk = node.disk.stored_blocks.iter().any(|(_, risk)| risk.vote_risk.is_some());
+        assert!(!has_stored_risk && node.lowered_risks.is_empty(), "a quarter of the genesis rate has a vote_risk");
+    }
+}
+
+#[test]
+fn vote_risk_returns_under_a_configured_reference_rate_once_the_earlier_rate_has_decayed() {
+    let parameters =
+        Parameters { initial_vote_work: 2, epoch_length: 20, window_epochs: 2, ..Profile::Fast.to_parameters() };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    cluster.options.reference_hash_rate = Some(512.0);
+    cluster.restart_node(0, None);
+    cluster.run_seconds(60.0);
+    assert!(cluster.nodes[0].lowered_risks.is_empty(), "37.5% of the genesis rate has a vote_risk");
+    cluster.run_seconds(800.0);
+    assert!(!cluster.nodes[0].lowered_risks.is_empty(), "{:?}", cluster.get_status(0));
+}

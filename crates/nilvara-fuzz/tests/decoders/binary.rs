@@ -88,14 +88,21 @@ fn executed_blocks_have_one_encoding() {
 fn signing_records_have_one_encoding() {
     let evidence = vec![read_vector::<Receipt>("/receipts/0").proof.finality.0.certificate];
     let sample = encode(&(SIGNING_STATE_VERSION, DurableState::default(), evidence));
-    // Format 4: two heights, three rates, the requirement, one epoch's rates, the last boundary and one lowered risk.
+    // Format 5: two heights, four rates, the requirement, one epoch's rates, the last boundary and one lowered risk.
     let inclusion = (vec![(512_f32, 512_f32)], 1_u64, Some((1_000_u64, 512_u128)));
-    let basis = encode(&(4_u8, [20_u64; 2], (512_f64, Some([512_f64; 2])), 2_u8, inclusion, vec![(20_u64, 1e-30_f64)]));
+    let basis =
+        encode(&(5_u8, [20_u64; 2], ([512_f64; 2], Some([512_f64; 2])), 2_u8, inclusion, vec![(20_u64, 1e-30_f64)]));
     assert_eq!(nilvara_consensus::decode_lowered_risks(&basis), [(20, 1e-30)]);
     fuzz_decoder("signing state", Format::Binary, &[[basis, sample.clone()].concat(), sample], |bytes| {
         let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
-        type Basis =
-            (u8, [u64; 2], (f64, Option<[f64; 2]>), u8, (Vec<(f32, f32)>, u64, Option<(u64, u128)>), Vec<(u64, f64)>);
+        type Basis = (
+            u8,
+            [u64; 2],
+            ([f64; 2], Option<[f64; 2]>),
+            u8,
+            (Vec<(f32, f32)>, u64, Option<(u64, u128)>),
+            Vec<(u64, f64)>,
+        );
         let read_basis = || encode(&<Basis as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).unwrap());
         let basis = if bytes[0] == SIGNING_STATE_VERSION { Vec::new() } else { read_basis() };
         assert_eq!([basis, encode(&(SIGNING_STATE_VERSION, state, evidence))].concat(), bytes);
