@@ -47,7 +47,7 @@ Both ran on simulated engines, and were removed.
 **Cumulative work against old keys.** A joiner gets boundary headers and certificates. A header's `vote_work` is a claim that only those certificates support, so a quorum of old keys
 states any total for free, and its proofs differ from the honest ones in nothing that the joiner can check. The votes themselves are 44 million a day on `fast` (computed), and peers may have pruned them.
 Present work is checkable, and every signer below a third checks it with the vote bound before it reports either history final.
-That does not cover a joiner, which has no weight or takes it from the forged snapshot. It could mine one anchor and meet the bound once before its first final block. That was not tried.
+That does not cover a joiner, which has no weight or takes it from the forged snapshot. It now [meets the bound once](bug-k60-joiner-finalizes-forged-history.md), against a rate that a forger can lower in an old network.
 
 For a halt, take a rival certificate of an old epoch. In one execution, leaked keys signed it today. In the other, a third of the weight signed it then, and a cut-off node reported it final.
 The evidence is the same, and a short rival's votes can be mined at any time. A node that ignores it in the first keeps answering `final` for one of two final histories in the second.

@@ -54,6 +54,12 @@ pub(crate) struct BlockBound {
     pub met_requirement: VoteRequirement,
 }
 
+impl BlockBound {
+    pub fn has_anchor(&self) -> bool {
+        self.anchor.is_some()
+    }
+}
+
 pub(crate) struct VoteRiskTracker {
     key: PublicKey,
     /// This engine's votes and prepares, each with the height of its block.

@@ -27,6 +27,8 @@ impl Consensus {
     pub(super) fn get_vote_requirement(&self) -> VoteRequirement {
         match self.options.variant {
             Some(Variant::NoVoteBound | Variant::NoAgeWait) => VoteRequirement::None,
+            // Old keys can certify any weight for a node that has no final block.
+            _ if self.finality.height == 0 => self.vote_basis.requirement.max(self.initial_requirement),
             _ => self.vote_basis.requirement,
         }
     }

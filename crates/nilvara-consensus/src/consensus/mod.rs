@@ -50,7 +50,7 @@ use crate::{
     signing::{Position, SigningRules},
     status::ConsensusStatus,
     timing::Timing,
-    vote_bound::{BlockBound, VoteRiskTracker},
+    vote_bound::{BlockBound, VoteRequirement, VoteRiskTracker},
     vote_expiry::VoteExpiry,
 };
 
@@ -112,6 +112,8 @@ pub struct Consensus {
 
     vote_bound: VoteRiskTracker,
     vote_basis: VoteBasis,
+    /// The lowest requirement for this node's first final block. No founder has a lower one.
+    initial_requirement: VoteRequirement,
     /// By epoch, from that of the stored block's child to the current one.
     signer_bounds: BTreeMap<u64, SignerBound>,
     ambiguous_boundaries: AmbiguousBoundaries,
@@ -175,6 +177,10 @@ impl Consensus {
             ambiguous_boundaries: skipped_boundaries
                 .unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length)),
             boundary_deadline: None,
+            initial_requirement: VoteRequirement::from_weight_share(
+                genesis.build_signer_table().compute_largest_share(),
+            )
+            .min(VoteRequirement::IncludedAttacker),
             genesis,
             keyring,
             key,

@@ -141,11 +141,15 @@ impl Consensus {
 
     /// Returns whether the node must mine a vote: to meet the bound that it waits for, or rarely to lower its reference rate.
     pub(super) fn needs_anchor(&self) -> bool {
-        let is_overdue =
-            |factor| self.vote_bound.is_anchor_overdue(self.tree.tip(), self.timing.anchor_interval * factor);
+        let (tip, interval) = (self.tree.tip(), self.timing.anchor_interval);
+        let is_overdue = |interval| self.vote_bound.is_anchor_overdue(tip, interval);
+        // `anchor_interval` would delay a join by 10 minutes on `k51`.
+        let is_first_anchor = self.finality.height == 0 && !tip.bound.has_anchor();
         match self.get_vote_requirement() > VoteRequirement::None {
-            true => is_overdue(1),
-            false => is_overdue(DECAY_ANCHOR_FACTOR) && self.vote_basis.decay_height < self.vote_basis.height,
+            true => is_overdue(if is_first_anchor { interval.min(self.timing.delay_bound) } else { interval }),
+            false => {
+                is_overdue(interval * DECAY_ANCHOR_FACTOR) && self.vote_basis.decay_height < self.vote_basis.height
+            }
         }
     }
 

@@ -402,3 +402,53 @@ fn vote_risk_returns_under_a_configured_reference_rate_once_the_earlier_rate_has
     cluster.run_seconds(800.0);
     assert!(!cluster.nodes[0].lowered_risks.is_empty(), "{:?}", cluster.get_status(0));
 }
+
+/// Returns a cluster whose last node has joined without weight or hash rate. The others mine and assume `vote_count` of
+/// the genesis rate's 64 votes per step.
+fn run_joiner(founder_count: usize, vote_count: usize) -> Cluster {
+    let mut cluster = Cluster::new(founder_count);
+    cluster.options.reference_hash_rate = Some(8.0 * vote_count as f64);
+    for index in 0..founder_count {
+        cluster.restart_node(index, None);
+        cluster.nodes[index].votes_per_step = vote_count / founder_count;
+    }
+    cluster.run_seconds(20.0);
+    assert!(cluster.get_status(0).final_height > 0);
+    cluster.options.reference_hash_rate = None;
+    let mut disk = Disk::default();
+    disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    disk.certificate = cluster.nodes[0].disk.certificate.clone();
+    let mut joiner = cluster.create_node(nilvara_types::SecretKey::derive_insecure("joiner", 0), disk, false);
+    joiner.votes_per_step = 0;
+    cluster.nodes.push(joiner);
+    cluster.connect_nodes();
+    cluster.run_seconds(40.0);
+    cluster
+}
+
+#[test]
+fn a_joiner_finalizes_no_history_that_the_attacker_can_mine() {
+    let mut cluster = run_joiner(4, 16);
+    for _ in 0..2 {
+        let status = cluster.get_status(4);
+        assert!(status.final_height == 0 && status.committed_height > 20 && status.is_hash_rate_low, "{status:?}");
+        cluster.restart_node(4, None);
+        cluster.nodes[4].votes_per_step = 0;
+        cluster.run_seconds(40.0);
+    }
+}
+
+#[test]
+fn a_joiner_mines_only_until_its_first_final_block() {
+    let cluster = run_joiner(4, 64);
+    assert_eq!(cluster.get_status(4).withheld_reason, None);
+    let bodies = cluster.nodes[0].disk.stored_blocks.iter().map(|(block, _)| block.body());
+    let votes = bodies.flat_map(|body| body.votes.iter().chain(&body.late_votes));
+    let vote_count = votes.filter(|vote| vote.miner() == cluster.nodes[4].key.public_key()).count();
+    assert!((1..=3).contains(&vote_count), "vote_count is {vote_count}");
+}
+
+#[test]
+fn a_joiner_of_a_small_network_finalizes_at_a_quarter_of_the_genesis_rate() {
+    assert_eq!(run_joiner(2, 16).get_status(2).withheld_reason, None);
+}

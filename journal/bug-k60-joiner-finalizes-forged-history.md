@@ -1,0 +1,26 @@
+# A joining node finalized a history of old keys without any present work (partly fixed)
+
+The project's own documents listed this as a limit. An independent, model-run review proposed the fix.
+
+**Symptom.** A new node whose only peers held a quorum of keys and mined a quarter of the genesis rate reported their history final after 4.3 s (real nodes, one run).
+
+**Cause.** The vote requirement came from the node's weight. A joiner has none, or takes it from the forged snapshot.
+
+**Fix.** A node's first final block meets at least the bound against an attacker with `α` of the reference rate. It mines its first anchor after `Δ`,
+because the usual interval is 10 minutes on `k51`. The same joiner finalized nothing in 50 s (real nodes, two runs).
+
+A genesis in which a founder has a third is exempt. That founder waits for no bound, so such a network can run far below its genesis rate, and its joiners would stall.
+A forger cannot change the genesis.
+
+**Tests.** `a_joiner_finalizes_no_history_that_the_attacker_can_mine` and `a_joiner_mines_only_until_its_first_final_block` failed before the fix.
+`a_joiner_of_a_small_network_finalizes_at_a_quarter_of_the_genesis_rate` covers the exemption. On real nodes, one run each, an observer joined four founders, three of four,
+one and two at a quarter of the genesis rate, and networks that were upgraded from both releases. Without a quorum or without miners, a joiner stays `syncing`, as before.
+
+**Cost.** About one vote per join. A join took 4.3 s before and 4.5 to 6.3 s after on `fast`, and 52 s and 79 s on `k51` (real nodes, one run each on `k51`).
+Below 30% of the reference rate, a joiner needs `consensus.reference_hash_rate` as the signers do.
+
+## What remains
+
+- A joiner knows only the genesis rate, which may have fallen by 1/64 per window. A forger needs 30% of the result: a quarter of the genesis rate after about 12 windows, and a tenth after 70 (computed).
+  `a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate` is expected to fail. Without that decay, nobody could join a network that has shrunk without the setting.
+- The exempt networks, a returning node without weight, halts, and receipts against an old checkpoint.
