@@ -27,4 +27,18 @@ This holds only for a node that puts nothing into the chain. Let the attacker mi
 If no block depends on a value of the node, it receives the same messages at the same times as if that history were public. Blocks carry only votes and signers' signatures, so the node
 would have to mine. At one vote per 4 s it earns weight, and is a signer that waits. At a rate below the weight floor, its finality would advance only every 20 s (computed).
 
-An independent, model-run review points out that this is a cost, not an impossibility. Two fixes are left to try: let such a node mine and earn that weight, or mine each anchor under a fresh key.
+An independent, model-run review points out that this is a cost, not an impossibility. Both fixes that it proposed were tried.
+
+## Failed attempts
+
+A node outside the signer table waited for the weaker bound on every block, and mined one anchor per 2,000 votes. Each variant ran on four real founders and one observer
+with `hash_rate = 0`, once per case, and was removed. On `fast`, transfers through the observer took 2.1 to 2.7 s, about as before.
+
+| Anchor's key | Result |
+|---|---|
+| The node's | With a window of 120 heights, the observer became a signer, left the table and entered it again within 80 s. As a signer it needs 41% of the reference rate, and its key falls under the rules for copies and restores |
+| A fresh one | The observer earned no weight. But a vote's reward creates an account, so one observer on `fast` would add up to 22,000 accounts a day, and fill three quarters of the capacity in 51 days (computed) |
+| Either, on `k51` | Anchors are 10 minutes apart, and the wait grows with their age. After four minutes the observer was 5 or 6 blocks behind its tip, instead of 1 |
+
+Those costs fall on every default observer, so only [a node's first final block](bug-k60-joiner-finalizes-forged-history.md) waits.
+An operator who accepts the weight gets the bound on every block with a `hash_rate` that earns some.
