@@ -17,6 +17,7 @@ A forger cannot change the genesis.
 one and two at a quarter of the genesis rate, and networks that were upgraded from both releases. Without a quorum or without miners, a joiner stays `syncing`, as before.
 
 **Cost.** About one vote per join. A join took 4.3 s before and 4.5 to 6.3 s after on `fast`, and 52 s and 79 s on `k51` (real nodes, one run each on `k51`).
+An independent, model-run test on a busy machine measured 10 to 21 s and 53 to 89 s on `k51`, and 7 to 16 s and 41 to 45 s on `one-block`.
 Below 30% of the reference rate, a joiner needs `consensus.reference_hash_rate` as the signers do.
 
 ## What remains
