@@ -123,6 +123,11 @@ impl AmbiguousBoundaries {
         });
     }
 
+    /// Counts every boundary up to `height` as ambiguous.
+    pub(crate) fn raise_untracked_height(&mut self, height: u64) {
+        self.untracked_height = self.untracked_height.max(height);
+    }
+
     pub(crate) fn prune_boundaries(&mut self, final_height: u64) {
         self.boundaries.retain(|boundary| boundary.height > final_height);
     }

@@ -126,7 +126,7 @@ impl EngineSetup {
 /// Local policy, which nodes of one network may set differently.
 #[derive(Clone, Debug, Default)]
 pub struct EngineOptions {
-    /// Replaces the chain's reference hash rate, in attempts per second.
+    /// Replaces the chain's reference hash rate, in attempts per second. The stated risks assume the higher of the two.
     pub reference_hash_rate: Option<f64>,
     /// The hash of a boundary that the operator trusts. It overrides the keys of the epochs up to it.
     pub trusted_boundary: Option<Hash>,
@@ -304,6 +304,10 @@ pub enum Effect {
         height: u64,
         vote_risk: f64,
     },
+    /// The blocks from this height on are final only because of [`EngineOptions::reference_hash_rate`], so their
+    /// `signer_risk` is 1. The driver applies it once the preceding [`Effect::Persist`] is durable, and before it reports
+    /// the next final block.
+    SetUnboundedHeight(Option<u64>),
     /// Tentative blocks that the engine has evicted. Blocks that conflict with a final block are dropped implicitly.
     DiscardBlocks(Vec<Hash>),
     /// `peer` sent a message that no honest node relays.

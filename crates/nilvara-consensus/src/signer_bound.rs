@@ -23,7 +23,22 @@ const TIMESTAMP_RADIUS: usize = 2;
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 struct EpochRates {
     included: f32,
-    reference: f32,
+    references: PerReference<f32>,
+}
+
+/// A value for each of the node's two reference hash rates. They differ only after `consensus.reference_hash_rate` was set.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PerReference<T> {
+    /// For the rate that decides what the node waits for.
+    pub finality: T,
+    /// For the rate that the stated risks assume, which is never lower.
+    pub risk: T,
+}
+
+impl<T> PerReference<T> {
+    pub fn map<U>(self, convert: impl Fn(T) -> U) -> PerReference<U> {
+        PerReference { finality: convert(self.finality), risk: convert(self.risk) }
+    }
 }
 
 /// The rates of the latest closed epochs.
@@ -54,23 +69,23 @@ impl InclusionHistory {
         self.next_epoch
     }
 
-    fn push_rates(&mut self, genesis: &Genesis, included: f64, reference: f64) {
+    fn push_rates(&mut self, genesis: &Genesis, included: f64, references: PerReference<f64>) {
         // A restarted engine replays the last boundary, and then needs the window before it.
         if self.rates.len() as u64 > genesis.parameters.window_epochs {
             self.rates.pop_front();
         }
-        self.rates.push_back(EpochRates { included: included as f32, reference: reference as f32 });
+        self.rates.push_back(EpochRates { included: included as f32, references: references.map(|rate| rate as f32) });
         self.next_epoch += 1;
     }
 
-    /// Adds the epochs that the snapshot with `state` skips, whose headers `boundaries` end with. `min_reference` is the
-    /// node's reference hash rate before that snapshot, and `references` is the result of [`list_past_references`].
+    /// Adds the epochs that the snapshot with `state` skips, whose headers `boundaries` end with. `min_references` are the
+    /// node's reference hash rates before that snapshot, and `references` is the result of [`list_past_references`].
     pub fn add_skipped_epochs(
         &mut self,
         genesis: &Genesis,
         state: &ChainState,
         boundaries: &[BlockHeader],
-        min_reference: f64,
+        min_references: PerReference<f64>,
         references: &[f64],
     ) {
         let epoch = state.height() / genesis.parameters.epoch_length;
@@ -85,7 +100,7 @@ impl InclusionHistory {
             let peak = estimates[..=index].iter().copied().fold(0.0, f64::max);
             let age = estimates.len() - 1 - index;
             let past_reference = references.iter().nth_back(age).copied().unwrap_or(0.0);
-            let reference = peak.min(state.get_reference_hash_rate(genesis)).max(min_reference).max(past_reference);
+            let reference = peak.min(state.get_reference_hash_rate(genesis)).max(past_reference);
             let end_time_ms = find_boundary_time(boundaries, age);
             // The estimates of rule C6 ignore stalls. They stand alone only for the first epoch, as at a running node.
             let mut included = estimates[index];
@@ -101,7 +116,7 @@ impl InclusionHistory {
                 };
                 included = included.min(work * 1000.0 / end_time_ms.abs_diff(start_time_ms).max(1) as f64);
             }
-            self.push_rates(genesis, included, reference);
+            self.push_rates(genesis, included, min_references.map(|rate| rate.max(reference)));
             self.last_boundary = end_time_ms.map(|time_ms| (time_ms, state.get_previous_epoch_work()));
         }
     }
@@ -113,7 +128,7 @@ impl InclusionHistory {
         state: &ChainState,
         parent_state: &ChainState,
         end_time_ms: u64,
-        reference: f64,
+        references: PerReference<f64>,
     ) {
         if state.height() / genesis.parameters.epoch_length <= self.next_epoch {
             return;
@@ -128,20 +143,37 @@ impl InclusionHistory {
                 included = work as f64 * 1000.0 / (end_time_ms - start_time_ms) as f64;
             }
         }
-        self.push_rates(genesis, included, reference);
+        self.push_rates(genesis, included, references);
     }
 
-    /// Returns the share of the reference rate that `epoch` included. `reference` replaces the recorded one.
-    fn get_included_share(&self, epoch: u64, reference: Option<f64>) -> f64 {
+    /// Returns the share of the reference rate that `epoch` included. `select_rate` derives it from the recorded ones.
+    fn get_included_share(&self, epoch: u64, select_rate: impl Fn(PerReference<f64>) -> f64) -> f64 {
         // An engine that replays old blocks takes the oldest rates for the epochs before them.
         let index = self.rates.len().saturating_sub((self.next_epoch - epoch) as usize);
         let rates = self.rates[index];
-        (f64::from(rates.included) / reference.unwrap_or(rates.reference.into())).min(1.0)
+        (f64::from(rates.included) / select_rate(rates.references.map(f64::from))).min(1.0)
     }
 
-    /// Returns the bound for the table of `state`, whose epochs the history must have. `reference` replaces the
-    /// recorded reference hash rates.
-    pub fn compute_bound(&self, genesis: &Genesis, state: &ChainState, reference: Option<f64>) -> SignerBound {
+    /// Returns the bounds for the table of `state`, whose epochs the history must have. `configured_rate` replaces the
+    /// recorded reference hash rates for finality, and can only raise those for the risk.
+    pub fn compute_bounds(
+        &self,
+        genesis: &Genesis,
+        state: &ChainState,
+        configured_rate: Option<f64>,
+    ) -> PerReference<SignerBound> {
+        PerReference {
+            finality: self.compute_bound(genesis, state, |rates| configured_rate.unwrap_or(rates.finality)),
+            risk: self.compute_bound(genesis, state, |rates| configured_rate.unwrap_or(0.0).max(rates.risk)),
+        }
+    }
+
+    fn compute_bound(
+        &self,
+        genesis: &Genesis,
+        state: &ChainState,
+        select_rate: impl Fn(PerReference<f64>) -> f64,
+    ) -> SignerBound {
         let (parameters, table, sample) = (&genesis.parameters, state.table(), state.build_signer_sample());
         let (alpha, window_epochs) = (parameters.attacker_share, parameters.window_epochs as f64);
         let assumed = SignerBound {
@@ -159,7 +191,7 @@ impl InclusionHistory {
         let epoch = state.height() / parameters.epoch_length;
         let (mut lost_share, mut expected_share) = (0.0, alpha);
         for mined_epoch in epoch - sample.vote_counts.len() as u64..epoch {
-            let included_share = self.get_included_share(mined_epoch, reference);
+            let included_share = self.get_included_share(mined_epoch, &select_rate);
             lost_share += (1.0 - included_share) / window_epochs;
             expected_share += ((alpha / included_share).min(1.0) - alpha) / window_epochs;
         }

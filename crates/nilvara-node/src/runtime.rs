@@ -203,6 +203,8 @@ pub fn run_node(
         network.set_action_hook(hook);
     }
 
+    let unbounded_height = recovered.signing_state.as_deref().and_then(nilvara_consensus::decode_unbounded_height);
+    context.finality.send_modify(|state| state.first_unbounded_height = unbounded_height);
     let conflict = recovered.conflict.map(|(evidence, height)| Conflict { evidence, height });
     let launcher = EngineLauncher { create_engine, setup, conflict };
     let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);

@@ -9,7 +9,7 @@ use crate::{Effect, SetupError, Variant, signing::DurableState, vote_bound::extr
 pub const SIGNING_STATE_VERSION: u8 = 2;
 
 /// The first byte of a signing state in which a [`VoteBasis`] precedes the limits and certificates.
-const VOTE_BASIS_VERSION: u8 = 5;
+const VOTE_BASIS_VERSION: u8 = 6;
 
 /// Returns the basis at the start of `bytes`, if there is one, and the remaining bytes.
 pub(super) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {
@@ -23,6 +23,11 @@ pub(super) fn split_vote_basis(bytes: &[u8]) -> (Option<VoteBasis>, &[u8]) {
 /// Returns the values of the [`Effect::RiskLowered`] that the bytes of an [`Effect::Persist`] record.
 pub fn decode_lowered_risks(bytes: &[u8]) -> Vec<(u64, f64)> {
     split_vote_basis(bytes).0.map(|basis| basis.lowered_risks).unwrap_or_default()
+}
+
+/// Returns the value of the last [`Effect::SetUnboundedHeight`] that the bytes of an [`Effect::Persist`] record.
+pub fn decode_unbounded_height(bytes: &[u8]) -> Option<u64> {
+    split_vote_basis(bytes).0?.first_unbounded_height
 }
 
 /// Returns the limits in the bytes of an [`Effect::Persist`], and the certificates that they rely on.

@@ -8,6 +8,7 @@ use super::Consensus;
 use crate::{
     Conflict, Effect, Finalization, Variant,
     finality::{Target, list_targets},
+    signer_bound::PerReference,
     vote_bound::{VoteRequirement, VoteRiskTracker},
 };
 
@@ -15,9 +16,10 @@ use crate::{
 pub(super) const MAX_UNSTORED_HEIGHTS: u64 = 128;
 
 impl Consensus {
-    /// Returns the attempts per second that the vote bound assumes for all honest miners.
-    pub(super) fn get_reference_hash_rate(&self) -> f64 {
-        self.get_configured_hash_rate().unwrap_or(self.vote_basis.reference_hash_rate)
+    /// Returns the attempts per second that both bounds assume for all miners.
+    pub(super) fn get_reference_hash_rates(&self) -> PerReference<f64> {
+        let rate = self.get_configured_hash_rate().unwrap_or(self.vote_basis.reference_hash_rate);
+        PerReference { finality: rate, risk: rate.max(self.vote_basis.unconfigured_hash_rate) }
     }
 
     pub(super) fn get_configured_hash_rate(&self) -> Option<f64> {
@@ -34,14 +36,13 @@ impl Consensus {
     }
 
     pub(super) fn update_vote_risks(&mut self) {
-        let hash_rate = self.get_reference_hash_rate();
-        let risk_hash_rate = hash_rate.max(self.vote_basis.unconfigured_hash_rate);
+        let hash_rates = self.get_reference_hash_rates();
         let lowered = VoteRiskTracker::update_bounds(
             self.now.monotonic,
             &mut self.tree,
             &self.genesis.parameters,
-            hash_rate,
-            risk_hash_rate,
+            hash_rates.finality,
+            hash_rates.risk,
         );
         let (stored_height, final_height) = (self.tree.stored().height(), self.finality.height);
         if self.finality.conflict.is_none() {
@@ -62,7 +63,8 @@ impl Consensus {
         if lacks_votes {
             return Some((Duration::MAX, PendingReason::AwaitingVotes));
         }
-        (!self.has_required_weight(target.certificate)).then_some((Duration::MAX, PendingReason::InsufficientSigners))
+        (!self.has_required_weight(target.certificate).finality)
+            .then_some((Duration::MAX, PendingReason::InsufficientSigners))
     }
 
     pub(super) fn finalize_blocks(&mut self) {
@@ -107,7 +109,8 @@ impl Consensus {
 
     fn build_finalization(&self, target: &Target, is_final: bool) -> Finalization {
         let checkpoint = self.pool.find_checkpoint(&target.certificate.statement).expect("the pool holds the epoch");
-        let signer_risk = checkpoint.table.signer_risk;
+        let is_unbounded = is_final && !self.has_required_weight(target.certificate).risk;
+        let signer_risk = if is_unbounded { 1.0 } else { checkpoint.table.signer_risk };
         let last = target.path[target.last_index];
         let blocks = target.path[..=target.last_index]
             .iter()
@@ -127,6 +130,9 @@ impl Consensus {
     fn store_blocks(&mut self, finalization: Finalization) {
         let (is_final, unreported_height) = (finalization.is_final, self.tree.stored().height());
         let hashes: Vec<_> = finalization.blocks.iter().map(|(block, _)| block.hash()).collect();
+        if is_final {
+            self.update_unbounded_height(self.has_required_weight(&finalization.proof.certificate).risk);
+        }
         self.effects.push(Effect::Finalize(finalization));
         hashes.into_iter().for_each(|hash| self.advance_stored_block(hash));
         if is_final {

@@ -31,7 +31,7 @@ use nilvara_types::{
     Certificate, ConsensusMessage, Domain, Genesis, Hash, Parameters, PeerId, PublicKey, SignerIndex, SignerTable,
 };
 
-pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state};
+pub use self::attesting::{SIGNING_STATE_VERSION, decode_lowered_risks, decode_signing_state, decode_unbounded_height};
 pub(crate) use self::vote_basis::list_unmeasured_epochs;
 use self::{attesting::split_vote_basis, proposing::Proposal, repair::RepairSchedule, vote_basis::VoteBasis};
 use crate::{
@@ -46,7 +46,7 @@ use crate::{
     orphans::Orphans,
     reporter::{Reporter, Requester},
     restart::ReportCollector,
-    signer_bound::{SignerBound, list_past_references},
+    signer_bound::{PerReference, SignerBound, list_past_references},
     signing::{Position, SigningRules},
     status::ConsensusStatus,
     timing::Timing,
@@ -115,8 +115,8 @@ pub struct Consensus {
     /// The lowest requirement for this node's first final block. No founder has a lower one.
     initial_requirement: VoteRequirement,
     /// By epoch, from that of the stored block's child to the current one.
-    signer_bounds: BTreeMap<u64, SignerBound>,
-    ambiguous_boundaries: AmbiguousBoundaries,
+    signer_bounds: BTreeMap<u64, PerReference<SignerBound>>,
+    ambiguous_boundaries: PerReference<AmbiguousBoundaries>,
     /// When the current epoch ends although its boundary has too few commits.
     boundary_deadline: Option<Duration>,
     finality: Finality,
@@ -167,15 +167,19 @@ impl Consensus {
             &genesis,
             &first_block.state,
             &boundary_headers,
-            stored_rate,
+            PerReference { finality: stored_rate, risk: vote_basis.unconfigured_hash_rate },
             &references,
         );
         vote_basis.raise_hash_rates(references.last().copied().unwrap_or(0.0));
+        let boundaries =
+            skipped_boundaries.unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length));
+        let mut ambiguous_boundaries = PerReference { finality: boundaries.clone(), risk: boundaries };
+        // `skipped_boundaries` start at the final block, which can be above `first_unbounded_height`.
+        ambiguous_boundaries.risk.raise_untracked_height(final_block.0 - final_block.0 % checkpoint.epoch_length);
         let mut consensus = Self {
             finality: Finality::new(timing, time, final_block),
             signer_bounds: BTreeMap::new(),
-            ambiguous_boundaries: skipped_boundaries
-                .unwrap_or_else(|| AmbiguousBoundaries::new(checkpoint.epoch * checkpoint.epoch_length)),
+            ambiguous_boundaries,
             boundary_deadline: None,
             initial_requirement: VoteRequirement::from_weight_share(
                 genesis.build_signer_table().compute_largest_share(),

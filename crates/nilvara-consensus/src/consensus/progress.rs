@@ -78,7 +78,10 @@ impl Consensus {
             let is_match = (certified.epoch, certified.height()) == (self.epoch(), certificate.statement.height);
             (is_match && self.tree.is_descendant(block.hash(), committed)).then_some((block, certificate))
         });
-        let best = covered.max_by_key(|(block, certificate)| (block.height(), self.has_required_weight(certificate)));
+        let best = covered.max_by_key(|(block, certificate)| {
+            let has_weight = self.has_required_weight(certificate);
+            (block.height(), has_weight.finality, has_weight.risk)
+        });
         let Some((block, certificate)) = best else { return };
         let (hash, closing_certificate) = (block.hash(), (block.height() == end_height).then(|| certificate.clone()));
         if closing_certificate.as_ref().is_some_and(|certificate| self.poll_boundary_wait(certificate)) {

@@ -126,7 +126,9 @@ impl Consensus {
         let is_suspect = |key: &PublicKey| self.report_collector.has_report(key, self.get_position());
         let suspects = self.table().signers.iter().filter(|signer| is_suspect(&signer.key));
         let largest_weight = suspects.map(|signer| signer.weight).max().unwrap_or(0);
-        self.signer_bound().get_report_share(largest_weight as f64 / self.table().compute_total_weight() as f64)
+        self.signer_bound()
+            .finality
+            .get_report_share(largest_weight as f64 / self.table().compute_total_weight() as f64)
     }
 
     pub(super) fn find_unmet_report_share(&self) -> Option<f64> {

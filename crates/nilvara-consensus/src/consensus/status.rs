@@ -38,7 +38,7 @@ impl Consensus {
             conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
             vote_work,
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
-            reference_vote_rate: self.get_reference_hash_rate() / vote_work as f64,
+            reference_vote_rate: self.get_reference_hash_rates().finality / vote_work as f64,
             is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
             is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
@@ -60,9 +60,9 @@ impl Consensus {
         // The bound ignores this node's votes.
         let other_hash_rate = self.vote_bound.hash_rate() - self.vote_bound.own_hash_rate();
         let is_commit_share_unattainable = self.finality.lacks_commit_weight
-            && self.get_required_commit_share(self.epoch(), &[]) >= 1.0
+            && self.get_required_commit_share(self.epoch(), &[]).finality >= 1.0
             && self.table().compute_largest_share() < 2.0 / 3.0;
-        other_hash_rate < min_rate_share * self.get_reference_hash_rate() || is_commit_share_unattainable
+        other_hash_rate < min_rate_share * self.get_reference_hash_rates().finality || is_commit_share_unattainable
     }
 
     fn find_withheld_reason(&self, now: Duration) -> Option<PendingReason> {
@@ -113,7 +113,7 @@ impl Consensus {
         SigningStatus {
             epoch: self.epoch(),
             signer_count: signing.len() + missing.len(),
-            signer_risk: if self.signer_bound().attacker_share < 1.0 / 3.0 { table.signer_risk } else { 1.0 },
+            signer_risk: if self.signer_bound().risk.attacker_share < 1.0 / 3.0 { table.signer_risk } else { 1.0 },
             own_weight_share: self.get_weight_share(&self.options.retired_key.unwrap_or(self.key)),
             largest_key_share: table.compute_largest_share(),
             is_signing: self.can_sign() && self.find_signer_index().is_some(),

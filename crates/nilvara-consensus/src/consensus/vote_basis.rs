@@ -31,13 +31,15 @@ pub(super) struct VoteBasis {
     /// The height up to which `reference_hash_rate` has fallen as far as it may.
     decay_height: u64,
     pub reference_hash_rate: f64,
-    /// `reference_hash_rate` as if no setting had ever lowered it. `vote_risk` assumes at least this rate.
+    /// `reference_hash_rate` as if no setting had ever lowered it. Both stated risks assume at least this rate.
     pub unconfigured_hash_rate: f64,
     pub configured_rate: Option<ConfiguredRate>,
     pub requirement: VoteRequirement,
     pub inclusion: InclusionHistory,
     /// The bounds that fell after their blocks were stored. Each covers all blocks up to its height, and none covers another.
     pub lowered_risks: Vec<(u64, f64)>,
+    /// The value of the last [`Effect::SetUnboundedHeight`].
+    pub first_unbounded_height: Option<u64>,
 }
 
 /// Returns the smallest factor by which the reference hash rate changes in `height_count` heights.

@@ -346,3 +346,56 @@ fn reference_hash_rate_does_not_exempt_a_reporting_key_with_a_third() {
     let signing = configure_rate_after_restore(1).get_status(1).signing;
     assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
 }
+
+fn get_unbounded_height(cluster: &Cluster, index: usize) -> Option<u64> {
+    nilvara_consensus::decode_unbounded_height(cluster.nodes[index].disk.signing_state.as_ref().unwrap())
+}
+
+fn get_last_signer_risk(cluster: &Cluster, index: usize) -> f64 {
+    cluster.nodes[index].disk.stored_blocks.last().unwrap().1.signer_risk
+}
+
+#[test]
+fn a_configured_reference_rate_lowers_no_signer_risk_of_a_block_that_only_it_makes_final() {
+    let mut cluster = start_cluster_with_outage();
+    cluster.options.reference_hash_rate = Some(44.0 * 8.0);
+    let signing_state = cluster.nodes[2].disk.signing_state.clone();
+    restart_from_snapshot(&mut cluster, 2, signing_state);
+    run_epochs(&mut cluster, 2);
+    // A certificate of all signers suffices at either rate, also on a boundary.
+    assert!(is_finalizing(&mut cluster, 2) && get_unbounded_height(&cluster, 2).is_none());
+    assert!(cluster.nodes[2].disk.stored_blocks.iter().all(|(_, risk)| risk.signer_risk <= 1e-9));
+
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(4.0);
+    assert!(is_finalizing(&mut cluster, 2));
+    assert_eq!([get_last_signer_risk(&cluster, 2), cluster.get_status(2).signing.signer_risk], [1.0; 2]);
+    assert_eq!(get_unbounded_height(&cluster, 2), Some(cluster.get_status(3).final_height + 1));
+
+    cluster.nodes[4..6].iter_mut().for_each(|node| node.side = 0);
+    cluster.run_seconds(20.0);
+    assert!(get_last_signer_risk(&cluster, 2) <= 1e-9 && get_unbounded_height(&cluster, 2).is_none());
+}
+
+#[test]
+fn a_configured_reference_rate_lowers_no_signer_risk_at_a_joiner_or_after_its_removal() {
+    let mut cluster = start_small_cluster();
+    cluster.nodes[3].is_paused = true;
+    run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+    let final_height = cluster.get_status(0).final_height;
+    cluster.options.reference_hash_rate = Some(3.0 * 9.0 * 8.0);
+    let joiner_index = add_joiner(&mut cluster);
+    for setting in [cluster.options.reference_hash_rate, None] {
+        cluster.options.reference_hash_rate = setting;
+        let signing_state = cluster.nodes[0].disk.signing_state.clone();
+        restart_from_snapshot(&mut cluster, 0, signing_state);
+        run_epochs(&mut cluster, WINDOW_EPOCHS + 1);
+        // The nodes without the setting wait for further commits at the boundary.
+        cluster.run_seconds(8.0);
+        for (index, expected_height) in [(0, final_height + 1), (joiner_index, 1)] {
+            assert!(is_finalizing(&mut cluster, index), "setting {setting:?}: {:?}", cluster.get_status(index));
+            assert_eq!(get_last_signer_risk(&cluster, index), 1.0, "setting {setting:?}, node {index}");
+            assert_eq!(get_unbounded_height(&cluster, index), Some(expected_height), "setting {setting:?}");
+        }
+    }
+}

@@ -88,10 +88,17 @@ fn executed_blocks_have_one_encoding() {
 fn signing_records_have_one_encoding() {
     let evidence = vec![read_vector::<Receipt>("/receipts/0").proof.finality.0.certificate];
     let sample = encode(&(SIGNING_STATE_VERSION, DurableState::default(), evidence));
-    // Format 5: two heights, four rates, the requirement, one epoch's rates, the last boundary and one lowered risk.
-    let inclusion = (vec![(512_f32, 512_f32)], 1_u64, Some((1_000_u64, 512_u128)));
-    let basis =
-        encode(&(5_u8, [20_u64; 2], ([512_f64; 2], Some([512_f64; 2])), 2_u8, inclusion, vec![(20_u64, 1e-30_f64)]));
+    // Format 6: two heights, four rates, the requirement, one epoch's rates, the last boundary, one lowered risk and a height.
+    let inclusion = (vec![[512_f32; 3]], 1_u64, Some((1_000_u64, 512_u128)));
+    let basis = encode(&(
+        6_u8,
+        [20_u64; 2],
+        ([512_f64; 2], Some([512_f64; 2])),
+        2_u8,
+        inclusion,
+        vec![(20_u64, 1e-30_f64)],
+        Some(5_u64),
+    ));
     assert_eq!(nilvara_consensus::decode_lowered_risks(&basis), [(20, 1e-30)]);
     fuzz_decoder("signing state", Format::Binary, &[[basis, sample.clone()].concat(), sample], |bytes| {
         let Ok((Some(state), evidence)) = decode_signing_state(Some(bytes)) else { return false };
@@ -100,8 +107,9 @@ fn signing_records_have_one_encoding() {
             [u64; 2],
             ([f64; 2], Option<[f64; 2]>),
             u8,
-            (Vec<(f32, f32)>, u64, Option<(u64, u128)>),
+            (Vec<[f32; 3]>, u64, Option<(u64, u128)>),
             Vec<(u64, f64)>,
+            Option<u64>,
         );
         let read_basis = || encode(&<Basis as borsh::BorshDeserialize>::deserialize(&mut &bytes[..]).unwrap());
         let basis = if bytes[0] == SIGNING_STATE_VERSION { Vec::new() } else { read_basis() };
