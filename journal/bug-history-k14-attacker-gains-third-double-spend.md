@@ -79,4 +79,21 @@ This concerns the attacker's power to stop finality. Let three of eight equal mi
 To finalize although they fall silent, it must accept any three of the five. Two such sets share one miner, which can be the attacker's, so a partition finalizes both. This holds for any assignment of weight.
 Keeping the absent miners' weight holds the attacker's figure at 25%, but then all five together have no quorum.
 
-The argument does not cover halts. Vacant weight for lost work would prevent conflicting certificates, but it changes block validity, and stops the chain where now only finality waits. That was not tried. Neither was a rule that commits only after prepares of over `1/3 + f`, and then halts only on conflicting commits.
+The argument does not cover halts. Vacant weight for lost work would prevent conflicting certificates, but it changes block validity, and stops the chain where now only finality waits. That was not tried.
+
+## A failed attempt against the halts
+
+A signer decided a commit only after prepares of over `1/3 + f`, and only conflicting commits counted as a conflict. The model check got that rule as a temporary patch,
+and ran three heights without restarts, with two faulty signers of four and three of seven. Both sizes gave the same results.
+
+| Commit certificates on a block and on | Present rules | With the rule |
+|---|---|---|
+| Its rival | Conflict | None, in 296 and 3,933 states |
+| Its rival's child | Not run | Conflict after 7 and 12 steps |
+
+With four signers: honest signer 0 prepares `B` and `B'`, and honest signer 1 only `B`. So `B` has every prepare, and `B'` a certificate. Both prepare the child of `B'`.
+Signer 1 commits `B` and that child, and the attacker completes both certificates. The rule lacks a lock that keeps a signer from extending a rival of its decided commit. Such a lock was rejected on paper:
+a commit can be decided without ever getting a certificate, so honest signers that lock on different rivals stop the chain for good beside a silent attacker.
+
+The rule also costs liveness, because a table recovers only through committed boundaries. In real engines on a simulated network, two further signers left after an outage, and the others restored the
+full hash rate. Finality resumed after 78 s with the present rules, and not within 1,800 s with the rule. Ten engine tests failed. The attempt was discarded.
