@@ -46,6 +46,8 @@ pub enum ConsensusTask {
     /// The stored block is an ancestor of `consensus.checkpoint`, which the node has yet to reach.
     ResolveConflict {
         checkpoint_height: u64,
+        /// Replies once the resolution, if any, is in the storage queue.
+        reply_sender: crossbeam_channel::Sender<()>,
     },
     /// Gives a disk without a signing state its identity, unless an engine has started.
     AssignDiskIdentity,
@@ -152,7 +154,10 @@ impl ConsensusWorker {
             ConsensusTask::ConflictStored => {
                 (self.is_conflict_stored, self.next_status_time) = (self.launcher.conflict.is_some(), Duration::ZERO)
             }
-            ConsensusTask::ResolveConflict { checkpoint_height } => self.resolve_conflict(checkpoint_height),
+            ConsensusTask::ResolveConflict { checkpoint_height, reply_sender } => {
+                self.resolve_conflict(checkpoint_height);
+                reply_sender.send(()).ok();
+            }
             ConsensusTask::Input(Input::PayloadChecked { block, .. }) if self.discarded_blocks.contains(&block) => {}
             ConsensusTask::BlocksDiscarded(block_count) => drop(self.discarded_blocks.drain(..block_count)),
             ConsensusTask::Input(input) => self.core.handle_input(now, input),
@@ -292,6 +297,7 @@ impl ConsensusWorker {
 
     fn resolve_conflict(&mut self, checkpoint_height: u64) {
         let epoch = checkpoint_height / self.context.genesis.parameters.epoch_length;
+        // The other certificate can be of a later epoch of the rival history.
         let is_overridden =
             |conflict: &mut Conflict| conflict.evidence.iter().any(|certificate| certificate.statement.epoch < epoch);
         if self.core.engine().is_none() && self.launcher.conflict.take_if(is_overridden).is_some() {
@@ -352,7 +358,8 @@ impl ConsensusWorker {
         if self.context.consensus_status.read().is_hash_rate_low && !previous.is_hash_rate_low {
             tracing::warn!(
                 "the hash rate is too far below the reference rate for finality; if the other miners have left for good \
-                 and this node is not cut off, set consensus.reference_hash_rate to the remaining rate"
+                 and this node is not cut off, set consensus.reference_hash_rate to the remaining rate; on a joining \
+                 node, first set a recent consensus.checkpoint"
             );
         }
         if let (Some(required_share), None) =

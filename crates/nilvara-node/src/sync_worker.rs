@@ -61,7 +61,7 @@ impl SyncWorker {
         }
     }
 
-    fn start_effect(&mut self, effect: SyncEffect) {
+    pub fn start_effect(&mut self, effect: SyncEffect) {
         let context = self.context.clone();
         match effect {
             SyncEffect::Request { id, peer, body, timeout } => {
@@ -98,7 +98,10 @@ impl SyncWorker {
                 Err(error) => tracing::warn!(%error, "cannot replace an epoch proof"),
             },
             SyncEffect::ResolveConflict { checkpoint_height } => {
-                context.send_to_consensus(ConsensusTask::ResolveConflict { checkpoint_height })
+                let (reply_sender, reply_receiver) = crossbeam_channel::bounded(1);
+                context.send_to_consensus(ConsensusTask::ResolveConflict { checkpoint_height, reply_sender });
+                // The resolution must precede the checkpoint in the log, because a node that has reached it resolves nothing.
+                reply_receiver.recv().ok();
             }
             SyncEffect::StartEngine => self.engine_tasks.drain(..).for_each(|task| context.send_to_consensus(task)),
             SyncEffect::Engine(input) => context.send_input(input),

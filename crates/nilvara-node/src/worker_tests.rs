@@ -6,7 +6,7 @@ use crossbeam_channel::{Receiver, Sender, unbounded};
 use nilvara_config::NodeConfig;
 use nilvara_consensus::*;
 use nilvara_core::sync::{
-    VerifiedSnapshot,
+    SyncEffect, SyncSetup, Synchronizer, VerifiedSnapshot,
     test_history::{TestHistory, create_key},
 };
 use nilvara_ledger::{Ledger, MempoolLimits, SnapshotImporter};
@@ -20,6 +20,7 @@ use crate::{
     engine_launcher::EngineLauncher,
     ledger_worker::{LedgerTask, LedgerWorker},
     storage_worker::{BatchOrigin, StorageTask, StorageWorker},
+    sync_worker::SyncWorker,
     verifier::{Submission, Submitter},
 };
 
@@ -289,6 +290,63 @@ fn a_halt_is_published_only_once_its_evidence_is_stored() {
     assert_eq!(wait_for_reason(None), Some(PendingReason::Syncing));
     drop(gate);
     assert_eq!(wait_for_reason(Some(PendingReason::Syncing)), Some(PendingReason::Halted));
+}
+
+/// Returns the next write of a halted node with a slow consensus thread, once sync has found the way to a checkpoint in epoch 1.
+fn run_conflict_resolution(evidence_epochs: [u64; 2]) -> StorageTask {
+    let (history, directory, key) = (build_history(1, None), tempfile::tempdir().unwrap(), Arc::new(create_key()));
+    let (genesis, proof) = (history.genesis.clone(), history.proofs[&1].clone());
+    let (store, recovered) =
+        Store::open(directory.path(), &genesis, &key.public_key(), StoreOptions::default()).unwrap();
+    let ledger = Ledger::from_genesis(genesis.clone(), &history.balances, MempoolLimits::default()).unwrap();
+    let (context, queues) = Context::new(
+        NodeConfig::default(),
+        genesis.clone(),
+        key.public_key(),
+        store.create_reader(),
+        ledger.reader(),
+        recovered.final_block,
+    );
+    let evidence = evidence_epochs.map(|epoch| Certificate {
+        statement: Statement { epoch, ..proof.certificate.statement },
+        ..proof.certificate.clone()
+    });
+    let launcher = EngineLauncher {
+        create_engine: Box::new(|_, _| unreachable!("no engine starts below the checkpoint")),
+        setup: EngineSetup::new(genesis.clone(), key.clone(), [0; 32]),
+        conflict: Some(Conflict { evidence: evidence.into(), height: 1 }),
+    };
+    let (network, runtime) = (start_network(&context), tokio::runtime::Builder::new_current_thread().build().unwrap());
+    let consensus = ConsensusWorker::new(context.clone(), network.clone(), launcher);
+    assert!(matches!(queues.storage.try_recv(), Ok(StorageTask::StoreConflict(_))));
+    let mut sync = SyncWorker {
+        context,
+        network,
+        synchronizer: Synchronizer::new(SyncSetup::new(genesis.clone(), key)),
+        runtime: runtime.handle().clone(),
+        archive_writers: Default::default(),
+        engine_tasks: Vec::new(),
+    };
+    thread::spawn(move || {
+        sync.start_effect(SyncEffect::ResolveConflict { checkpoint_height: genesis.parameters.epoch_length });
+        sync.start_effect(SyncEffect::StoreBatch(CommittedBatch { blocks: Vec::new(), proof, next_table: None }));
+    });
+    queues.storage.recv_timeout(Duration::from_millis(200)).unwrap_or_else(|_| {
+        thread::spawn(move || consensus.run_tasks(&queues.consensus));
+        queues.storage.recv_timeout(TIMEOUT).unwrap()
+    })
+}
+
+/// A node that crashes with the checkpoint stored, and without the resolution, stays halted.
+#[test]
+fn the_resolution_of_a_halt_is_stored_before_the_blocks_up_to_the_checkpoint() {
+    assert!(matches!(run_conflict_resolution([0, 0]), StorageTask::ResolveConflict));
+}
+
+#[test]
+fn a_checkpoint_resolves_a_conflict_unless_both_certificates_are_above_it() {
+    assert!(matches!(run_conflict_resolution([0, 1]), StorageTask::ResolveConflict));
+    assert!(matches!(run_conflict_resolution([1, 1]), StorageTask::StoreBatch { .. }));
 }
 
 #[test]
