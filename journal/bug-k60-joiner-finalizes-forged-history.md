@@ -20,8 +20,17 @@ one and two at a quarter of the genesis rate, and networks that were upgraded fr
 An independent, model-run test on a busy machine measured 10 to 21 s and 53 to 89 s on `k51`, and 7 to 16 s and 41 to 45 s on `one-block`.
 Below 30% of the reference rate, a joiner needs `consensus.reference_hash_rate` as the signers do.
 
+## The protection faded with the network's age
+
+A joiner let the genesis rate fall by 1/64 per window up to its snapshot, whose height the forger chooses. A quarter of the genesis rate sufficed after about 12 windows (computed).
+
+For the first final block, the rate now falls only up to the height of `consensus.checkpoint`, and not at all without one. The signer bound and later blocks keep the
+decayed rate, since the signer bound would otherwise stall joiners below about 65% of the genesis rate.
+`a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate` was the expected failure. It also covers an old checkpoint, a recent one and the setting.
+
+That costs availability: a joiner cannot tell a forged history from a network that has shrunk below 30% of its genesis rate. There it stays `syncing` without a recent checkpoint or the setting, and logs both.
+
 ## What remains
 
-- A joiner knows only the genesis rate, which may have fallen by 1/64 per window. A forger needs 30% of the result: a quarter of the genesis rate after about 12 windows, and a tenth after 70 (computed).
-  `a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate` is expected to fail. Without that decay, nobody could join a network that has shrunk without the setting.
+- A joiner knows of no growth after its checkpoint. The attacker of a network that has grown by a fifth has the 30% of the genesis rate.
 - The exempt networks, a returning node without weight, halts, and receipts against an old checkpoint.

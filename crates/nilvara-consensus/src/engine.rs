@@ -81,6 +81,8 @@ pub struct EngineSetup {
     /// Set by [`Self::with_epoch_proofs`]: the headers of consecutive boundaries, oldest first, that end with the last one
     /// at or below the snapshot. An unknown one has the default.
     pub boundary_headers: Vec<BlockHeader>,
+    /// Set by [`Self::with_epoch_proofs`] while `final_block` is `None`: the height of `trusted_boundary`, or 0.
+    pub trusted_height: u64,
     /// The height and hash of the last block that the node has reported final. `None` is the genesis block.
     pub final_block: Option<(u64, Hash)>,
     /// The bytes of the last [`Effect::Persist`], if the disk has any.
@@ -99,6 +101,12 @@ impl EngineSetup {
         let epochs = list_unmeasured_epochs(&self.genesis.parameters, self.signing_state.as_deref(), height);
         self.skipped_boundaries = Some(AmbiguousBoundaries::from_proofs(&self, epochs.end, &read_proof));
         let read_header = |epoch| read_proof(epoch)?.finality.headers.into_iter().next();
+        if let Some(boundary) = self.options.trusted_boundary.filter(|_| self.final_block.is_none()) {
+            let mut headers =
+                (epochs.end..).map_while(read_header).chain((0..epochs.end).rev().filter_map(read_header));
+            self.trusted_height =
+                headers.find(|header| header.compute_hash() == boundary).map_or(0, |header| header.height);
+        }
         self.boundary_headers = epochs.map(|epoch| read_header(epoch).unwrap_or_default()).collect();
         self
     }
@@ -114,6 +122,7 @@ impl EngineSetup {
             snapshot: None,
             skipped_boundaries: None,
             boundary_headers: Vec::new(),
+            trusted_height: 0,
             final_block: None,
             signing_state: None,
             is_disk_trusted: true,

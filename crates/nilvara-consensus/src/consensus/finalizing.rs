@@ -22,6 +22,20 @@ impl Consensus {
         PerReference { finality: rate, risk: rate.max(self.vote_basis.unconfigured_hash_rate) }
     }
 
+    /// Like [`Self::get_reference_hash_rates`], for the vote bound. Without a setting, the first final block must have
+    /// more votes than `α` of `initial_hash_rate` can mine.
+    pub(super) fn get_vote_hash_rates(&self) -> PerReference<f64> {
+        let is_initial = self.finality.height == 0
+            && self.initial_requirement > VoteRequirement::None
+            && self.get_configured_hash_rate().is_none();
+        let min_rate = match self.get_vote_requirement() {
+            _ if !is_initial => 0.0,
+            VoteRequirement::HiddenAttacker => (1.0 - self.parameters().attacker_share) * self.initial_hash_rate,
+            _ => self.initial_hash_rate,
+        };
+        self.get_reference_hash_rates().map(|rate| rate.max(min_rate))
+    }
+
     pub(super) fn get_configured_hash_rate(&self) -> Option<f64> {
         self.vote_basis.configured_rate.map(|rate| rate.effective)
     }
@@ -36,7 +50,7 @@ impl Consensus {
     }
 
     pub(super) fn update_vote_risks(&mut self) {
-        let hash_rates = self.get_reference_hash_rates();
+        let hash_rates = self.get_vote_hash_rates();
         let lowered = VoteRiskTracker::update_bounds(
             self.now.monotonic,
             &mut self.tree,

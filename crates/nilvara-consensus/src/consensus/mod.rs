@@ -114,6 +114,8 @@ pub struct Consensus {
     vote_basis: VoteBasis,
     /// The lowest requirement for this node's first final block. No founder has a lower one.
     initial_requirement: VoteRequirement,
+    /// The lowest reference hash rate for `initial_requirement`. Old keys can certify any fall after the checkpoint.
+    initial_hash_rate: f64,
     /// By epoch, from that of the stored block's child to the current one.
     signer_bounds: BTreeMap<u64, PerReference<SignerBound>>,
     ambiguous_boundaries: PerReference<AmbiguousBoundaries>,
@@ -133,6 +135,7 @@ impl Consensus {
             snapshot,
             skipped_boundaries,
             boundary_headers,
+            trusted_height,
             final_block,
             signing_state,
             is_disk_trusted,
@@ -185,6 +188,7 @@ impl Consensus {
                 genesis.build_signer_table().compute_largest_share(),
             )
             .min(VoteRequirement::IncludedAttacker),
+            initial_hash_rate: vote_basis::compute_min_hash_rate(&genesis, trusted_height),
             genesis,
             keyring,
             key,

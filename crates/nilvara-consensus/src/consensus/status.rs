@@ -38,7 +38,7 @@ impl Consensus {
             conflict_height: self.finality.conflict.as_ref().map(|conflict| conflict.height),
             vote_work,
             measured_vote_rate: self.vote_bound.hash_rate() / vote_work as f64,
-            reference_vote_rate: self.get_reference_hash_rates().finality / vote_work as f64,
+            reference_vote_rate: self.get_vote_hash_rates().finality / vote_work as f64,
             is_hash_rate_low: self.is_active() && !self.is_advancing(now) && self.is_hash_rate_low(),
             is_in_backoff: self.backoff.is_active(),
             blocks: blocks.collect(),
@@ -62,7 +62,7 @@ impl Consensus {
         let is_commit_share_unattainable = self.finality.lacks_commit_weight
             && self.get_required_commit_share(self.epoch(), &[]).finality >= 1.0
             && self.table().compute_largest_share() < 2.0 / 3.0;
-        other_hash_rate < min_rate_share * self.get_reference_hash_rates().finality || is_commit_share_unattainable
+        other_hash_rate < min_rate_share * self.get_vote_hash_rates().finality || is_commit_share_unattainable
     }
 
     fn find_withheld_reason(&self, now: Duration) -> Option<PendingReason> {

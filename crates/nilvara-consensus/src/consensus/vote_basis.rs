@@ -48,6 +48,12 @@ fn compute_decay(parameters: &Parameters, height_count: u64) -> f64 {
     (-window_count / REFERENCE_DECAY_WINDOWS).exp()
 }
 
+/// Returns the rate to which the genesis rate can have fallen at `height`.
+pub(super) fn compute_min_hash_rate(genesis: &Genesis, height: u64) -> f64 {
+    let parameters = &genesis.parameters;
+    parameters.initial_vote_work as f64 * parameters.get_vote_rate() * compute_decay(parameters, height)
+}
+
 /// Returns the epochs that end at or below a snapshot at `height`, and whose hash rates `signing_state` lacks, together
 /// with the epoch before them.
 pub(crate) fn list_unmeasured_epochs(parameters: &Parameters, signing_state: Option<&[u8]>, height: u64) -> Range<u64> {
@@ -61,10 +67,8 @@ impl VoteBasis {
     /// Returns the basis of a node that has stored none, and starts at `height`.
     pub fn new(genesis: &Genesis, now: Now, height: u64) -> Self {
         // The snapshot may date from an outage, and stolen keys can certify one with any height and rate.
-        let parameters = &genesis.parameters;
-        let max_height = now.wall_ms.saturating_sub(genesis.timestamp_ms) / parameters.block_interval_ms;
-        let genesis_rate = parameters.initial_vote_work as f64 * parameters.get_vote_rate();
-        let reference_hash_rate = genesis_rate * compute_decay(parameters, height.min(max_height));
+        let max_height = now.wall_ms.saturating_sub(genesis.timestamp_ms) / genesis.parameters.block_interval_ms;
+        let reference_hash_rate = compute_min_hash_rate(genesis, height.min(max_height));
         Self {
             height,
             decay_height: height,

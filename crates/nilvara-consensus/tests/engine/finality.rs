@@ -452,3 +452,47 @@ fn a_joiner_mines_only_until_its_first_final_block() {
 fn a_joiner_of_a_small_network_finalizes_at_a_quarter_of_the_genesis_rate() {
     assert_eq!(run_joiner(2, 16).get_status(2).withheld_reason, None);
 }
+
+/// Returns the final height of a new node, a minute after its start from the latest snapshot of node 0.
+fn join_from_snapshot(cluster: &mut Cluster) -> u64 {
+    let index = cluster.nodes.len();
+    let mut disk = Disk::default();
+    disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
+    disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
+    if cluster.options.trusted_boundary.is_some() {
+        disk.epoch_proofs = cluster.nodes[0].disk.epoch_proofs.clone();
+    }
+    let mut joiner =
+        cluster.create_node(nilvara_types::SecretKey::derive_insecure("joiner", index as u64 - 4), disk, false);
+    joiner.votes_per_step = 0;
+    cluster.nodes.push(joiner);
+    cluster.connect_nodes();
+    cluster.run_seconds(60.0);
+    cluster.get_status(index).final_height
+}
+
+#[test]
+fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate() {
+    let parameters = Parameters {
+        initial_vote_work: 4,
+        epoch_length: 20,
+        window_epochs: 2,
+        snapshot_interval: 20,
+        ..Profile::Fast.to_parameters()
+    };
+    let mut cluster = Cluster::with_parameters(4, parameters);
+    cluster.options.reference_hash_rate = Some(512.0);
+    cluster.restart_node(0, None);
+    cluster.options.reference_hash_rate = None;
+    cluster.run_seconds(1_000.0);
+    assert_eq!(join_from_snapshot(&mut cluster), 0);
+    assert!(cluster.get_status(4).is_hash_rate_low);
+    let last_epoch = *cluster.nodes[0].disk.epoch_proofs.keys().next_back().unwrap();
+    for (epoch, is_final_expected) in [(0, false), (last_epoch, true)] {
+        let boundary = &cluster.nodes[0].disk.epoch_proofs[&epoch].finality.headers[0];
+        cluster.options.trusted_boundary = Some(boundary.compute_hash());
+        assert_eq!(join_from_snapshot(&mut cluster) > 0, is_final_expected, "checkpoint of epoch {epoch}");
+    }
+    (cluster.options.trusted_boundary, cluster.options.reference_hash_rate) = (None, Some(512.0));
+    assert!(join_from_snapshot(&mut cluster) > 0);
+}

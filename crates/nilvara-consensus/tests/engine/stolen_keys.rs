@@ -1,9 +1,9 @@
 //! Open bugs with stolen keys. Each test asserts the right behaviour, and is expected to fail at that assertion.
 
-use nilvara_types::{Parameters, Profile, SecretKey};
+use nilvara_types::SecretKey;
 
 use crate::{
-    cluster::{Cluster, Disk},
+    cluster::Cluster,
     signer_bound::{run_epochs, start_cluster},
 };
 
@@ -46,30 +46,4 @@ fn an_attacker_with_half_of_the_hash_rate_finalizes_only_one_side_of_a_partition
         is_final.then(|| cluster.nodes[index].disk.stored_blocks[height as usize - 1].0.hash())
     });
     assert!(hashes.contains(&None) || hashes[0] == hashes[1], "known issue: each side sees an outage of a quarter");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_joiner_of_an_old_network_finalizes_no_history_with_a_quarter_of_the_genesis_rate() {
-    let parameters = Parameters {
-        initial_vote_work: 4,
-        epoch_length: 20,
-        window_epochs: 2,
-        snapshot_interval: 20,
-        ..Profile::Fast.to_parameters()
-    };
-    let mut cluster = Cluster::with_parameters(4, parameters);
-    cluster.options.reference_hash_rate = Some(512.0);
-    cluster.restart_node(0, None);
-    cluster.options.reference_hash_rate = None;
-    cluster.run_seconds(1_000.0);
-    let mut disk = Disk::default();
-    disk.snapshot = cluster.nodes[0].latest_snapshot.clone();
-    disk.stored_blocks = cluster.nodes[0].disk.stored_blocks.clone();
-    let mut joiner = cluster.create_node(SecretKey::derive_insecure("joiner", 0), disk, false);
-    joiner.votes_per_step = 0;
-    cluster.nodes.push(joiner);
-    cluster.connect_nodes();
-    cluster.run_seconds(60.0);
-    assert_eq!(cluster.get_status(4).final_height, 0, "known issue: the genesis rate has decayed");
 }

@@ -125,6 +125,7 @@ impl Cluster {
         let (now, disk) = (node.read_clocks(self.now), &node.disk);
         let setup = EngineSetup {
             skipped_boundaries: None,
+            trusted_height: 0,
             boundary_headers: Vec::new(),
             previous_keyring: None,
             genesis: self.genesis.clone(),
