@@ -158,10 +158,49 @@ impl PaymentRun {
     pub async fn settle_payments(
         &mut self,
         options: WaitOptions,
-        mut report_progress: impl FnMut(usize, usize),
+        report_progress: impl FnMut(usize, usize),
     ) -> Result<()> {
         let start_time = Instant::now();
         let get_timeout = || options.timeout.saturating_sub(start_time.elapsed());
+        let settlement = async {
+            self.settle_rounds(get_timeout, report_progress).await?;
+            self.confirm_rejections(get_timeout).await
+        };
+        if let Err(error) = settlement.await {
+            for row in self.file.payments.iter_mut().filter(|row| row.result.status == PaymentStatus::Rejected) {
+                row.result.status = PaymentStatus::Pending;
+            }
+            return Err(error);
+        }
+        if options.max_risk.is_some() {
+            self.wait_for_risk(WaitOptions { timeout: get_timeout(), ..options }).await?;
+        }
+        Ok(())
+    }
+
+    /// A rejected transaction does not show that its rows are unpaid, because a concurrent run may have signed them again.
+    /// Reads the history after the pending transactions, and repeats that while rejected rows settle.
+    async fn confirm_rejections(&mut self, get_timeout: impl Fn() -> Duration) -> Result<()> {
+        let first_lane = if self.scope.includes_other_lanes { 0 } else { FIRST_BULK_LANE };
+        let mut previous_count = usize::MAX;
+        while (1..previous_count).contains(&self.file.count_payments(PaymentStatus::Rejected)) {
+            previous_count = self.file.count_payments(PaymentStatus::Rejected);
+            let rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Rejected);
+            let min_height = rows.filter_map(|row| row.result.height).fold(self.read_height, u64::max);
+            let mut poller = AccountPoller::new(&self.client, self.key.address(), min_height, get_timeout());
+            poller.wait_for_block_above_tips().await?;
+            let account = poller.wait_for_pending_transfers(first_lane..FIRST_EXCHANGE_LANE).await?;
+            self.read_new_history(&account).await?;
+        }
+        Ok(())
+    }
+
+    /// Signs and settles rounds until no payment is unpaid.
+    async fn settle_rounds(
+        &mut self,
+        get_timeout: impl Fn() -> Duration,
+        mut report_progress: impl FnMut(usize, usize),
+    ) -> Result<()> {
         let mut guard_conflict_counts = vec![0; self.file.payments.len()];
         while self.file.count_payments(PaymentStatus::Unpaid) > 0 {
             let closed_count = self.file.payments.len() - self.file.count_payments(PaymentStatus::Unpaid);
@@ -206,9 +245,6 @@ impl PaymentRun {
                     _ => {}
                 }
             }
-        }
-        if options.max_risk.is_some() {
-            self.wait_for_risk(WaitOptions { timeout: get_timeout(), ..options }).await?;
         }
         Ok(())
     }

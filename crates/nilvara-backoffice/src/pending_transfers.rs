@@ -26,9 +26,6 @@ pub enum PendingTransferError {
 
 /// Waits for the delay bound, then for a final block above `read_height` and every node's tip, and then until each
 /// transaction of `sender` that a reachable node holds has an outcome.
-///
-/// A partitioned node can still finalize the blocks up to its tip. Only a later one proves that the node was connected
-/// when the transactions that other nodes had accepted were due.
 pub async fn wait_for_pending_transactions(
     client: &Client,
     sender: PublicKey,
@@ -36,8 +33,7 @@ pub async fn wait_for_pending_transactions(
     timeout: Duration,
 ) -> Result<(), PendingTransferError> {
     let mut poller = AccountPoller::new(client, sender, read_height, timeout);
-    sleep(Duration::from_millis(client.genesis().parameters.delay_bound_ms)).await;
-    poller.min_height = poller.poll_tip_height().await?.max(read_height) + 1;
+    poller.wait_for_block_above_tips().await?;
     poller.wait_for_pending_transfers(..).await.map(drop)
 }
 
@@ -80,6 +76,16 @@ impl<'a> AccountPoller<'a> {
         self.poll_current_views().await?;
         sleep(Duration::from_millis(self.client.genesis().parameters.delay_bound_ms)).await;
         Ok(())
+    }
+
+    /// Waits for the delay bound, and then for a final block above `min_height` and every node's tip.
+    ///
+    /// A partitioned node can still finalize the blocks up to its tip. Only a later one proves that the node was
+    /// connected when the transactions that other nodes had accepted were due.
+    pub async fn wait_for_block_above_tips(&mut self) -> Result<(), PendingTransferError> {
+        sleep(Duration::from_millis(self.client.genesis().parameters.delay_bound_ms)).await;
+        self.min_height = self.poll_tip_height().await?.max(self.min_height) + 1;
+        self.poll_current_views().await.map(drop)
     }
 
     /// Returns the account at a height at which every transaction of `lanes` that a reachable node holds now has an

@@ -66,3 +66,35 @@ async fn run_does_not_sign_a_cancelled_row_again() {
     let account = create_client(&[&node]).get_account(&derive_address(FIRST_RECIPIENT + 1)).await.unwrap();
     assert_eq!(account.balances["USD"], 0);
 }
+
+#[tokio::test]
+async fn row_is_not_rejected_while_a_copy_of_its_file_pays_it() {
+    for (is_copy_final, has_further_blocks, expected) in [
+        (true, true, PaymentStatus::AlreadyPaid),
+        (false, true, PaymentStatus::AlreadyPaid),
+        (false, false, PaymentStatus::Pending),
+    ] {
+        let node = TestNode::start();
+        let (client, mut run) = (create_client(&[&node]), prepare_run(&[&node], &format_rows(0..1)).await.unwrap());
+        node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, OPENING_BALANCE))]);
+        let timeout = Duration::from_secs(if has_further_blocks { 300 } else { 5 });
+        let mut settlement = Box::pin(run.settle_payments(WaitOptions { timeout, max_risk: None }, |_, _| {}));
+        let wait_for_submission =
+            async { while client.get_account(&derive_address(0)).await.unwrap().lanes.len() < 2 {} };
+        tokio::select! {
+            result = &mut settlement => panic!("the run has ended before its transaction's block: {result:?}"),
+            () = wait_for_submission => {}
+        }
+        // The run is suspended while its transaction is rejected, the funds return, and the copy starts.
+        node.finalize_mempool();
+        node.finalize_transactions(&[node.sign_transfer(1, 0, create_transfer(0, 100))]);
+        let copy = prepare_run(&[&node], &format_rows(0..1)).await.unwrap().sign_round().await.unwrap().0;
+        assert_eq!(copy[0].body().sequence, 1);
+        client.submit_transactions(&copy, Duration::from_secs(60)).await.unwrap();
+        if is_copy_final {
+            node.finalize_mempool();
+        }
+        let result = if has_further_blocks { node.finalize_until(settlement).await } else { settlement.await };
+        assert_eq!((run.file().payments()[0].result.status, result.is_ok()), (expected, has_further_blocks));
+    }
+}
