@@ -160,7 +160,13 @@ pub struct EventsQuery {
     pub cursor: Option<Cursor>,
 }
 
-type AddressList = StringWithSeparator<CommaSeparator, PublicKey>;
+type CommaList<T> = StringWithSeparator<CommaSeparator, T>;
+type AddressList = CommaList<PublicKey>;
+
+/// Unlike [`CommaList`], refuses an empty value.
+fn deserialize_lock_filter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<u16>, D::Error> {
+    String::deserialize(deserializer)?.split(',').map(|lock| lock.parse().map_err(serde::de::Error::custom)).collect()
+}
 
 /// An empty value, as from an unset variable, must not select the payments of all accounts.
 fn deserialize_account_filter<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Vec<PublicKey>, D::Error> {
@@ -171,7 +177,7 @@ fn deserialize_account_filter<'de, D: serde::Deserializer<'de>>(deserializer: D)
     Ok(addresses)
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct HistoryQuery {
@@ -180,8 +186,11 @@ pub struct HistoryQuery {
     pub cursor: Option<Cursor>,
     /// The last height to include. Default: the final height.
     pub to_height: Option<u64>,
-    /// Selects the account's own transactions whose guard has this lock.
-    pub lock: Option<u16>,
+    /// Selects the account's own transactions whose guard has any of these comma-separated locks.
+    #[serde(serialize_with = "serde_with::As::<CommaList<u16>>::serialize")]
+    #[serde(default, deserialize_with = "deserialize_lock_filter", skip_serializing_if = "Vec::is_empty")]
+    #[param(value_type = Option<String>)]
+    pub lock: Vec<u16>,
     /// The largest number of events to return. Default 1000, at most 4096.
     pub limit: Option<usize>,
 }

@@ -291,10 +291,7 @@ impl Client {
             locks.extend(PaymentKey::list_versions(transfer).iter().map(|key| key.compute_lock(true)));
             locks.extend([false, true].map(|is_exclusive| compute_amount_lock(transfer, is_exclusive)));
         }
-        for lock in locks {
-            if other_id.is_some() {
-                break;
-            }
+        if other_id.is_none() {
             let inspect_event = |event: Event| {
                 if event.status == Status::Final && self.list_transfers(&event).any(is_match) {
                     other_id = Some(event.id);
@@ -305,7 +302,7 @@ impl Client {
                 sender,
                 read_height.saturating_add(1),
                 account.height,
-                Some(lock),
+                &Vec::from_iter(locks),
                 inspect_event,
             )
             .await?;

@@ -154,7 +154,8 @@ impl Client {
     }
 
     pub async fn get_history(&self, address: &PublicKey, query: HistoryQuery) -> Result<EventPage> {
-        self.call_any_node(|node| async move { node.get_history(address, query).await }).await
+        let query = &query;
+        self.call_any_node(|node| async move { node.get_history(address, query.clone()).await }).await
     }
 
     /// Returns the last final height before `timestamp_ms`, from the node with the highest final height.

@@ -47,25 +47,25 @@ impl Client {
         to_height: u64,
         visit_event: impl FnMut(Event) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.scan_filtered_history(address, from_height, to_height, None, visit_event).await
+        self.scan_filtered_history(address, from_height, to_height, &[], visit_event).await
     }
 
-    /// With `lock`, passes only the account's own transactions whose guard has it.
+    /// Unless `locks` is empty, passes only the account's own transactions whose guard has one of them.
     pub(crate) async fn scan_filtered_history<E: From<RequestError>>(
         &self,
         address: &PublicKey,
         from_height: u64,
         to_height: u64,
-        lock: Option<Lock>,
+        locks: &[Lock],
         mut visit_event: impl FnMut(Event) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut cursor = Cursor::from_height(from_height.max(1)).with_network(self.network_id());
-        let lock = lock.map(|lock| lock.0);
         while cursor.height <= to_height {
+            let lock = locks.iter().map(|lock| lock.0).collect();
             let query =
-                HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(MAX_BATCH_LENGTH), lock };
+                &HistoryQuery { cursor: Some(cursor), to_height: Some(to_height), limit: Some(MAX_BATCH_LENGTH), lock };
             let read_page = |node: NodeClient| async move {
-                let page = node.get_history(address, query).await?;
+                let page = node.get_history(address, query.clone()).await?;
                 if (page.next_cursor.height, page.next_cursor.index) <= (cursor.height, cursor.index) {
                     return Err(node.create_transport_error(format!("its final height is below {to_height}")));
                 }

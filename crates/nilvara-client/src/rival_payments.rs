@@ -47,7 +47,7 @@ impl Client {
         to_height: u64,
     ) -> Result<Option<TransactionId>, Error> {
         let (key, mut found_id) = (PaymentKey::from_transfer(transfer), None);
-        let mut inspect_event = |event: Event| {
+        let inspect_event = |event: Event| {
             for row in self.list_transfers(&event).filter(|_| event.status == Status::Final) {
                 if is_same_payment(&row, transfer) {
                     found_id = Some(event.id);
@@ -57,10 +57,8 @@ impl Client {
             }
             Ok(())
         };
-        for version in PaymentKey::list_versions(transfer) {
-            let lock = Some(version.compute_lock(true));
-            self.scan_filtered_history(sender, read_height + 1, to_height, lock, &mut inspect_event).await?;
-        }
+        let locks = Vec::from_iter(PaymentKey::list_versions(transfer).iter().map(|key| key.compute_lock(true)));
+        self.scan_filtered_history(sender, read_height + 1, to_height, &locks, inspect_event).await?;
         Ok(found_id)
     }
 }

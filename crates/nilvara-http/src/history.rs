@@ -6,7 +6,7 @@ use foldhash::HashSet;
 use nilvara_api::{
     Cursor, Event, EventPage, Leg, MAX_BATCH_LENGTH, Position, Reason, Risk, Status, TransferView, list_legs,
 };
-use nilvara_types::{BlockRisk, ExecutedBlock, Lock, PublicKey, RejectionReason, Transaction, TransactionBody};
+use nilvara_types::{BlockRisk, ExecutedBlock, Guard, PublicKey, RejectionReason, Transaction, TransactionBody};
 
 use crate::{
     context::{Context, Pool},
@@ -25,17 +25,17 @@ const MAX_PROBES_PER_PAGE: u64 = 1 << 16;
 #[derive(Clone, Default)]
 pub struct AccountFilter {
     accounts: Arc<HashSet<PublicKey>>,
-    lock: Option<Lock>,
+    locks: Arc<HashSet<u16>>,
 }
 
 impl AccountFilter {
     pub fn new(accounts: impl IntoIterator<Item = PublicKey>) -> Self {
-        Self { accounts: Arc::new(accounts.into_iter().collect()), lock: None }
+        Self { accounts: Arc::new(accounts.into_iter().collect()), locks: Arc::default() }
     }
 
-    /// With `lock`, selects only the accounts' own transactions whose guard has it.
-    pub fn with_lock(self, lock: Option<Lock>) -> Self {
-        Self { lock, ..self }
+    /// Unless `locks` is empty, selects only the accounts' own transactions whose guard has one of them.
+    pub fn with_locks(self, locks: impl IntoIterator<Item = u16>) -> Self {
+        Self { locks: Arc::new(locks.into_iter().collect()), ..self }
     }
 
     fn includes_account(&self, account: &PublicKey) -> bool {
@@ -64,8 +64,9 @@ impl AccountFilter {
         risk: &Risk,
     ) -> Option<Event> {
         let body = transaction.body();
-        let has_lock = |lock| body.find_guard().is_some_and(|guard| guard.locks.contains(&lock));
-        if self.lock.is_some_and(|lock| !(has_lock(lock) && self.includes_account(&body.sender))) {
+        let has_lock = |guard: &Guard| guard.locks.iter().any(|lock| self.locks.contains(&lock.0));
+        if !(self.locks.is_empty() || (self.includes_account(&body.sender) && body.find_guard().is_some_and(has_lock)))
+        {
             return None;
         }
         let transfers = self.list_transfers(context, body);

@@ -153,3 +153,24 @@ async fn cancelling_a_rejected_transfer_does_not_deny_a_pending_keyed_row() {
     client.submit_transactions(from_ref(&row), WAIT.timeout).await.unwrap();
     assert_other_attempt(client.cancel_transaction(&key, target.id(), WAIT).await, &row);
 }
+
+#[tokio::test]
+async fn cancelling_a_full_batch_finds_a_keyed_row_by_any_of_its_locks() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let client = create_client(&[&node]);
+    let transfers =
+        Vec::from_iter((0..256).map(|index| Transfer {
+            reference: format!("=\"{index}\""),
+            ..create_transfer(1, OPENING_BALANCE - index)
+        }));
+    let batch = open_wallet(&client).await.sign_transfers(&transfers, transfers.len()).await.unwrap();
+    node.finalize_transactions(&batch);
+    assert!(cancel_id(&node, batch[0].id()).await.unwrap());
+    let IdempotencyKey { lane, nonce } = "a".parse().unwrap();
+    let mut body = node.sign_transfer(0, 0, transfers[200].clone()).body().clone();
+    let locks = vec![nilvara_client::compute_amount_lock(&transfers[200], false)];
+    body.operations.push(Operation::Guard(Guard { owner: 1, locks, ..Guard::default() }));
+    let row = TransactionBody { lane, nonce: Some(nonce), ..body }.sign(client.network_id(), &key).unwrap();
+    node.finalize_transactions(from_ref(&row));
+    assert_other_attempt(cancel_id(&node, batch[0].id()).await, &row);
+}

@@ -7,7 +7,7 @@ use nilvara_api::{
     Account, AccountQuery, Balances, BalancesQuery, Cursor, ErrorResponse, EventPage, HistoryQuery, Lane,
     RecentEventsQuery, SequenceRange,
 };
-use nilvara_types::{Lock, PublicKey, SigningPolicy};
+use nilvara_types::{PublicKey, SigningPolicy};
 
 use super::SharedContext;
 use crate::{
@@ -95,7 +95,7 @@ pub async fn get_history(
         context.check_current()?;
     }
     let cursor = validate_cursor(&context, Some(cursor)).await?;
-    let filter = AccountFilter::new([address]).with_lock(query.lock.map(Lock));
+    let filter = AccountFilter::new([address]).with_locks(query.lock);
     Ok(Json(read_page(&context, &filter, cursor, to_height, query.limit).await?))
 }
 

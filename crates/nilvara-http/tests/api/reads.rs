@@ -92,9 +92,9 @@ async fn history_pages_of_any_length_list_each_event_once() {
     }
     for limit in [1, 2, 7, 4_096] {
         let (mut query, mut ids) =
-            (HistoryQuery { cursor: None, to_height: Some(38), limit: Some(limit), lock: None }, Vec::new());
+            (HistoryQuery { cursor: None, to_height: Some(38), limit: Some(limit), lock: Vec::new() }, Vec::new());
         loop {
-            let page = client.get_history(&derive_address(1), query).await.unwrap();
+            let page = client.get_history(&derive_address(1), query.clone()).await.unwrap();
             assert!(page.events.len() <= limit);
             ids.extend(page.events.iter().map(|event| event.id));
             query.cursor = Some(page.next_cursor);

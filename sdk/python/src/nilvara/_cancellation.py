@@ -158,12 +158,11 @@ def check_paying_rows(
     # A row with an idempotency key is in that key's lane, so only its locks locate it.
     locks = {compute_lock(lane, is_exclusive=True) for transfer in transfers for lane in list_reference_lanes(transfer)}
     locks.update(lock for transfer in transfers for lock in list_amount_locks(transfer, pool.genesis))
-    for lock in sorted(locks):
+    check_deadline()
+    for event in scan_history(pool, address, content.read_height + 1, account["height"], sorted(locks)):
+        if event["status"] == "final":
+            check_row(event["id"], list_terms(event["transfers"]))
         check_deadline()
-        for event in scan_history(pool, address, content.read_height + 1, account["height"], lock):
-            if event["status"] == "final":
-                check_row(event["id"], list_terms(event["transfers"]))
-            check_deadline()
 
 
 def _create_stale_error(outcome: TransactionStatus) -> UnresolvedError:

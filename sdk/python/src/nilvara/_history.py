@@ -1,6 +1,6 @@
 """Reads the history of an account or a lane completely, or fails."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from ._encoding import Json
 from ._nodes import NodePool
@@ -13,12 +13,13 @@ def format_cursor(genesis: Genesis, height: int) -> str:
 
 
 def scan_history(
-    pool: NodePool, address: str, from_height: int, to_height: int, lock: int | None = None
+    pool: NodePool, address: str, from_height: int, to_height: int, locks: Iterable[int] = ()
 ) -> Iterator[Json]:
-    """Yields the events of these heights, oldest first. `lock` selects own transactions whose guard has it."""
+    """Yields the events of these heights, oldest first. `locks` selects own transactions with any of them."""
+    lock_filter = ",".join(map(str, locks)) or None
     cursor = format_cursor(pool.genesis, max(from_height, 1))
     while _parse_position(cursor)[0] <= to_height:
-        query = {"cursor": cursor, "to_height": to_height} | ({} if lock is None else {"lock": lock})
+        query = {"cursor": cursor, "to_height": to_height, "lock": lock_filter}
         page = pool.fetch_from_any(f"accounts/{address}/history", query, min_height=to_height)
         if _parse_position(page["next_cursor"]) <= _parse_position(cursor):
             raise RequestError(f"the history ends at cursor {cursor}, expected height {to_height}")

@@ -6,7 +6,6 @@ ledger accepts one transaction per sequence number. Each transaction is therefor
 
 import time
 from dataclasses import dataclass, field
-from itertools import chain
 from typing import NamedTuple
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
@@ -85,7 +84,7 @@ def find_concurrent_row(
     """Returns the transaction of a bulk payment that has paid `transfer` above `read_height`."""
     terms = PaymentTerms.from_transfer(transfer, pool.genesis)
     locks = [compute_lock(lane, is_exclusive=True) for lane in list_reference_lanes(transfer)]
-    for event in chain.from_iterable(scan_history(pool, sender, read_height + 1, to_height, lock) for lock in locks):
+    for event in scan_history(pool, sender, read_height + 1, to_height, locks):
         for row in list_terms(event["transfers"]) if event["status"] == "final" else []:
             if row == terms:
                 return str(event["id"])

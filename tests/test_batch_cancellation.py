@@ -9,11 +9,7 @@ import pytest
 from devnet import Devnet, run_command
 from nilvara import Account, Client, Transfer, Wallet
 
-# One request for the lock of a reference, and two for the locks of an amount.
-MAX_REQUESTS_PER_TRANSACTION = 3
 
-
-@pytest.mark.xfail(reason="the cancellation scans the history once per lock", raises=AssertionError)
 def test_batch_size_does_not_multiply_downloads_of_later_transactions(
     devnet: Devnet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -35,4 +31,4 @@ def test_batch_size_does_not_multiply_downloads_of_later_transactions(
 
     monkeypatch.setattr(client.pool, "fetch_from_any", count_request)
     assert Account(client, key.address).cancel_transaction(outcome.id, key).is_cancelled
-    assert max(request_counts.values(), default=0) <= MAX_REQUESTS_PER_TRANSACTION
+    assert set(request_counts.values()) == {1}
