@@ -78,6 +78,9 @@ pub enum AdmissionError {
          transfer the native currency to the sender first"
     )]
     CannotPayFee { balance: Amount, required: u128 },
+    /// Only with a fee of 0. Any other gives [`Self::CannotPayFee`].
+    #[error("the sender has no account on this network; transfer any currency to the sender first")]
+    UnknownSender,
     #[error(
         "the sender's native balance is {balance} minor units, but its fees and its reserve with this transaction's \
          new lane and bytes total {required}; transfer the native currency to the sender first"
@@ -107,6 +110,7 @@ impl AdmissionError {
             self,
             Self::SequenceConsumed { .. }
                 | Self::CannotPayFee { .. }
+                | Self::UnknownSender
                 | Self::CannotCoverReserve { .. }
                 | Self::LaneCapacity(_)
                 | Self::Unauthorized

@@ -124,8 +124,11 @@ impl Sender {
             return Err(AdmissionError::LaneCapacity(body.lane));
         }
         let (balance, fees) = (state.native_balance, self.pending_fees + u128::from(body.fee));
-        if fees > u128::from(balance) || !state.has_account {
+        if fees > u128::from(balance) {
             return Err(AdmissionError::CannotPayFee { balance, required: fees });
+        }
+        if !state.has_account {
+            return Err(AdmissionError::UnknownSender);
         }
         let Some(price) = state.inclusion_price else { return Ok(()) };
         let lane_count = if body.sequence == 0 { self.new_lane_count + usize::from(self.is_new_lane(body)) } else { 0 };

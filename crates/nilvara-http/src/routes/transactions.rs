@@ -270,9 +270,9 @@ fn convert_error(context: &Context, error: &SubmitError) -> ApiError {
         }
         SubmitError::Admission(error) => {
             let code = match error {
-                AdmissionError::CannotPayFee { .. } | AdmissionError::CannotCoverReserve { .. } => {
-                    ErrorCode::UnfundedFee
-                }
+                AdmissionError::CannotPayFee { .. }
+                | AdmissionError::CannotCoverReserve { .. }
+                | AdmissionError::UnknownSender => ErrorCode::UnfundedFee,
                 AdmissionError::LaneCapacity(_) => ErrorCode::StateFull,
                 AdmissionError::Unauthorized => ErrorCode::UnauthorizedSigner,
                 AdmissionError::TooManyConflicts => ErrorCode::SequenceInUse,

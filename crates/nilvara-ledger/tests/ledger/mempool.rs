@@ -353,7 +353,7 @@ fn network_without_fees_admits_every_existing_account() {
     });
     assert_eq!(chain.ledger.reader().precheck_transactions(&transactions)[0], Ok(Admitted));
     assert_eq!(chain.admit_one(&transactions[0]), Ok(Admitted));
-    assert_eq!(chain.admit_one(&transactions[1]), Err(AdmissionError::CannotPayFee { balance: 0, required: 0 }));
+    assert_eq!(chain.admit_one(&transactions[1]), Err(AdmissionError::UnknownSender));
     let executed = chain.append_final(&[], WHOLE_MEMPOOL);
     assert_eq!(*executed.transactions, transactions[..1]);
     assert!(executed.rejections.0.is_empty());
