@@ -37,3 +37,8 @@ is a protocol change, and was not attempted. It would also invalidate what relie
 the clients' release of such payments, and `policy_lane`. A released transaction that has not expired could then settle beside its replacement.
 
 Both tests above are expected to fail.
+
+## Sender cells (K63)
+
+The same argument covers lanes. Guaranteeing every account its 1,024 shared lanes would allow 1.5 billion cells (computed). No fix was attempted.
+`other_accounts_cannot_use_up_the_shared_lanes_of_a_later_account` is expected to fail.
