@@ -18,5 +18,6 @@ stayed rejected. The lock is now exclusive only if no exporter explains the quot
 
 **Remains.** As under `c5a38ba`, a cell that has also lost its quotation marks, or whose marks an exporter explains, does not exclude that open row, and `00123` does not exclude an open transfer
 of that release with `="00123"`.
-That needs a third lock, and `bug-clients-quoted-row-pays-beside-previous-release.md` has the failed attempts with two.
+`pay` [no longer demands the edit](bug-clients-quoted-row-pays-beside-previous-release.md), so this needs a user or a spreadsheet that changes the cell.
+Closing it would add the third lock, and so a transfer to the sender and its fee, to ordinary rows for good. `123` would need 40 locks for its zero paddings.
 `row_without_its_equals_sign_excludes_an_open_transfer_of_the_previous_release` is expected to fail.

@@ -6,8 +6,8 @@ Found on real processes by an independent, model-run test of the clients.
 
 **Cause.** Rows were compared with their quotation marks.
 
-**Fix.** `pay`, `find` and `find_transfers` compare references without them. An unpaid cell of that form is
-[refused](bug-clients-quoted-row-pays-beside-previous-release.md). Other formulas with text, error values such as `#REF!`, and idempotency keys in a form that spreadsheets
+**Fix.** `pay`, `find` and `find_transfers` compare references without them. An unpaid cell of that form
+[takes the locks of both readings](bug-clients-quoted-row-pays-beside-previous-release.md). Other formulas with text, error values such as `#REF!`, and idempotency keys in a form that spreadsheets
 produce are refused.
 
 **Tried.** Paying the text between the quotation marks: see `bug-clients-unquoted-row-escapes-guard.md`. On paper, a new

@@ -9,9 +9,11 @@ Found on real processes by an independent, model-run test of the clients' fixes.
 **Tried.** Also taking the lock of earlier releases. The ledger allows two locks per row, and a quoted row needs three: two for its
 reference and one for its amount. Each choice of two left a double payment, as of `="Zürich"` beside an open transfer with `Zürich`.
 
-**Fix.** `pay` signs only rows with one identity. It recognizes a paid quoted row, and refuses a file with an unpaid one. Every row again
-locks its reference and its amount. A transfer has room for both locks of a quoted reference.
+Next, `pay` refused an unpaid quoted row. That moved the gap to the edit which it demanded: `"00123"` does not exclude the old transfer.
 
-**Test.** `unpaid_reference_with_two_readings_is_refused`, `reference_that_was_paid_with_its_quotation_marks_is_recognized`.
+**Fix.** The cell is paid unchanged, with all three locks. The limit is per transfer, so a transfer of one minor unit from the sender to itself makes room
+without a new block version.
 
-**Cost.** A file with `="00123"`, or a space before a quoted reference, must be edited. The error says how.
+**Test.** `row_with_two_readings_and_an_open_transaction_with_any_of_its_locks_settle_once`, `rows_with_two_readings_are_paid_once_in_either_scope`.
+
+**Cost.** At most one more fee per transaction with such rows, and a transfer to the sender in statements and followers. Concurrent runs of such files can need more rounds.

@@ -9,6 +9,6 @@ row.
 
 **Fix.** Undone. The cell is paid as it is, and only comparisons ignore the quotation marks.
 
-**Test.** `unpaid_reference_with_two_readings_is_refused`, since such a cell is [now refused](bug-clients-quoted-row-pays-beside-previous-release.md).
+**Test.** `row_with_two_readings_and_an_open_transaction_with_any_of_its_locks_settle_once`.
 
 **Cost.** None.

@@ -262,7 +262,7 @@ fn is_joined_row_a_payment(row: &TableRow, genesis: &Genesis) -> bool {
         && row.has_joined_amount("recipient", genesis)
 }
 
-/// Returns whether the reference's quotation marks may remain from the edit of a refused `="00123"`: a spreadsheet would
+/// Returns whether the reference's quotation marks may remain from an edit of `="00123"`: a spreadsheet would
 /// rewrite the number, or no exporter explains them. An exporter quotes all text, or cells with a delimiter.
 fn may_have_edited_reference(row: &TableRow) -> bool {
     let text = row.get_text("reference");

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
 use foldhash::{HashMap, HashSet};
 use nilvara_api::Event;
 use nilvara_client::{IdempotencyKey, PaymentKey};
@@ -20,24 +19,6 @@ pub(crate) fn format_row_errors(errors: &RowErrors) -> String {
 }
 
 impl PaymentFile {
-    /// Refuses the unpaid rows whose reference has two [`PaymentKey`]s, because a guard has room to lock only one.
-    pub(crate) fn check_unpaid_references(&self) -> Result<()> {
-        let mut errors = RowErrors::new();
-        for row in self.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid) {
-            if PaymentKey::list_versions(&row.transfer).len() > 1 {
-                errors.insert(row.row_number, format!("reference {}", row.transfer.reference));
-            }
-        }
-        ensure!(
-            errors.is_empty(),
-            "{} unpaid rows have a reference that can be read with or without its quotation marks; remove the `=` or \
-             the space before the quoted cell, and keep one pair of straight quotation marks:{}",
-            errors.len(),
-            format_row_errors(&errors)
-        );
-        Ok(())
-    }
-
     /// Marks each payment that `transaction` has settled. `event` is `None` on a predecessor.
     pub(crate) fn record_transaction(
         &mut self,

@@ -26,7 +26,7 @@ use crate::{
     pending_transfers::AccountPoller,
     reserve_estimate::estimate_reserve,
     row_journal::{RoundRecord, RowJournal, SignedRow, hash_row},
-    row_locks::{list_row_locks, list_settled_locks},
+    row_locks::{estimate_padding_cost, list_row_locks, list_settled_locks, pad_transfers},
     sent_history::scan_settled_transactions,
     truncation::{UNTERMINATED_ROW_FEE, has_unterminated_row},
 };
@@ -140,7 +140,6 @@ impl PaymentRun {
                 run.read_recorded_slots().await?;
                 run.mark_recorded_cancellations(predecessors);
             }
-            run.file.check_unpaid_references()?;
             run.file.check_last_asset(run.client.genesis())?;
             run.check_balances(&account)?;
             run.check_reserves(&account).await?;
@@ -268,9 +267,11 @@ impl PaymentRun {
             let sequence = self.next_sequences.get(&lane).copied().unwrap_or_default();
             let rows = indexes.iter().map(|&index| &self.file.payments[index]);
             let locks = list_row_locks(rows.clone(), self.scope.includes_other_lanes);
+            let transfers = pad_transfers(sender, rows.clone().map(|row| row.transfer.clone()).collect(), locks.len());
             let guard = Operation::Guard(Guard { read_height, owner, locks, link: Link::Unlinked });
-            let fee = self.compute_fee(rows.clone());
-            let operations = rows.map(|row| Operation::Transfer(row.transfer.clone())).chain([guard]).collect();
+            let padding_fee = self.client.genesis().operation_fee * (transfers.len() - indexes.len()) as Amount;
+            let fee = self.compute_fee(rows).saturating_add(padding_fee);
+            let operations = transfers.into_iter().map(Operation::Transfer).chain([guard]).collect();
             let body = TransactionBody { sender, lane, sequence, expiry_height, fee, operations, nonce };
             transactions.push(body.sign(self.client.network_id(), &self.key)?);
         }
@@ -282,6 +283,11 @@ impl PaymentRun {
         surcharges
             .flat_map(|surcharge| [self.client.genesis().operation_fee, surcharge])
             .fold(0, Amount::saturating_add)
+    }
+
+    fn estimate_total_fee<'a>(&self, rows: impl Iterator<Item = &'a Payment> + Clone) -> i128 {
+        let locking_rows = rows.clone().filter(|_| self.scope.includes_other_lanes);
+        i128::from(self.compute_fee(rows)) + estimate_padding_cost(locking_rows, self.client.genesis().operation_fee)
     }
 
     fn open_journal(&self) -> Option<RowJournal> {
@@ -417,7 +423,7 @@ impl PaymentRun {
                     cancellation_times.entry(event.lane).or_insert(event.timestamp_ms);
                 }
                 if event.nonce.is_none() && (FIRST_BULK_LANE..FIRST_EXCHANGE_LANE).contains(&event.lane) {
-                    self.used_locks.extend(list_settled_locks(&transaction.transfers, event.lane));
+                    self.used_locks.extend(list_settled_locks(event.sender, &transaction.transfers, event.lane));
                 }
                 if let Some(nonce) = event.nonce {
                     self.file.check_key(IdempotencyKey { lane: event.lane, nonce }, &transaction, &mut errors);
@@ -438,7 +444,7 @@ impl PaymentRun {
         // The reserve can pay fees, but no transfer.
         totals.entry(Asset::NATIVE).and_modify(|total| *total += i128::from(account.reserve));
         let rows = self.file.payments.iter().filter(|row| row.result.status == PaymentStatus::Unpaid);
-        *totals.entry(Asset::NATIVE).or_default() += i128::from(self.compute_fee(rows));
+        *totals.entry(Asset::NATIVE).or_default() += self.estimate_total_fee(rows);
         let mut shortfalls = Vec::new();
         for (asset, total) in totals.into_iter().filter(|(asset, _)| !asset.is_issued_by(&account.address)) {
             let currency = genesis.get_currency(&asset);
@@ -458,7 +464,7 @@ impl PaymentRun {
         let currency = genesis.get_currency(&Asset::NATIVE);
         let balance = account.balances.get(&currency.code).copied().unwrap_or_default();
         let committed = self.file.sum_amounts(PaymentStatus::Unpaid).get(&Asset::NATIVE).copied().unwrap_or_default()
-            + i128::from(self.compute_fee(rows.iter().copied()))
+            + self.estimate_total_fee(rows.iter().copied())
             + i128::from(account.reserve);
         let available = (i128::from(balance) - committed).max(0);
         let locks_references = self.scope.includes_other_lanes;

@@ -3,9 +3,12 @@
 use std::collections::BTreeSet;
 
 use nilvara_client::{FIRST_BULK_LANE, PaymentKey};
-use nilvara_types::{Lock, Transfer};
+use nilvara_types::{Amount, Asset, Lock, MAX_LOCKS_PER_TRANSFER, PublicKey, Transfer};
 
-use crate::Payment;
+use crate::{Payment, row_journal::hash_row};
+
+/// In minor units of the native asset.
+const PADDING_AMOUNT: Amount = 1;
 
 /// A row and its copy with a damaged reference differ in their lanes. Both share the recipient, the asset and the amount,
 /// and at least one of them is not ASCII or `may_differ`, so that one takes this lock exclusively.
@@ -16,14 +19,40 @@ fn compute_amount_lock(row: &Transfer, may_differ: bool) -> Lock {
 pub(crate) fn list_row_locks<'a>(rows: impl Iterator<Item = &'a Payment>, locks_references: bool) -> Vec<Lock> {
     let mut locks = BTreeSet::new();
     for row in rows {
-        locks.insert(compute_amount_lock(&row.transfer, row.is_unterminated || row.has_quoted_reference));
-        locks.extend(locks_references.then(|| PaymentKey::from_transfer(&row.transfer).compute_lock(true)));
+        let keys = PaymentKey::list_versions(&row.transfer);
+        let may_differ = row.is_unterminated || row.has_quoted_reference || keys.len() > 1;
+        locks.insert(compute_amount_lock(&row.transfer, may_differ));
+        locks.extend(keys.iter().filter(|_| locks_references).map(|key| key.compute_lock(true)));
     }
     locks.into_iter().collect()
 }
 
+/// Returns the transfers of a transaction with `rows` and `lock_count` locks. A reference such as `="00123"` needs a third
+/// lock, so a transfer from `sender` to itself precedes the rows if their guard would exceed the limit. The rows of one
+/// lane share a lock, so one such transfer suffices, and over 128 rows need none.
+pub(crate) fn pad_transfers(sender: PublicKey, mut rows: Vec<Transfer>, lock_count: usize) -> Vec<Transfer> {
+    if lock_count > MAX_LOCKS_PER_TRANSFER * rows.len() {
+        // With a constant reference, `cancel` would take unrelated transactions for attempts of one payment.
+        let reference = format!("guard {:016x}", hash_row(&rows[0]));
+        rows.insert(0, Transfer { recipient: sender, asset: Asset::NATIVE, amount: PADDING_AMOUNT, reference });
+    }
+    rows
+}
+
+/// Returns an upper bound on the native units that [`pad_transfers`] needs for `rows`.
+pub(crate) fn estimate_padding_cost<'a>(rows: impl Iterator<Item = &'a Payment>, operation_fee: Amount) -> i128 {
+    let rows = rows.filter(|row| has_two_keys(&row.transfer));
+    let transaction_count = BTreeSet::from_iter(rows.map(|row| (row.lane, row.nonce))).len();
+    transaction_count as i128 * (i128::from(operation_fee) + i128::from(PADDING_AMOUNT))
+}
+
 /// Returns the locks that a run with the default scope has taken for `rows`, which have no idempotency key, in `lane`.
-pub(crate) fn list_settled_locks(rows: &[Transfer], lane: u16) -> impl Iterator<Item = Lock> {
+pub(crate) fn list_settled_locks(sender: PublicKey, rows: &[Transfer], lane: u16) -> impl Iterator<Item = Lock> {
     let reference_lock = (!rows.is_empty()).then(|| Lock::new(lane - FIRST_BULK_LANE, true));
-    rows.iter().map(|row| compute_amount_lock(row, false)).chain(reference_lock)
+    let rows = rows.iter().filter(move |row| row.recipient != sender);
+    rows.map(|row| compute_amount_lock(row, has_two_keys(row))).chain(reference_lock)
+}
+
+fn has_two_keys(row: &Transfer) -> bool {
+    PaymentKey::list_versions(row).len() > 1
 }

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::{MAX_OPERATIONS, Operation, TransactionFormatError, TransactionId, decoding::decode_list};
 
 pub const GUARD_BUCKET_COUNT: u16 = 2_048;
-pub(crate) const MAX_LOCKS_PER_TRANSFER: usize = 2;
+pub const MAX_LOCKS_PER_TRANSFER: usize = 2;
 
 /// Optimistic concurrency control across the lanes of one sender. See `journal/payment-guards.md`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

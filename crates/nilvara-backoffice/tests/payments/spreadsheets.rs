@@ -1,7 +1,7 @@
 //! Cells that a spreadsheet rewrites when it saves a payment file.
 
 use nilvara_client::{PaymentKey, Wallet};
-use nilvara_types::{Domain, Hash};
+use nilvara_types::{Domain, Guard, Hash, Operation};
 
 use super::*;
 
@@ -10,15 +10,59 @@ const QUOTED_PAIRS: [(&str, &str); 3] = [("123", r#"="00123""#), ("0123", r#""12
 const QUOTED_CELLS: [&str; 4] = [r#"="00123""#, r#" "00123" "#, r#""=""00123""""#, r#" " 00123 ""#];
 
 #[tokio::test]
-async fn unpaid_reference_with_two_readings_is_refused() {
-    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
-    for cell in QUOTED_CELLS.into_iter().chain([r#"="Zürich""#, r#"="Zrich""#, "“Zürich”"]) {
-        for includes_other_lanes in [true, false] {
-            let scope = HistoryScope { includes_other_lanes, ..create_scope() };
-            let run = prepare_scoped_run(&[&node], &format!("{recipient},USD,1,{cell}\n"), scope).await;
-            assert!(run.err().expect(cell).to_string().contains("quotation marks:\nrow 2"), "{cell}");
+async fn row_with_two_readings_and_an_open_transaction_with_any_of_its_locks_settle_once() {
+    for (cell, key) in [(QUOTED_CELLS[0], "a")]
+        .into_iter()
+        .chain(QUOTED_CELLS.into_iter().chain([r#"="Zürich""#, r#"="Zrich""#, "“Zürich”"]).map(|cell| (cell, "")))
+    {
+        for (lock_index, is_row_first) in (0..3).flat_map(|index| [(index, false), (index, true)]) {
+            let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
+            let row = format!("{},USD,1.00,{cell},{key}\n", derive_address(FIRST_RECIPIENT));
+            std::fs::write(&file, format!("recipient,asset,amount,reference,idempotency_key\n{row}")).unwrap();
+            let prepare_file = async || reruns::prepare_file(&node, file.path(), &Predecessors::default()).await;
+            let mut run = prepare_file().await.unwrap();
+            let transfer = run.file().payments()[0].transfer.clone();
+            // Those of a transfer of `c5a38ba`, of a transfer with the unquoted text, and of any row.
+            let lock = [
+                PaymentKey::new(transfer.recipient, &transfer.reference).compute_lock(false),
+                PaymentKey::from_transfer(&transfer).compute_lock(false),
+                nilvara_client::compute_amount_lock(&transfer, false),
+            ][lock_index];
+            let mut body = node.sign_transfer(0, 0, transfer).body().clone();
+            body.operations.push(Operation::Guard(Guard { locks: vec![lock], ..Guard::default() }));
+            let open = [body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap()];
+            if is_row_first {
+                assert_eq!(settle_run(&node, &mut run).await, [1, 0, 0], "{cell}");
+                node.finalize_transactions(&open);
+                assert_eq!(settle_run(&node, &mut prepare_file().await.unwrap()).await, [0, 1, 0], "{cell}");
+            } else {
+                node.finalize_transactions(&open);
+                node.finalize_transactions(&run.sign_round().await.unwrap().0);
+            }
+            assert_paid_once(&node, 1).await;
         }
     }
+}
+
+#[tokio::test]
+async fn rows_with_two_readings_are_paid_once_in_either_scope() {
+    for includes_other_lanes in [true, false] {
+        let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
+        let rows = String::from_iter(
+            (0..2_000).map(|index| format!("{recipient},USD,0.0{},=\"{index:05}\"\n", index % 4 + 1)),
+        );
+        for expected in [[2_000, 0, 0], [0, 2_000, 0]] {
+            let scope = HistoryScope { includes_other_lanes, ..create_scope() };
+            let mut run = prepare_scoped_run(&[&node], &rows, scope).await.unwrap();
+            assert_eq!(settle_run(&node, &mut run).await, expected);
+        }
+        assert_eq!(known_issues::get_dollar_balance(&node, FIRST_RECIPIENT).await, 5_000);
+    }
+}
+
+#[tokio::test]
+async fn formula_and_unclosed_quotation_mark_are_refused() {
+    let (node, recipient) = (TestNode::start(), derive_address(FIRST_RECIPIENT));
     assert_eq!(
         pay_rows(&node, &format!("{recipient},USD,1,\"00123\"\n{recipient},USD,1,order \"A\"\n")).await,
         [2, 0, 0]
@@ -173,7 +217,7 @@ async fn row_without_its_equals_sign_excludes_the_open_row_of_the_previous_relea
     let open_row = prepare_run(&[&node], &format_row("other")).await.unwrap().sign_round().await.unwrap().0.remove(0);
     let mut body = open_row.body().clone();
     let transfer = Transfer { reference: QUOTED_CELLS[0].into(), ..create_transfer(FIRST_RECIPIENT, 100) };
-    body.operations[0] = nilvara_types::Operation::Transfer(transfer);
+    body.operations[0] = Operation::Transfer(transfer);
     assert_eq!(pay_rows(&node, &format_row(r#""00123""#)).await, [1, 0, 0]);
     node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
     assert_paid_once(&node, 1).await;
@@ -186,7 +230,7 @@ async fn row_without_its_equals_sign_excludes_an_open_transfer_of_the_previous_r
     let transfer = Transfer { reference: QUOTED_CELLS[0].into(), ..create_transfer(FIRST_RECIPIENT, 100) };
     let locks = vec![PaymentKey::new(transfer.recipient, &transfer.reference).compute_lock(false)];
     let mut body = node.sign_transfer(0, 0, transfer).body().clone();
-    body.operations.push(nilvara_types::Operation::Guard(nilvara_types::Guard { locks, ..Default::default() }));
+    body.operations.push(Operation::Guard(Guard { locks, ..Default::default() }));
     assert_eq!(pay_rows(&node, &format!("{},USD,1,\"00123\"\n", derive_address(FIRST_RECIPIENT))).await, [1, 0, 0]);
     let signed = body.sign(&node.genesis().compute_network_id(), &derive_account_key(0)).unwrap();
     assert!(!node.finalize_transactions(&[signed]).rejections.0.is_empty(), "known issue");
