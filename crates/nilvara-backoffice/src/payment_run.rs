@@ -34,7 +34,7 @@ use crate::{
 /// How long a transaction of an interrupted run can still settle.
 const VALIDITY: Duration = Duration::from_secs(600);
 
-/// A row is rejected after this many guard conflicts, because each costs its fee.
+/// A row is not signed again after this many guard conflicts, because each costs its fee.
 const MAX_GUARD_CONFLICT_COUNT: u8 = 16;
 
 /// Rows that resemble a settled payment without being equal to it.
@@ -171,6 +171,18 @@ impl PaymentRun {
             }
             return Err(error);
         }
+        // The signers that have won these conflicts may hold the same rows, and need any number of further rounds.
+        for Payment { result, .. } in &mut self.file.payments {
+            if (result.status, result.reason) == (PaymentStatus::Rejected, Some(Reason::GuardConflict)) {
+                result.status = PaymentStatus::Pending;
+            }
+        }
+        let pending_count = self.file.count_payments(PaymentStatus::Pending);
+        ensure!(
+            pending_count == 0,
+            "{pending_count} rows have had {MAX_GUARD_CONFLICT_COUNT} guard conflicts with concurrent runs or transfers, \
+             which may still pay them"
+        );
         if options.max_risk.is_some() {
             self.wait_for_risk(WaitOptions { timeout: get_timeout(), ..options }).await?;
         }

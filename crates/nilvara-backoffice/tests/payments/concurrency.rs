@@ -3,7 +3,7 @@
 use nilvara_api::Reason;
 use nilvara_backoffice::ContradictionError;
 use nilvara_client::Wallet;
-use nilvara_types::Operation;
+use nilvara_types::{Guard, Operation};
 
 use super::*;
 
@@ -97,4 +97,26 @@ async fn row_is_not_rejected_while_a_copy_of_its_file_pays_it() {
         let result = if has_further_blocks { node.finalize_until(settlement).await } else { settlement.await };
         assert_eq!((run.file().payments()[0].result.status, result.is_ok()), (expected, has_further_blocks));
     }
+}
+
+#[tokio::test]
+async fn row_that_reaches_the_limit_of_guard_conflicts_stays_pending() {
+    let (node, key) = (TestNode::start(), derive_account_key(0));
+    let mut run = prepare_run(&[&node], &format_rows(0..1)).await.unwrap();
+    let lock = nilvara_client::PaymentKey::from_transfer(&run.file().payments()[0].transfer).compute_lock(false);
+    let finalize_rivals = async {
+        for sequence in 0.. {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let mut body = node.sign_transfer(0, sequence, create_transfer(1, 1)).body().clone();
+            body.operations.push(Operation::Guard(Guard { locks: vec![lock], ..Guard::default() }));
+            node.finalize_transactions(&[body.sign(&node.genesis().compute_network_id(), &key).unwrap()]);
+            node.finalize_mempool();
+        }
+    };
+    let result = tokio::select! {
+        result = run.settle_payments(WaitOptions::default(), |_, _| {}) => result,
+        () = finalize_rivals => unreachable!(),
+    };
+    assert_eq!(run.file().payments()[0].result.status, PaymentStatus::Pending);
+    assert!(result.unwrap_err().to_string().contains("16 guard conflicts"));
 }
