@@ -40,3 +40,8 @@ Time until the first status of a new Python wallet's keyed payment with a numeri
 
 At 13 payments per second, that exceeds the default timeout of 300 s after about two weeks (computed), also for senders that never ran an earlier release.
 It was not kept. An exact fix needs an index of references in the nodes.
+
+A second attempt searched the history by the lock of the amount, which a row of `c5a38ba` has in any spelling. On two real nodes it found a row that `c5a38ba` had paid as
+`=" 123 "`. But the node reads every block of the sender for each payment: 0.005 s at first, 0.55 to 0.57 s after 100,000 rows, and 1.10 to 1.21 s after 200,000
+(three runs each, development build, busy machine). At 13 payments per second, every keyed payment with a reference would exceed the default timeout after about seven weeks
+(computed), and sooner beside other senders. Rows of `9b2e6f3` have no locks. It was not kept.

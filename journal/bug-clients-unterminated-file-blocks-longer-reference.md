@@ -21,3 +21,17 @@ An independent, model-run test found on real processes that `00012` also blocks 
 Exempting numbers of one width would pay twice: `01234` is cut to `0123`, and a spreadsheet saves the complete file with `1234`. Exempting only two padded ones
 would do so if `000125` is cut, and then padded to five digits. The refusal moves no funds, so it stays.
 `complete_file_without_a_last_line_break_does_not_block_a_number_of_the_same_width` is expected to fail.
+
+## Verdict of a second model
+
+Both arguments hold. Each narrower rule pays some truncated row twice:
+
+| Refuse only if | Pays twice if |
+|---|---|
+| The references differ in length | `01234` is cut to `0123`, and saved again as `1234`. With this rule built, `00125` was accepted, and so was `1234` |
+| They are not both padded to one width (on paper) | `000125` is cut, and exported again with five digits. That is unlikely, but the manual promises that padding makes no difference |
+| The later file has another row of the earlier one (on paper) | The file is regenerated with only the rows that look unpaid |
+| The last reference is shorter than the one before it (on paper) | `INV-10` is cut after `INV-9` |
+| The rows do not have different idempotency keys (on paper) | The regenerated file has new keys |
+
+`truncated_row_is_recognized_without_the_other_rows_of_its_file_and_at_the_same_width` covers the first, third and fourth.

@@ -35,3 +35,14 @@ Two executions give the journal the same four calls: one times out, a plain call
 The only answer that is safe in both is exit code 4, and the record for it can never be removed, because the retry can be arbitrarily late.
 The first fix did that, and caused the regression above: on real processes, a program that followed the manual made two of three payments, and each
 further retry failed. Only the caller can distinguish the executions, with an idempotency key.
+
+## Verdict of a second model
+
+The argument holds only while a plain call may report an abandoned payment as its own, as the manual of `c5a38ba` says. It does not show that no fix exists.
+
+In a trial, the Rust SDK answered `AlreadyPaid` for every payment that a plain call had resumed, as it does for one that was final before the call.
+Against a test node, the second and third calls got that error, the late retry reported the first payment, and the SDK's other 87 integration tests passed.
+`--no-wait` would need the same refusal.
+
+It was not kept. A program that follows the manual and resumes with a plain call would get exit code 4 for that payment and for every identical one, until somebody
+runs `--retry`. The bug needs a second payment without the key or other reference that the manual requires.

@@ -83,3 +83,12 @@ async fn last_asset_that_starts_the_name_of_another_currency_needs_a_line_break(
     assert_eq!(settle_run(&node, &mut prepare_assets(&[(2, "USD\n")]).await.unwrap()).await, [1, 0, 0]);
     assert!(prepare_assets(&[(2, "USD")]).await.is_ok(), "a paid row sends nothing");
 }
+
+#[tokio::test]
+async fn truncated_row_is_recognized_without_the_other_rows_of_its_file_and_at_the_same_width() {
+    for [previous, truncated, complete] in [["INV-9", "INV-1", "INV-10"], ["0999", "0123", "1234"]] {
+        let (node, start) = (TestNode::start(), format!("{},USD,1.00", derive_address(FIRST_RECIPIENT)));
+        assert_eq!(pay_rows(&node, &format!("{start},{previous}\n{start},{truncated}")).await, [2, 0, 0]);
+        assert!(get_error(&node, &format!("{start},{complete}\n")).await.contains("may be truncated"));
+    }
+}
