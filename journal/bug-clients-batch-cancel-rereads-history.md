@@ -11,9 +11,10 @@ Python's `cancel_transaction` had not returned within about 2.5 minutes. No answ
 amount buckets, and so does each large transaction of `pay`.
 
 **Fix.** The history's `lock` filter accepts a list, and both SDKs scan once with all locks. An unfiltered scan would need no change of the API,
-but would also download the account's incoming payments.
+but would also download the account's incoming payments. After 100,000 rows on two real nodes and a busy machine, the command took 1.2 and 1.6 s,
+and the previous build 21.7 s in one run between them.
 
 **Test.** `tests/test_batch_cancellation.py` counts the downloads. `cancelling_a_full_batch_finds_a_keyed_row_by_any_of_its_locks` covers the longest list.
 
-**Cost.** A node of `c5a38ba` refuses the list, so `cancel` of a transfer with a reference ends as unknown there. Nodes upgrade first.
+**Cost.** A node of `c5a38ba` refuses the list, so `cancel` of a transfer with a reference exits with 3 or raises a request error there. Nodes upgrade first.
 Rust's `HistoryQuery` is no longer `Copy`.
