@@ -47,6 +47,34 @@ def run_worker():
     has_paid.wait(180)
 multiprocessing.get_context("fork").Process(target=run_worker).start()
 """
+WORKER_EXIT_SCRIPT = """
+import concurrent.futures, multiprocessing, os, signal, sys, threading, time
+from nilvara import Client, SecretKey, Transfer, Wallet
+context = multiprocessing.get_context("fork")
+executor, queue = concurrent.futures.ThreadPoolExecutor(), context.Queue()
+def send_payment(lane):
+    wallet = Wallet(Client(sys.argv[1]), SecretKey.from_file(sys.argv[2]), lane)
+    wallet.send_transfer(Transfer(sys.argv[3], "USD", 1))
+def kill_process():
+    os.kill(os.getpid(), signal.SIGKILL)
+class UnsentResult:
+    def __reduce__(self):
+        while queue._jointhread.still_active():
+            time.sleep(0.01)
+        kill_process()
+def exit_with_open_executor():
+    executor.submit(send_payment, 163).result()
+def exit_beside_thread():
+    send_payment(164)
+    threading.Thread(target=threading.main_thread().join).start()
+def kill_beside_thread():
+    send_payment(165)
+    threading.Thread(target=lambda: (threading.main_thread().join(), kill_process())).start()
+def kill_during_queue_flush():
+    send_payment(166)
+    queue.put(UnsentResult())
+context.Process(target=globals()[sys.argv[4]]).start()
+"""
 WORKER_SCRIPT = """
 import sys, threading
 from nilvara import Client
@@ -125,3 +153,22 @@ def test_record_of_a_thread_outlasts_the_target_of_its_worker_process(devnet: De
     arguments = [devnet.urls[0], devnet.key_files[1], create_address()]
     subprocess.run([sys.executable, "-c", UNJOINED_THREAD_SCRIPT, *arguments], check=True)
     assert len(list(tmp_path.glob("returned-v1/*"))) == 1
+
+
+@pytest.mark.parametrize(
+    ("target", "expected_record_count"),
+    [
+        ("exit_with_open_executor", 0),
+        ("exit_beside_thread", 0),
+        ("kill_beside_thread", 1),
+        ("kill_during_queue_flush", 1),
+    ],
+)
+def test_record_stays_only_if_the_worker_process_is_killed_during_its_exit(
+    devnet: Devnet, tmp_path: Path, target: str, expected_record_count: int
+) -> None:
+    recipient = create_address()
+    command = [sys.executable, "-c", WORKER_EXIT_SCRIPT, devnet.urls[0], devnet.key_files[1], recipient, target]
+    result = subprocess.run(command, capture_output=True, text=True, check=True)
+    assert (result.stderr, len(list(tmp_path.glob("returned-v1/*")))) == ("", expected_record_count)
+    assert Client(devnet.urls[0]).get_balances(recipient)["USD"] == 1

@@ -6,8 +6,11 @@ holds the record's lock. An unlocked record is from a process that was killed, b
 
 import os
 import threading
+import weakref
+from collections.abc import Callable
 from contextlib import suppress
-from multiprocessing.util import Finalize
+from functools import partial
+from multiprocessing.util import Finalize, is_exiting
 from pathlib import Path
 from typing import BinaryIO
 
@@ -16,6 +19,8 @@ from ._fork import register_fork_handler
 DIRECTORY_NAME = "returned-v1"
 # With this prefix and without an extension, no release takes a record for a journal entry.
 RECORD_PREFIX = "returned-"
+# Below the priorities of `multiprocessing`, so that its queues are flushed first.
+_EXIT_PRIORITY = -1000
 
 _thread_state = threading.local()
 
@@ -24,13 +29,36 @@ class _Record:
     def __init__(self, path: Path) -> None:
         self.file = path.open("r+b", buffering=0)
         register_fork_handler(self.file, lambda inherited: inherited.close())
-        # Unlike `weakref.finalize`, this also runs at the exit of a worker process, and never in a forked child.
-        # Any other thread may still run at that point, so its record stays until the thread ends.
-        exit_priority = 0 if threading.current_thread() is threading.main_thread() else None
-        Finalize(self, _remove_record, (path, self.file), exitpriority=exit_priority)
+        remove_record = partial(_remove_record, path, self.file, os.getpid())
+        if threading.current_thread() is threading.main_thread():
+            # Unlike `weakref.finalize`, this also runs at the exit of a worker process.
+            Finalize(self, _finalize_main_record, (remove_record,), exitpriority=_EXIT_PRIORITY)
+        else:
+            weakref.finalize(self, remove_record).atexit = False
 
 
-def _remove_record(path: Path, file: BinaryIO) -> None:
+def _finalize_main_record(remove_record: Callable[[], None]) -> None:
+    def remove_after_threads() -> None:
+        while thread := _find_running_thread():
+            thread.join()
+        remove_record()
+
+    # A worker process runs its exit finalizers before it joins its threads, which may still deliver the outcome.
+    if is_exiting() and _find_running_thread():
+        threading.Thread(target=remove_after_threads, daemon=False).start()
+    else:
+        remove_record()
+
+
+def _find_running_thread() -> threading.Thread | None:
+    """Returns a thread that the exit waits for, other than the current and the main thread."""
+    threads = set(threading.enumerate()) - {threading.current_thread(), threading.main_thread()}
+    return next((thread for thread in threads if thread.is_alive() and not thread.daemon), None)
+
+
+def _remove_record(path: Path, file: BinaryIO, owner_pid: int) -> None:
+    if os.getpid() != owner_pid:
+        return
     # Windows removes only a closed file.
     if os.name != "posix":
         file.close()
