@@ -27,9 +27,7 @@ relative to a reference that starts at the [first epoch's rate](bug-receipt-slow
 **Cost.** Once over 8% of the weight has left the founders, receipts of a healthy network can verify at 1: from a file of version 1, and while heights are a quarter slower than the
 reference.
 
-## Why no fix is possible
+## Stalls that last for weeks
 
-Stalls that last for weeks become the reference: `stalls_that_have_lasted_for_weeks_count_as_lost_work` is expected to fail. A receipt shows boundary headers and tables, but no late votes.
-Heights of `3T` with `3k` included votes, in which honest newcomers gain weight, give the same timestamps, `vote_work` and shares as heights of `T` between stalls in which the attacker gains it.
-Only a verifier that returns 1 for both is always right, and on `fast` it would do so for good. That was rejected, since receipts would state no number. Telling them apart needs
-the included work in the boundary header, which is a new block version.
+They became the reference. Heights of `3T` with `3k` included votes, in which honest newcomers gain weight, give the same headers as heights of `T` between stalls in which the attacker gains it.
+A fix seemed to need a new block version. [Chain states in the receipt](bug-receipt-misses-outage-within-epoch.md#receipts) have since replaced the height rates.

@@ -14,10 +14,25 @@ whose receipt verified at 7.9e-31.
 
 **Cost.** Far below the reference rate, a joiner more often needs `consensus.reference_hash_rate`.
 
-## What remains
+## Receipts
 
-Receipts still miss such outages: `epoch_proofs_show_an_outage_that_ends_before_each_boundary` is expected to fail. Their proofs equal those of a network whose miners have changed their shares.
-The nodes' rule would return 1 for that network too, permanently.
+Epoch proofs of such a network equal those of one whose miners have changed their shares, and stalls look like slow heights. So no rule on headers gets both right.
 
-A fix needs the included work in the receipt, and was not tried. The chain state has it, but only snapshot heights commit to that state, which on `fast` is every eighth boundary.
-So it takes a new block version, or a new receipt format with retained states.
+**Fix.** A receipt of version 3 carries a certified chain state, which has the vote count and the mean estimate of rule C6 for each epoch of the window. On `fast` only every eighth boundary commits
+to its state, but any snapshot height of the next epoch has the same window. Nodes keep each epoch's last one. The verifier computes `I` like a joining node.
+The presenter chooses the version, so work that no state proves counts as lost in every version. The height rates are gone.
+
+| Rejected on paper | Why |
+|---|---|
+| The old estimate for versions 1 and 2 | The attacker would remove the state |
+| The included work in the boundary header | It is far smaller, but needs a new block version |
+| The latest snapshot, and the proofs up to it | Nodes would store nothing, but a receipt would grow by 4 to 13 MB per day since its block |
+
+**Tests.** `epoch_proofs_show_an_outage_that_ends_before_each_boundary` and `a_chain_state_shows_that_weight_has_moved_without_lost_work` use the engine's own states. The former gave the attacker half
+of the founding weight, which no bound covers, and now gives it a quarter. The Rust SDK has `stalls_that_have_lasted_for_weeks_count_as_lost_work`, `stalls_since_the_first_epoch_count_as_lost_work` and
+`removed_or_altered_states_do_not_hide_lost_work`, and the Python SDK `test_receipt_risk.py`.
+
+On eight healthy real nodes whose weight had moved by 40%, every receipt kept its figure, also after a restart and from a checkpoint (one run).
+
+**Cost.** Once over 8% of the weight has moved, a receipt can need a state: 0.1 MB in that run, and about 2 MB with 800 miners (computed). Receipts of blocks from before the upgrade,
+or from a node that joined later, have none, and can verify at 1. Nodes store about 1 MB more per epoch (computed).

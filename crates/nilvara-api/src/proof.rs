@@ -1,6 +1,6 @@
 //! The parts of a receipt that a node supplies.
 
-use nilvara_types::{Checkpoint, EpochProof, FinalityProof, Hash, Rejections, Transaction};
+use nilvara_types::{Checkpoint, EpochProof, FinalityProof, Hash, Rejections, StateProof, Transaction};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -27,6 +27,14 @@ pub struct EpochProofView {
     pub epoch: u64,
     #[schema(value_type = String)]
     pub proof: Encoded<EpochProof>,
+}
+
+/// Proves the work that the signer window before `epoch` has included.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct StateProofView {
+    pub epoch: u64,
+    #[schema(value_type = String)]
+    pub proof: Encoded<StateProof>,
 }
 
 /// The start of an epoch, as one node states it.

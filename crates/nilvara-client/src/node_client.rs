@@ -8,10 +8,12 @@ use nilvara_api::{
     CURSOR_MESSAGE, CheckpointQuery, CheckpointView, ConsensusView, CurrencySupply, Cursor, EpochProofView,
     ErrorResponse, Event, EventPage, EventsQuery, FAILURE_MESSAGE, FinalBlock, FinalBlocksQuery, HeightQuery,
     HeightRate, HeightView, HistoryQuery, HolderQuery, LaneHead, LanePage, LaneQuery, LookupRequest, NETWORK_ID_HEADER,
-    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Prices, Progress, RecentEventsQuery, StatusList, TransactionContent,
-    TransactionProof, TransactionStatus, WaitQuery,
+    NetworkInfo, NodeStatus, OUTCOME_MESSAGE, Prices, Progress, RecentEventsQuery, StateProofView, StatusList,
+    TransactionContent, TransactionProof, TransactionStatus, WaitQuery,
 };
-use nilvara_types::{EpochProof, ExecutedBlock, IssuedCurrency, NetworkId, PublicKey, Transaction, TransactionId};
+use nilvara_types::{
+    EpochProof, ExecutedBlock, IssuedCurrency, NetworkId, PublicKey, StateProof, Transaction, TransactionId,
+};
 use reqwest::{RequestBuilder, Response, header::CONTENT_TYPE};
 use serde::de::DeserializeOwned;
 use sse_stream::SseByteStream;
@@ -159,6 +161,12 @@ impl NodeClient {
     /// Returns the proof that closes `epoch`.
     pub async fn get_epoch_proof(&self, epoch: u64) -> Result<EpochProof> {
         let view: EpochProofView = self.fetch_json(self.build_get(&format!("epochs/{epoch}/proof"))).await?;
+        Ok(view.proof.0)
+    }
+
+    /// Returns an unverified proof of the work behind the signer table of `epoch`.
+    pub async fn get_state_proof(&self, epoch: u64) -> Result<StateProof> {
+        let view: StateProofView = self.fetch_json(self.build_get(&format!("epochs/{epoch}/state"))).await?;
         Ok(view.proof.0)
     }
 

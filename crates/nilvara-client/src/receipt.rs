@@ -1,14 +1,19 @@
 //! Receipts: files that prove offline that a transaction settled.
 
-use nilvara_api::{Encoded, Reason, TransactionProof, TransferView, list_legs};
-use nilvara_risk::{EpochWork, FIRST_BOUNDED_VERSION, ProofHistory, WorkHistory};
+use nilvara_api::{Encoded, ErrorCode, Reason, TransactionProof, TransferView, list_legs};
+use nilvara_risk::{EpochWork, FIRST_BOUNDED_VERSION, ProofHistory, WindowWork, WorkHistory, compute_signed_share};
 use nilvara_types::{
-    Checkpoint, EpochProof, FinalityProof, Genesis, Hash, NetworkId, ProofError, TransactionId, merkle,
+    Checkpoint, EpochProof, FinalityProof, Genesis, Hash, NetworkId, ProofError, StateProof, TransactionId, merkle,
     verify_transactions,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{Client, Error, VersionedFile};
+
+/// One state covers the window of the block's table, and another that of the last boundary's table.
+const MAX_FETCHED_STATE_COUNT: usize = 2;
+/// A boundary with a larger signed share has a rival only if about two thirds of the weight are faulty, which no receipt withstands.
+const MAX_BOUNDARY_SHARE: f64 = 0.99;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
@@ -20,6 +25,9 @@ pub struct Receipt {
     pub first_epoch: u64,
     /// One proof per epoch from `first_epoch` up to, but not including, the epoch of the block.
     pub epoch_proofs: Vec<Encoded<EpochProof>>,
+    /// Chain states of some epochs from `first_epoch` up to that of the block, by ascending epoch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub state_proofs: Vec<Encoded<StateProof>>,
 }
 
 /// What a receipt states. Verification derives every field again from the proofs.
@@ -43,20 +51,19 @@ pub struct TrustAnchor {
     version: u32,
     genesis: Genesis,
     checkpoint: Encoded<Checkpoint>,
-    /// This and the next two fields are the [`ProofHistory`] before the checkpoint's epoch.
+    /// This and the next field are the [`ProofHistory`] before the checkpoint's epoch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     work_history: Vec<EpochWork>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    height_rate_history: Vec<EpochWork>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    boundary_timestamp_ms: Option<u64>,
+    boundary_timestamps_ms: Vec<u64>,
 }
 
 impl VersionedFile for Receipt {
     const NAME: &str = "receipt";
     const VERSION: u32 = 1;
     /// Version 1 states the `risk_bound` of the genesis file. Version 2 exists only for blocks under another bound.
-    const LAST_VERSION: u32 = 2;
+    /// Version 3 has `state_proofs`, and states the bound of its block.
+    const LAST_VERSION: u32 = 3;
     const MAX_BYTES: usize = 256 << 20;
 }
 
@@ -70,7 +77,7 @@ impl VersionedFile for TrustAnchor {
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum ReceiptError {
-    #[error("the receipt's version is {0}, which is not defined for its block")]
+    #[error("the receipt's version is {0}, which is not defined for its block and fields")]
     Version(u32),
     #[error("the checkpoint does not belong to the genesis beside it")]
     InconsistentAnchor,
@@ -86,6 +93,8 @@ pub enum ReceiptError {
     CheckpointMismatch(u64),
     #[error("the epoch proofs exceed the size limit of a receipt; start from a later checkpoint")]
     TooLarge,
+    #[error("state_proofs is invalid, expected states of ascending epochs of the receipt")]
+    InvalidStateProofs,
     #[error(transparent)]
     Proof(#[from] ProofError),
     #[error("the Merkle path does not lead from the transaction to the block's transactions_root")]
@@ -107,8 +116,7 @@ impl TrustAnchor {
             checkpoint: Encoded(Checkpoint::from_genesis(&genesis)),
             genesis,
             work_history: Vec::new(),
-            height_rate_history: Vec::new(),
-            boundary_timestamp_ms: None,
+            boundary_timestamps_ms: Vec::new(),
         }
     }
 
@@ -131,37 +139,36 @@ impl TrustAnchor {
         }
         ProofHistory {
             works: WorkHistory(self.work_history.clone()),
-            height_rates: WorkHistory(self.height_rate_history.clone()),
-            end_time_ms: self.boundary_timestamp_ms,
+            timestamps_ms: self.boundary_timestamps_ms.clone(),
+            windows: Vec::new(),
         }
     }
 
-    /// Returns whether the verified `proof` of this epoch has enough weight, given the work that the chain has lost.
-    fn excludes_rivals(&self, proof: &FinalityProof, is_chain_unique: bool) -> bool {
+    /// Returns whether the verified `proof` of this epoch has enough weight, given the included work of `windows`.
+    fn excludes_rivals(&self, proof: &FinalityProof, windows: &[WindowWork], is_chain_unique: bool) -> bool {
+        let (epoch, window_epochs) = (self.checkpoint().epoch, self.genesis.parameters.window_epochs);
+        let windows = windows.iter().filter(|window| window.epoch.abs_diff(epoch) < window_epochs).cloned().collect();
+        let history = ProofHistory { windows, ..self.build_history() };
         proof.headers[0].version < FIRST_BOUNDED_VERSION
-            || self.build_history().excludes_rivals(
-                &self.genesis,
-                self.checkpoint(),
-                &proof.certificate,
-                is_chain_unique,
-            )
+            || history.excludes_rivals(&self.genesis, self.checkpoint(), &proof.certificate, is_chain_unique)
     }
 
-    /// Advances by one epoch. Returns [`Self::excludes_rivals`] of its boundary.
-    fn advance_epoch(&mut self, proof: &EpochProof, is_chain_unique: bool) -> Result<bool, ReceiptError> {
-        let checkpoint = self.checkpoint().verify_epoch(proof)?;
-        let is_chain_unique = self.excludes_rivals(&proof.finality, is_chain_unique);
+    /// Advances to `checkpoint`, which the verified `proof` yields.
+    fn advance_epoch(&mut self, proof: &EpochProof, checkpoint: Checkpoint) {
         let mut history = self.build_history();
         history.add_epoch(&self.genesis.parameters, &proof.finality.headers[0]);
-        self.version = if history.end_time_ms.is_some() { Self::LAST_VERSION } else { Self::VERSION };
-        (self.checkpoint, self.boundary_timestamp_ms) = (Encoded(checkpoint), history.end_time_ms);
-        (self.work_history, self.height_rate_history) = (history.works.0, history.height_rates.0);
-        Ok(is_chain_unique)
+        self.version = if history.timestamps_ms.is_empty() { Self::VERSION } else { Self::LAST_VERSION };
+        self.checkpoint = Encoded(checkpoint);
+        (self.work_history, self.boundary_timestamps_ms) = (history.works.0, history.timestamps_ms);
     }
 
-    /// Returns the anchor that `proofs` lead to, and whether they exclude a rival of it. The chain must start at, or pass
-    /// through, the trusted checkpoint.
-    fn verify_epochs(&self, first_epoch: u64, proofs: &[Encoded<EpochProof>]) -> Result<(Self, bool), ReceiptError> {
+    /// The chain must start at, or pass through, the trusted checkpoint.
+    fn verify_epochs(
+        &self,
+        first_epoch: u64,
+        proofs: &[Encoded<EpochProof>],
+        state_proofs: &[Encoded<StateProof>],
+    ) -> Result<VerifiedChain, ReceiptError> {
         let trusted = self.checkpoint();
         check_condition(trusted.network_id == self.genesis.compute_network_id(), ReceiptError::InconsistentAnchor)?;
         let mut anchor = match first_epoch {
@@ -169,44 +176,81 @@ impl TrustAnchor {
             0 => Self::from_genesis(self.genesis.clone()),
             epoch => return Err(ReceiptError::MissingCheckpoint(epoch)),
         };
-        let mut is_chain_unique = true;
-        for Encoded(proof) in proofs {
-            is_chain_unique = anchor.advance_epoch(proof, is_chain_unique)?;
+        // A state also applies to the boundaries before it, so it is read before its checkpoint can verify it.
+        let windows = state_proofs.iter().map(|Encoded(proof)| {
+            WindowWork::from_chain_state(proof.header.height.checked_div(trusted.epoch_length)?, &proof.chain_state)
+        });
+        let windows: Vec<_> = windows.collect::<Option<_>>().ok_or(ReceiptError::InvalidStateProofs)?;
+        check_condition(
+            windows.is_sorted_by(|left, right| left.epoch < right.epoch),
+            ReceiptError::InvalidStateProofs,
+        )?;
+        let (mut proofs, mut states) = (proofs.iter(), windows.iter().zip(state_proofs).peekable());
+        let mut is_unique = true;
+        loop {
+            if let Some((_, Encoded(proof))) = states.next_if(|(window, _)| window.epoch == anchor.checkpoint().epoch) {
+                anchor.checkpoint().verify_state(proof)?;
+            }
+            let Some(Encoded(proof)) = proofs.next() else { break };
+            let checkpoint = anchor.checkpoint().verify_epoch(proof)?;
+            let signed_share = compute_signed_share(&anchor.checkpoint().table, &proof.finality.certificate);
+            is_unique = (is_unique && signed_share > MAX_BOUNDARY_SHARE)
+                || anchor.excludes_rivals(&proof.finality, &windows, is_unique);
+            anchor.advance_epoch(proof, checkpoint);
             if anchor.checkpoint().epoch == trusted.epoch {
                 check_condition(anchor.checkpoint() == trusted, ReceiptError::CheckpointMismatch(trusted.epoch))?;
-                is_chain_unique = true;
+                is_unique = true;
             }
         }
+        check_condition(states.next().is_none(), ReceiptError::InvalidStateProofs)?;
         self.check_epoch(anchor.checkpoint().epoch)?;
-        Ok((anchor, is_chain_unique))
+        Ok(VerifiedChain { anchor, is_unique, windows })
+    }
+}
+
+struct VerifiedChain {
+    /// Of the epoch that the proofs lead to.
+    anchor: TrustAnchor,
+    /// Whether the proofs exclude a rival of `anchor`.
+    is_unique: bool,
+    windows: Vec<WindowWork>,
+}
+
+impl VerifiedChain {
+    fn excludes_rivals(&self, proof: &TransactionProof) -> bool {
+        self.anchor.excludes_rivals(&proof.finality.0, &self.windows, self.is_unique)
     }
 }
 
 impl Receipt {
     /// Returns the summary if the proofs show exactly that. Needs no network. Its `signer_risk` is 1 if the certificates
-    /// have too little weight for the work that the chain has lost.
+    /// have too little weight for the work that the chain may have lost.
     pub fn verify(&self, anchor: &TrustAnchor) -> Result<ReceiptSummary, ReceiptError> {
         let (actual, expected) = (self.network_id, anchor.checkpoint().network_id);
         check_condition(actual == expected, ReceiptError::WrongNetwork { actual, expected })?;
-        let (anchor, is_chain_unique) = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs)?;
-        let mut summary = verify_proof(&anchor.genesis, anchor.checkpoint(), &self.proof)?;
+        let chain = anchor.verify_epochs(self.first_epoch, &self.epoch_proofs, &self.state_proofs)?;
+        let mut summary = verify_proof(&anchor.genesis, chain.anchor.checkpoint(), &self.proof)?;
         if self.version == Self::VERSION {
             summary.risk_bound = anchor.genesis.get_declared_risk_bound();
         }
         check_condition(
-            self.version == select_version(&anchor.genesis, &summary),
+            self.version == select_version(&anchor.genesis, &summary, &self.state_proofs),
             ReceiptError::Version(self.version),
         )?;
         check_condition(summary == self.summary, ReceiptError::SummaryMismatch)?;
-        if !anchor.excludes_rivals(&self.proof.finality.0, is_chain_unique) {
+        if !chain.excludes_rivals(&self.proof) {
             summary.signer_risk = 1.0;
         }
         Ok(summary)
     }
 }
 
-fn select_version(genesis: &Genesis, summary: &ReceiptSummary) -> u32 {
-    if summary.risk_bound == genesis.get_declared_risk_bound() { Receipt::VERSION } else { Receipt::LAST_VERSION }
+fn select_version(genesis: &Genesis, summary: &ReceiptSummary, state_proofs: &[Encoded<StateProof>]) -> u32 {
+    match state_proofs {
+        [] if summary.risk_bound == genesis.get_declared_risk_bound() => 1,
+        [] => 2,
+        _ => 3,
+    }
 }
 
 fn verify_proof(
@@ -268,26 +312,41 @@ impl Client {
             check_condition(byte_count <= Receipt::MAX_BYTES / 3, ReceiptError::TooLarge)?;
             epoch_proofs.push(Encoded(proof));
         }
-        let Encoded(checkpoint) = anchor.verify_epochs(first_epoch, &epoch_proofs)?.0.checkpoint;
-        let summary = verify_proof(&anchor.genesis, &checkpoint, &proof)?;
+        let (mut chain, mut state_proofs) = (anchor.verify_epochs(first_epoch, &epoch_proofs, &[])?, Vec::new());
+        let summary = verify_proof(&anchor.genesis, chain.anchor.checkpoint(), &proof)?;
+        // States are large, and earlier releases cannot read them, so a receipt has them only if they lower its risk.
+        for epoch in (first_epoch..=epoch).rev().take(MAX_FETCHED_STATE_COUNT) {
+            if summary.signer_risk >= 1.0 || chain.excludes_rivals(&proof) {
+                break;
+            }
+            match self.call_any_node(|node| async move { node.get_state_proof(epoch).await }).await {
+                Err(error) if error.get_code().is_some_and(|code| code != ErrorCode::Overloaded) => continue,
+                result => state_proofs.insert(0, Encoded(result?)),
+            }
+            chain = anchor.verify_epochs(first_epoch, &epoch_proofs, &state_proofs)?;
+        }
+        if !chain.excludes_rivals(&proof) {
+            state_proofs.clear();
+        }
         Ok(Receipt {
-            version: select_version(&anchor.genesis, &summary),
-            network_id: checkpoint.network_id,
+            version: select_version(&anchor.genesis, &summary, &state_proofs),
+            network_id: anchor.checkpoint().network_id,
             summary,
             proof,
             first_epoch,
             epoch_proofs,
+            state_proofs,
         })
     }
 
     /// Verifies the epochs after `anchor`, and returns the anchor of `epoch`, or of the current epoch.
     pub async fn advance_anchor(&self, anchor: &TrustAnchor, epoch: Option<u64>) -> Result<TrustAnchor, Error> {
-        let (mut anchor, _) = anchor.verify_epochs(anchor.checkpoint().epoch, &[])?;
+        let mut anchor = anchor.verify_epochs(anchor.checkpoint().epoch, &[], &[])?.anchor;
         let epoch = self.call_any_node(|node| async move { node.get_checkpoint(epoch).await }).await?.epoch;
         anchor.check_epoch(epoch)?;
         while anchor.checkpoint().epoch < epoch {
             let proof = self.get_epoch_proof(anchor.checkpoint().epoch).await?;
-            anchor.advance_epoch(&proof, true)?;
+            anchor.advance_epoch(&proof, anchor.checkpoint().verify_epoch(&proof).map_err(ReceiptError::from)?);
         }
         Ok(anchor)
     }

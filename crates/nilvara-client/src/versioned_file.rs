@@ -7,7 +7,7 @@ use serde_json::Value;
 pub trait VersionedFile: Serialize + DeserializeOwned {
     const NAME: &str;
     const VERSION: u32;
-    /// The versions from `VERSION` to this one have the same fields.
+    /// The versions from `VERSION` to this one differ only in optional fields.
     const LAST_VERSION: u32 = Self::VERSION;
     const MAX_BYTES: usize;
 

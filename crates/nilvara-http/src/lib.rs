@@ -6,6 +6,7 @@ mod context;
 mod cursor;
 mod dashboard;
 mod descriptors;
+mod epoch_states;
 mod error;
 mod extract;
 mod history;

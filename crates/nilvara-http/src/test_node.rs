@@ -326,6 +326,18 @@ impl TestNode {
         executed
     }
 
+    /// Stores a snapshot of the final block that has only `chain_state`, and waits until it is readable.
+    #[cfg(test)]
+    pub(crate) fn write_snapshot(&self, chain_state: Vec<u8>) {
+        let (store, height) = (&self.backend.store, self.backend.store.get_stored_height());
+        let block = store.read_block(height).unwrap().into_option().unwrap();
+        let metadata = SnapshotMetadata { block, chain_state, ledger_manifest: Vec::new() };
+        self.backend.writers.lock().1.write_snapshot(metadata, [].into_iter()).unwrap();
+        while store.get_snapshot(height).is_none() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+    }
+
     /// Joins at the final block of `source`, which must be an epoch boundary.
     pub fn install_snapshot(&self, source: &Self) {
         let export = source.backend.writers.lock().0.export_snapshot();

@@ -8,6 +8,7 @@ mod latency;
 mod proof_bound;
 mod signer;
 mod vote_bound;
+mod window_work;
 mod work_history;
 
 pub use ak::*;
@@ -16,6 +17,7 @@ pub use latency::*;
 pub use proof_bound::*;
 pub use signer::*;
 pub use vote_bound::*;
+pub use window_work::*;
 pub use work_history::*;
 
 /// Returns the union bound on a failure within one day, if each `interval_seconds` has one with `probability`.

@@ -1,25 +1,26 @@
-//! The thresholds of rule F1 for a verifier that has only epoch proofs. The Python SDK's `_proof_bound.py` mirrors them.
+//! The thresholds of rule F1 for a verifier that has only proofs. The Python SDK's `_proof_bound.py` mirrors them.
 
 use nilvara_types::{BlockHeader, Certificate, Checkpoint, Genesis, Parameters, SignerTable};
 
-use crate::{EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, SecurityBits, WorkHistory, work_history::apply_decay};
+use crate::{
+    EPOCH_WEIGHT, MAX_WINDOW_EPOCHS, MAX_WORK_ERROR, SecurityBits, WindowWork, WorkHistory, work_history::apply_decay,
+};
 
-/// The height rate of an epoch whose heights take `T`.
-const FULL_HEIGHT_RATE: u64 = 1_000_000;
+/// The timestamp of a boundary is limited by those of this many boundaries on each side, because a leader can forge it.
+const TIMESTAMP_RADIUS: usize = 2;
 
 /// Earlier block versions have other weight rules.
 pub const FIRST_BOUNDED_VERSION: u8 = 3;
 
-/// What the epoch proofs up to a boundary say about lost work. It assumes that a boundary's `vote_work` holds for its
-/// epoch, and that a height rate that has lasted for weeks, or since the first epoch, has no stalls.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+/// What the proofs up to a boundary say about lost work.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct ProofHistory {
+    /// Yields the reference hash rate.
     pub works: WorkHistory,
-    /// Like `works`, with each epoch's heights per `T`, in millionths. The proofs show only `k` votes per height, so they
-    /// cannot tell slow heights from stalls. Epochs of earlier block versions have no entry, and count as without stalls.
-    pub height_rates: WorkHistory,
-    /// The timestamp of that boundary. `None` if earlier epochs are unknown, in which case all work counts as lost.
-    pub end_time_ms: Option<u64>,
+    /// Of the latest boundaries, oldest first. Empty if earlier epochs are unknown, in which case all work counts as lost.
+    pub timestamps_ms: Vec<u64>,
+    /// By ascending epoch. Headers prove no included work, so all work of the epochs outside these windows counts as lost.
+    pub windows: Vec<WindowWork>,
 }
 
 /// Returns the share of the weight of `table` that has signed the verified `certificate`.
@@ -41,39 +42,51 @@ pub fn compute_moved_share(old_table: &SignerTable, new_table: &SignerTable) -> 
 
 impl ProofHistory {
     pub fn from_genesis(genesis: &Genesis) -> Self {
-        Self { end_time_ms: Some(genesis.timestamp_ms), ..Self::default() }
+        Self { timestamps_ms: vec![genesis.timestamp_ms], ..Self::default() }
     }
 
     pub fn add_epoch(&mut self, parameters: &Parameters, boundary: &BlockHeader) {
-        let Some(end_time_ms) = &mut self.end_time_ms else { return };
-        let duration_ms = boundary.timestamp_ms.abs_diff(std::mem::replace(end_time_ms, boundary.timestamp_ms));
-        let target_ms = u128::from(parameters.epoch_length.saturating_mul(parameters.block_interval_ms)).max(1);
-        self.works.add_epoch(parameters, boundary.vote_work);
-        if boundary.version >= FIRST_BOUNDED_VERSION {
-            let height_rate = (u128::from(FULL_HEIGHT_RATE) * target_ms / target_ms.max(duration_ms.into())) as u64;
-            // The genesis states no height rate, so the median counts from the first epoch on.
-            let median_index = self.height_rates.0.len().min(self.works.0.len() - 1) / 2;
-            self.height_rates.add_value(parameters, height_rate, median_index);
+        if !self.timestamps_ms.is_empty() {
+            self.works.add_epoch(parameters, boundary.vote_work);
+            let kept_count = (parameters.window_epochs as usize).saturating_add(TIMESTAMP_RADIUS);
+            self.timestamps_ms.drain(..self.timestamps_ms.len().saturating_sub(kept_count));
+            self.timestamps_ms.push(boundary.timestamp_ms);
         }
     }
 
-    /// Returns `I` of section W for each epoch of the window that precedes `epoch`.
-    fn list_included_shares(&self, parameters: &Parameters, epoch: u64) -> Vec<f64> {
-        // A height without a stall takes `T`, and is assumed to take at most `Δ/2` more to spread.
-        let max_height_ms = u128::from(parameters.block_interval_ms) + u128::from(parameters.delay_bound_ms / 2);
-        let genesis_height_rate =
-            (u128::from(FULL_HEIGHT_RATE) * u128::from(parameters.block_interval_ms) / max_height_ms.max(1)) as u64;
-        let compute_share = |age: u64| {
-            let compute_ratio = |history: &WorkHistory, genesis_value| {
-                let [value, peak, peak_age] = *history.0.iter().nth_back(age as usize)?;
-                let reference =
-                    apply_decay(parameters, peak, peak_age).max(apply_decay(parameters, genesis_value, epoch - age));
-                Some((value as f64 / reference.max(1.0)).min(1.0))
-            };
-            compute_ratio(&self.works, parameters.initial_vote_work).unwrap_or(0.0)
-                * compute_ratio(&self.height_rates, genesis_height_rate).unwrap_or(1.0)
-        };
-        (0..epoch.min(parameters.window_epochs).min(MAX_WINDOW_EPOCHS)).map(compute_share).collect()
+    /// Returns the time of the boundary that `age` others follow.
+    fn find_boundary_time(&self, age: usize) -> Option<u64> {
+        let index = self.timestamps_ms.len().checked_sub(age + 1)?;
+        let radius = TIMESTAMP_RADIUS.min(index).min(age);
+        Some(*self.timestamps_ms[index - radius..=index + radius].to_vec().select_nth_unstable(radius).1)
+    }
+
+    /// Returns `I` of section W for the epoch that `age` others follow before `epoch`, or `None` if it is unproven.
+    fn compute_included_share(&self, parameters: &Parameters, epoch: u64, age: usize) -> Option<f64> {
+        let next_epoch = epoch - age as u64;
+        let [_, peak_work, peak_age] = *self.works.0.iter().nth_back(age)?;
+        let (window, window_age) = self.windows.iter().rev().find_map(|window| {
+            let window_age = window.epoch.checked_sub(next_epoch)? as usize;
+            (window_age < window.mean_works.len()).then_some((window, window_age))
+        })?;
+        // The signers of an upgrade hold the epochs before it, as founders.
+        let Some(vote_count) = window.vote_counts.iter().nth_back(window_age) else { return Some(1.0) };
+        let past_works = &window.mean_works[..window.mean_works.len() - window_age];
+        let (mean_work, mut sorted_works) = (*past_works.last()?, window.mean_works.clone());
+        sorted_works.sort_by(f64::total_cmp);
+        // A hash rate that grew within the window is no loss in the earlier epochs. `peak_work` is rounded to an integer.
+        let reference_work = (past_works.iter().copied().fold(0.0, f64::max))
+            .min(sorted_works[(sorted_works.len() - 1) / 2])
+            .max(apply_decay(parameters, peak_work, peak_age) - 0.5)
+            .max(apply_decay(parameters, parameters.initial_vote_work, next_epoch));
+        // The unit of a vote count is the epoch's largest `vote_work`, which is at least each of these.
+        let first_work = self.works.0.iter().nth_back(age + 1).map_or(1, |entry| entry[0]);
+        let unit_work = (mean_work / MAX_WORK_ERROR).floor().max(first_work as f64);
+        let duration_ms = self.find_boundary_time(age)?.abs_diff(self.find_boundary_time(age + 1)?).max(1);
+        let target_count = parameters.get_vote_rate() * duration_ms as f64 / 1000.0;
+        // The estimates of rule C6 ignore stalls, and the duration rests on few timestamps.
+        let included_work = mean_work.min(*vote_count as f64 * unit_work / target_count);
+        (reference_work > 0.0).then(|| (included_work / reference_work).min(1.0))
     }
 
     /// Returns `f` and `majority` of section W for the table of `checkpoint`, whose epoch follows this history.
@@ -87,7 +100,8 @@ impl ProofHistory {
             return (alpha, base_majority);
         }
         let (mut lost_share, mut expected_share) = (0.0, alpha);
-        for included_share in self.list_included_shares(parameters, checkpoint.epoch) {
+        for age in 0..checkpoint.epoch.min(parameters.window_epochs).min(MAX_WINDOW_EPOCHS) as usize {
+            let included_share = self.compute_included_share(parameters, checkpoint.epoch, age).unwrap_or(0.0);
             lost_share += (1.0 - included_share) / window_epochs;
             expected_share +=
                 (if included_share > alpha { alpha / included_share } else { 1.0 } - alpha) / window_epochs;

@@ -23,18 +23,13 @@ pub(crate) fn apply_decay(parameters: &Parameters, work: Work, epoch_count: u64)
 impl WorkHistory {
     /// Adds the epoch whose boundary has `vote_work`. Returns the vote work of the reference hash rate after it.
     pub fn add_epoch(&mut self, parameters: &Parameters, vote_work: Work) -> f64 {
-        self.add_value(parameters, vote_work, parameters.window_epochs as usize / 2)
-    }
-
-    /// Like [`Self::add_epoch`]. The window's value at `median_index` in descending order can raise the reference.
-    pub(crate) fn add_value(&mut self, parameters: &Parameters, vote_work: Work, median_index: usize) -> f64 {
         let window_epochs = parameters.window_epochs as usize;
         let [_, mut peak_work, previous_age] = self.0.last().copied().unwrap_or_default();
         let mut peak_age = previous_age.saturating_add(1);
         self.0.drain(..self.0.len().saturating_sub(window_epochs.saturating_sub(1)));
         let mut works = Vec::from_iter(self.0.iter().map(|entry| entry[0]).chain([vote_work]));
         works.sort_unstable();
-        let median_work = works.into_iter().nth_back(median_index).unwrap_or(0);
+        let median_work = works.into_iter().nth_back(window_epochs / 2).unwrap_or(0);
         if median_work as f64 >= apply_decay(parameters, peak_work, peak_age) {
             (peak_work, peak_age) = (median_work, 0);
         }

@@ -20,6 +20,15 @@ pub struct EpochProof {
     pub next_table: SignerTable,
 }
 
+/// Proves the chain state after a block at a snapshot height, to anyone who trusts the checkpoint of its children's epoch.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct StateProof {
+    pub header: BlockHeader,
+    pub chain_state: Vec<u8>,
+    /// `None` for a boundary, which the checkpoint names.
+    pub finality: Option<FinalityProof>,
+}
+
 /// The trusted start of an epoch. Epoch `e` finalizes the heights in `e * epoch_length + 1..=(e + 1) * epoch_length`.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Checkpoint {
@@ -40,6 +49,8 @@ pub enum ProofError {
     HeightOutsideEpoch { height: u64, epoch: u64 },
     #[error("the block at height {0} is not the boundary that commits to the given signer table")]
     TableMismatch(u64),
+    #[error("the chain state of height {0} does not match a certified header")]
+    StateMismatch(u64),
     #[error(transparent)]
     Certificate(#[from] CertificateError),
 }
@@ -89,6 +100,18 @@ impl Checkpoint {
             return Err(ProofError::HeightOutsideEpoch { height: header.height, epoch: self.epoch });
         }
         Ok(header)
+    }
+
+    pub fn verify_state(&self, proof: &StateProof) -> Result<(), ProofError> {
+        let is_certified = match &proof.finality {
+            Some(finality) => *self.verify_finality(finality)? == proof.header,
+            None => proof.header.compute_hash() == self.boundary,
+        };
+        let state_hash = Hash::compute_raw(Domain::ChainState, &proof.chain_state);
+        if !is_certified || proof.header.chain_state_hash != Some(state_hash) {
+            return Err(ProofError::StateMismatch(proof.header.height));
+        }
+        Ok(())
     }
 
     /// Returns the checkpoint of the next epoch.

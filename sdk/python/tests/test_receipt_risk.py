@@ -1,14 +1,15 @@
 """The `signer_risk` of receipts after lost work. The Rust SDK's `receipt.rs` has the same cases."""
 
 import json
+import struct
 from dataclasses import replace
 from typing import Any
 
 import pytest
 
-from nilvara import Genesis, SecretKey, TrustAnchor, verify_receipt
+from nilvara import Genesis, SecretKey, TrustAnchor, VerificationError, verify_receipt
 from nilvara._encoding import Domain, compute_hash, decode_hex, encode_list
-from nilvara._proof_bound import EPOCH_WEIGHT, FULL_HEIGHT_RATE, ProofHistory
+from nilvara._proof_bound import EPOCH_WEIGHT, ProofHistory
 from nilvara._proofs import (
     BLOCK_HEADER_LAYOUT,
     COMMIT_PHASE,
@@ -24,70 +25,91 @@ TABLE_RISK = 1e-12
 KEYS = sorted((SecretKey(bytes([index]) * 32) for index in range(10)), key=lambda key: key.public_key)
 
 
+def encode_chain_state(epochs: list[tuple[int, int]]) -> bytes:
+    """Returns a chain state that has only the mean vote work and the vote count of each of `epochs`."""
+    mean_works = encode_list([(256 * work).to_bytes(16, "little") for work, _ in epochs])
+    vote_counts = encode_list([struct.pack("<IQ", 0, vote_count) for _, vote_count in epochs])
+    return b"\4" + bytes(98) + mean_works + bytes(28) + vote_counts + b"\0"
+
+
 @pytest.mark.parametrize(
     ("windows", "signer_count", "expected_risk"),
     [
-        ([(100, 100, 7), (100, 100, 7)], 7, TABLE_RISK),
-        ([(100, 100, 7), (300, 100, 7)], 7, TABLE_RISK),
-        ([(60, 100, 10)], 7, 1),
-        ([(60, 100, 10)], 9, TABLE_RISK),
-        ([(300, 100, 10), (180, 100, 10), (180, 100, 10)], 7, 1),
-        ([(100, 100, 7), (100, 60, 10)], 7, 1),
-        ([(100, 100, 7), (100, 60, 10), (100, 60, 10)], 7, 1),
-        ([(100, 100, 7), (100, 60, 10)], 9, TABLE_RISK),
-        ([(100, 31, 7), (100, 31, 7)], 7, TABLE_RISK),
-        ([(100, 31, 7), (100, 20, 10)], 7, 1),
-        ([(100, 12, 10), (100, 12, 10)], 7, 1),
-        ([(60, 100, 7)], 9, 1),
-        ([(60, 100, 7), (100, 100, 8)], 7, TABLE_RISK),
+        ([(100, 100, 100, 7), (100, 100, 100, 7)], 7, TABLE_RISK),
+        ([(100, 100, 100, 7), (300, 100, 100, 7)], 7, TABLE_RISK),
+        ([(60, 100, 100, 10)], 7, 1),
+        ([(60, 100, 100, 10)], 9, TABLE_RISK),
+        ([(300, 100, 100, 10), (180, 100, 100, 10), (180, 100, 100, 10)], 7, 1),
+        ([(100, 100, 100, 7), (100, 60, 100, 10)], 7, 1),
+        ([(100, 100, 100, 7), (100, 60, 100, 10), (100, 60, 100, 10)], 7, 1),
+        ([(100, 100, 100, 7), (100, 60, 100, 10)], 9, TABLE_RISK),
+        ([(100, 31, 323, 7), (100, 31, 323, 7)], 7, TABLE_RISK),
+        ([(100, 31, 323, 7), (100, 20, 323, 10)], 7, 1),
+        ([(100, 12, 100, 10), (100, 12, 100, 10)], 7, 1),
+        ([(100, 60, 100, 10)] * 2, 7, 1),
+        ([(60, 100, 100, 7)], 9, 1),
+        ([(60, 100, 100, 7), (100, 100, 100, 8)], 7, TABLE_RISK),
     ],
 )
 def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
-    vectors: Any, genesis: Genesis, windows: list[tuple[int, int, int]], signer_count: int, expected_risk: float
+    vectors: Any, genesis: Genesis, windows: list[tuple[int, int, int, int]], signer_count: int, expected_risk: float
 ) -> None:
-    """Each of `windows` has percentages of the genesis hash rate and target height rate, and a signer count."""
+    """Each of `windows` has percentages of the hash rate, height rate and votes per height, and a signer count."""
     window_epochs, proof = genesis.parameters["window_epochs"], vectors["receipts"][0]["proof"]
     original = decode_hex(proof["finality"], FinalityProof.from_reader).headers[0]
     payload = (original.transaction_count, original.transactions_root, original.rejections_hash)
     table = SignerTable([(key.public_key, EPOCH_WEIGHT * window_epochs // 10) for key in KEYS], TABLE_RISK)
 
-    def certify_boundary(checkpoint: Checkpoint, vote_work: int, timestamp_ms: int, signer_count: int) -> bytes:
+    def certify_boundary(
+        checkpoint: Checkpoint, vote_work: int, timestamp_ms: int, signer_count: int, state: bytes
+    ) -> tuple[bytes, str]:
+        """Returns the finality proof and the state proof."""
         height = (checkpoint.epoch + 1) * checkpoint.epoch_length
         header = BLOCK_HEADER_LAYOUT.pack(3, height, b"", timestamp_ms, vote_work, b"", b"", *payload)
-        header += b"\0\0\1" + compute_hash(Domain.SIGNER_TABLE, table.to_bytes())
+        header += b"\0\1" + compute_hash(Domain.CHAIN_STATE, state)
+        header += b"\1" + compute_hash(Domain.SIGNER_TABLE, table.to_bytes())
         block_hash = compute_hash(Domain.BLOCK_HEADER, header)
         statement = STATEMENT_LAYOUT.pack(checkpoint.epoch, checkpoint.boundary, height, block_hash, COMMIT_PHASE)
         message = compute_hash(Domain.STATEMENT, statement)
         signatures = [SIGNATURE_LAYOUT.pack(index, KEYS[index].sign_message(message)) for index in range(signer_count)]
-        return encode_list([header]) + statement + encode_list(signatures)
+        state_proof = header + struct.pack("<I", len(state)) + state + b"\0"
+        return encode_list([header]) + statement + encode_list(signatures), state_proof.hex()
 
     timestamp_ms = 0
     history = ProofHistory(
         ((genesis.parameters["initial_vote_work"], 0, 0),),
-        ((FULL_HEIGHT_RATE * windows[0][1] // 100, 0, 0),),
-        timestamp_ms,
+        (timestamp_ms,),
     )
     first_anchor = anchor = TrustAnchor(
         genesis, replace(Checkpoint.from_genesis(genesis), epoch=1, table=table), history
     )
-    epoch_proofs = []
-    for percentage, height_percentage, boundary_signer_count in (
+    epoch_proofs, state_proofs, epochs = [], [], []
+    for percentage, height_percentage, vote_percentage, boundary_signer_count in (
         window for window in windows for _ in range(window_epochs)
     ):
         vote_work = genesis.parameters["initial_vote_work"] * percentage // 100
         timestamp_ms += anchor.checkpoint.epoch_length * genesis.get_block_interval_ms() * 100 // height_percentage
-        epoch_proofs.append(
-            (
-                certify_boundary(anchor.checkpoint, vote_work, timestamp_ms, boundary_signer_count) + table.to_bytes()
-            ).hex()
+        epochs.append(
+            (vote_work, anchor.checkpoint.epoch_length * genesis.get_votes_per_block() * vote_percentage // 100)
         )
+        state = encode_chain_state(epochs[-window_epochs:])
+        finality, state_proof = certify_boundary(
+            anchor.checkpoint, vote_work, timestamp_ms, boundary_signer_count, state
+        )
+        epoch_proofs.append((finality + table.to_bytes()).hex())
+        state_proofs.append(state_proof)
         anchor, _ = anchor.verify_epochs(anchor.checkpoint.epoch, epoch_proofs[-1:])
-    proof = proof | {"finality": certify_boundary(anchor.checkpoint, 1, 0, signer_count).hex()}
-    receipt = build_receipt(first_anchor, proof, 1, epoch_proofs)[0]
+    proof = proof | {"finality": certify_boundary(anchor.checkpoint, 1, 0, signer_count, b"")[0].hex()}
+    receipt = build_receipt(first_anchor, proof, 1, epoch_proofs, state_proofs[-2:])[0]
     assert receipt["summary"]["signer_risk"] == TABLE_RISK
     assert verify_receipt(json.dumps(receipt), first_anchor).signer_risk == expected_risk
+    # Neither a removed nor an altered state hides lost work.
+    assert build_receipt(first_anchor, proof, 1, epoch_proofs)[1] == 1
+    for invalid_proofs in ([], state_proofs[-1:] * 2, [state_proofs[-1][:-6] + "010000"]):
+        with pytest.raises(VerificationError):
+            verify_receipt(json.dumps(receipt | {"state_proofs": invalid_proofs}), first_anchor)
     # A checkpoint keeps the lost work, and is trusted whatever the weight of its boundaries was.
-    receipt = build_receipt(anchor, proof, anchor.checkpoint.epoch, [])[0]
+    receipt = build_receipt(anchor, proof, anchor.checkpoint.epoch, [], state_proofs[-1:])[0]
     summary = verify_receipt(json.dumps(receipt), TrustAnchor.from_json(anchor.to_json()))
     assert summary.signer_risk == (TABLE_RISK if signer_count == 9 else expected_risk)
     # A checkpoint file of version 1 has no history, so it hides no lost work.

@@ -2,8 +2,8 @@ use nilvara_client::{
     Client, Error, NodeClient, Receipt, ReceiptError, TrustAnchor, VersionedFile,
     api::{Encoded, Reason},
     types::{
-        BlockHeader, Certificate, Checkpoint, EpochProof, FinalityProof, Genesis, Phase, SecretKey, Signer,
-        SignerTable, Statement, TransactionId,
+        BlockHeader, Certificate, Checkpoint, Domain, EpochProof, FinalityProof, Genesis, Hash, Phase, SecretKey,
+        Signer, SignerTable, StateProof, Statement, TransactionId, encode,
     },
 };
 use nilvara_http::test_node::*;
@@ -139,9 +139,17 @@ async fn checkpoint_shortens_receipts_and_excludes_other_histories() {
 
 const TABLE_RISK: f64 = 1e-12;
 
+/// Returns a chain state that has only the mean vote work and the vote count of each of `epochs`.
+fn encode_chain_state(epochs: &[(u64, u64)]) -> Vec<u8> {
+    let mean_works = Vec::from_iter(epochs.iter().map(|epoch| 256 * u128::from(epoch.0)));
+    let vote_counts = Vec::from_iter(epochs.iter().map(|epoch| (0u32, epoch.1)));
+    encode(&(4u8, [0u8; 98], mean_works, [0u8; 28], vote_counts, 0u8))
+}
+
 /// Returns a receipt that `signer_count` of ten equal signers certify, and the checkpoint file of its epoch. Each of
-/// `windows` has percentages of the genesis hash rate and of the target height rate, and the signer count of its boundaries.
-async fn build_receipt_after(windows: &[(u64, u64, usize)], signer_count: usize) -> (Receipt, Value) {
+/// `windows` has percentages of the genesis hash rate, of the target height rate and of `k` included votes per height, and the
+/// signer count of its boundaries.
+async fn build_receipt_after(windows: &[(u64, u64, u64, usize)], signer_count: usize) -> (Receipt, Value) {
     let Fixture { node: _node, client, anchor, settled_id, .. } = create_fixture(0);
     let mut receipt = client.get_receipt(&settled_id, &anchor).await.unwrap();
     let (parameters, original) = (&anchor.genesis().parameters, receipt.proof.finality.0.headers[0].clone());
@@ -150,9 +158,11 @@ async fn build_receipt_after(windows: &[(u64, u64, usize)], signer_count: usize)
     let weight = EPOCH_WEIGHT * parameters.window_epochs / 10;
     let signers = keys.iter().map(|key| Signer { key: key.public_key(), weight }).collect();
     let table = SignerTable { signers, signer_risk: TABLE_RISK };
-    let certify_boundary = |checkpoint: &Checkpoint, vote_work, timestamp_ms, signer_count| {
+    let certify_boundary = |checkpoint: &Checkpoint, vote_work, timestamp_ms, signer_count, state: &[u8]| {
         let (height, next_table_hash) = (checkpoint.get_end_height(), Some(table.compute_hash()));
-        let header = BlockHeader { height, vote_work, timestamp_ms, next_table_hash, ..original.clone() };
+        let chain_state_hash = Some(Hash::compute_raw(Domain::ChainState, state));
+        let header =
+            BlockHeader { height, chain_state_hash, vote_work, timestamp_ms, next_table_hash, ..original.clone() };
         let Checkpoint { epoch, boundary, .. } = *checkpoint;
         let statement = Statement { epoch, boundary, height, block: header.compute_hash(), phase: Phase::Commit };
         let signatures = keys.iter().filter_map(|key| {
@@ -163,21 +173,31 @@ async fn build_receipt_after(windows: &[(u64, u64, usize)], signer_count: usize)
     };
     let (mut checkpoint, mut history) = (anchor.checkpoint().clone(), ProofHistory::from_genesis(anchor.genesis()));
     receipt.epoch_proofs.clear();
-    for (percentage, height_percentage, signer_count) in
+    let mut epochs = Vec::new();
+    for (percentage, height_percentage, vote_percentage, signer_count) in
         windows.iter().flat_map(|window| vec![*window; parameters.window_epochs as usize])
     {
         let vote_work = parameters.initial_vote_work * percentage / 100;
         let duration_ms = parameters.epoch_length * parameters.block_interval_ms * 100 / height_percentage;
-        let timestamp_ms = history.end_time_ms.unwrap() + duration_ms;
+        let timestamp_ms = history.timestamps_ms.last().unwrap() + duration_ms;
+        epochs
+            .push((vote_work, parameters.epoch_length * u64::from(parameters.votes_per_block) * vote_percentage / 100));
+        let chain_state = encode_chain_state(&epochs[epochs.len().saturating_sub(parameters.window_epochs as usize)..]);
         let proof = EpochProof {
-            finality: certify_boundary(&checkpoint, vote_work, timestamp_ms, signer_count),
+            finality: certify_boundary(&checkpoint, vote_work, timestamp_ms, signer_count, &chain_state),
             next_table: table.clone(),
         };
         checkpoint = checkpoint.verify_epoch(&proof).unwrap();
         history.add_epoch(parameters, &proof.finality.headers[0]);
+        receipt.state_proofs.push(Encoded(StateProof {
+            header: proof.finality.headers[0].clone(),
+            chain_state,
+            finality: None,
+        }));
         receipt.epoch_proofs.push(Encoded(proof));
     }
-    let finality = certify_boundary(&checkpoint, 1, original.timestamp_ms, signer_count);
+    receipt.version = 3;
+    let finality = certify_boundary(&checkpoint, 1, original.timestamp_ms, signer_count, &[]);
     let (summary, statement) = (&mut receipt.summary, finality.certificate.statement);
     (summary.height, summary.block_hash, summary.signer_risk) = (statement.height, statement.block, TABLE_RISK);
     receipt.proof.finality = Encoded(finality);
@@ -187,8 +207,7 @@ async fn build_receipt_after(windows: &[(u64, u64, usize)], signer_count: usize)
         "genesis": genesis,
         "checkpoint": Encoded(checkpoint),
         "work_history": history.works.0,
-        "height_rate_history": history.height_rates.0,
-        "boundary_timestamp_ms": history.end_time_ms,
+        "boundary_timestamps_ms": history.timestamps_ms,
     });
     (receipt, file)
 }
@@ -196,7 +215,9 @@ async fn build_receipt_after(windows: &[(u64, u64, usize)], signer_count: usize)
 /// Returns the `signer_risk` of `receipt` without its epoch proofs.
 fn verify_from_checkpoint(receipt: &Receipt, checkpoint_file: &Value) -> f64 {
     let anchor = TrustAnchor::from_json(checkpoint_file.to_string().as_bytes()).unwrap();
-    let receipt = Receipt { first_epoch: anchor.checkpoint().epoch, epoch_proofs: Vec::new(), ..receipt.clone() };
+    let state_proofs = Vec::from_iter(receipt.state_proofs.last().cloned());
+    let receipt =
+        Receipt { first_epoch: anchor.checkpoint().epoch, epoch_proofs: Vec::new(), state_proofs, ..receipt.clone() };
     receipt.verify(&anchor).unwrap().signer_risk
 }
 
@@ -204,19 +225,19 @@ fn verify_from_checkpoint(receipt: &Receipt, checkpoint_file: &Value) -> f64 {
 #[tokio::test]
 async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
     for (windows, signer_count, expected_risk) in [
-        (&[(100, 100, 7), (100, 100, 7)][..], 7, TABLE_RISK),
-        (&[(100, 100, 7), (300, 100, 7)], 7, TABLE_RISK),
-        (&[(60, 100, 10)], 7, 1.0),
-        (&[(60, 100, 10)], 9, TABLE_RISK),
-        (&[(300, 100, 10), (180, 100, 10), (180, 100, 10)], 7, 1.0),
-        (&[(100, 100, 7), (100, 60, 10)], 7, 1.0),
-        (&[(100, 100, 7), (100, 60, 10), (100, 60, 10)], 7, 1.0),
-        (&[(100, 100, 7), (100, 60, 10)], 9, TABLE_RISK),
-        (&[(100, 31, 7), (100, 31, 7)], 7, TABLE_RISK),
-        (&[(100, 31, 7), (100, 20, 10)], 7, 1.0),
-        (&[(100, 12, 10), (100, 12, 10)], 7, 1.0),
-        (&[(60, 100, 7)], 9, 1.0),
-        (&[(60, 100, 7), (100, 100, 8)], 7, TABLE_RISK),
+        (&[(100, 100, 100, 7), (100, 100, 100, 7)][..], 7, TABLE_RISK),
+        (&[(100, 100, 100, 7), (300, 100, 100, 7)], 7, TABLE_RISK),
+        (&[(60, 100, 100, 10)], 7, 1.0),
+        (&[(60, 100, 100, 10)], 9, TABLE_RISK),
+        (&[(300, 100, 100, 10), (180, 100, 100, 10), (180, 100, 100, 10)], 7, 1.0),
+        (&[(100, 100, 100, 7), (100, 60, 100, 10)], 7, 1.0),
+        (&[(100, 100, 100, 7), (100, 60, 100, 10), (100, 60, 100, 10)], 7, 1.0),
+        (&[(100, 100, 100, 7), (100, 60, 100, 10)], 9, TABLE_RISK),
+        (&[(100, 31, 323, 7), (100, 31, 323, 7)], 7, TABLE_RISK),
+        (&[(100, 31, 323, 7), (100, 20, 323, 10)], 7, 1.0),
+        (&[(100, 12, 100, 10), (100, 12, 100, 10)], 7, 1.0),
+        (&[(60, 100, 100, 7)], 9, 1.0),
+        (&[(60, 100, 100, 7), (100, 100, 100, 8)], 7, TABLE_RISK),
     ] {
         let (receipt, checkpoint_file) = build_receipt_after(windows, signer_count).await;
         let anchor = TrustAnchor::from_genesis(serde_json::from_value(checkpoint_file["genesis"].clone()).unwrap());
@@ -229,22 +250,48 @@ async fn signer_risk_is_one_unless_the_certificates_cover_the_lost_work() {
 
 #[tokio::test]
 async fn a_checkpoint_of_version_1_does_not_hide_lost_work() {
-    let (receipt, file) = build_receipt_after(&[(60, 100, 10)], 7).await;
+    let (receipt, file) = build_receipt_after(&[(60, 100, 100, 10)], 7).await;
     let file = json!({"version": 1, "genesis": file["genesis"], "checkpoint": file["checkpoint"]});
     assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "the file has no work_history");
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn stalls_that_have_lasted_for_weeks_count_as_lost_work() {
-    let windows = [&[(100, 100, 10)][..], &[(100, 70, 10); 24]].concat();
+    let windows = [&[(100, 100, 100, 10)][..], &[(100, 70, 100, 10); 24]].concat();
     let (receipt, file) = build_receipt_after(&windows, 7).await;
-    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "known issue: they equal slow heights");
+    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue")]
 async fn stalls_since_the_first_epoch_count_as_lost_work() {
-    let (receipt, file) = build_receipt_after(&[(100, 60, 10); 2], 7).await;
-    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0, "known issue: they equal slow heights");
+    let (receipt, file) = build_receipt_after(&[(100, 60, 100, 10); 2], 7).await;
+    assert_eq!(verify_from_checkpoint(&receipt, &file), 1.0);
+}
+
+#[tokio::test]
+async fn removed_or_altered_states_do_not_hide_lost_work() {
+    let (receipt, file) = build_receipt_after(&[(100, 60, 100, 10); 2], 7).await;
+    let anchor = TrustAnchor::from_genesis(serde_json::from_value(file["genesis"].clone()).unwrap());
+    let verify_states = |version, state_proofs: &[Encoded<StateProof>]| {
+        let receipt = Receipt { version, state_proofs: state_proofs.to_vec(), ..receipt.clone() };
+        receipt.verify(&anchor).map(|summary| summary.signer_risk)
+    };
+    assert_eq!(verify_states(1, &[]), Ok(1.0));
+    assert_eq!(verify_states(3, &[]), Err(ReceiptError::Version(3)));
+    assert_eq!(verify_states(1, &receipt.state_proofs), Err(ReceiptError::Version(1)));
+
+    let (other_receipt, _) = build_receipt_after(&[(100, 60, 167, 10); 2], 7).await;
+    assert_eq!(other_receipt.verify(&anchor).unwrap().signer_risk, TABLE_RISK);
+    let (Encoded(original), Encoded(other)) =
+        (receipt.state_proofs.last().unwrap(), other_receipt.state_proofs.last().unwrap());
+    let later_header = BlockHeader { height: other.header.height + EPOCH_LENGTH, ..other.header.clone() };
+    for states in [
+        vec![other.clone()],
+        vec![original.clone(), other.clone()],
+        vec![StateProof { chain_state: other.chain_state.clone(), ..original.clone() }],
+        vec![StateProof { header: later_header, ..other.clone() }],
+        vec![StateProof { finality: Some(receipt.proof.finality.0.clone()), ..other.clone() }],
+    ] {
+        assert!(verify_states(3, &Vec::from_iter(states.into_iter().map(Encoded))).is_err());
+    }
 }

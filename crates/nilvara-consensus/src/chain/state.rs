@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{ChainSnapshot, SetupError};
 
-/// The first byte of the encoded state.
+/// The first byte of the encoded state. Receipts contain that encoding, which `nilvara_risk::WindowWork` reads.
 const STATE_VERSION: u8 = 4;
 
 /// Clones share everything large, so each tentative block holds its own state.

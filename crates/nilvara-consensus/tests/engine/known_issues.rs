@@ -1,14 +1,11 @@
 //! Open bugs. Each test asserts the right behaviour, and is expected to fail at that assertion.
 
-use nilvara_risk::ProofHistory;
-use nilvara_types::{Checkpoint, Parameters};
-
 use crate::{
     cluster::Cluster,
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
-        configure_rate_after_restore, create_parameters, get_attacker_share, restore_node_after_departure, run_epochs,
-        start_cluster, start_small_cluster,
+        configure_rate_after_restore, get_attacker_share, restore_node_after_departure, run_epochs, start_cluster,
+        start_small_cluster,
     },
 };
 
@@ -80,35 +77,6 @@ fn a_restored_node_resumes_by_itself_after_a_quarter_of_the_hash_rate_has_left()
 fn a_signer_finalizes_with_a_quorum_that_mines_less_than_its_weight() {
     let final_height = run_without_last_founder([1; 4], [23, 9, 9, 23], 0.2);
     assert!(final_height > 0, "known issue: the other miners have 28% of the reference rate");
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn epoch_proofs_show_an_outage_that_ends_before_each_boundary() {
-    let parameters = Parameters { initial_vote_work: 4, epoch_length: 320, ..create_parameters() };
-    let mut cluster = Cluster::with_parameters(4, parameters);
-    for boundary_height in [320, 640, 960] {
-        for (honest_count, end_height) in [(40, boundary_height - 50), (96, boundary_height + 16)] {
-            let attempt_counts = [32, 32, honest_count, honest_count];
-            cluster.nodes.iter_mut().zip(attempt_counts).for_each(|(node, count)| node.votes_per_step = count);
-            assert!((0..4_000).any(|_| {
-                cluster.run_steps(1);
-                cluster.get_status(0).tip_height >= end_height
-            }));
-        }
-    }
-    let genesis = &cluster.genesis;
-    let (mut history, mut checkpoint) = (ProofHistory::from_genesis(genesis), Checkpoint::from_genesis(genesis));
-    for proof in cluster.nodes[0].disk.epoch_proofs.values() {
-        history.add_epoch(&genesis.parameters, &proof.finality.headers[0]);
-        checkpoint = checkpoint.verify_epoch(proof).unwrap();
-    }
-    assert!(checkpoint.epoch == 3 && get_attacker_share(&cluster) > 1.0 / 3.0);
-    let (intersection_share, _) = history.compute_thresholds(genesis, &checkpoint);
-    assert!(
-        intersection_share > 1.0 / 3.0 + get_attacker_share(&cluster),
-        "known issue: vote_work covers only the last heights"
-    );
 }
 
 #[test]

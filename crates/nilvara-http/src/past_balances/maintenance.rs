@@ -1,9 +1,9 @@
-//! Keeps the samples and the vote counts up to date as blocks become final.
+//! Keeps the samples, the vote counts and the chain states of epochs up to date as blocks become final.
 
 use std::sync::Arc;
 
 use super::{SPAN_LENGTH, closing_state::remove_unneeded_states, samples::sample_block, vote_counts::cache_counts};
-use crate::{context::Context, error::Result};
+use crate::{context::Context, epoch_states::save_epoch_state, error::Result};
 
 /// The ledger has only the newest state, so older blocks of one finalization would yield samples of the same height.
 const MAX_SAMPLED_BLOCK_COUNT: u64 = 4;
@@ -14,6 +14,8 @@ struct Progress {
     /// The vote counts are cached for the spans from `first_height` to `counted_height`.
     first_height: u64,
     counted_height: u64,
+    /// The height of the latest snapshot and the current epoch when chain states were last saved.
+    saved_position: (u64, u64),
 }
 
 /// Runs until the backend stops reporting blocks.
@@ -36,6 +38,13 @@ impl Progress {
     fn update_caches(&mut self, context: &Context) -> Result<()> {
         let (store, final_height) = (context.backend.store(), context.get_final_height());
         let previous_height = std::mem::replace(&mut self.sampled_height, final_height);
+        let epoch_length = context.backend.genesis().parameters.epoch_length;
+        let snapshot_height = store.get_latest_snapshot().map_or(0, |snapshot| snapshot.height());
+        let (snapshot_epoch, epoch) = (snapshot_height / epoch_length, final_height / epoch_length);
+        if std::mem::replace(&mut self.saved_position, (snapshot_height, epoch)) != self.saved_position {
+            (snapshot_epoch.saturating_sub(1)..epoch.min(snapshot_epoch + 1))
+                .for_each(|epoch| save_epoch_state(context, epoch));
+        }
         for height in previous_height.max(final_height.saturating_sub(MAX_SAMPLED_BLOCK_COUNT)) + 1..=final_height {
             sample_block(context, height)?;
         }

@@ -66,6 +66,7 @@ pub fn build_router(context: Arc<Context>) -> Router {
         .routes(routes!(streams::stream_final_blocks))
         .routes(routes!(proofs::get_transaction_proof))
         .routes(routes!(proofs::get_epoch_proof))
+        .routes(routes!(proofs::get_state_proof))
         .routes(routes!(proofs::get_checkpoint))
         .split_for_parts();
     schema.info.license = None;

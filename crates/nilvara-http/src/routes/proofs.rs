@@ -1,14 +1,18 @@
 //! The proofs from which a client builds a receipt.
 
 use axum::{Json, extract::State};
-use nilvara_api::{CheckpointQuery, CheckpointView, Encoded, EpochProofView, ErrorResponse, TransactionProof};
+use nilvara_api::{
+    CheckpointQuery, CheckpointView, Encoded, EpochProofView, ErrorCode, ErrorResponse, StateProofView,
+    TransactionProof,
+};
 use nilvara_storage::StoreReader;
 use nilvara_types::{Checkpoint, EpochProof, Transaction, TransactionId, merkle};
 
 use super::SharedContext;
 use crate::{
     context::{Context, Pool},
-    error::Result,
+    epoch_states::find_state_proof,
+    error::{HttpError, Result},
     extract::{Path, Query},
     lookup::find_typed_records,
 };
@@ -45,6 +49,17 @@ pub async fn get_transaction_proof(
 pub async fn get_epoch_proof(State(context): SharedContext, Path(epoch): Path<u64>) -> Result<Json<EpochProofView>> {
     let proof = context.run_blocking(Pool::PointReads, move |context| read_epoch_proof(context, epoch)).await?;
     Ok(Json(EpochProofView { epoch, proof: Encoded(proof) }))
+}
+
+/// Proves a chain state of an epoch, which has the work behind its signer table.
+#[utoipa::path(get, path = "/v1/epochs/{epoch}/state", params(("epoch" = u64, Path)), responses(
+    (status = OK, body = StateProofView),
+    (status = "default", body = ErrorResponse),
+))]
+pub async fn get_state_proof(State(context): SharedContext, Path(epoch): Path<u64>) -> Result<Json<StateProofView>> {
+    let proof = context.run_blocking(Pool::Scans, move |context| find_state_proof(context, epoch)).await?;
+    let create_error = || HttpError::new(ErrorCode::NotFound, format!("this node has no chain state of epoch {epoch}"));
+    Ok(Json(StateProofView { epoch, proof: Encoded(proof.ok_or_else(create_error)?) }))
 }
 
 /// The boundary and signer table that start an epoch.

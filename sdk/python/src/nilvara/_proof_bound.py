@@ -1,16 +1,19 @@
 """The weight that a certificate needs after lost work. `proof_bound.rs` of `nilvara-risk` has the same rules."""
 
 import math
+from statistics import median_low
 from typing import NamedTuple
 
 from ._proofs import BlockHeader, Checkpoint, FinalityProof
+from ._window_work import WindowWork
 from .genesis import Genesis
 
 EPOCH_WEIGHT = 1 << 31
 # Earlier block versions have other weight rules.
 FIRST_BOUNDED_VERSION = 3
-# The height rate of an epoch whose heights take the block interval.
-FULL_HEIGHT_RATE = 1_000_000
+# The timestamp of a boundary is limited by those of this many boundaries on each side.
+TIMESTAMP_RADIUS = 2
+MAX_WORK_ERROR = 1.1
 MAX_SECURITY_BITS = 100
 REFERENCE_DECAY_WINDOWS = 64
 VACANT_KEY = b"\2" + bytes(31)
@@ -21,36 +24,31 @@ WorkHistory = tuple[tuple[int, int, int], ...]
 
 
 class ProofHistory(NamedTuple):
-    """What the epoch proofs up to a boundary say about lost work."""
+    """What the proofs up to a boundary say about lost work."""
 
+    # Yields the reference hash rate.
     works: WorkHistory = ()
-    # Like `works`, with each epoch's height rate. The proofs cannot tell slow heights from stalls.
-    # Epochs of earlier block versions have no entry, and count as without stalls.
-    height_rates: WorkHistory = ()
-    # The timestamp of that boundary. None if earlier epochs are unknown, in which case all work counts as lost.
-    end_time_ms: int | None = None
+    # Of the latest boundaries, oldest first. Empty if earlier epochs are unknown, so that all work counts as lost.
+    timestamps_ms: tuple[int, ...] = ()
+    # By ascending epoch. Headers prove no included work, so all work of other epochs counts as lost.
+    windows: tuple[WindowWork, ...] = ()
 
 
 def append_epoch(genesis: Genesis, history: ProofHistory, boundary: BlockHeader) -> ProofHistory:
-    if history.end_time_ms is None:
+    if not history.timestamps_ms:
         return history
-    works = _append_work(genesis, history.works, boundary.vote_work, genesis.parameters["window_epochs"] // 2)
-    height_rates = history.height_rates
-    if boundary.version >= FIRST_BOUNDED_VERSION:
-        target_ms = max(1, genesis.parameters["epoch_length"] * genesis.get_block_interval_ms())
-        height_rate = FULL_HEIGHT_RATE * target_ms // max(target_ms, abs(boundary.timestamp_ms - history.end_time_ms))
-        # The genesis states no height rate, so the median counts from the first epoch on.
-        height_rates = _append_work(genesis, height_rates, height_rate, min(len(height_rates), len(works) - 1) // 2)
-    return ProofHistory(works, height_rates, boundary.timestamp_ms)
+    kept_timestamps_ms = history.timestamps_ms[-genesis.parameters["window_epochs"] - TIMESTAMP_RADIUS :]
+    works = _append_work(genesis, history.works, boundary.vote_work)
+    return history._replace(works=works, timestamps_ms=(*kept_timestamps_ms, boundary.timestamp_ms))
 
 
-def _append_work(genesis: Genesis, history: WorkHistory, vote_work: int, median_index: int) -> WorkHistory:
-    """Returns `history` with the epoch whose boundary has `vote_work`. `median_index` counts in descending order."""
+def _append_work(genesis: Genesis, history: WorkHistory, vote_work: int) -> WorkHistory:
+    """Returns `history` with the epoch whose boundary has `vote_work`."""
     window_epochs = genesis.parameters["window_epochs"]
     _, peak_work, peak_age = history[-1] if history else (0, 0, 0)
     history = history[max(0, len(history) + 1 - window_epochs) :]
     works = sorted([vote_work, *(entry[0] for entry in history)], reverse=True)
-    median_work = works[median_index] if len(works) > median_index else 0
+    median_work = works[window_epochs // 2] if len(works) > window_epochs // 2 else 0
     if median_work >= _apply_decay(genesis, peak_work, peak_age + 1):
         return (*history, (vote_work, median_work, 0))
     return (*history, (vote_work, peak_work, peak_age + 1))
@@ -62,6 +60,11 @@ def compute_reported_risk(genesis: Genesis, checkpoint: Checkpoint) -> float:
         _compute_largest_share(checkpoint.table.signers) >= 1 / 3 > _compute_largest_share(genesis.founders)
     )
     return 1.0 if has_dominant_key else checkpoint.table.signer_risk
+
+
+def compute_signed_share(checkpoint: Checkpoint, proof: FinalityProof) -> float:
+    signers = checkpoint.table.signers
+    return _sum_weights([signers[index] for index, _ in proof.signatures]) / _sum_weights(signers)
 
 
 def excludes_rivals(
@@ -77,7 +80,7 @@ def excludes_rivals(
         key_share = _compute_largest_share(signers)
         attacker_share = max(attacker_share, key_share)
         majority_share += max(0, key_share - genesis.parameters["attacker_share"]) / 2
-    signed_share = _sum_weights([signers[index] for index, _ in proof.signatures]) / _sum_weights(signers)
+    signed_share = compute_signed_share(checkpoint, proof)
     return signed_share > 1 / 3 + attacker_share and (is_chain_unique or signed_share > majority_share)
 
 
@@ -90,14 +93,11 @@ def _compute_shares(genesis: Genesis, history: ProofHistory, checkpoint: Checkpo
     if table.signer_risk == 0 or not 3 * alpha < coverage <= 1:
         # The table is the founders' or that of an upgrade.
         return alpha, base_majority
-    # A height without a stall takes the block interval, and is assumed to spread within half of the delay bound.
-    interval_ms = genesis.get_block_interval_ms()
-    genesis_height_rate = FULL_HEIGHT_RATE * interval_ms // max(1, interval_ms + parameters["delay_bound_ms"] // 2)
+    windows = tuple(window for window in history.windows if abs(window.epoch - checkpoint.epoch) < window_epochs)
+    history = history._replace(windows=windows)
     lost_share, expected_share = 0.0, alpha
     for age in range(min(checkpoint.epoch, window_epochs)):
-        included_share = _compute_ratio(genesis, history.works, parameters["initial_vote_work"], checkpoint.epoch, age)
-        if age < len(history.height_rates):
-            included_share *= _compute_ratio(genesis, history.height_rates, genesis_height_rate, checkpoint.epoch, age)
+        included_share = _compute_included_share(genesis, history, checkpoint.epoch, age)
         lost_share += (1 - included_share) / window_epochs
         expected_share += ((alpha / included_share if included_share > alpha else 1) - alpha) / window_epochs
     vote_count = parameters["epoch_length"] * genesis.get_votes_per_block()
@@ -113,12 +113,40 @@ def _compute_shares(genesis: Genesis, history: ProofHistory, checkpoint: Checkpo
     )
 
 
-def _compute_ratio(genesis: Genesis, history: WorkHistory, genesis_value: int, epoch: int, age: int) -> float:
-    """Returns the share of its reference that the entry has which `age` others follow before `epoch`."""
-    value, peak, peak_age = history[-1 - age] if age < len(history) else (0, 0, 0)
-    return min(
-        1, value / max(_apply_decay(genesis, peak, peak_age), _apply_decay(genesis, genesis_value, epoch - age), 1)
+def _compute_included_share(genesis: Genesis, history: ProofHistory, epoch: int, age: int) -> float:
+    """Returns the proven share of the reference hash rate in the epoch that `age` others follow before `epoch`."""
+    next_epoch = epoch - age
+    windows = [window for window in history.windows if 0 <= window.epoch - next_epoch < len(window.mean_works)]
+    if not windows or age >= min(len(history.works), len(history.timestamps_ms) - 1):
+        return 0
+    window_epoch, mean_works, vote_counts = windows[-1]
+    window_age = window_epoch - next_epoch
+    if window_age >= len(vote_counts):
+        # The signers of an upgrade hold the epochs before it, as founders.
+        return 1
+    past_works = mean_works[: len(mean_works) - window_age]
+    _, peak_work, peak_age = history.works[-1 - age]
+    # A hash rate that grew within the window is no loss in the earlier epochs. `peak_work` is rounded to an integer.
+    reference_work = max(
+        min(max(past_works), median_low(mean_works)),
+        _apply_decay(genesis, peak_work, peak_age) - 0.5,
+        _apply_decay(genesis, genesis.parameters["initial_vote_work"], next_epoch),
     )
+    # The unit of a vote count is the epoch's largest vote work, which is at least each of these.
+    first_work = history.works[-2 - age][0] if age + 1 < len(history.works) else 1
+    unit_work = max(math.floor(past_works[-1] / MAX_WORK_ERROR), first_work)
+    duration_ms = max(1, abs(_get_boundary_time(history, age) - _get_boundary_time(history, age + 1)))
+    target_count = genesis.get_votes_per_block() * duration_ms / genesis.get_block_interval_ms()
+    # The estimates of rule C6 ignore stalls, and the duration rests on few timestamps.
+    included_work = min(past_works[-1], vote_counts[-1 - window_age] * unit_work / target_count)
+    return min(1, included_work / reference_work) if reference_work > 0 else 0
+
+
+def _get_boundary_time(history: ProofHistory, age: int) -> int:
+    """Returns the time of the boundary that `age` others follow."""
+    index = len(history.timestamps_ms) - 1 - age
+    radius = min(TIMESTAMP_RADIUS, index, age)
+    return median_low(history.timestamps_ms[index - radius : index + radius + 1])
 
 
 def _apply_decay(genesis: Genesis, work: int, epoch_count: int) -> float:

@@ -34,6 +34,7 @@ class BlockHeader(NamedTuple):
     transaction_count: int
     transactions_root: bytes
     rejections_hash: bytes
+    chain_state_hash: bytes | None
     next_table_hash: bytes | None
 
     @classmethod
@@ -42,10 +43,10 @@ class BlockHeader(NamedTuple):
         version, height, parent, timestamp_ms, vote_work, *_, count, root, rejections_hash = reader.read_fields(
             BLOCK_HEADER_LAYOUT
         )
-        _state_root, _chain_state_hash, next_table_hash = (reader.read_optional_hash() for _ in range(3))
+        _state_root, *optional_hashes = (reader.read_optional_hash() for _ in range(3))
         block_hash = compute_hash(Domain.BLOCK_HEADER, reader.get_bytes_since(start_offset))
         return cls(
-            version, block_hash, height, parent, timestamp_ms, vote_work, count, root, rejections_hash, next_table_hash
+            version, block_hash, height, parent, timestamp_ms, vote_work, count, root, rejections_hash, *optional_hashes
         )
 
 
@@ -68,6 +69,22 @@ class FinalityProof(NamedTuple):
     def from_reader(cls, reader: Reader) -> Self:
         headers = [BlockHeader.from_reader(reader) for _ in range(reader.read_integer(4))]
         return cls(headers, Statement(*reader.read_fields(STATEMENT_LAYOUT)), reader.read_records(SIGNATURE_LAYOUT))
+
+
+class StateProof(NamedTuple):
+    """The chain state after a block at a snapshot height."""
+
+    header: BlockHeader
+    chain_state: bytes
+    # None for a boundary, which the checkpoint names.
+    finality: FinalityProof | None
+
+    @classmethod
+    def from_reader(cls, reader: Reader) -> Self:
+        header, chain_state = BlockHeader.from_reader(reader), reader.read_bytes(reader.read_integer(4))
+        option_tag = reader.read_integer(1)
+        verify_condition(option_tag <= 1, f"an option has the tag {option_tag}, expected 0 or 1")
+        return cls(header, chain_state, FinalityProof.from_reader(reader) if option_tag else None)
 
 
 class SignerTable(NamedTuple):
@@ -125,7 +142,15 @@ class Checkpoint:
 
     def verify_finality(self, reader: Reader) -> BlockHeader:
         """Reads a finality proof, and returns the header that it proves final within this epoch."""
-        proof = FinalityProof.from_reader(reader)
+        return self._verify_finality_proof(FinalityProof.from_reader(reader))
+
+    def verify_state(self, proof: StateProof) -> None:
+        block_hash = self._verify_finality_proof(proof.finality).hash if proof.finality else self.boundary
+        header, state_hash = proof.header, compute_hash(Domain.CHAIN_STATE, proof.chain_state)
+        is_match = (header.hash, header.chain_state_hash) == (block_hash, state_hash)
+        verify_condition(is_match, f"the chain state of height {header.height} does not match a certified header")
+
+    def _verify_finality_proof(self, proof: FinalityProof) -> BlockHeader:
         statement = proof.statement
         is_commit = (statement.phase, statement.epoch, statement.boundary) == (COMMIT_PHASE, self.epoch, self.boundary)
         verify_condition(is_commit, f"the certificate is not a commit certificate of epoch {self.epoch}")

@@ -3,7 +3,7 @@
 import re
 from collections.abc import Sequence
 
-from ._encoding import MAX_FILE_BYTES, decode_hex, format_json
+from ._encoding import MAX_FILE_BYTES, Json, decode_hex, format_json
 from ._history import format_cursor, scan_history
 from ._lanes import fetch_account
 from ._nodes import NodePool
@@ -19,6 +19,8 @@ from .receipt import TrustAnchor, build_receipt
 from .status import Balances, Event, Freshness, ReferenceMatches, TransactionStatus
 
 TRANSACTION_ID_PATTERN = re.compile("[0-9a-fA-F]{112}")
+# One state covers the window of the block's table, and another that of the last boundary's table.
+MAX_FETCHED_STATE_COUNT = 2
 
 
 class Client:
@@ -116,7 +118,10 @@ class Client:
             epoch_proofs.append(self._get_epoch_proof(epoch))
             byte_count += len(epoch_proofs[-1])
             verify_condition(byte_count <= MAX_FILE_BYTES * 2 // 3, "the receipt is too large; use a later anchor")
-        receipt, _ = build_receipt(anchor, proof, first_epoch, epoch_proofs)
+        receipt, signer_risk = build_receipt(anchor, proof, first_epoch, epoch_proofs)
+        # States are large, and earlier releases cannot read them, so a receipt has them only if they lower its risk.
+        if signer_risk >= 1:
+            receipt = self._build_receipt_with_states(anchor, proof, epoch_proofs) or receipt
         verify_condition(receipt["summary"]["transaction_id"] == transaction_id, "the proof is of another transaction")
         return format_json(receipt)
 
@@ -127,6 +132,21 @@ class Client:
         for next_epoch in range(anchor.checkpoint.epoch, last_epoch):
             anchor, _ = anchor.verify_epochs(next_epoch, [self._get_epoch_proof(next_epoch)])
         return anchor
+
+    def _build_receipt_with_states(self, anchor: TrustAnchor, proof: Json, epoch_proofs: list[str]) -> Json | None:
+        """Returns None unless the nodes' chain states yield a `signer_risk` below 1."""
+        first_epoch, state_proofs = anchor.checkpoint.epoch, list[str]()
+        for epoch in range(first_epoch + len(epoch_proofs), first_epoch - 1, -1)[:MAX_FETCHED_STATE_COUNT]:
+            try:
+                state_proofs.insert(0, self.pool.fetch_from_any(f"epochs/{epoch}/state")["proof"])
+            except RequestError as error:
+                if error.code in (None, "overloaded"):
+                    raise
+                continue
+            receipt, signer_risk = build_receipt(anchor, proof, first_epoch, epoch_proofs, state_proofs)
+            if signer_risk < 1:
+                return receipt
+        return None
 
     def _get_epoch_proof(self, epoch: int) -> str:
         return str(self.pool.fetch_from_any(f"epochs/{epoch}/proof")["proof"])

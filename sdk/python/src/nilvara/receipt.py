@@ -1,6 +1,7 @@
 """Receipts: files that prove offline that a transaction settled."""
 
 import struct
+from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from typing import Self
 
@@ -16,14 +17,26 @@ from ._encoding import (
     is_same_json,
     parse_versioned_json,
 )
-from ._proof_bound import FIRST_BOUNDED_VERSION, ProofHistory, append_epoch, compute_reported_risk, excludes_rivals
-from ._proofs import Checkpoint, FinalityProof, is_valid_merkle_path
+from ._proof_bound import (
+    FIRST_BOUNDED_VERSION,
+    ProofHistory,
+    append_epoch,
+    compute_reported_risk,
+    compute_signed_share,
+    excludes_rivals,
+)
+from ._proofs import Checkpoint, FinalityProof, StateProof, is_valid_merkle_path
+from ._window_work import WindowWork
 from .errors import VerificationError, verify_condition
 from .genesis import Genesis
 from .transaction import Leg, read_transaction
 
 # Version 1 states the `risk_bound` of the genesis file. This version exists only for blocks under another bound.
 UPGRADED_VERSION = 2
+# This version has `state_proofs`, and states the bound of its block.
+STATE_PROOF_VERSION = 3
+# A boundary with a larger signed share has a rival only if about two thirds of the weight are faulty.
+MAX_BOUNDARY_SHARE = 0.99
 # A checkpoint file of version 1 has no history.
 WORK_HISTORY_VERSION = 2
 PROOF_FIELDS = ("transaction", "transaction_index", "merkle_path", "rejections", "finality")
@@ -35,7 +48,7 @@ REJECTION_LAYOUT = struct.Struct("<IB")
 class ReceiptSummary:
     """What a receipt proves. `risk_bound` is the network's bound per block.
 
-    `signer_risk` is 1 if the certificates have too little weight for the work that the chain has lost.
+    `signer_risk` is 1 if the certificates have too little weight for the work that the chain may have lost.
     """
 
     network_name: str
@@ -59,19 +72,15 @@ class TrustAnchor:
     @classmethod
     def from_genesis(cls, genesis: Genesis) -> Self:
         return cls(
-            genesis, Checkpoint.from_genesis(genesis), ProofHistory(end_time_ms=genesis.document["timestamp_ms"])
+            genesis, Checkpoint.from_genesis(genesis), ProofHistory(timestamps_ms=(genesis.document["timestamp_ms"],))
         )
 
     @classmethod
     def from_json(cls, text: str | bytes) -> Self:
         with convert_errors("checkpoint", VerificationError):
             document = parse_versioned_json(text, (FORMAT_VERSION, WORK_HISTORY_VERSION))
-            works, height_rates = (
-                tuple((int(value), int(peak), int(age)) for value, peak, age in document.get(name, ()))
-                for name in ("work_history", "height_rate_history")
-            )
-            end_time_ms = document.get("boundary_timestamp_ms")
-            history = ProofHistory(works, height_rates, None if end_time_ms is None else int(end_time_ms))
+            works = tuple((int(value), int(peak), int(age)) for value, peak, age in document.get("work_history", ()))
+            history = ProofHistory(works, tuple(map(int, document.get("boundary_timestamps_ms", ()))))
             checkpoint = decode_hex(document["checkpoint"], Checkpoint.from_reader)
             anchor = cls(Genesis(document["genesis"]), checkpoint, history)
             anchor.genesis.verify_network_id(anchor.checkpoint.network_id.hex())
@@ -84,8 +93,7 @@ class TrustAnchor:
             document |= {
                 "version": WORK_HISTORY_VERSION,
                 "work_history": self.history.works,
-                "height_rate_history": self.history.height_rates,
-                "boundary_timestamp_ms": self.history.end_time_ms,
+                "boundary_timestamps_ms": self.history.timestamps_ms,
             }
         return format_json(document)
 
@@ -96,7 +104,9 @@ class TrustAnchor:
             return True
         return excludes_rivals(self.genesis, self.history, self.checkpoint, finality, is_chain_unique)
 
-    def verify_epochs(self, first_epoch: int, epoch_proofs: list[str]) -> tuple[Self, bool]:
+    def verify_epochs(
+        self, first_epoch: int, epoch_proofs: list[str], state_proofs: Sequence[str] = ()
+    ) -> tuple[Self, bool]:
         """Returns the anchor that the proofs lead to, and whether they exclude a rival of it.
 
         They must start at, or pass through, the trusted checkpoint.
@@ -104,11 +114,30 @@ class TrustAnchor:
         trusted, is_chain_unique = self.checkpoint, True
         verify_condition(first_epoch in (0, trusted.epoch), f"it needs the checkpoint of epoch {first_epoch}")
         anchor = self if first_epoch == trusted.epoch else self.from_genesis(self.genesis)
+        states = [decode_hex(proof, StateProof.from_reader) for proof in state_proofs]
+        states_by_epoch = {state.header.height // trusted.epoch_length: state for state in states}
+        epochs = range(first_epoch, first_epoch + len(epoch_proofs) + 1)
+        is_ascending = states == [states_by_epoch[epoch] for epoch in epochs if epoch in states_by_epoch]
+        verify_condition(is_ascending, "the epochs of state_proofs do not ascend within those of the receipt")
+        # A state also applies to the boundaries before it, so it is read before its checkpoint can verify it.
+        windows = tuple(
+            WindowWork.from_chain_state(epoch, state.chain_state) for epoch, state in states_by_epoch.items()
+        )
+        anchor = replace(anchor, history=anchor.history._replace(windows=windows))
+        if first_epoch in states_by_epoch:
+            anchor.checkpoint.verify_state(states_by_epoch[first_epoch])
         for proof in epoch_proofs:
             checkpoint = decode_hex(proof, anchor.checkpoint.verify_epoch)
+            if checkpoint.epoch in states_by_epoch:
+                checkpoint.verify_state(states_by_epoch[checkpoint.epoch])
             is_consistent = checkpoint.epoch != trusted.epoch or checkpoint == trusted
             verify_condition(is_consistent, f"its history differs from the checkpoint of epoch {trusted.epoch}")
-            is_chain_unique = checkpoint.epoch == trusted.epoch or anchor.excludes_rivals(proof, is_chain_unique)
+            signed_share = compute_signed_share(anchor.checkpoint, _read_finality(proof))
+            is_chain_unique = (
+                checkpoint.epoch == trusted.epoch
+                or (is_chain_unique and signed_share > MAX_BOUNDARY_SHARE)
+                or anchor.excludes_rivals(proof, is_chain_unique)
+            )
             history = append_epoch(self.genesis, anchor.history, _read_finality(proof).headers[0])
             anchor = replace(anchor, checkpoint=checkpoint, history=history)
         epoch = anchor.checkpoint.epoch
@@ -120,10 +149,11 @@ def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> Receipt
     """Returns what the content of a receipt file proves, or raises `VerificationError`. Needs no network."""
     anchor = TrustAnchor.from_genesis(trusted) if isinstance(trusted, Genesis) else trusted
     with convert_errors("receipt", VerificationError):
-        document = parse_versioned_json(text, (FORMAT_VERSION, UPGRADED_VERSION))
+        document = parse_versioned_json(text, (FORMAT_VERSION, UPGRADED_VERSION, STATE_PROOF_VERSION))
         anchor.genesis.verify_network_id(document["network_id"])
         first_epoch, epoch_proofs = int(document["first_epoch"]), list(document["epoch_proofs"])
-        proven, signer_risk = build_receipt(anchor, document["proof"], first_epoch, epoch_proofs)
+        state_proofs = list(document["state_proofs"]) if document["version"] == STATE_PROOF_VERSION else []
+        proven, signer_risk = build_receipt(anchor, document["proof"], first_epoch, epoch_proofs, state_proofs)
         if document["version"] == FORMAT_VERSION:
             proven["version"], proven["summary"]["risk_bound"] = FORMAT_VERSION, anchor.genesis.parameters["risk_bound"]
         verify_condition(is_same_json(document, proven), "a field is unknown or differs from what the proof shows")
@@ -131,9 +161,11 @@ def verify_receipt(text: str | bytes, trusted: Genesis | TrustAnchor) -> Receipt
     return ReceiptSummary(**proven["summary"] | {"transfers": transfers, "signer_risk": signer_risk})
 
 
-def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proofs: list[str]) -> tuple[Json, float]:
+def build_receipt(
+    anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proofs: list[str], state_proofs: Sequence[str] = ()
+) -> tuple[Json, float]:
     """Verifies the proofs. Returns the canonical receipt that they yield, and the `signer_risk` that applies."""
-    anchor, is_chain_unique = anchor.verify_epochs(first_epoch, epoch_proofs)
+    anchor, is_chain_unique = anchor.verify_epochs(first_epoch, epoch_proofs, state_proofs)
     genesis, checkpoint = anchor.genesis, anchor.checkpoint
     header = decode_hex(proof["finality"], checkpoint.verify_finality)
     transaction, transfers = decode_hex(proof["transaction"], lambda reader: read_transaction(reader, genesis))
@@ -166,6 +198,8 @@ def build_receipt(anchor: TrustAnchor, proof: Json, first_epoch: int, epoch_proo
         "first_epoch": first_epoch,
         "epoch_proofs": epoch_proofs,
     }
+    if state_proofs:
+        receipt |= {"version": STATE_PROOF_VERSION, "state_proofs": list(state_proofs)}
     return receipt, signer_risk if anchor.excludes_rivals(proof["finality"], is_chain_unique) else 1.0
 
 
