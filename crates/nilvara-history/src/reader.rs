@@ -176,10 +176,8 @@ impl History {
 
     fn add_transaction(&mut self, record: TransactionRecord) -> Result<()> {
         let is_foreign = record.kind == "foreign";
-        if self.transactions.contains_key(record.id) {
-            ensure!(is_foreign, "transaction {} is recorded twice", record.id);
-            return Ok(());
-        }
+        let is_known = self.transactions.contains_key(record.id);
+        ensure!(is_foreign || !is_known, "transaction {} is recorded twice", record.id);
         let mut transfers = Vec::with_capacity(record.transfers.len());
         for transfer in &record.transfers {
             let [sender, recipient, asset] =
@@ -197,6 +195,12 @@ impl History {
             }),
             guard: record.guard,
         };
+        let details = (details != NO_DETAILS).then(|| details.into());
+        if is_known {
+            // An id does not cover the signers, and those in the block count.
+            self.transactions[record.id].details = details;
+            return Ok(());
+        }
         let transaction = Transaction {
             signing_time_us: (!is_foreign).then_some(record.time_us),
             first_submission_time_us: u64::MAX,
@@ -210,7 +214,7 @@ impl History {
             transfers: transfers.into(),
             byte_count: record.byte_count,
             operation_count: record.operation_count,
-            details: (details != NO_DETAILS).then(|| details.into()),
+            details,
         };
         self.transactions.insert(record.id.into(), transaction);
         Ok(())

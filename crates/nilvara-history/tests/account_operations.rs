@@ -207,6 +207,23 @@ fn wrong_supply_or_holder_fails() {
 }
 
 #[test]
+fn wrong_holder_count_does_not_hide_a_missing_holder() {
+    mutate_record("supply", json!({"holders": {}, "holder_count": 2}))
+        .assert_violation("currency_supply", "holder_count");
+}
+
+#[test]
+fn the_signers_of_a_foreign_record_replace_those_that_were_sent() {
+    let mut fixture = Fixture::new();
+    let index = fixture.0.iter().position(|record| record["id"] == "redemption").unwrap();
+    fixture.0.insert(index, fixture.0[index].clone());
+    merge_fields(&mut fixture.0[index + 1], json!({"kind": "foreign", "signers": ["k2", "k3"]}));
+    assert_eq!(fixture.run_checks().violation_count, 0);
+    fixture.0[index + 1]["signers"] = json!(["k2"]);
+    fixture.assert_violation("authorization", "redemption");
+}
+
+#[test]
 fn settled_target_of_a_settled_cancellation_fails() {
     for (id, height) in [("cancelled", 11), ("withdrawn", 9)] {
         let mut fixture = Fixture::new();

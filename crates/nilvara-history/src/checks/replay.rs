@@ -142,5 +142,7 @@ impl Comparison<'_> {
             let sum: u128 = read.holders.iter().map(|&(_, balance)| u128::from(balance)).sum();
             compare_values(check, &format!("{subject} of all holders"), sum, expected.into());
         }
+        let holder_count = state.count_cells(Cell::Balance(asset));
+        compare_values(check, &format!("{subject} holder_count"), read.holder_count, holder_count);
     }
 }

@@ -76,6 +76,11 @@ impl State {
         self.accounts.get(&address).into_iter().flatten().map(|(&cell, &value)| (cell, value))
     }
 
+    /// Returns the number of accounts that have `cell`, also with a value of zero.
+    pub fn count_cells(&self, cell: Cell) -> usize {
+        self.accounts.values().filter(|cells| cells.contains_key(&cell)).count()
+    }
+
     pub fn find_value(&self, address: Symbol, cell: Cell) -> Option<u64> {
         self.accounts.get(&address)?.get(&cell).copied()
     }
