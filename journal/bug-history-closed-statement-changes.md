@@ -21,19 +21,24 @@ final. A bisection only finds where to start reading: 15 minutes earlier, by a m
 **Cost.** A day closes two blocks later. A query reads 15 minutes of block summaries (3,600 in the `fast` profile, computed), which a
 pruning node must hold.
 
-## Clocks that differ by over 15 minutes (open)
+## Clocks that differ by over 15 minutes
 
 **Symptom.** A real node's clock ran two hours ahead for 25 s. Four of seven closed periods then became open again (one run).
 
 **Cause.** The bisection still depends on the final height, and can skip an earlier run of blocks that had closed the period.
 
-The search also ignores a run that is 15 minutes or more past the period's end, once the time returns below that end. Otherwise such a run in
-the last 15 minutes changed a statement that `c5a38ba` had closed correctly. A period that ends in an outage still closes at once, and its
-query reads up to 4,096 more summaries. A run with a smaller excess ends the period early, on all nodes. `c5a38ba` closed the period during
-such a run too, but could then close it again at a later block. The upgrade changes that second statement.
+A run with future timestamps in a period's last 15 minutes also ended it early, on all nodes.
 
-**Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours` and `future_timestamps_shortly_before_the_boundary_do_not_move_it` are
-expected to fail.
+**Fix.** A jump no longer closes a period. Each period has its own confirmed time, which starts 15 minutes before its end, gains at most a minute per block, and never exceeds the block's time.
+The period closes when that reaches its end, at the last crossing. Unlike the chain clock below, it forgets a wrong run at once, and needs no earlier block.
+The bisection also probes the 15 minutes below its result, because a short run of slow clocks after the closing could attract it.
+
+**Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours`, `future_timestamps_shortly_before_the_boundary_do_not_move_it` and
+`a_closed_boundary_stays_if_clocks_are_wrong_for_under_14_minutes`. A test that required closing three blocks after an outage was replaced: those blocks equal the start of a wrong run.
+
+**Cost.** After an outage of over a minute in its last 15 minutes, a period stays open for up to 14 minutes. The next day's statement meanwhile lists its rows as open.
+
+**What remains.** A run of over 14 minutes passes for an outage: `a_closed_boundary_stays_if_clocks_are_wrong_for_half_an_hour` is expected to fail. The first block's time is trusted, since a genesis can be much older.
 
 ## Failed attempts
 
@@ -59,7 +64,7 @@ Its other costs, computed:
 | Accept any jump that 43 of 64 blocks confirm | A majority with a false date for 11 s would close every later day |
 | Ignore blocks that are ahead of the node's own clock | The answer changes when that clock passes them |
 
-## Why no fix is possible
+## Why no complete fix is possible
 
 This holds for rules that read only the chain. Take two executions with the same blocks, whose timestamps jump past the period's end and
 continue from there. In one the jump is an outage, so the rule must close the period at the jump after some number of blocks. In the other

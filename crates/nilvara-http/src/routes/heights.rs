@@ -1,7 +1,8 @@
 //! Finds the final height at a given time, for statements by date.
 //!
-//! No rule makes timestamps ascend: with two groups of clocks they alternate. So a period ends before the *first* block whose
-//! time reaches its end, which neither later blocks nor pruning change. See `journal/bug-history-closed-statement-changes.md`.
+//! No rule makes timestamps ascend, and wrong clocks look like an outage. So a period closes only when the time has reached its
+//! end in small steps, and it ends where the time last crossed that end. Neither later blocks nor pruning change that. See
+//! `journal/bug-history-closed-statement-changes.md`.
 
 use std::ops::RangeInclusive;
 
@@ -19,9 +20,11 @@ use crate::{
 const MEDIAN_RADIUS: u64 = 2;
 /// The search reads every block from this long before the requested time on.
 const MAX_CLOCK_DIFFERENCE_MS: u64 = 15 * 60_000;
+/// A step of the time between two blocks counts as at most this much towards closing a period.
+const MAX_STEP_MS: u64 = 60_000;
 /// The bisection for that start compares the median timestamp of this many blocks.
 const BISECTION_WINDOW_LENGTH: u64 = 31;
-/// After a jump of the time over a boundary, this many blocks are searched for a return to the time before it.
+/// After a jump that exceeds `MAX_CLOCK_DIFFERENCE_MS` on both sides of a boundary, this many blocks are searched for a return.
 const MAX_JUMP_LENGTH: u64 = 4_096;
 
 /// The last final block before a time.
@@ -62,26 +65,52 @@ fn search_heights(context: &Context, final_height: u64, timestamp_ms: u64) -> Re
     Err(context.create_history_error(&format!("the blocks before timestamp {timestamp_ms}")))
 }
 
+/// Returns the start of a window of blocks whose time precedes `start_time_ms`, or `None` if it may be below `heights`.
+fn find_start_height(
+    heights: RangeInclusive<u64>,
+    start_time_ms: u64,
+    read_timestamp: &impl Fn(u64) -> Result<u64>,
+) -> Result<Option<u64>> {
+    let (first_height, last_height) = heights.into_inner();
+    let get_window = |height: u64| first_height.max(height.saturating_sub(BISECTION_WINDOW_LENGTH - 1))..=height;
+    let read_time = |height| {
+        get_window(height).map(read_timestamp).collect::<Result<Vec<_>>>().map(|timestamps| compute_median(&timestamps))
+    };
+    let mut candidates = first_height..last_height + 1;
+    while !candidates.is_empty() {
+        let height = candidates.start.midpoint(candidates.end);
+        candidates =
+            if read_time(height)? < start_time_ms { height + 1..candidates.end } else { candidates.start..height };
+        if candidates.is_empty() && candidates.start > first_height {
+            // The early block may come from clocks that fell behind after the period had closed.
+            let (early_height, mut distance) = (candidates.start - 1, BISECTION_WINDOW_LENGTH / 2);
+            let min_time_ms = read_time(early_height)?.saturating_sub(MAX_CLOCK_DIFFERENCE_MS);
+            while first_height + distance <= early_height {
+                let time_ms = read_time(early_height - distance)?;
+                if time_ms >= start_time_ms {
+                    candidates = first_height..early_height - distance;
+                }
+                if !(min_time_ms..start_time_ms).contains(&time_ms) {
+                    break;
+                }
+                distance *= 2;
+            }
+        }
+    }
+    let is_known = candidates.start >= first_height + BISECTION_WINDOW_LENGTH || first_height <= 1;
+    Ok(is_known.then(|| *get_window(candidates.start - 1).start()))
+}
+
 /// Returns `None` if a block below `heights` may have reached `timestamp_ms`.
 fn find_boundary(
     heights: RangeInclusive<u64>,
     timestamp_ms: u64,
     read_timestamp: &impl Fn(u64) -> Result<u64>,
 ) -> Result<Option<Boundary>> {
-    let (first_height, last_height) = heights.into_inner();
-    let get_window = |height: u64| first_height.max(height.saturating_sub(BISECTION_WINDOW_LENGTH - 1))..=height;
-    let mut candidates = first_height..last_height + 1;
-    while !candidates.is_empty() {
-        let height = candidates.start.midpoint(candidates.end);
-        let timestamps = get_window(height).map(read_timestamp).collect::<Result<Vec<_>>>()?;
-        let is_early = compute_median(&timestamps) < timestamp_ms.saturating_sub(MAX_CLOCK_DIFFERENCE_MS);
-        candidates = if is_early { height + 1..candidates.end } else { candidates.start..height };
-    }
-    if candidates.start < first_height + BISECTION_WINDOW_LENGTH && first_height > 1 {
-        return Ok(None);
-    }
-    let start_height = *get_window(candidates.start - 1).start();
-    let (mut timestamps, mut estimate, mut closed) = (Vec::new(), None, None);
+    let (last_height, start_time_ms) = (*heights.end(), timestamp_ms.saturating_sub(MAX_CLOCK_DIFFERENCE_MS));
+    let Some(start_height) = find_start_height(heights, start_time_ms, read_timestamp)? else { return Ok(None) };
+    let (mut timestamps, mut previous_time_ms, mut confirmed_time_ms) = (Vec::new(), 0, start_time_ms);
+    let (mut boundary, mut is_long_jump) = (None::<Boundary>, false);
     for height in start_height..=last_height {
         // Only the first blocks of the chain have a smaller radius on every node.
         let radius = MEDIAN_RADIUS.min(height - start_height);
@@ -89,23 +118,31 @@ fn find_boundary(
         for next_height in start_height + timestamps.len() as u64..=end_height {
             timestamps.push(read_timestamp(next_height)?);
         }
-        let index = (height - start_height) as usize;
+        let (index, crossing) =
+            ((height - start_height) as usize, Boundary { height: height - 1, closing_height: None });
         if height + radius > last_height {
-            estimate = estimate.or((timestamps[index] >= timestamp_ms).then_some(height - 1));
+            boundary = boundary.or((timestamps[index] >= timestamp_ms).then_some(crossing));
         } else if radius == MEDIAN_RADIUS || start_height == 1 {
-            let Some(excess_ms) = compute_median(&timestamps[index - radius as usize..]).checked_sub(timestamp_ms)
-            else {
-                closed = None;
+            let time_ms = compute_median(&timestamps[index - radius as usize..]);
+            let step_ms = if height == 1 { time_ms } else { time_ms.abs_diff(previous_time_ms).min(MAX_STEP_MS) };
+            confirmed_time_ms = confirmed_time_ms.saturating_add(step_ms).min(time_ms).max(start_time_ms);
+            let was_early = std::mem::replace(&mut previous_time_ms, time_ms) < start_time_ms;
+            let Some(excess_ms) = time_ms.checked_sub(timestamp_ms) else {
+                boundary = None;
                 continue;
             };
-            let boundary = closed.get_or_insert(Boundary { height: height - 1, closing_height: Some(end_height) });
-            // A larger excess comes from an outage, or from wrong clocks if the time returns below `timestamp_ms`.
-            if excess_ms < MAX_CLOCK_DIFFERENCE_MS || height - boundary.height >= MAX_JUMP_LENGTH {
-                break;
+            is_long_jump =
+                excess_ms >= MAX_CLOCK_DIFFERENCE_MS && if boundary.is_some() { is_long_jump } else { was_early };
+            let boundary = boundary.get_or_insert(crossing);
+            if confirmed_time_ms >= timestamp_ms {
+                boundary.closing_height.get_or_insert(end_height);
+                if !is_long_jump || height - boundary.height >= MAX_JUMP_LENGTH {
+                    break;
+                }
             }
         }
     }
-    Ok(closed.or(Some(Boundary { height: estimate.unwrap_or(last_height), closing_height: None })))
+    Ok(boundary.or(Some(Boundary { height: last_height, closing_height: None })))
 }
 
 fn compute_median(timestamps: &[u64]) -> u64 {
@@ -150,12 +187,11 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_closed_boundary_stays_if_clocks_differ_by_hours() {
         let read_timestamp = |height: u64| Ok(height * INTERVAL_MS + height / 50 % 2 * 7_200_000);
         let find = |last_height| find_boundary(1..=last_height, 900 * INTERVAL_MS, &read_timestamp).unwrap().unwrap();
         let boundaries: Vec<_> = (200..1_000).map(find).filter(|boundary| boundary.closing_height.is_some()).collect();
-        assert!(boundaries.iter().all(|boundary| *boundary == boundaries[0]), "known issue");
+        assert!(!boundaries.is_empty() && boundaries.iter().all(|boundary| *boundary == boundaries[0]));
     }
 
     /// The clocks are `offset_ms` ahead at `false_heights`.
@@ -172,18 +208,57 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn future_timestamps_shortly_before_the_boundary_do_not_move_it() {
-        assert_eq!(find_height_900(850..=860, 600_000), 900, "known issue");
+        assert_eq!(find_height_900(850..=860, 600_000), 900);
     }
 
     #[test]
-    fn a_period_that_ends_in_an_outage_closes_after_three_blocks() {
+    fn a_period_that_ends_in_an_outage_closes_after_14_minutes() {
         let read_timestamp = |height| Ok(height * INTERVAL_MS + u64::from(height > 100) * 7_200_000);
-        for last_height in [103, 104, 300, 10_000] {
+        for last_height in [103, 104, 186, 187, 300, 10_000] {
             let boundary = find_boundary(1..=last_height, 500 * INTERVAL_MS, &read_timestamp).unwrap();
-            assert_eq!(boundary, Some(Boundary { height: 100, closing_height: Some(103) }));
+            assert_eq!(boundary, Some(Boundary { height: 100, closing_height: (last_height >= 187).then_some(187) }));
         }
+    }
+
+    /// Returns the closed height before `timestamp_ms`, unless it changes with the final or the first height.
+    fn find_permanent_height(timestamp_ms: u64, false_heights: RangeInclusive<u64>, offset_ms: i64) -> Option<u64> {
+        let read_timestamp = |height: u64| {
+            Ok((height * INTERVAL_MS).saturating_add_signed(i64::from(false_heights.contains(&height)) * offset_ms))
+        };
+        let find = |heights| find_boundary(heights, timestamp_ms, &read_timestamp).unwrap().unwrap();
+        let boundaries =
+            (400..1_400).step_by(7).flat_map(|last_height| [find(1..=last_height), find(123..=last_height)]);
+        let mut boundaries = boundaries.skip_while(|boundary| boundary.closing_height.is_none());
+        let first = boundaries.next()?;
+        boundaries.all(|boundary| boundary == first).then_some(first.height)
+    }
+
+    #[test]
+    fn a_closed_boundary_stays_if_clocks_are_wrong_for_under_14_minutes() {
+        for offset_seconds in [-7_200, -1_000, -300, 30, 300, 1_000, 7_200, 30 * 86_400] {
+            for (first_height, length) in
+                (500..1_100).step_by(17).flat_map(|height| [3, 20, 50, 83].map(|length| (height, length)))
+            {
+                let heights = [900, 903].map(|height| {
+                    find_permanent_height(
+                        height * INTERVAL_MS,
+                        first_height..=first_height + length - 1,
+                        offset_seconds * 1_000,
+                    )
+                });
+                assert!(
+                    heights[0].is_some() && heights.is_sorted(),
+                    "{offset_seconds}, {first_height}, {length}: {heights:?}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn a_closed_boundary_stays_if_clocks_are_wrong_for_half_an_hour() {
+        assert!(find_permanent_height(900 * INTERVAL_MS, 500..=680, 7_200_000).is_some(), "known issue");
     }
 
     #[test]

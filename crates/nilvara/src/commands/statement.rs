@@ -68,7 +68,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         from_height = view.height + 1;
         if !view.is_closed {
             // The blocks that a lagging node finalizes next may still precede the date.
-            (to_height, is_period_over) = (to_height.min(view.height), false);
+            (to_height, is_period_over) = (to_height.min(view.freshness.final_height), false);
         }
     }
     if let Some(date) = arguments.to_date {
