@@ -36,6 +36,14 @@ The bisection also probes the 15 minutes below its result, because a short run o
 **Tests.** `a_closed_boundary_stays_if_clocks_differ_by_hours`, `future_timestamps_shortly_before_the_boundary_do_not_move_it` and
 `a_closed_boundary_stays_if_clocks_are_wrong_for_under_14_minutes`. A test that required closing three blocks after an outage was replaced: those blocks equal the start of a wrong run.
 
+Four real nodes had wrong clocks for 20 s, starting 140 s before a period's end (one run each):
+
+| Offset | Answers before the fix | After it |
+|---|---|---|
+| 2 hours | Closed at 45, open, closed at 475 | Closed at 480, on time |
+| 10 minutes | Closed at 46, 134 s early | Closed at 481, on time |
+| 10 minutes, under `c5a38ba` | Closed at 46, open, closed at 479 | Still 479 after the upgrade |
+
 **Cost.** After an outage of over a minute in its last 15 minutes, a period stays open for up to 14 minutes. The next day's statement meanwhile lists its rows as open.
 
 **What remains.** A run of over 14 minutes passes for an outage: `a_closed_boundary_stays_if_clocks_are_wrong_for_half_an_hour` is expected to fail. The first block's time is trusted, since a genesis can be much older.

@@ -32,6 +32,7 @@ The presenter chooses the version, so work that no state proves counts as lost i
 of the founding weight, which no bound covers, and now gives it a quarter. The Rust SDK has `stalls_that_have_lasted_for_weeks_count_as_lost_work`, `stalls_since_the_first_epoch_count_as_lost_work` and
 `removed_or_altered_states_do_not_hide_lost_work`, and the Python SDK `test_receipt_risk.py`.
 
+On ten real nodes with such outages, a 25% party reached 38%. A receipt with 68.5% of the weight verified at 7.9e-31 before the fix, and at 1 after it, with or without states (one run).
 On eight healthy real nodes whose weight had moved by 40%, every receipt kept its figure, also after a restart and from a checkpoint (one run).
 
 **Cost.** Once over 8% of the weight has moved, a receipt can need a state: 0.1 MB in that run, and about 2 MB with 800 miners (computed). Receipts of blocks from before the upgrade,
