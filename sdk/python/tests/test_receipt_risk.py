@@ -47,6 +47,7 @@ def encode_chain_state(epochs: list[tuple[int, int]]) -> bytes:
         ([(100, 31, 323, 7), (100, 20, 323, 10)], 7, 1),
         ([(100, 12, 100, 10), (100, 12, 100, 10)], 7, 1),
         ([(100, 60, 100, 10)] * 2, 7, 1),
+        ([(100, 60, 100, 10)] * 2, 9, TABLE_RISK),
         ([(60, 100, 100, 7)], 9, 1),
         ([(60, 100, 100, 7), (100, 100, 100, 8)], 7, TABLE_RISK),
     ],
@@ -100,9 +101,12 @@ def test_signer_risk_is_one_unless_the_certificates_cover_the_lost_work(
         state_proofs.append(state_proof)
         anchor, _ = anchor.verify_epochs(anchor.checkpoint.epoch, epoch_proofs[-1:])
     proof = proof | {"finality": certify_boundary(anchor.checkpoint, 1, 0, signer_count, b"")[0].hex()}
-    receipt = build_receipt(first_anchor, proof, 1, epoch_proofs, state_proofs[-2:])[0]
+    receipt = build_receipt(first_anchor, proof, 1, epoch_proofs, state_proofs)[0]
     assert receipt["summary"]["signer_risk"] == TABLE_RISK
     assert verify_receipt(json.dumps(receipt), first_anchor).signer_risk == expected_risk
+    if all(window[-1] == len(KEYS) for window in windows):
+        # A boundary that all signers have certified needs no state.
+        assert build_receipt(first_anchor, proof, 1, epoch_proofs, state_proofs[-1:])[1] == expected_risk
     # Neither a removed nor an altered state hides lost work.
     assert build_receipt(first_anchor, proof, 1, epoch_proofs)[1] == 1
     for invalid_proofs in ([], state_proofs[-1:] * 2, [state_proofs[-1][:-6] + "010000"]):

@@ -295,3 +295,13 @@ async fn removed_or_altered_states_do_not_hide_lost_work() {
         assert!(verify_states(3, &Vec::from_iter(states.into_iter().map(Encoded))).is_err());
     }
 }
+
+#[tokio::test]
+async fn a_boundary_that_all_signers_have_certified_needs_no_state() {
+    for (boundary_signer_count, expected_risk) in [(10, TABLE_RISK), (9, 1.0)] {
+        let (mut receipt, file) = build_receipt_after(&[(100, 60, 100, boundary_signer_count); 2], 9).await;
+        let anchor = TrustAnchor::from_genesis(serde_json::from_value(file["genesis"].clone()).unwrap());
+        receipt.state_proofs.drain(..receipt.state_proofs.len() - 1);
+        assert_eq!(receipt.verify(&anchor).unwrap().signer_risk, expected_risk);
+    }
+}
