@@ -256,8 +256,11 @@ impl SignerBound {
     }
 
     /// Like [`Self::get_intersection_share`], for reporters whose largest suspect key has `key_share` (rule R2).
-    pub fn get_report_share(&self, key_share: f64) -> f64 {
-        1.0 / 3.0 + if key_share >= 1.0 / 3.0 { self.attacker_share } else { self.mined_share }
+    ///
+    /// Finality needs more than two thirds by as much as `own_share` exceeds a third, so that many fewer reports cover the
+    /// epoch's final blocks. Otherwise the largest of three signers could never be restored.
+    pub fn get_report_share(&self, key_share: f64, own_share: f64) -> f64 {
+        1.0 / 3.0 + self.mined_share.max(key_share - (own_share - 1.0 / 3.0).max(0.0))
     }
 
     /// Returns the share above which the signers of a commit certificate make it final (rule F1). `is_chain_unique`

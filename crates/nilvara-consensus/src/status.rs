@@ -47,10 +47,11 @@ pub struct TentativeBlockStatus {
     pub vote_risk: Option<f64>,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct SigningStatus {
     pub epoch: u64,
     pub signer_count: usize,
+    /// 1 until the node has first resumed, since its table may be outdated, and while the attacker may hold a third.
     pub signer_risk: f64,
     /// This node's share of the epoch's weight.
     pub own_weight_share: f64,
@@ -79,4 +80,29 @@ pub struct SigningStatus {
     pub late_weight_share: f64,
     /// The delay within which two thirds of the weight reaches this node.
     pub measured_delay: Option<Duration>,
+}
+
+/// The status of a node without an engine, which has no bound on `signer_risk`.
+impl Default for SigningStatus {
+    fn default() -> Self {
+        Self {
+            epoch: 0,
+            signer_count: 0,
+            signer_risk: 1.0,
+            own_weight_share: 0.0,
+            largest_key_share: 0.0,
+            is_signing: false,
+            is_disk_trusted: false,
+            reported_weight_share: None,
+            required_report_share: None,
+            is_key_duplicated: false,
+            is_key_in_use: false,
+            is_handover_pending: false,
+            last_signed_height: None,
+            participating_weight_share: 0.0,
+            missing_signers: Vec::new(),
+            late_weight_share: 0.0,
+            measured_delay: None,
+        }
+    }
 }

@@ -370,7 +370,7 @@ impl ConsensusWorker {
                 reported_weight_share = status.signing.reported_weight_share,
                 "the disk is untrusted, and lost work or a large key raises the weight that must report to it; start the \
                  missing trusted nodes, or if miners have left for good, set consensus.reference_hash_rate to the \
-                 remaining rate; that setting does not lower the share that a key with a third requires"
+                 remaining rate; that setting does not lower the share that a large key requires"
             );
         }
         if self.context.consensus_status.read().signing.is_key_duplicated && !previous.signing.is_key_duplicated {

@@ -121,14 +121,16 @@ impl Consensus {
     }
 
     /// Returns the share of the weight that the reports to an untrusted disk must exceed. Only a reporter can hide a
-    /// certificate.
+    /// certificate. A faulty one selects the table with its height, so the largest reporter counts at any share.
     fn get_required_report_share(&self) -> f64 {
-        let is_suspect = |key: &PublicKey| self.report_collector.has_report(key, self.get_position());
-        let suspects = self.table().signers.iter().filter(|signer| is_suspect(&signer.key));
-        let largest_weight = suspects.map(|signer| signer.weight).max().unwrap_or(0);
-        self.signer_bound()
-            .finality
-            .get_report_share(largest_weight as f64 / self.table().compute_total_weight() as f64)
+        let (table, position) = (self.table(), self.get_position());
+        let total_weight = table.compute_total_weight() as f64;
+        // As in rule F1, a key with a third counts as honest if the genesis gave a founder that much.
+        let is_third_suspect = table.compute_reported_risk(&self.genesis) >= 1.0;
+        let reporters = table.signers.iter().filter(|signer| self.report_collector.has_report(&signer.key, position));
+        let shares = reporters.map(|signer| signer.weight as f64 / total_weight);
+        let key_share = shares.filter(|share| is_third_suspect || *share < 1.0 / 3.0).fold(0.0, f64::max);
+        self.signer_bound().finality.get_report_share(key_share, self.get_weight_share(&self.key))
     }
 
     pub(super) fn find_unmet_report_share(&self) -> Option<f64> {

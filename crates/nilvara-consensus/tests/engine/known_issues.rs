@@ -4,8 +4,8 @@ use crate::{
     cluster::Cluster,
     finality::{run_small_node_at_low_hash_rate, run_without_last_founder},
     signer_bound::{
-        configure_rate_after_restore, get_attacker_share, restore_node_after_departure, run_epochs, start_cluster,
-        start_small_cluster,
+        configure_rate_after_restore, create_parameters, get_attacker_share, restore_node_after_departure,
+        resumes_on_stale_reports, run_epochs, start_cluster, start_small_cluster,
     },
 };
 
@@ -84,4 +84,33 @@ fn a_signer_finalizes_with_a_quorum_that_mines_less_than_its_weight() {
 fn a_restored_node_resumes_beside_an_honest_key_with_a_third() {
     let signing = configure_rate_after_restore(1).get_status(1).signing;
     assert!(signing.is_signing, "known issue: the other reporters have under a third of the weight");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn two_keys_with_28_percent_hide_no_final_block_from_restored_nodes() {
+    let has_resumed = resumes_on_stale_reports(&[12, 13, 10, 11, 9, 9], 2);
+    assert!(!has_resumed, "known issue: reports of 60% tolerate only 26.6% of faulty weight in several keys");
+}
+
+/// Node 1 is faulty. Node 2 stops in an epoch in which node 0 has 34%.
+#[test]
+#[should_panic(expected = "known issue")]
+fn one_key_below_a_third_hides_no_final_block_from_a_restored_node_with_a_third() {
+    let mut cluster = Cluster::with_parameters(4, create_parameters());
+    cluster.nodes[3].is_paused = true;
+    cluster.nodes.iter_mut().zip([22, 21, 21]).for_each(|(node, vote_count)| node.votes_per_step = vote_count);
+    run_epochs(&mut cluster, 4);
+    let copies = Vec::from_iter(cluster.nodes[..3].iter().map(|node| node.disk.clone()));
+    cluster.nodes[2].is_paused = true;
+    cluster.nodes[..2].iter_mut().for_each(|node| node.votes_per_step = 32);
+    run_epochs(&mut cluster, 4);
+    assert!(cluster.get_status(0).final_height > cluster.get_status(2).tip_height + 2);
+    for (index, copy) in copies.into_iter().enumerate() {
+        cluster.nodes[index].disk = copy.clone();
+        cluster.restart_node(index, (index == 0).then_some(copy));
+    }
+    cluster.run_seconds(10.0);
+    let signed_height = cluster.get_status(0).signing.last_signed_height;
+    assert_eq!(signed_height, None, "known issue: the reports cover only the final blocks of their own epoch");
 }

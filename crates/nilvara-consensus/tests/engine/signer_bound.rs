@@ -1,5 +1,6 @@
 //! Section W and rules F1 and R2 over several signer windows. Nodes 0 and 1 are the attacker, with 25% of the hash rate.
 
+use nilvara_consensus::ConsensusStatus;
 use nilvara_types::{Parameters, PeerId, PendingReason, Profile, SecretKey};
 
 use crate::cluster::{Cluster, Disk};
@@ -259,6 +260,7 @@ fn signer_risk_covers_the_weight_that_the_attacker_mined_in_stalls_before_a_snap
     }
     restart_from_snapshot(&mut cluster, 2, None);
     assert!(get_attacker_share(&cluster) > 1.0 / 3.0);
+    assert_eq!(cluster.get_status(2).signing.reported_weight_share, None, "node 2 has not resumed");
     assert_eq!(cluster.get_status(2).signing.signer_risk, 1.0, "the estimates of rule C6 ignore stalls");
 }
 
@@ -345,6 +347,73 @@ fn reference_hash_rate_lets_a_restored_node_resume_after_a_departure() {
 fn reference_hash_rate_does_not_exempt_a_reporting_key_with_a_third() {
     let signing = configure_rate_after_restore(1).get_status(1).signing;
     assert!(!signing.is_signing && signing.required_report_share > Some(2.0 / 3.0), "{signing:?}");
+}
+
+/// Returns whether a restored node signs on reports that omit final blocks. Each founder mines its weight per step.
+///
+/// Nodes 0 and 1 finalize with the faulty nodes, from index 4 on, for `epoch_count` epochs while nodes 2 and 3 are down.
+/// Then all start from their disks of epoch 0, and only nodes 0 and 1 report that disk as untrusted.
+pub fn resumes_on_stale_reports(weights: &[u64], epoch_count: u64) -> bool {
+    let mut cluster = Cluster::with_weights(weights, create_parameters());
+    cluster.nodes.iter_mut().zip(weights).for_each(|(node, weight)| node.votes_per_step = *weight as usize);
+    cluster.run_seconds(8.0);
+    let copies = Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.clone()));
+    cluster.nodes[2..4].iter_mut().for_each(|node| node.is_paused = true);
+    (0..epoch_count).for_each(|_| run_epochs(&mut cluster, 1));
+    cluster.run_seconds(8.0);
+    let final_height = cluster.get_status(0).final_height;
+    assert!(final_height > cluster.get_status(2).tip_height + 2, "{:?}", cluster.get_status(0));
+    for (index, copy) in copies.into_iter().enumerate() {
+        cluster.nodes[index].disk = copy.clone();
+        cluster.restart_node(index, (index < 2).then_some(copy));
+    }
+    cluster.run_seconds(10.0);
+    (0..2).any(|index| cluster.get_status(index).signing.last_signed_height.is_some())
+}
+
+#[test]
+fn one_key_with_28_percent_hides_no_final_block_from_restored_nodes() {
+    for epoch_count in [0, 2] {
+        assert!(!resumes_on_stale_reports(&[12, 13, 10, 11, 18], epoch_count), "epoch_count {epoch_count}");
+    }
+}
+
+#[test]
+fn two_keys_within_attacker_share_hide_no_final_block_from_restored_nodes() {
+    assert!(!resumes_on_stale_reports(&[13, 14, 10, 11, 8, 8], 2));
+}
+
+#[test]
+fn restored_nodes_resume_beside_a_key_with_28_percent_if_the_other_reporters_have_a_third() {
+    let mut cluster = Cluster::with_weights(&[19, 19, 17, 17, 28], create_parameters());
+    cluster.run_seconds(8.0);
+    (0..2).for_each(|index| cluster.restart_node(index, Some(cluster.nodes[index].disk.clone())));
+    cluster.run_seconds(15.0);
+    cluster.assert_progress();
+}
+
+#[test]
+fn one_of_three_founders_resumes_after_a_restore() {
+    for weights in [[1, 1, 1], [34, 33, 33], [33, 34, 33], [34, 34, 32], [40, 33, 27]] {
+        let mut cluster = Cluster::with_weights(&weights, create_parameters());
+        cluster.run_seconds(4.0);
+        cluster.restart_node(0, Some(cluster.nodes[0].disk.clone()));
+        cluster.run_seconds(8.0);
+        assert!(cluster.get_status(0).signing.is_signing, "weights {weights:?}");
+    }
+}
+
+#[test]
+fn signer_risk_is_1_until_a_started_node_knows_the_current_table() {
+    assert_eq!(ConsensusStatus::default().signing.signer_risk, 1.0);
+    let mut cluster = start_cluster();
+    run_epochs(&mut cluster, 1);
+    let expected_risk = cluster.get_status(0).signing.signer_risk;
+    assert!(0.0 < expected_risk && expected_risk <= 1e-9);
+    cluster.restart_node(0, None);
+    assert_eq!(cluster.get_status(0).signing.signer_risk, 1.0);
+    cluster.run_seconds(2.0);
+    assert_eq!(cluster.get_status(0).signing.signer_risk, expected_risk);
 }
 
 fn get_unbounded_height(cluster: &Cluster, index: usize) -> Option<u64> {

@@ -98,6 +98,23 @@ fn vacant_weight_keeps_the_attacker_below_a_third_and_the_honest_signers_a_quoru
     }
 }
 
+/// Key 1 is honest with half of the work, key 2 is the attacker's, and `key_count` honest keys divide the last quarter.
+#[test]
+#[should_panic(expected = "known issue")]
+fn honest_signers_are_a_quorum_beside_a_silent_quarter_if_another_quarter_is_below_the_floor() {
+    for key_count in [5_000, 12_500] {
+        let small_miners = (0..key_count).map(|index| (3 + index, 100_000 / key_count as usize));
+        let table = Window::new(1).add_epoch(small_miners.chain([(1, 200_000), (2, 100_000)])).unwrap();
+        let honest_signers = table.signers.iter().filter(|signer| ![create_key(2), VACANT_KEY].contains(&signer.key));
+        let honest_weight = honest_signers.map(|signer| u128::from(signer.weight)).sum();
+        let total_weight = table.compute_total_weight();
+        assert!(
+            is_quorum(honest_weight, total_weight),
+            "known issue: honest_weight is {honest_weight} of {total_weight} with key_count {key_count}"
+        );
+    }
+}
+
 #[test]
 fn the_vacant_weight_is_limited_even_if_the_risk_is_low() {
     assert!(build_table_with_small_keys(0.15, 55).is_some());
