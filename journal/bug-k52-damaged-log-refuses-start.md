@@ -1,8 +1,19 @@
 # A missing segment, or damage in the newest blocks, refuses the start
 
-Known from the manual. Open: `a_store_without_an_old_segment_opens_for_repair` is expected to fail.
+Known from the manual. Partly fixed.
 
-**Cause.** Start-up needs every segment file, and never ends the log earlier.
+**Cause.** Start-up required every segment file, and never ends the log earlier.
+
+**Fix.** A missing segment below the last counts as damaged if its `.heights` file exists. Start-up names it, its reads fail, and peers
+replace its blocks. No file is moved and no height is lost, so putting the file back still works.
+
+**Tests.** `a_missing_old_segment_fails_its_reads_until_it_is_put_back_or_fetched`, `heights_files_do_not_replace_the_newest_segments` and
+`test_node_without_an_old_segment_starts_and_fetches_its_blocks`.
+
+**Cost.** As with damage, only a read starts the fetch, so peers can prune the blocks first.
+
+**Open.** The loss of the newest blocks, for the reason below. A segment that is lost with its `.heights` file looks like a lost `log/pruned`:
+`a_store_without_an_old_segment_and_its_heights_file_opens_for_repair` is expected to fail.
 
 ## Failed attempts
 

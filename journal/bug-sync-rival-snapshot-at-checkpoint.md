@@ -11,6 +11,9 @@ height 80, stayed `syncing`, and halted after a restart.
 
 **Test.** `a_snapshot_of_another_branch_at_the_height_of_the_checkpoint_is_not_installed`.
 
+A review noted that the store still accepted such a snapshot, although sync can no longer deliver one. It now refuses it too:
+`a_snapshot_of_another_branch_than_its_epoch_proof_is_refused`.
+
 **Cost.** None. A directory that has already installed such a snapshot must be moved aside.
 
 **Rerun on real nodes.** All three joiners stored the checkpoint's block. After a restart they had the honest peer's final height, but still

@@ -497,6 +497,25 @@ mod tests {
     }
 
     #[test]
+    fn a_refuted_successor_prevents_another_only_if_it_may_extend_the_stored_block() {
+        // The stored block is from 30 ms. In the second case, every miner's clock was ahead.
+        for (timestamp_ms, founding_time_ms, expected) in [(5, 10, false), (30, 10, true), (5, 40, true)] {
+            let directory = tempfile::tempdir().unwrap();
+            let (root, genesis) = (directory.path(), create_genesis());
+            create_original(&root.join("data"), &genesis, &KEYS[..1]);
+            drop(commit_first_block(&root.join("data"), 30, 30));
+            let successor = Genesis { timestamp_ms, ..create_successor(genesis.clone()) };
+            let path = get_marker_directory(root, &successor);
+            fs::create_dir_all(&path).unwrap();
+            let record: (u64, _, u64, Option<u64>) = (timestamp_ms, Some(successor.name), founding_time_ms, None);
+            crate::record::write_value_file(&path.join("successor"), &record).unwrap();
+            let (store, recovered) = open_network(root, "data", &genesis, &KEYS[0]);
+            assert_eq!(recovered.is_retired, founding_time_ms > 30);
+            assert_eq!(store.find_successor_name(&genesis).unwrap().is_some(), expected);
+        }
+    }
+
+    #[test]
     fn a_refutation_holds_in_every_directory_but_for_no_other_successor() {
         let directory = tempfile::tempdir().unwrap();
         let root = directory.path();

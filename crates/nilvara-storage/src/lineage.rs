@@ -200,9 +200,23 @@ impl KeyState {
     }
 
     /// Returns the name of a later network of the same base name on which the key has run, or the path of a damaged record.
-    pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
-        let successor = self.list_successors(genesis)?.into_iter().next();
-        Ok(successor.map(|(path, record)| record.name.unwrap_or_else(|| path.display().to_string())))
+    /// Omits a refuted one whose last old block precedes `stored_timestamp_ms`. Clocks that are ahead can refute a real
+    /// successor, but they also date that block.
+    pub fn find_successor_name(&self, genesis: &Genesis, stored_timestamp_ms: u64) -> Result<Option<String>> {
+        for (path, record) in self.list_successors(genesis)? {
+            let refutation_path = self.get_refutation_path(&path);
+            if record.timestamp_ms >= stored_timestamp_ms
+                || !refutation_path.try_exists().with_path(&refutation_path)?
+            {
+                return Ok(Some(record.name.unwrap_or_else(|| path.display().to_string())));
+            }
+        }
+        Ok(None)
+    }
+
+    fn get_refutation_path(&self, successor_path: &Path) -> PathBuf {
+        let name = successor_path.parent().and_then(Path::file_name).expect("the file is in a key's directory");
+        self.directory.join(name).with_extension(REFUTATION_EXTENSION)
     }
 
     /// Returns the last founded of such networks that the timestamps confirm, and that no log has refuted. Records those that
@@ -216,8 +230,7 @@ impl KeyState {
         let min_timestamp_ms = genesis.timestamp_ms.saturating_add(genesis.find_predecessor_hash().is_some().into());
         let mut last_founded = None;
         for (path, record) in self.list_successors(genesis)? {
-            let directory_name = path.parent().and_then(Path::file_name).expect("the file is in a key's directory");
-            let refutation_path = self.directory.join(directory_name).with_extension(REFUTATION_EXTENSION);
+            let refutation_path = self.get_refutation_path(&path);
             if record.timestamp_ms < min_timestamp_ms || refutation_path.try_exists().with_path(&refutation_path)? {
                 continue;
             }
@@ -302,7 +315,7 @@ mod tests {
                 open_state(&genesis).record_successor(&genesis, stored_height == 0, &[]).unwrap();
                 genesis
             });
-            let has_successor = |genesis| open_state(genesis).find_successor_name(genesis).unwrap().is_some();
+            let has_successor = |genesis| open_state(genesis).find_successor_name(genesis, u64::MAX).unwrap().is_some();
             assert!(has_successor(&first) && has_successor(&successors[1 - last_index]), "{starts:?}");
             assert!(!has_successor(&successors[last_index]), "{starts:?}");
         }

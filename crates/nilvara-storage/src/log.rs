@@ -195,6 +195,17 @@ impl Log {
         let create_missing_error = |number| StorageError::MissingSegment { directory: directory.clone(), number };
         let bound: PruningBound = read_optional_value_file(&directory.join(PRUNING_FILE))?.unwrap_or_default();
         let mut segments = list_segments(&directory, LOG_EXTENSION)?;
+        let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
+        // A heights file names the heights of a missing sealed segment, whose reads then find damage and start the repair.
+        let sealed_numbers = bound.first_readable_number..segments.last().map_or(0, |id| id.number);
+        let is_missing = |id: &&SegmentId| {
+            sealed_numbers.contains(&id.number) && segments.binary_search_by_key(&id.number, |id| id.number).is_err()
+        };
+        for id in Vec::from_iter(heights_files.iter().filter(is_missing)) {
+            tracing::warn!("{} is missing; peers can replace it", id.get_path(&directory, LOG_EXTENSION).display());
+            segments.push(*id);
+        }
+        segments.sort_unstable();
         segments.retain(|segment| segment.number >= bound.first_kept_number);
         if let Some((number, _)) = (bound.first_kept_number..).zip(&segments).find(|(number, id)| id.number != *number)
         {
@@ -216,7 +227,6 @@ impl Log {
 
         let log_files = SegmentFiles::new(directory.clone(), SegmentReader::open_logged);
         log_files.remove_files_below(bound.first_kept_number, LOG_EXTENSION)?;
-        let heights_files = list_segments(&directory, HEIGHTS_EXTENSION)?;
         for &id in sealed.iter().filter(|id| heights_files.binary_search(id).is_err()) {
             match ScannedSegment::from_file(&directory, id).and_then(|segment| replay_segment(&segment)) {
                 // Without a heights file each read finds damage, which starts the repair.

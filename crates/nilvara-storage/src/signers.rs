@@ -22,10 +22,21 @@ use crate::{
 /// A block from further in the future shows that the clock is wrong, and with it the time of a restore.
 const MAX_CLOCK_OFFSET: Duration = Duration::from_secs(60);
 
+/// What a log knows of a key's retirement. It replaces the files of `key-state` if those are lost.
+#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum LoggedRetirement {
+    #[default]
+    None,
+    /// The log had every block that the key's node had reported final.
+    Complete,
+    /// The log may be an old backup.
+    Incomplete,
+}
+
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct KeyRecord {
     pub marker: Option<MarkerRecord>,
-    pub is_retired: bool,
+    pub retirement: LoggedRetirement,
     is_replaced: bool,
     /// The key under which the signing state of this one is stored. `None` is this key.
     holder: Option<PublicKey>,
@@ -76,8 +87,9 @@ impl LogState {
             let replacement = signer.find_replacement();
             let is_replaced = replacement.is_some();
             let is_retired = signer.is_retired && !is_replaced;
+            let retirement = if is_retired { LoggedRetirement::Complete } else { LoggedRetirement::None };
             let key_record =
-                KeyRecord { marker: None, is_retired, is_replaced, holder: Some(self.find_legacy_holder(*key)) };
+                KeyRecord { marker: None, retirement, is_replaced, holder: Some(self.find_legacy_holder(*key)) };
             record.keys.insert(*key, key_record);
             if is_replaced && replacement == holder && (record.replacement.is_none() || keys.contains(key)) {
                 record.replacement = Some(*key).zip(holder);
@@ -212,7 +224,7 @@ impl Signers {
                 );
                 signers.is_trusted = false;
             }
-            if record.is_retired {
+            if record.retirement != LoggedRetirement::None {
                 state.record_retirement()?;
             }
             if log.signers.contains_key(&key) {
@@ -230,6 +242,17 @@ impl Signers {
         }
         signers.is_retired |= signers.inferred_retirement.is_some();
         Ok(signers)
+    }
+
+    /// Replaces the retirement `old` of each configured key with `new`. Returns whether any key had it.
+    pub fn replace_retirement(&mut self, old: LoggedRetirement, new: LoggedRetirement) -> bool {
+        let mut is_changed = false;
+        for (key, _) in &self.key_states {
+            if self.record.keys.get(key).copied().unwrap_or_default().retirement == old {
+                (self.record.keys.entry(*key).or_default().retirement, is_changed) = (new, true);
+            }
+        }
+        is_changed
     }
 
     /// Does nothing unless the retirement is recorded.

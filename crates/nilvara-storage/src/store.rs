@@ -26,7 +26,7 @@ use crate::{
     log::{Log, ReportingState, initialize_log},
     record::write_value_file,
     segment::LOG_EXTENSION,
-    signers::Signers,
+    signers::{LoggedRetirement, Signers},
     snapshot::SnapshotSet,
     worker::{Worker, WriteFailure},
 };
@@ -245,7 +245,10 @@ impl Store {
 
     /// Returns the name of a network that has replaced `genesis`, and on which a key of this store has run.
     pub fn find_successor_name(&self, genesis: &Genesis) -> Result<Option<String>> {
-        self.signers.key_states.iter().find_map(|(_, state)| state.find_successor_name(genesis).transpose()).transpose()
+        let summary = self.reader.read_summary(self.reader.get_stored_height())?.into_option();
+        let timestamp_ms = summary.map_or(0, |summary| summary.timestamp_ms);
+        let mut states = self.signers.key_states.iter();
+        states.find_map(|(_, state)| state.find_successor_name(genesis, timestamp_ms).transpose()).transpose()
     }
 
     /// Returns the hash of the last block of the last appended finalization.
@@ -295,8 +298,13 @@ impl Store {
 
     /// Commits, and records for a retired key that no directory may answer from below the reported block.
     pub fn record_last_block(&mut self) -> Result<()> {
-        self.commit()?;
         let (height, hash) = self.log.state.get_reported_block();
+        if self.get_retirement_height() <= Some(height)
+            && self.signers.replace_retirement(LoggedRetirement::Incomplete, LoggedRetirement::Complete)
+        {
+            self.guard_write(|store| store.log.append_signing_record(&store.signers.record))?;
+        }
+        self.commit()?;
         self.signers.raise_last_block(LastBlock::Known(height, hash))
     }
 
@@ -309,7 +317,8 @@ impl Store {
     /// Brings a retired key's last block and the log's reported block to the higher of the two, as far as the log holds it.
     fn restore_last_block(&mut self) -> Result<()> {
         let Signers { key_states, record, last_block, .. } = &self.signers;
-        let is_logged = key_states.iter().any(|(key, _)| record.keys.get(key).is_some_and(|record| record.is_retired));
+        let mut records = key_states.iter().filter_map(|(key, _)| record.keys.get(key));
+        let is_logged = records.any(|record| record.retirement == LoggedRetirement::Complete);
         // Release c5a38ba records no last block, and `key-state` can be lost.
         let is_latest_log = self.signers.is_trusted || (is_logged && last_block.is_none());
         if let Some(LastBlock::Known(height, hash)) = *last_block
@@ -325,13 +334,9 @@ impl Store {
     /// Records that the key and the previous key must never sign on this network again, from any data directory.
     pub fn retire_key(&mut self) -> Result<()> {
         self.guard_write(|store| {
-            // Without `key-state`, a log with the retirement counts as the latest.
-            let is_logged = store.signers.is_trusted || !store.signers.is_retired;
             (store.signers.is_retired, store.signers.inferred_retirement) = (true, None);
-            for (key, state) in &store.signers.key_states {
-                state.record_retirement()?;
-                store.signers.record.keys.entry(*key).or_default().is_retired |= is_logged;
-            }
+            store.signers.key_states.iter().try_for_each(|(_, state)| state.record_retirement())?;
+            store.signers.replace_retirement(LoggedRetirement::None, LoggedRetirement::Incomplete);
             if store.signers.is_trusted {
                 store.record_last_block()?;
             }
@@ -507,6 +512,13 @@ impl Store {
         };
         let epochs = stored_height / self.reader.epoch_length..height / self.reader.epoch_length;
         let new_epoch_proofs: Vec<_> = epochs.map(find_epoch_proof).collect::<Result<_>>()?;
+        if let Some((epoch, EpochProof { finality, .. })) = new_epoch_proofs.last() {
+            let is_boundary = height.is_multiple_of(self.reader.epoch_length);
+            let boundary = if is_boundary { metadata.block.hash() } else { proof.certificate.statement.boundary };
+            require_valid(finality.headers.first().is_some_and(|header| header.compute_hash() == boundary), || {
+                format!("the snapshot at height {height} has another boundary than the proof of epoch {epoch}")
+            })?;
+        }
         self.commit()?;
         self.guard_write(|store| {
             for (epoch, epoch_proof) in new_epoch_proofs {

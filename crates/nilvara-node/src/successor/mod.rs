@@ -173,7 +173,14 @@ impl StoppedNode {
         let balances = ledger.reader().list_balances();
         let boundaries = self.list_window_boundaries(last_header.height, &adopted_blocks)?;
         let tables = self.list_last_tables(last_header.height, &adopted_blocks, reports)?;
-        let finality_risks = self.list_finality_risks(reports, &tables)?;
+        let mut finality_risks = self.list_finality_risks(reports, &tables)?;
+        if let Some(height) = self.store.get_retirement_height().filter(|height| *height > last_header.height) {
+            finality_risks.push(format!(
+                "this key's node has reported height {height} final with another data_directory, but the reports end at \
+                 height {}; add reports, or use that directory",
+                last_header.height
+            ));
+        }
         let reporters = Reporters::new(reports.iter())?;
         let (weight_share, founders) = (reporters.compute_share(&tables[0]), reporters.list_founders(&tables[0]));
         ensure!(!founders.is_empty(), "no reporter has signer weight");

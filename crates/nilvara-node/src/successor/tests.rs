@@ -387,3 +387,37 @@ fn a_stopped_node_opens_its_store_with_the_configured_options() {
     StoppedNode::open(config).unwrap().retire_key().unwrap();
     assert!(directory.path().join("log/0000000001-000000000001.log").exists());
 }
+
+#[test]
+fn a_successor_that_lacks_the_recorded_last_block_is_a_risk() {
+    let fixture = create_fixture();
+    let (mut node, directory) = open_node(&fixture, 3);
+    node.retire_key().unwrap();
+    node.store.record_last_block().unwrap();
+    let key_state_directory = list_key_state_directories(&node.config).unwrap().pop();
+    let config =
+        NodeConfig { data_directory: directory.path().join("restored"), key_state_directory, ..node.config.clone() };
+    drop(node);
+    std::fs::create_dir(&config.data_directory).unwrap();
+    let node = StoppedNode::open(config).unwrap();
+    let list_risks =
+        |height| node.derive_successor(&[create_report(&fixture, height..=height)]).unwrap().finality_risks;
+    assert!(list_risks(1).concat().contains("has reported height 2 final"));
+    assert_eq!(list_risks(2), [""; 0]);
+}
+
+#[test]
+fn a_proof_against_a_successor_genesis_does_not_exclude_a_successor_without_the_transaction() {
+    let fixture = create_fixture();
+    let (node, _directory) = open_node(&fixture, 1);
+    let [shorter, longer] =
+        [1..=1, 2..=2].map(|heights| node.derive_successor(&[create_report(&fixture, heights)]).unwrap());
+    assert!(shorter.finality_risks.is_empty() && longer.finality_risks.is_empty());
+    let ExecutedBlock { block, payload, .. } = longer.adopted_blocks.last().unwrap();
+    let root = nilvara_types::merkle::compute_root(payload.iter().map(|transaction| transaction.witness_hash()));
+    assert_eq!(
+        (longer.genesis.find_predecessor_hash(), root),
+        (Some(block.hash()), block.header().payload.transactions_root)
+    );
+    assert_eq!(shorter.genesis.find_predecessor_hash(), Some(block.parent()));
+}

@@ -260,3 +260,19 @@ fn a_signer_that_proposes_is_missing_only_if_its_report_is_required() {
         assert_eq!(missing_keys, expected_indexes.map(|index| checkpoint.table.signers[index].key));
     }
 }
+
+#[test]
+fn a_backup_beside_originals_with_60_percent_decides_no_base_below_a_final_block() {
+    // Signers 0 to 2 have committed height 2. Signer 0 has restored a backup, 1 denies that block, and 2 is absent.
+    let mut checkpoint = create_checkpoint();
+    checkpoint.table.signers.iter_mut().zip([35, 27, 5, 33]).for_each(|(signer, weight)| signer.weight = weight);
+    let mut node = Agreement::new(checkpoint.clone(), Ballots::default(), ROUND_TIMEOUT);
+    for index in [0, 1, 3] {
+        node.sign_report(&get_keyring(&checkpoint, index), create_base(1), index == 0, Duration::ZERO);
+    }
+    let is_backup_trusted = node.list_unreported_signers(1, Duration::ZERO).next().is_none();
+    for index in [0, 1, 3].repeat(2).into_iter().filter(|index| *index != 0 || is_backup_trusted) {
+        node.sign_ballots(Duration::ZERO, &get_keyring(&checkpoint, index), Some(create_base(1)));
+    }
+    assert_eq!(node.find_decision(), None);
+}

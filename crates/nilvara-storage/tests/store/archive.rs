@@ -257,3 +257,36 @@ fn an_unreadable_index_run_is_rebuilt_at_the_start() {
     fs::remove_file(path).and_then(|()| std::os::unix::fs::symlink("missing", path)).unwrap();
     assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 5);
 }
+
+#[test]
+fn a_missing_old_segment_fails_its_reads_until_it_is_put_back_or_fetched() {
+    for (index, has_index_runs, is_put_back) in [(0, true, false), (1, false, false), (1, true, true), (0, false, true)]
+    {
+        let fixture = Fixture::new(45, 6, SMALL_FILES);
+        fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=40).unwrap();
+        let (path, moved_path) = (&fixture.list_files("log", "log")[index], fixture.path().join("moved"));
+        fs::rename(path, &moved_path).unwrap();
+        if !has_index_runs {
+            fs::remove_dir_all(fixture.path().join("index")).unwrap();
+        }
+        let (mut store, recovered) = fixture.open_store().unwrap();
+        assert_eq!(recovered.stored_height, 40);
+        fixture.commit_heights(&mut store, 41..=44).unwrap();
+        let reader = store.create_reader();
+        let lost_heights = Vec::from_iter((1..=44).filter(|height| reader.read_executed_block(*height).is_err()));
+        assert!(lost_heights.len() > 1);
+        for transaction in lost_heights.iter().flat_map(|height| fixture.get_block(*height).payload.iter()) {
+            assert!(reader.find_transaction(&transaction.id().lane_key, transaction.id().sequence).is_err());
+        }
+        if is_put_back {
+            fs::rename(&moved_path, path).unwrap();
+        } else {
+            while fetch_missing_range(&fixture, &reader).is_some() {}
+        }
+        fixture.commit_heights(&mut store, 45..=45).unwrap();
+        let id = fixture.get_block(lost_heights[0]).payload[0].id();
+        wait_until(|| reader.find_transaction(&id.lane_key, id.sequence).is_ok());
+        drop((store, reader));
+        assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 45);
+    }
+}

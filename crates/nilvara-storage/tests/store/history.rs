@@ -3,7 +3,7 @@
 use std::{fs, thread};
 
 use nilvara_storage::{Lookup, StorageError, StoreOptions, StoreReader};
-use nilvara_types::{LaneKey, encode};
+use nilvara_types::{EpochProof, LaneKey, encode};
 
 use crate::common::*;
 
@@ -259,4 +259,19 @@ fn snapshots_and_merges_leave_the_reserved_space_to_the_log() {
     assert_eq!(fs::read_dir(fixture.path().join("snapshots")).unwrap().count(), 1);
     assert_snapshot(&fixture, &reader, 2);
     fixture.assert_held(&reader, 1..=40);
+}
+
+#[test]
+fn a_snapshot_of_another_branch_than_its_epoch_proof_is_refused() {
+    let fixture = Fixture::new(25, 2, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    let mut finality = fixture.create_proof(20);
+    finality.headers = vec![create_block(&fixture.get_block(19).block, 9).block.header().clone()];
+    let epoch_proofs = [EpochProof { finality, next_table: fixture.genesis.build_signer_table() }];
+    for height in [20, 25] {
+        let (metadata, proof) = (fixture.create_metadata(height), fixture.create_proof(height));
+        let result = store.install_snapshot(&metadata, std::iter::empty(), create_risk(height), &proof, &epoch_proofs);
+        assert!(matches!(result, Err(StorageError::InvalidWrite(_))), "{result:?}");
+    }
+    fixture.install_snapshot(&mut store, 25, 1).unwrap();
 }

@@ -135,13 +135,15 @@ fn corruption_in_a_sealed_segment_is_reported_by_the_read() {
 }
 
 #[test]
-fn any_missing_segment_is_an_error() {
+fn any_missing_segment_without_a_heights_file_is_an_error() {
     let fixture = Fixture::new(12, 6, SMALL_FILES);
     fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
     let paths = fixture.list_files("log", "log");
     assert!(paths.len() >= 3);
     for (expected, path) in (0..).zip(paths) {
         fs::rename(&path, fixture.path().join("moved")).unwrap();
+        // The last segment has none.
+        fs::remove_file(path.with_extension("heights")).ok();
         assert!(matches!(fixture.open_store(), Err(StorageError::MissingSegment { number, .. }) if number == expected));
         fs::rename(fixture.path().join("moved"), &path).unwrap();
     }
@@ -256,11 +258,24 @@ fn directory_is_locked_and_bound_to_one_network_and_format() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_store_without_an_old_segment_opens_for_repair() {
+fn a_store_without_an_old_segment_and_its_heights_file_opens_for_repair() {
     let fixture = Fixture::new(12, 6, SMALL_FILES);
     fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
-    fs::remove_file(&fixture.list_files("log", "log")[0]).unwrap();
+    for extension in ["log", "heights"] {
+        fs::remove_file(&fixture.list_files("log", extension)[0]).unwrap();
+    }
     assert!(fixture.open_store().is_ok(), "known issue: a missing segment needs an operator");
+}
+
+#[test]
+fn heights_files_do_not_replace_the_newest_segments() {
+    let fixture = Fixture::new(12, 6, SMALL_FILES);
+    fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=12).unwrap();
+    for (expected, path) in fixture.list_files("log", "log").into_iter().enumerate().rev() {
+        fs::remove_file(path).unwrap();
+        let result = fixture.open_store();
+        assert!(matches!(result, Err(StorageError::MissingSegment { number, .. }) if number == expected as u64));
+    }
 }
 
 #[test]
@@ -276,4 +291,32 @@ fn a_block_that_a_retired_node_reports_raises_the_retirement_height_of_every_dir
     store.append_reported_block(5, fixture.get_block(5).block.hash()).and_then(|()| store.commit()).unwrap();
     drop(store);
     assert_eq!(open_store("empty").get_retirement_height(), Some(5));
+}
+
+#[test]
+fn after_the_loss_of_key_state_only_a_log_that_was_the_latest_gives_the_retirement_height() {
+    for (is_trusted, has_created_successor, expected) in
+        [(false, false, None), (false, true, Some(5)), (true, false, Some(5))]
+    {
+        let (fixture, key) = (Fixture::new(5, 6, SMALL_FILES), create_key().public_key());
+        let open_store = |key_state_name| {
+            let (directories, path) = ([fixture.path().join(key_state_name)], fixture.path().join("data"));
+            Store::open_with_key_state(&directories, &path, &fixture.genesis, &key, StoreOptions::default()).unwrap()
+        };
+        let mut store = open_store("keys").0;
+        if is_trusted {
+            store.append_signing_state(&[1]).unwrap();
+        }
+        fixture.commit_heights(&mut store, 1..=5).unwrap();
+        store.append_reported_block(5, fixture.get_block(5).block.hash()).unwrap();
+        store.retire_key().and_then(|()| store.commit()).unwrap();
+        if has_created_successor {
+            store.record_last_block().unwrap();
+        }
+        drop(store);
+        for _ in 0..2 {
+            let (store, recovered) = open_store("empty");
+            assert_eq!((recovered.is_retired, store.get_retirement_height()), (true, expected));
+        }
+    }
 }
