@@ -309,3 +309,80 @@ impl PayloadFetch {
         self.query_time = context.now + self.query_interval + context.get_path_excess() / 4;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use nilvara_config::PayloadEncoding;
+    use nilvara_types::PeerId;
+    use rand::{SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{
+        Action, Link,
+        wire::{
+            batch::Mark,
+            manifest::{Manifest, Salt, TransactionKeys},
+        },
+    };
+
+    #[derive(Clone, Copy, PartialEq)]
+    enum LinkState {
+        Idle,
+        BandwidthLimited,
+        Queued,
+    }
+
+    /// Returns the times in milliseconds of the first two requests for one chunk, which neither of two peers answers.
+    fn list_request_times(link_state: LinkState, has_keys: bool) -> [u32; 2] {
+        let mut context = Context::new(StdRng::seed_from_u64(0));
+        let mut fetch = PayloadFetch::new(context.now, Hash::ZERO, None);
+        for index in 0..2 {
+            let (peer, ip_address) = (PeerId(index.into()), [127, 0, 0, 1].into());
+            let slot =
+                context.add_peer(Link { peer, node_key: [index; 32], ip_address, address: None, is_outbound: false });
+            context.record_round_trip(slot, Duration::from_millis(50));
+            fetch.set_availability(slot, Availability::Complete);
+        }
+        let mut assembly =
+            Assembly::new(Hash::ZERO, 1, Manifest { chunk_exponent: 0, chunk_roots: vec![Hash::ZERO] }.into());
+        if has_keys {
+            assembly.add_keys(0, &TransactionKeys::new(Salt::new(Hash::ZERO), &[], PayloadEncoding::ShortIds));
+        }
+        fetch.set_assembly(&mut context, 0, assembly);
+        let (mut sent_bytes, mut request_times) = (0, Vec::new());
+        for time_ms in (0..24_000).step_by(10) {
+            context.now = Duration::from_millis(u64::from(time_ms));
+            if link_state == LinkState::BandwidthLimited {
+                context.record_congestion();
+            }
+            for delay_ms in [0, 200, 200].into_iter().filter(|_| link_state == LinkState::Queued) {
+                sent_bytes += 1;
+                for slot in 0..2 {
+                    let (now, mark) = (context.now, Mark { sent_bytes, time_ms: u32::wrapping_sub(time_ms, delay_ms) });
+                    context.get_peer_mut(slot).mark_receiver.handle_mark(now, mark);
+                }
+            }
+            fetch.poll(&mut context, &mut [0; 2]);
+            let is_request =
+                |action: &Action| matches!(action, Action::Send(_, Frame::Payload(_, PayloadFrame::GetChunk(_))));
+            request_times.extend(context.actions.drain(..).filter(is_request).map(|_| time_ms));
+        }
+        [request_times[0], request_times[1]]
+    }
+
+    #[test]
+    fn a_new_fetch_extends_its_chunk_timeout_only_on_a_link_with_a_queue() {
+        // Two round trips and `OVERDUE_MARGIN` take 350 ms.
+        for (link_state, expected) in
+            [(LinkState::Idle, 350), (LinkState::BandwidthLimited, 350), (LinkState::Queued, 2_550)]
+        {
+            assert_eq!(list_request_times(link_state, true), [0, expected]);
+        }
+    }
+
+    #[test]
+    fn an_old_fetch_extends_its_key_and_chunk_timeouts_while_bandwidth_is_limited() {
+        assert_eq!(list_request_times(LinkState::Idle, false), [3_000, 3_350]);
+        assert_eq!(list_request_times(LinkState::BandwidthLimited, false), [13_000, 23_350]);
+    }
+}
