@@ -3,7 +3,7 @@
 //! The log only grows upward, so these go into immutable segments beside it. Their heights follow a fixed grid. A
 //! segment starts later if no peer holds its first blocks, and a longer one may then contain it. See `journal/history-archive.md`.
 
-use std::ops::RangeInclusive;
+use std::{cmp::Reverse, ops::RangeInclusive};
 
 use nilvara_types::{BlockRisk, CommittedBatch, FinalityProof, encode};
 
@@ -57,7 +57,9 @@ impl StoreReader {
 
     /// Makes the archive's complete segments readable.
     pub(crate) fn open_archive(&self) -> Result<()> {
-        let segments = list_segments(&self.history.archive_files.directory, HEIGHTS_EXTENSION)?;
+        let mut segments = list_segments(&self.history.archive_files.directory, HEIGHTS_EXTENSION)?;
+        // Each segment follows those that it contains, and so replaces them.
+        segments.sort_by_key(|segment| (segment.number, Reverse(segment.first_height)));
         // A restored log can end below a segment, whose blocks cannot be read or indexed then.
         for segment in segments.into_iter().filter(|segment| segment.number <= self.get_stored_height()) {
             match self.publish_archived_segment(segment) {

@@ -221,6 +221,25 @@ fn a_segment_that_starts_late_closes_a_gap_or_is_extended_later() {
 }
 
 #[test]
+fn a_segment_replaces_exactly_the_segments_that_it_contains() {
+    let fixture = Fixture::new(60, 6, SMALL_FILES);
+    let (mut store, _) = fixture.open_store().unwrap();
+    fixture.commit_heights(&mut store, 1..=5).and_then(|()| fixture.install_snapshot(&mut store, 60, 3)).unwrap();
+    let reader = store.create_reader();
+    let write_segment = |mut heights: RangeInclusive<u64>| {
+        let writer = ArchiveWriter::new(reader.clone(), heights.clone()).unwrap();
+        heights.try_fold(writer, |writer, height| writer.append_batch(create_batch(&fixture, height)).unwrap());
+    };
+    [22..=39, 40..=40].into_iter().for_each(write_segment);
+    let contained_paths = fixture.list_files("archive", "log");
+    [1..=20, 41..=60, 21..=40].into_iter().for_each(write_segment);
+    contained_paths.iter().for_each(|path| fs::write(path, "damaged").unwrap());
+    assert_complete(&fixture, &reader, 60);
+    drop(store);
+    assert_complete(&fixture, &fixture.open_store().unwrap().0.create_reader(), 60);
+}
+
+#[test]
 fn a_damaged_segment_without_its_heights_file_is_replaced() {
     let fixture = Fixture::new(45, 6, SMALL_FILES);
     fixture.commit_heights(&mut fixture.open_store().unwrap().0, 1..=45).unwrap();

@@ -1,0 +1,11 @@
+# A replaced archive segment returned at a restart
+
+Found while writing the missing test of `f136f48`. It predates that commit, and was not run on real nodes.
+
+**Symptom.** After a restart, blocks were read from a damaged segment although a longer, intact one had replaced it.
+
+**Cause.** A segment removes those that it contains when it is published. Of two with the same last height, the start published the shorter one last.
+
+**Fix.** It publishes the longer one last.
+
+**Test.** `a_segment_replaces_exactly_the_segments_that_it_contains`.
