@@ -27,4 +27,4 @@ uptime and at least every 10 minutes. A node that names mostly unknown addresses
 **Cost.** About 50 further handshakes in a node's first 10 minutes (computed).
 
 Four real founders, which a UDP load balancer kept in two pairs for 8 s, were ready after 13 s. Before, they were not within 30 s. One run each.
-A balancer that keeps each flow on one backend [still splits them](bug-network-balancer-redial-reuses-udp-flow.md).
+A balancer that keeps each flow on one backend [needs new source ports](bug-network-balancer-redial-reuses-udp-flow.md).

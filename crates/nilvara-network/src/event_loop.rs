@@ -68,7 +68,7 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             let previous = self.transport.get_statistics();
             self.protocol.set_time(now);
             self.protocol.set_overloaded(status.lock().utilization.is_overloaded);
-            self.protocol.add_addresses(self.bootstrap_resolver.take_addresses());
+            self.protocol.add_bootstrap_addresses(self.bootstrap_resolver.take_addresses());
             self.transport.read_sockets(now, &mut self.protocol);
             for instruction in self.instructions.try_iter().take(self.instructions.len()) {
                 match instruction {
@@ -82,6 +82,9 @@ impl<F: FnMut(Event) -> bool> EventLoop<F> {
             }
             self.protocol.poll();
             self.execute_actions(now, &status);
+            if let Some(address) = self.protocol.poll_bootstrap_probe() {
+                self.transport.probe_address(now, &mut self.protocol, address);
+            }
             self.transport.write_sockets(start_time.elapsed(), &mut self.protocol);
 
             let statistics = self.merge_statistics();

@@ -1,6 +1,12 @@
 //! The whole peer-to-peer protocol as one state machine without I/O or a clock.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
 
 use nilvara_config::NetworkConfig;
 use nilvara_types::{Block, ConsensusMessage, PeerId, Transaction};
@@ -99,6 +105,15 @@ impl Protocol {
     pub fn add_addresses(&mut self, addresses: Vec<(String, AddressScope)>) {
         for (address, scope) in addresses {
             self.peer_manager.book.add_address(&mut self.context.rng, address, scope);
+        }
+    }
+
+    /// Adds the IP addresses of bootstrap host names.
+    pub fn add_bootstrap_addresses(&mut self, addresses: Vec<(String, AddressScope)>) {
+        let book = &mut self.peer_manager.book;
+        for (address, scope) in addresses {
+            book.add_address(&mut self.context.rng, address.clone(), scope);
+            book.records.entry(address).and_modify(|record| record.is_bootstrap = true);
         }
     }
 
@@ -226,6 +241,20 @@ impl Protocol {
     /// Tells a simulated driver, in which an address stands for one node, that a dial would be a duplicate.
     pub fn has_peer_address(&self, address: &str) -> bool {
         self.context.list_links().any(|(_, link)| link.address.as_deref() == Some(address))
+    }
+
+    /// Returns a bootstrap address whose probe from a new source port is due.
+    pub fn poll_bootstrap_probe(&mut self) -> Option<SocketAddr> {
+        self.peer_manager.poll_bootstrap_probe(&mut self.context)
+    }
+
+    pub(crate) fn is_linked_or_own_key(&self, node_key: NodeKey) -> bool {
+        self.peer_manager.is_linked_or_own_key(&self.context, node_key)
+    }
+
+    /// Handles the `addresses` that a probed node at `source` has named.
+    pub fn handle_probe_result(&mut self, source: IpAddr, addresses: Vec<String>) {
+        self.peer_manager.handle_probe_result(&mut self.context, source, addresses);
     }
 
     pub fn handle_dial_failure(&mut self, address: &str) {

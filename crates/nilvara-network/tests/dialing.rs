@@ -225,3 +225,21 @@ fn a_node_with_two_other_peers_doubles_its_backoff_with_each_eviction() {
         assert_eq!(backoff_seconds, Some(expected_seconds));
     }
 }
+
+#[test]
+fn a_probe_of_a_bootstrap_address_joins_two_groups_although_the_outbound_slots_are_full() {
+    let (address, other_address) = ("192.0.2.1:7421", "unknown.invalid:7421");
+    let config = NetworkConfig { outbound_peer_count: 1, nearby_peer_count: 0, ..Default::default() };
+    let mut protocol = Protocol::new(&config, 1 << 20, [0; 32], 0);
+    protocol.add_bootstrap_addresses(vec![(address.into(), AddressScope::Any)]);
+    assert_eq!(protocol.poll_bootstrap_probe(), None);
+    connect_outbound_peer(&mut protocol, 1, address, Vec::new());
+    protocol.set_time(Duration::from_secs(2));
+    assert_eq!([(); 2].map(|()| protocol.poll_bootstrap_probe()), [address.parse().ok(), None]);
+    protocol.handle_probe_result([192, 0, 2, 1].into(), vec![other_address.into()]);
+    protocol.set_time(Duration::from_secs(3));
+    protocol.poll();
+    assert!(protocol.take_actions().iter().any(|action| matches!(action, Action::Dial(to, _) if to == other_address)));
+    connect_outbound_peer(&mut protocol, 2, other_address, Vec::new());
+    assert_eq!(Vec::from_iter(protocol.list_peers().iter().map(|peer| peer.id.0)), [2]);
+}

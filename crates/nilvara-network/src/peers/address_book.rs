@@ -24,6 +24,8 @@ pub struct AddressRecord {
     pub node_key: Option<NodeKey>,
     /// Whether the address is configured or has answered a dial. Addresses from peers never evict such an address.
     pub is_confirmed: bool,
+    /// Whether the address is a bootstrap address, or an IP address of one.
+    pub is_bootstrap: bool,
     /// When the address became unreachable.
     pub failure_time: Option<Duration>,
     pub next_dial_time: Duration,

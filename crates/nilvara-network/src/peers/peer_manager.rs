@@ -15,7 +15,7 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, VecDeque},
-    net::IpAddr,
+    net::{IpAddr, SocketAddr},
     time::Duration,
 };
 
@@ -45,6 +45,7 @@ const MAX_BACKOFF_EXPONENT: u32 = 5;
 const TRIAL_DURATION: Duration = Duration::from_secs(20);
 const INBOUND_SLOTS_PER_TRIAL: usize = 6;
 const MAX_BOOTSTRAP_INTERVAL: Duration = Duration::from_secs(600);
+const MIN_BOOTSTRAP_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const ACCEPTANCE_TIMEOUT: Duration = Duration::from_secs(15);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// How many of the most recently failed addresses are probed.
@@ -107,6 +108,8 @@ pub struct PeerManager {
     search_dial_count: usize,
     bootstrap_dial_count: usize,
     bootstrap_time: Duration,
+    bootstrap_probe_time: Duration,
+    bootstrap_probe_interval: Duration,
     maintenance_time: Duration,
     probe_time: Duration,
     redraw_time: Duration,
@@ -131,7 +134,8 @@ impl PeerManager {
     pub fn new(config: NetworkConfig, node_key: NodeKey) -> Self {
         let mut book = AddressBook::default();
         for address in &config.bootstrap_addresses {
-            book.records.entry(address.clone()).or_default().is_confirmed = true;
+            let record = AddressRecord { is_confirmed: true, is_bootstrap: true, ..AddressRecord::default() };
+            book.records.insert(address.clone(), record);
         }
         Self { book, config, node_key, ..Self::default() }
     }
@@ -320,9 +324,12 @@ impl PeerManager {
     /// Returns whether a bootstrap address has led to a node that names mostly unknown addresses.
     fn leads_to_other_group(&self, link: &Link, first_frame: &Frame) -> bool {
         let Frame::Control(ControlFrame::Addresses(addresses)) = first_frame else { return false };
-        let known_count = addresses.iter().filter(|address| self.book.records.contains_key(*address)).count();
-        2 * known_count < addresses.len()
+        self.are_mostly_unknown(addresses)
             && link.address.as_ref().is_some_and(|address| self.config.bootstrap_addresses.contains(address))
+    }
+
+    fn are_mostly_unknown(&self, addresses: &[String]) -> bool {
+        2 * addresses.iter().filter(|address| self.book.records.contains_key(*address)).count() < addresses.len()
     }
 
     fn get_record(&mut self, link: &Link) -> Option<&mut AddressRecord> {
@@ -524,9 +531,49 @@ impl PeerManager {
         self.bootstrap_dial_count += 1;
         if let Some(address) = self.bootstrap_dial_count.checked_rem(addresses.len()).map(|index| &addresses[index])
             && let Some(record) = self.book.records.get(address)
-            && (record.node_key == Some(self.node_key) || is_connected(context, address, record))
+            && self.leads_to_peer_or_self(context, address, record)
         {
             context.actions.push(Action::Dial(address.clone(), record.scope));
+        }
+    }
+
+    fn leads_to_peer_or_self(&self, context: &Context, address: &str, record: &AddressRecord) -> bool {
+        record.node_key == Some(self.node_key) || is_connected(context, address, record)
+    }
+
+    /// A load balancer that assigns flows leads to another node only from another source port.
+    pub fn poll_bootstrap_probe(&mut self, context: &mut Context) -> Option<SocketAddr> {
+        let interval = self.bootstrap_probe_interval.clamp(MIN_BOOTSTRAP_PROBE_INTERVAL, MAX_BOOTSTRAP_INTERVAL);
+        if !restart_if_due(&mut self.bootstrap_probe_time, context.now, interval) {
+            return None;
+        }
+        // Nodes that probe in a fixed order could get the same backends of a round robin each time.
+        self.bootstrap_probe_time -= interval.mul_f64(context.rng.random_range(0.0..0.5));
+        let records = self.book.records.iter();
+        let eligible = records
+            .filter(|(address, record)| record.is_bootstrap && self.leads_to_peer_or_self(context, address, record));
+        let addresses = Vec::from_iter(eligible.filter_map(|(address, _)| address.parse().ok()));
+        let address = addresses.into_iter().choose(&mut context.rng)?;
+        self.bootstrap_probe_interval = 2 * interval;
+        Some(address)
+    }
+
+    pub fn is_linked_or_own_key(&self, context: &Context, node_key: NodeKey) -> bool {
+        node_key == self.node_key
+            || context.list_links().any(|(_, link)| link.node_key == node_key)
+            || self.pending_links.values().any(|(link, _)| link.node_key == node_key)
+    }
+
+    /// One address of another group counts as failed, so that it displaces a peer like the other side of a partition.
+    pub fn handle_probe_result(&mut self, context: &mut Context, source: IpAddr, mut addresses: Vec<String>) {
+        let is_other_group = self.are_mostly_unknown(&addresses);
+        addresses.retain(|address| {
+            !self.book.records.contains_key(address) && self.config.advertised_address.as_ref() != Some(address)
+        });
+        let chosen_address = addresses.first().filter(|_| is_other_group).cloned();
+        self.add_addresses(context, source, addresses);
+        if let Some(address) = chosen_address {
+            self.handle_dial_failure(context, &address);
         }
     }
 

@@ -53,6 +53,8 @@ pub enum Phase {
     /// Lasts until the dialer has completed the TLS handshake, or the acceptor has received the `Hello`.
     Handshake,
     Linked,
+    /// A probe has reached a node that is no peer, and waits for its addresses.
+    Probing,
     /// QUIC still answers packets for a few round trips.
     Closed,
 }
@@ -63,6 +65,8 @@ pub struct Connection {
     pub phase: Phase,
     /// Present for an outbound connection.
     pub dialed_address: Option<String>,
+    /// Whether the connection only exchanges addresses, and never becomes a link.
+    pub is_probe: bool,
     pub writer: FrameWriter,
     pub creation_time: Duration,
     pub last_read_time: Duration,
@@ -86,6 +90,7 @@ impl Connection {
             peer,
             phase,
             dialed_address,
+            is_probe: false,
             writer,
             creation_time: now,
             last_read_time: now,
@@ -108,6 +113,13 @@ impl Connection {
         while let Some(event) = self.quic.poll() {
             match event {
                 _ if self.phase == Phase::Closed => {}
+                Event::Connected if self.is_probe => {
+                    // A `Hello` would replace an existing link at the acceptor.
+                    if get_remote_key(&self.quic).is_none_or(|node_key| protocol.is_linked_or_own_key(node_key)) {
+                        return Err(io::Error::other("the probe has reached no new node"));
+                    }
+                    self.phase = Phase::Probing;
+                }
                 Event::Connected if self.dialed_address.is_some() => {
                     self.report_link(now, protocol, self.dialed_address.clone())?;
                 }
@@ -124,7 +136,14 @@ impl Connection {
         // A `Refusal` arrives together with the end of its connection.
         for frame in self.reader.read_frames(now, &mut self.quic, buffers, max_incomplete_bytes)? {
             match (self.phase, frame) {
-                (Phase::Closed, _) => {}
+                (
+                    Phase::Probing,
+                    Ok(Frame::Control(ControlFrame::Addresses(addresses) | ControlFrame::Refusal(addresses))),
+                ) => {
+                    protocol.handle_probe_result(self.quic.remote_address().ip().to_canonical(), addresses);
+                    return Err(io::Error::other("the probe is complete"));
+                }
+                (Phase::Closed | Phase::Probing, _) => {}
                 (Phase::Linked, Ok(frame)) => protocol.handle_frame(self.peer, frame),
                 (Phase::Linked, Err(error)) => {
                     let reason = format!("malformed frame: {error}");
@@ -159,7 +178,7 @@ impl Connection {
         let mut byte_count = 0;
         while let Some(transmit) = self.quic.poll_transmit(instant, sockets.get_max_datagrams_per_write(), buffer) {
             byte_count += transmit.size;
-            sockets.send_datagrams(&transmit, buffer);
+            sockets.send_datagrams(Some(self.peer), &transmit, buffer);
         }
         let may_be_paced = byte_count >= MIN_PACED_BYTES || self.pacing_time.is_some_and(|time| time > instant);
         (self.is_active, self.timeout) = (false, self.quic.poll_timeout());
@@ -185,8 +204,8 @@ impl Connection {
         match (self.phase, &self.dialed_address) {
             (Phase::Closed, _) => return,
             (Phase::Linked, _) => protocol.handle_disconnect(self.peer),
-            (Phase::Handshake, Some(address)) => protocol.handle_dial_failure(address),
-            (Phase::Handshake, None) => {}
+            (Phase::Handshake, Some(address)) if !self.is_probe => protocol.handle_dial_failure(address),
+            (Phase::Handshake | Phase::Probing, _) => {}
         }
         let remote_address = self.quic.remote_address();
         tracing::debug!(%remote_address, address = self.dialed_address, %cause, "connection ended");

@@ -143,7 +143,7 @@ impl Transport {
                 None => None,
             };
             if let Some(transmit) = response {
-                self.sockets.send_datagrams(&transmit, &mut self.buffer);
+                self.sockets.send_datagrams(None, &transmit, &mut self.buffer);
             }
             self.buffer.clear();
         }
@@ -218,6 +218,18 @@ impl Transport {
         }
     }
 
+    /// Exchanges addresses with the node that `address` leads to from a new source port.
+    pub fn probe_address(&mut self, now: Duration, protocol: &mut Protocol, address: SocketAddr) {
+        let (instant, config) = (self.start_time + now, self.client_config.clone());
+        let Ok((handle, quic)) = self.endpoint.connect(instant, config, address, "nilvara") else { return };
+        self.add_connection(now, handle, quic, Some(address.to_string()));
+        let connection = self.connections.get_mut(&handle).expect("the connection was just added");
+        connection.is_probe = true;
+        if let Err(error) = self.sockets.bind_probe_socket(connection.peer, address) {
+            connection.report_failure(instant, protocol, error);
+        }
+    }
+
     fn connect_link(
         &mut self,
         now: Duration,
@@ -255,7 +267,7 @@ impl Transport {
             if !connection.is_active && !connection.has_expired_timer(instant) {
                 return true;
             }
-            if connection.phase == Phase::Linked
+            if matches!(connection.phase, Phase::Linked | Phase::Probing)
                 && let Err(error) = connection.writer.write_frames(&mut connection.quic)
             {
                 connection.report_failure(instant, protocol, error);
@@ -269,6 +281,7 @@ impl Transport {
             }
             if connection.quic.is_drained() {
                 connection.report_failure(instant, protocol, "the connection was reset");
+                self.sockets.close_probe_socket(connection.peer);
             }
             !connection.quic.is_drained()
         });
@@ -287,7 +300,9 @@ impl Transport {
         for connection in self.connections.values_mut() {
             let is_shortened = is_contended && connection.dialed_address.is_none();
             let timeout = if is_shortened { CONTENDED_HANDSHAKE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
-            if connection.phase == Phase::Handshake && now >= connection.creation_time + timeout {
+            if matches!(connection.phase, Phase::Handshake | Phase::Probing)
+                && now >= connection.creation_time + timeout
+            {
                 connection.report_failure(instant, protocol, "handshake timeout");
             } else if connection.phase == Phase::Linked && now >= connection.last_read_time + IDLE_TIMEOUT {
                 connection.report_failure(instant, protocol, "idle timeout");

@@ -1,6 +1,7 @@
 //! The UDP sockets.
 
 use std::{
+    collections::BTreeMap,
     io::{self, IoSliceMut},
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     time::Duration,
@@ -8,6 +9,7 @@ use std::{
 
 use bytes::BytesMut;
 use mio::{Events, Interest, Poll, Token, net::UdpSocket};
+use nilvara_types::PeerId;
 use quinn_udp::{RecvMeta, UdpSocketState};
 
 /// The kernel lowers this to `net.core.rmem_max` or `net.core.wmem_max`.
@@ -19,6 +21,7 @@ const MESSAGES_PER_READ: usize = 16;
 const MAX_READ_BYTES: u64 = 512 << 10;
 /// Together, the datagrams of one write stay below the 64 KiB limit of segmentation offload.
 const MAX_DATAGRAMS_PER_WRITE: usize = 32;
+const MAX_PROBE_SOCKETS: usize = 4;
 
 pub struct Datagram {
     pub source: SocketAddr,
@@ -55,6 +58,8 @@ pub struct Sockets {
     pub has_unread_datagrams: bool,
     /// The listen socket, and then at most one socket per IP version for the destinations that it cannot reach.
     sockets: Vec<Socket>,
+    /// The socket of each connection that probes a bootstrap address.
+    probe_sockets: BTreeMap<PeerId, Socket>,
     poll: Poll,
     events: Events,
     buffer: Vec<u8>,
@@ -69,6 +74,7 @@ impl Sockets {
             write_count: 0,
             has_unread_datagrams: false,
             sockets: vec![Socket::bind(address, &poll)?],
+            probe_sockets: BTreeMap::new(),
             poll,
             events: Events::with_capacity(4),
             buffer: vec![0; MESSAGES_PER_READ * MESSAGE_BYTES],
@@ -98,7 +104,7 @@ impl Sockets {
         let (mut datagrams, max_received_bytes) = (Vec::new(), self.received_bytes + MAX_READ_BYTES);
         let mut buffers: Vec<_> = self.buffer.chunks_mut(MESSAGE_BYTES).map(IoSliceMut::new).collect();
         let mut headers = [RecvMeta::default(); MESSAGES_PER_READ];
-        for Socket { socket, state, .. } in &self.sockets {
+        for Socket { socket, state, .. } in self.sockets.iter().chain(self.probe_sockets.values()) {
             while let Ok(message_count) = state.recv(socket.into(), &mut buffers, &mut headers) {
                 for (header, buffer) in headers.iter().zip(&buffers).take(message_count) {
                     self.received_bytes += header.len.max(1) as u64;
@@ -116,11 +122,29 @@ impl Sockets {
         datagrams
     }
 
+    /// Gives the connection of `peer` a source port of its own.
+    pub fn bind_probe_socket(&mut self, peer: PeerId, destination: SocketAddr) -> io::Result<()> {
+        if self.probe_sockets.len() >= MAX_PROBE_SOCKETS {
+            return Err(io::Error::other(format!("{MAX_PROBE_SOCKETS} probes are open")));
+        }
+        let mut address = self.select_socket(destination)?.address;
+        address.set_port(0);
+        self.probe_sockets.insert(peer, Socket::bind(address, &self.poll)?);
+        Ok(())
+    }
+
+    pub fn close_probe_socket(&mut self, peer: PeerId) {
+        self.probe_sockets.remove(&peer);
+    }
+
     /// Sends the datagrams at the start of `buffer`, and clears it. QUIC treats a failed write as packet loss.
-    pub fn send_datagrams(&mut self, transmit: &quinn_proto::Transmit, buffer: &mut Vec<u8>) {
+    pub fn send_datagrams(&mut self, peer: Option<PeerId>, transmit: &quinn_proto::Transmit, buffer: &mut Vec<u8>) {
         let quinn_proto::Transmit { destination, size, segment_size, src_ip, .. } = *transmit;
         let transmit = quinn_udp::Transmit { destination, ecn: None, contents: &buffer[..size], segment_size, src_ip };
-        let socket = self.select_socket(destination);
+        let socket = match peer.and_then(|peer| self.probe_sockets.get(&peer)) {
+            Some(socket) => Ok(socket),
+            None => self.select_socket(destination),
+        };
         match socket.and_then(|Socket { socket, state, .. }| state.try_send(socket.into(), &transmit)) {
             Ok(()) => (self.sent_bytes, self.write_count) = (self.sent_bytes + size as u64, self.write_count + 1),
             Err(error) => tracing::debug!(%destination, %error, "write failed"),

@@ -7,6 +7,7 @@ use std::{
     collections::{BTreeMap, HashMap},
     net::{Ipv4Addr, SocketAddr},
     sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
@@ -25,6 +26,8 @@ const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// The limit on the bytes in flight to one node.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
 const MAX_ENDPOINT_COUNT: usize = 8_192;
+/// Of an endpoint outside the devnet, such as the source port of one probe of a bootstrap address.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 
 struct Endpoint {
     /// `None` for a node that is not part of the devnet.
@@ -101,7 +104,11 @@ impl DatagramRelay {
             let reception = destination.socket.recv_from(&mut buffer);
             let received = match queue.first_key_value() {
                 Some((&(due_time, _), _)) => timeout_at(due_time, reception).await.ok(),
-                None => Some(reception.await),
+                None if destination.node_index.is_some() => Some(reception.await),
+                None => match timeout_at(Instant::now() + IDLE_TIMEOUT, reception).await {
+                    Ok(received) => Some(received),
+                    Err(_) => return drop(self.endpoints.write().remove(&destination.node_address)),
+                },
             };
             let now = Instant::now();
             if let Some(Ok((byte_count, address))) = received

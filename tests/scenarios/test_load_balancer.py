@@ -4,7 +4,6 @@ from contextlib import ExitStack
 from pathlib import Path
 from threading import Event, Thread
 
-import pytest
 from founded_network import Node, fetch_json, found_network, reserve_host
 
 from devnet import wait_until
@@ -46,7 +45,6 @@ def start_load_balancer(stack: ExitStack, backends: list[Node]) -> str:
     return f"{host}:{listener.getsockname()[1]}"
 
 
-@pytest.mark.xfail(reason="every dial has the same source port, so it reaches the same backend")
 def test_founders_behind_a_flow_based_load_balancer_reach_finality(tmp_path: Path) -> None:
     with ExitStack() as stack:
         nodes = found_network(stack, tmp_path, [1] * 4)
