@@ -4,7 +4,7 @@ From independent, model-run reviews and tests.
 
 **Conflicting transactions exhausted an honest peer's budget.** A node holds four candidates per slot, and charged each further one to the peer that
 relayed it. A sender can give each node other candidates. They are no longer charged. Test: `conflicting_gossip_does_not_exhaust_the_budget_of_its_peer`.
-Cost: a peer can spend a node's signature checks on them, as on [transactions under new signatures](bug-network-mock-peers.md).
+They are [dropped before their signature check](bug-network-conflicts-cost-free-signature-checks.md).
 
 **Lowering one node's MTU to 1,400 raises p99.** It repeated on six real nodes at 500/s (9.9 and 16.4 s), but only if the router's end of the link kept 1,500,
 which drops large frames silently. Every node's final height advanced as usual meanwhile, and datagrams of at most 1,200 bytes changed nothing (9.8 s), so

@@ -33,7 +33,7 @@ mod state;
 mod tables;
 mod value_capture;
 
-pub use admission::{Admission, AdmissionError, MempoolLimits, Origin, estimate_memory};
+pub use admission::{Admission, AdmissionError, MAX_SLOT_CANDIDATES, MempoolLimits, Origin, estimate_memory};
 pub use block_tree::ExecutedPayload;
 pub use dropped_ids::MAX_DROPPED_ID_COUNT;
 pub use error::{GenesisError, InclusionError, PayloadError, SnapshotError};

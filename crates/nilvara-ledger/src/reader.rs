@@ -295,6 +295,22 @@ impl LedgerReader {
         Ok(if is_pending && mempool.is_local(transaction.id()) { Admission::Duplicate } else { Admission::Admitted })
     }
 
+    /// Removes the transactions for which their slot, their sender's share or the mempool has no space in any state.
+    pub fn retain_fitting_transactions(&self, transactions: &mut Vec<Transaction>) {
+        let mut results = Vec::with_capacity(transactions.len());
+        for batch in split_batches(transactions) {
+            let mempool = self.mempool.read();
+            mempool.prefetch_batch(batch);
+            results.extend(batch.iter().map(|transaction| {
+                let next_sequence = transaction.body().sequence;
+                let state = SenderState { next_sequence, native_balance: Amount::MAX, ..SenderState::default() };
+                mempool.check_capacity(transaction, state).is_ok() || mempool.is_pending(transaction.id())
+            }));
+        }
+        let mut results = results.into_iter();
+        transactions.retain(|_| results.next() == Some(true));
+    }
+
     /// A decompression costs more than the execution of a transfer, so only the node that a client submits to checks,
     /// and only the keys of a policy and the recipients that have no account.
     fn check_new_keys(&self, transaction: &Transaction) -> Result<(), InvalidKey> {

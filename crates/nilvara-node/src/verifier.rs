@@ -13,7 +13,7 @@ use std::{
 use crossbeam_channel::Sender;
 use foldhash::HashMap;
 use nilvara_http::{MAX_CLIENT_BACKLOG_BYTES, SubmitError, compute_backlog_charge};
-use nilvara_ledger::estimate_memory;
+use nilvara_ledger::{LedgerReader, MAX_SLOT_CANDIDATES, estimate_memory};
 use nilvara_network::{Rate, TokenBucket};
 use nilvara_types::{Hash, NetworkId, Payload, PeerId, Transaction, verify_transactions};
 use parking_lot::{Condvar, Mutex};
@@ -248,6 +248,22 @@ fn release_check(context: &Context, check: Arc<PayloadCheck>) {
     }
 }
 
+/// Drops the gossip that the mempool has no space for. Honest peers cause such refusals too, so no budget limits them.
+fn drop_excess_gossip(ledger: &LedgerReader, submissions: &mut [Submission]) {
+    let mut candidate_counts = HashMap::default();
+    for Submission { transactions, submitter } in submissions {
+        let Submitter::Peer(peer) = *submitter else { continue };
+        ledger.retain_fitting_transactions(transactions);
+        // The counts are per peer, because unverified transactions must not displace those of another peer.
+        transactions.retain(|transaction| {
+            let (id, is_cancellation) = (transaction.id(), transaction.body().is_cancellation());
+            let count = candidate_counts.entry((peer, id.lane_key, id.sequence, is_cancellation)).or_insert(0);
+            *count += 1;
+            *count <= MAX_SLOT_CANDIDATES + usize::from(is_cancellation)
+        });
+    }
+}
+
 /// Marks every valid transaction. After a failed batch, only the submissions at fault are verified one by one.
 fn verify_submissions(network_id: &NetworkId, submissions: &[Submission]) {
     let batch: Vec<_> = submissions.iter().flat_map(|submission| &submission.transactions).cloned().collect();
@@ -274,7 +290,8 @@ pub fn run_verifier(context: &Context, verified_submissions: &Sender<Vec<Submiss
                 }
                 release_check(context, check);
             }
-            Batch::Submissions(submissions) => {
+            Batch::Submissions(mut submissions) => {
+                drop_excess_gossip(&context.ledger, &mut submissions);
                 let start_time = Instant::now();
                 verify_submissions(&context.network_id, &submissions);
                 context.verifier.backlog.lock().last_batch_duration = start_time.elapsed();

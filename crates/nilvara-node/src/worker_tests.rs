@@ -21,7 +21,7 @@ use crate::{
     ledger_worker::{LedgerTask, LedgerWorker},
     storage_worker::{BatchOrigin, StorageTask, StorageWorker},
     sync_worker::SyncWorker,
-    verifier::{Submission, Submitter},
+    verifier::{Submission, Submitter, run_verifier},
 };
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -430,6 +430,40 @@ async fn conflicting_gossip_does_not_exhaust_the_budget_of_its_peer() {
     node.submissions.send(vec![create_gossip(transactions), last_submission]).unwrap();
     assert!(admission.await.unwrap()[0].is_err());
     assert!(node.context.verifier.push_submission(create_gossip(Vec::new())));
+}
+
+#[tokio::test]
+async fn gossip_above_the_candidate_limit_of_its_slot_is_not_verified() {
+    let node = Node::start();
+    let (context, submissions) = (node.context.clone(), node.submissions.clone());
+    thread::spawn(move || run_verifier(&context, &submissions));
+    let (body, network_id) = (node.history.blocks[&1].payload[0].body(), node.context.network_id);
+    let mut fees = body.fee..;
+    let recipient = create_key().public_key();
+    let transfer =
+        Operation::Transfer(Transfer { recipient, asset: Asset::NATIVE, amount: 1, reference: String::new() });
+    // The first batch fills the slot, apart from the space for one cancellation.
+    for (operation, sent_count, expected_count) in
+        [(&transfer, 100, 4), (&transfer, 100, 0), (&Operation::Noop, 1, 1), (&Operation::Noop, 100, 0)]
+    {
+        let sign_candidate = |fee| {
+            let nonce = (*operation == Operation::Noop).then_some(0);
+            let body = TransactionBody { fee, nonce, operations: vec![operation.clone()], ..body.clone() };
+            body.sign(&network_id, &create_key()).unwrap()
+        };
+        let transactions = Vec::from_iter(fees.by_ref().take(sent_count).map(sign_candidate));
+        let (reply, admission) = tokio::sync::oneshot::channel();
+        for (transactions, submitter) in
+            [(transactions.clone(), Submitter::Peer(PeerId(0))), (Vec::new(), Submitter::Client(reply))]
+        {
+            assert!(node.context.verifier.push_submission(Submission { transactions, submitter }));
+        }
+        admission.await.unwrap();
+        assert_eq!(
+            transactions.iter().filter(|transaction| transaction.is_verified(&network_id)).count(),
+            expected_count
+        );
+    }
 }
 
 #[tokio::test]
