@@ -8,7 +8,7 @@ Mock peers ran the real network code, and changed their frames. One run each. Ev
 | None | 2.6 s | 4.5 s | |
 | K53: one with a signer's key claims a higher block, proves each commit early and withholds the blocks | 6.2 s | 5.1 s | Nodes were `syncing` a fifth of the time, and stalled for up to 7.5 s |
 | K54: one floods every node with report requests | 2.6 s | 5.1 s | |
-| K54: eight flood the joiner's bootstrap node, and the joiner has one peer | 2.6 s | Not within 37 s | Open, see below |
+| K54: eight flood the joiner's bootstrap node, and the joiner has one peer | 2.6 s | Not within 37 s | [Since fixed](bug-network-k54-report-request-flood.md) |
 | K66: 22 take the inbound slots and name false addresses | 2.6 s | 10.6 s | |
 | K66: two send one pending transaction under new signatures, about 35,000/s together | 2.6 s | 5.1 s | No client was refused |
 | K66: two send conflicting transactions, about 27,000/s together | 2.6 s | 5.1 s | The same |
@@ -19,9 +19,3 @@ Mock peers ran the real network code, and changed their frames. One run each. Ev
 K68: a peer at a loopback address, which is how a proxy looks, named the test's own UDP socket. It received a handshake packet of 1,200 bytes, as documented.
 
 Not tried: a rebound host name, an active intermediary, replays against a signer with a slow clock, and two blocks per key in backoff.
-
-## A flood of report requests (open)
-
-A request without weight is charged to the link that delivered it. A node relays what all its links admit, but its peers admit only one link's rate
-from it, so they drop the joiner's request with the flood. Signers have their own budgets. A fix needs a cost per request, such as a proof of work,
-which changes the wire format. It was not attempted. The expected failure is `a_request_without_weight_spreads_although_another_peer_floods_the_first_node`.

@@ -221,7 +221,7 @@ pub enum Input {
 pub struct MiningJob {
     pub parent: Hash,
     pub work: Work,
-    /// Whether the node must find one vote soon, whatever its configured hash rate, because the chain lacks its anchors.
+    /// Whether the node must find one vote soon, whatever its configured hash rate: as an anchor, or for a report request.
     pub needs_anchor: bool,
 }
 

@@ -7,7 +7,7 @@ use std::{
 };
 
 use foldhash::HashMap;
-use nilvara_types::{MAX_HEARTBEAT_NONCES, PeerId, PublicKey, ReportRequest};
+use nilvara_types::{MAX_HEARTBEAT_NONCES, Parameters, PeerId, PublicKey, ReportRequest};
 
 use crate::{Now, timing::Timing};
 
@@ -15,6 +15,14 @@ const SIGNER_REQUEST_BURST: u32 = 16;
 const PEER_REQUEST_BURST: u32 = 256;
 /// A request of a smaller signer costs proportionally more, so that splitting a key gains no requests.
 const MIN_FULL_RATE_SHARE: f64 = 1.0 / 1_000.0;
+/// The mean number of votes per second, of all miners, that earn their key a credit. Each answer enlarges all heartbeats.
+const CREDIT_RATE: f64 = 16.0;
+const MAX_CREDIT_COUNT: usize = 1_024;
+
+/// Returns the work of a vote that earns a credit.
+pub(crate) fn compute_credit_work(parameters: &Parameters, vote_work: u64) -> u64 {
+    vote_work.saturating_mul((parameters.get_vote_rate() / CREDIT_RATE).ceil() as u64)
+}
 
 /// Whom a request is charged to: its signer, or for a key without weight the peer that delivered it.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -37,6 +45,7 @@ struct OpenRequest {
     nonce: u64,
     timestamp_ms: u64,
     weight_share: f64,
+    is_credited: bool,
     /// When a heartbeat first answered it.
     answer_time: Option<Duration>,
 }
@@ -45,6 +54,8 @@ pub(crate) struct Reporter {
     timing: Timing,
     budgets: HashMap<Requester, Budget>,
     recent_requests: VecDeque<(u64, PublicKey)>,
+    /// A credit pays for the next request of a key without weight. A flood can exhaust the budgets of honest relays.
+    credited_keys: VecDeque<PublicKey>,
     /// Each key's latest request. Heartbeats repeat an answer for `Δ`, because a later one can overtake it.
     open_requests: BTreeMap<PublicKey, OpenRequest>,
     sequence: u32,
@@ -61,6 +72,7 @@ impl Reporter {
             timing,
             budgets: HashMap::default(),
             recent_requests: VecDeque::new(),
+            credited_keys: VecDeque::new(),
             open_requests: BTreeMap::new(),
             sequence: 0,
             last_time: None,
@@ -69,8 +81,29 @@ impl Reporter {
         }
     }
 
-    /// Returns the budget that remains after `request`, if that is new and within the rate limit. `weight_share` is that
-    /// of its key.
+    pub fn add_credit(&mut self, key: PublicKey) {
+        self.credited_keys.push_front(key);
+        self.credited_keys.truncate(MAX_CREDIT_COUNT);
+    }
+
+    pub fn has_credit(&self, key: &PublicKey) -> bool {
+        self.credited_keys.contains(key)
+    }
+
+    pub fn remove_credits(&mut self, key: &PublicKey) {
+        self.credited_keys.retain(|other| other != key);
+    }
+
+    /// A replay of an old request must not spend the credit.
+    fn uses_credit(&self, now: Now, request: &ReportRequest, weight_share: f64) -> bool {
+        weight_share == 0.0 && !self.is_stale(now, request) && self.has_credit(&request.key)
+    }
+
+    fn is_stale(&self, now: Now, request: &ReportRequest) -> bool {
+        Duration::from_millis(now.wall_ms.abs_diff(request.timestamp_ms)) > self.timing.max_request_age
+    }
+
+    /// Returns the budget that remains after `request`, if that is within the rate limit. `weight_share` is that of its key.
     fn charge_request(
         &self,
         now: Now,
@@ -81,9 +114,7 @@ impl Reporter {
         let Timing { max_request_interval, delay_bound, .. } = self.timing;
         let (requester, cost, capacity) = if weight_share > 0.0 {
             let cost = max_request_interval.mul_f64((MIN_FULL_RATE_SHARE / weight_share).clamp(1.0, 10.0));
-            let age = Duration::from_millis(now.wall_ms.abs_diff(request.timestamp_ms));
-            let to_requester =
-                if age > self.timing.max_request_age { Requester::StaleSigner } else { Requester::Signer };
+            let to_requester = if self.is_stale(now, request) { Requester::StaleSigner } else { Requester::Signer };
             (to_requester(request.key), cost, max_request_interval * SIGNER_REQUEST_BURST)
         } else {
             (Requester::Peer(source), delay_bound, delay_bound * PEER_REQUEST_BURST)
@@ -91,28 +122,37 @@ impl Reporter {
         let Budget { full_time, highest_timestamp_ms } = self.budgets.get(&requester).copied().unwrap_or_default();
         // A replay, which looks like a request after a clock step, is accepted only by a full bucket.
         let is_old = weight_share > 0.0 && request.timestamp_ms <= highest_timestamp_ms;
-        let is_admitted = full_time <= now.monotonic + capacity * u32::from(!is_old)
-            && !self.recent_requests.contains(&(request.nonce, request.key));
+        let is_admitted = full_time <= now.monotonic + capacity * u32::from(!is_old);
         let highest_timestamp_ms = highest_timestamp_ms.max(request.timestamp_ms);
         is_admitted
             .then_some((requester, Budget { full_time: full_time.max(now.monotonic) + cost, highest_timestamp_ms }))
     }
 
     pub fn is_useful(&self, now: Now, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
-        self.charge_request(now, source, request, weight_share).is_some()
+        (self.uses_credit(now, request, weight_share)
+            || self.charge_request(now, source, request, weight_share).is_some())
+            && !self.recent_requests.contains(&(request.nonce, request.key))
     }
 
     /// Records a verified request, and returns whether it is useful.
     pub fn record_request(&mut self, now: Now, source: PeerId, request: &ReportRequest, weight_share: f64) -> bool {
-        let Some((requester, budget)) = self.charge_request(now, source, request, weight_share) else { return false };
-        self.budgets.insert(requester, budget);
+        if !self.is_useful(now, source, request, weight_share) {
+            return false;
+        }
+        let is_credited = self.uses_credit(now, request, weight_share);
+        if is_credited {
+            self.remove_credits(&request.key);
+        } else {
+            self.budgets.extend(self.charge_request(now, source, request, weight_share));
+        }
         if self.recent_requests.len() == 2 * MAX_HEARTBEAT_NONCES {
             self.recent_requests.pop_front();
         }
         self.recent_requests.push_back((request.nonce, request.key));
         let ReportRequest { key, nonce, timestamp_ms, .. } = *request;
         if self.open_requests.get(&key).is_none_or(|open| open.timestamp_ms <= timestamp_ms) {
-            self.open_requests.insert(key, OpenRequest { nonce, timestamp_ms, weight_share, answer_time: None });
+            self.open_requests
+                .insert(key, OpenRequest { nonce, timestamp_ms, weight_share, is_credited, answer_time: None });
         }
         self.has_news = true;
         true
@@ -139,7 +179,7 @@ impl Reporter {
         self.open_requests
             .retain(|_, request| now <= *request.answer_time.get_or_insert(now) + self.timing.delay_bound);
         let mut requests = Vec::from_iter(self.open_requests.values());
-        requests.sort_by_key(|request| Reverse(request.weight_share.to_bits()));
+        requests.sort_by_key(|request| Reverse((request.weight_share.to_bits(), request.is_credited)));
         Some((self.sequence, requests.iter().take(MAX_HEARTBEAT_NONCES).map(|request| request.nonce).collect()))
     }
 }
@@ -151,10 +191,10 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn a_request_without_weight_spreads_although_another_peer_floods_the_first_node() {
         let mut reporters = [(); 2].map(|()| Reporter::new(Timing::new(&Profile::Fast.to_parameters())));
         let now = Now { monotonic: Duration::ZERO, wall_ms: 0 };
+        reporters.iter_mut().for_each(|reporter| reporter.add_credit(PublicKey([2; 32])));
         let mut relay_request = |source: u8, nonce| {
             let (key, signature) = (PublicKey([source; 32]), Signature([0; 64]));
             let request = ReportRequest { key, timestamp_ms: 0, nonce, signature };
@@ -162,6 +202,7 @@ mod tests {
             hops.all(|(reporter, peer)| reporter.record_request(now, peer, &request, 0.0))
         };
         assert!((0..1_000).any(|nonce| !relay_request(1, nonce)));
-        assert!(relay_request(2, 0), "known issue: the flood has used the first node's budget at the second");
+        assert!(relay_request(2, 0), "the flood has used the first node's budget at the second");
+        assert!(!relay_request(2, 1), "one credit has paid for two requests");
     }
 }

@@ -8,6 +8,8 @@ use nilvara_types::{Heartbeat, PublicKey, SignerTable, VACANT_KEY, is_quorum};
 use crate::{signing::Position, timing::Timing};
 
 const MAX_OPEN_NONCES: usize = 8;
+/// After this many requests, missing reports indicate that relays drop them.
+const MIN_UNANSWERED_COUNT: u32 = 3;
 
 pub(crate) struct ReportCollector {
     timing: Timing,
@@ -53,6 +55,15 @@ impl ReportCollector {
         }
         let interval = self.timing.delay_bound * 2_u32.saturating_pow(self.attempt_count / 2);
         is_needed && age >= interval.min(self.timing.max_request_interval) && (self.nonces.is_empty() || can_succeed())
+    }
+
+    /// Returns whether no quorum has answered several requests.
+    pub fn lacks_answers(&self, table: &SignerTable) -> bool {
+        self.attempt_count >= MIN_UNANSWERED_COUNT
+            && !is_quorum(
+                sum_reporting_weight(table, |key| self.reports.contains_key(key)),
+                table.compute_total_weight(),
+            )
     }
 
     /// Returns the time since the latest request.

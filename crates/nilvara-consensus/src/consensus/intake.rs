@@ -5,7 +5,7 @@ use std::mem;
 use nilvara_types::{Attestation, Certificate, ConsensusMessage, PeerId, Phase, SignatureClaim, Statement, Vote};
 
 use super::Consensus;
-use crate::{Conflict, LOCAL_PEER, Stage, inbox::Received};
+use crate::{Conflict, LOCAL_PEER, Stage, inbox::Received, reporter::compute_credit_work};
 
 impl Consensus {
     pub(super) fn process_messages(&mut self) {
@@ -87,6 +87,9 @@ impl Consensus {
             && parent.insert_vote(vote, vote.miner() == self.miner)
         {
             self.vote_bound.record_work(work, vote.miner() == self.miner);
+            if vote.meets_work(compute_credit_work(self.parameters(), work)) {
+                self.reporter.add_credit(vote.miner());
+            }
             self.broadcast_message(source, ConsensusMessage::Vote(vote));
         }
     }

@@ -382,7 +382,7 @@ impl Consensus {
             && !self.vote_expiry.is_closed(self.parameters(), parent)
             && !self.is_syncing
             && self.finality.conflict.is_none();
-        let needs_anchor = self.needs_anchor();
+        let needs_anchor = self.needs_anchor() || self.needs_request_credit();
         let job =
             is_mining.then(|| MiningJob { parent: parent.hash(), work: parent.block.header().vote_work, needs_anchor });
         if std::mem::replace(&mut self.mining_job, job) != job {

@@ -106,11 +106,20 @@ impl Consensus {
         if self.report_collector.poll_request(now, is_needed, can_succeed) {
             let nonce = self.draw_entropy().get_prefix();
             self.report_collector.record_request(now, nonce);
+            self.reporter.remove_credits(&self.key);
             let (key, timestamp_ms) = (self.key, self.now.wall_ms);
             let mut request = ReportRequest { key, timestamp_ms, nonce, signature: Signature([0; 64]) };
             request.signature = self.keyring.sign(&request.compute_signing_hash(&self.pool.checkpoint().network_id));
             self.broadcast_message(LOCAL_PEER, ConsensusMessage::ReportRequest(request));
         }
+    }
+
+    /// Returns whether the node must mine a vote that pays for its next request.
+    pub(super) fn needs_request_credit(&self) -> bool {
+        !self.signing.is_resumed()
+            && self.get_weight_share(&self.key) == 0.0
+            && self.report_collector.lacks_answers(self.table())
+            && !self.reporter.has_credit(&self.miner)
     }
 
     pub(super) fn sum_reported_weight(&self) -> u128 {

@@ -8,6 +8,7 @@ mod lagging;
 mod proof_bound;
 mod proposals;
 mod repair;
+mod request_flood;
 mod restarts;
 mod signer_bound;
 mod stolen_keys;
