@@ -36,9 +36,9 @@ struct Sample {
     is_trusted: bool,
     is_signing: bool,
     is_lagging: bool,
-    /// When a heartbeat last said that the signer lags.
+    /// When a heartbeat last said that the signer lags, other than just after `return_time`.
     lag_time: Option<Duration>,
-    /// When the signer last ended an absence before which it did not lag.
+    /// When the signer last ended an absence before which it did not lag. All are absent until their first heartbeat.
     return_time: Option<Duration>,
 }
 
@@ -119,10 +119,11 @@ impl DelayMonitor {
         let delay = Duration::from_millis(delay_ms as u64);
         let full_time = self.samples.get(&heartbeat.key).map_or(Duration::ZERO, |sample| sample.full_time);
         let interval = self.timing.min_heartbeat_interval;
-        let return_time = self.samples.get(&heartbeat.key).and_then(|sample| {
+        let return_time = self.samples.get(&heartbeat.key).map_or(Some(now.monotonic), |sample| {
             let is_absent = self.find_present_sample(now.monotonic, &heartbeat.key).is_none();
             (is_absent && !self.has_lagged(sample.arrival_time, sample)).then_some(now.monotonic).or(sample.return_time)
         });
+        let is_catching_up = return_time.is_some_and(|time| self.is_recent(now.monotonic, time));
         Sample {
             arrival_time: now.monotonic,
             full_time: full_time.clamp(now.monotonic, now.monotonic + interval * HEARTBEAT_BURST) + interval,
@@ -139,7 +140,9 @@ impl DelayMonitor {
             is_trusted,
             is_signing,
             is_lagging,
-            lag_time: is_lagging.then_some(now.monotonic).or(previous.and_then(|sample| sample.lag_time)),
+            lag_time: (is_lagging && !is_catching_up)
+                .then_some(now.monotonic)
+                .or(previous.and_then(|sample| sample.lag_time)),
             return_time,
         }
     }
@@ -192,6 +195,10 @@ impl DelayMonitor {
         self.is_lagging(now, key) && is_quorum(self.weights.signing - self.weights.lagging, self.weights.total)
     }
 
+    fn is_recent(&self, now: Duration, time: Duration) -> bool {
+        now < time + 2 * self.timing.heartbeat_interval
+    }
+
     fn has_lagged(&self, now: Duration, sample: &Sample) -> bool {
         sample.lag_time.is_some_and(|time| now < time + self.timing.backoff_timeout)
     }
@@ -205,7 +212,7 @@ impl DelayMonitor {
         let mut weights = Weights { total: table.compute_total_weight(), ..Weights::default() };
         for (sample, weight) in self.list_present_samples(now, table) {
             weights.present += weight;
-            let is_recent = |time| now < time + 2 * self.timing.heartbeat_interval;
+            let is_recent = |time| self.is_recent(now, time);
             weights.restarted += weight * u128::from(sample.restart_time.is_some_and(is_recent));
             weights.returned += weight * u128::from(sample.return_time.is_some_and(is_recent));
             weights.present_lagging += weight * u128::from(self.has_lagged(now, &sample));

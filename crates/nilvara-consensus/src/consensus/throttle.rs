@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use nilvara_types::is_quorum;
+use nilvara_types::{Parameters, is_quorum};
 
 use super::Consensus;
 use crate::{Effect, PayloadContent};
@@ -34,21 +34,36 @@ impl Throttle {
         }
         content
     }
+
+    fn advance_height(&mut self, height: u64, has_lagging_signers: bool, parameters: &Parameters) {
+        let interval_seconds = (parameters.block_interval_ms / 1_000) as i32;
+        let growth = if self.is_slow {
+            1.0
+        } else if has_lagging_signers {
+            GROWTH_FACTOR.powi(interval_seconds).clamp(GROWTH_FACTOR, RECOVERY_FACTOR)
+        } else {
+            RECOVERY_FACTOR
+        };
+        let count = self.max_transaction_count.map(|count| count * growth);
+        let max_transaction_count =
+            count.filter(|count| count * TRANSACTION_BYTES < parameters.max_payload_bytes as f64);
+        *self = Self { height, max_transaction_count, ..Self::default() };
+    }
 }
 
 impl Consensus {
     pub(super) fn throttle_transactions(&mut self) {
         let (now, tip, delay_bound) = (self.now.monotonic, self.tree.tip(), self.timing.delay_bound);
-        let (height, max_bytes) = (tip.height() + 1, self.parameters().max_payload_bytes as f64);
-        let interval_seconds = (self.parameters().block_interval_ms / 1_000) as i32;
+        let height = tip.height() + 1;
         let (weights, throttle) = (self.monitor.weights(), &mut self.throttle);
-        let has_lagging_signers = weights.present_lagging > 0 && is_quorum(weights.present, weights.total);
+        let has_lagging_signers = weights.present_lagging > 0;
         let needs_them = has_lagging_signers && !is_quorum(weights.present - weights.present_lagging, weights.total);
         // A longer path, or an overload of most links, would keep every height slow at any limit.
         let is_majority = |weight| 2 * weight > weights.total;
         let measure_median_delay = || self.monitor.measure_delay(now, &self.pool.checkpoint().table, is_majority);
-        // A wait during the absence of a prompt signer does not measure the quorum that includes it again.
-        if weights.returned > 0
+        // A wait during the absence of a quorum, or of a prompt signer, does not measure the links.
+        if !is_quorum(weights.present, weights.total)
+            || weights.returned > 0
             || is_majority(weights.present_lagging)
             || has_lagging_signers && measure_median_delay().is_none_or(|delay| delay > delay_bound / 3)
         {
@@ -56,16 +71,7 @@ impl Consensus {
             return;
         }
         if throttle.height != height {
-            let growth = if throttle.is_slow {
-                1.0
-            } else if has_lagging_signers {
-                GROWTH_FACTOR.powi(interval_seconds).clamp(GROWTH_FACTOR, RECOVERY_FACTOR)
-            } else {
-                RECOVERY_FACTOR
-            };
-            let count = throttle.max_transaction_count.map(|count| count * growth);
-            let max_transaction_count = count.filter(|count| count * TRANSACTION_BYTES < max_bytes);
-            *throttle = Throttle { height, max_transaction_count, ..Throttle::default() };
+            throttle.advance_height(height, has_lagging_signers, &self.genesis.parameters);
         }
         let blocks = self.tree.list_blocks(height..=height).filter(|block| block.is_validated());
         if let Some(count) = blocks.map(|block| block.block.header().payload.transaction_count).max() {
@@ -83,6 +89,22 @@ impl Consensus {
             .is_some_and(|count| throttle.is_slow || has_lagging_signers && tip_count >= 0.75 * count)
         {
             self.effects.push(Effect::ThrottleTransactions(2 * self.timing.poll_interval));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nilvara_types::Profile;
+
+    use super::*;
+
+    #[test]
+    fn the_limit_grows_by_a_tenth_per_second_of_the_block_interval_and_at_most_fourfold() {
+        for (block_interval_ms, expected) in [(250, 1_100.0), (3_000, 1_331.0), (15_000, 4_000.0)] {
+            let mut throttle = Throttle { max_transaction_count: Some(1_000.0), ..Throttle::default() };
+            throttle.advance_height(1, true, &Parameters { block_interval_ms, ..Profile::Fast.to_parameters() });
+            assert_eq!(throttle.max_transaction_count.map(f64::round), Some(expected));
         }
     }
 }

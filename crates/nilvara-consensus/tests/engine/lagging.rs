@@ -67,3 +67,16 @@ fn origins_are_not_limited_if_most_signers_lag_or_are_distant() {
         assert!(!cluster.nodes[6].has_throttled, "{lagging_count} nodes lag, with a delay of {step_count} steps");
     }
 }
+
+#[test]
+fn a_partition_ends_the_payload_limit_although_only_lagging_signers_were_absent() {
+    let mut cluster = run_with_slow_payloads(3, 3, 0);
+    assert!(cluster.min_payload_limit < 160_000);
+    cluster.nodes[..3].iter_mut().for_each(|node| node.side = 1);
+    cluster.run_seconds(12.0);
+    cluster.nodes[..3].iter_mut().for_each(|node| node.side = 0);
+    cluster.connect_nodes();
+    cluster.min_payload_limit = u64::MAX;
+    cluster.run_seconds(10.0);
+    assert!((160_000..u64::MAX).contains(&cluster.min_payload_limit), "{}", cluster.min_payload_limit);
+}

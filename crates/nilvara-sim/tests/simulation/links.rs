@@ -86,9 +86,8 @@ fn payload_limit_ends_when_prompt_signers_return() {
 }
 
 #[test]
-#[should_panic(expected = "known issue")]
 fn restarted_signers_do_not_limit_their_own_payloads_for_a_slow_node() {
     let report = run_links(105, &["5s bandwidth 1Mbit 4", "20s crash 2,3", "60s restart 2,3"]);
     // Without any payload limit, 66,595 transfers are final.
-    assert!(report.final_transfer_count > 60_000, "known issue: {report:?}");
+    assert!(report.final_transfer_count > 60_000, "{report:?}");
 }
