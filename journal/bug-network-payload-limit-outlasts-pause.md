@@ -1,4 +1,4 @@
-# A pause of other signers started the payload limit (fixed for pauses, reduced for restarts)
+# A pause of other signers started the payload limit
 
 Found by an independent, model-run test of real nodes at 4,000 transfers/s. It was a regression of the
 [limit for slow quorums](bug-network-k37-slow-quorum-stalls.md). One of five signers had 4 Mbit/s, and others were paused.
@@ -17,16 +17,19 @@ of a longer block interval, up to fourfold per height.
 
 The real results after the fix are single runs of a build of opt-level 1 on a busy machine.
 
-**Test.** `payload_limit_ends_when_prompt_signers_return`. The growth on longer block intervals has no test of its own.
+**Test.** `payload_limit_ends_when_prompt_signers_return` and `the_limit_grows_by_a_tenth_per_second_of_the_block_interval_and_at_most_fourfold`.
 
 **Cost.** A signer that keeps leaving and returning can suppress the limit, so that a slow quorum stalls as it does without one. Not measured.
 
-## Still open
+## Restarts and partitions
 
-A restarted signer has seen no absence, so it can start a limit of its own while it catches up. Later slow heights renew that limit while any signer lags.
-In four simulated runs of 105 s, 0, 0, 9 and 26% fewer transfers were final than without any limit. No fix was attempted, for lack of time.
-`restarted_signers_do_not_limit_their_own_payloads_for_a_slow_node` is expected to fail.
+| Cause | Fix | Test |
+|---|---|---|
+| A restarted signer had seen no absence | A signer's first heartbeat counts as a return | `restarted_signers_do_not_limit_their_own_payloads_for_a_slow_node` |
+| A signer that lagged while it caught up counted as slow for 20 s | Lag within `4Δ` of a return does not count | The same |
+| A limit from the first seconds of a partition outlasted it if the other side had lagged, by 33 s in one of 20 simulated runs | The limit ends while no quorum is present | `a_partition_ends_the_payload_limit_although_only_lagging_signers_were_absent` |
 
-With 25 Mbit/s on all links, a 25% `combined` attacker and a 40 s partition, p99 stayed under 10 s after 75, 10 and 40 s in three real runs. It took 20 to 70 s
-before this fix, and 5 to 35 s before the limit existed. In the slowest run the backlog was normal after 40 s, and a later 5 s interval had no outcome.
-Whether the limit contributes was not determined.
+In the worst of ten simulated restarts, 49,000 transfers were final before, 56,000 with the first fix and 64,000 with all, against 66,000 without any limit.
+Twelve simulated runs with a slow quorum kept their stalls and throughput.
+
+**Failed attempt.** Fourfold growth after a certificate without lagging signers gave 51,000, and lengthened six of those twelve stalls, one from 18 to 106 s.

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use nilvara_sim::{DelayMode, NetworkModel, Report, SimulationOptions, run_simulation};
+use nilvara_sim::{
+    AttackerOptions, DelayMode, NetworkModel, Report, SimulationOptions, attack::AttackKind, run_simulation,
+};
 use nilvara_types::Profile;
 
 fn run_links(seconds: u64, faults: &[&str]) -> Report {
@@ -90,4 +92,25 @@ fn restarted_signers_do_not_limit_their_own_payloads_for_a_slow_node() {
     let report = run_links(105, &["5s bandwidth 1Mbit 4", "20s crash 2,3", "60s restart 2,3"]);
     // Without any payload limit, 66,595 transfers are final.
     assert!(report.final_transfer_count > 60_000, "{report:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn the_backlog_of_a_partition_drains_within_45_seconds_beside_an_attacker_on_slow_links() {
+    for seed in 6..14 {
+        let options = SimulationOptions {
+            network: NetworkModel::Links,
+            delay_mode: DelayMode::Ordinary,
+            tick: NetworkModel::Links.get_default_tick(),
+            bandwidth: 25,
+            attacker: Some(AttackerOptions::new(AttackKind::Combined, 0.25)),
+            attacker_key_count: 16,
+            max_duration: Duration::from_secs(105),
+            faults: ["10s partition 0-2 3-5", "50s heal"].map(|fault| fault.parse().unwrap()).into(),
+            ..SimulationOptions::new(Profile::Fast, 7, u64::MAX, seed)
+        };
+        // More pending transfers include one that was submitted at most 45 s after the heal, and has waited over 10 s.
+        let report = run_simulation(&options).unwrap();
+        assert!(report.pending_transfer_count <= 40_000, "known issue: seed {seed}: {report:?}");
+    }
 }
