@@ -8,10 +8,10 @@ emulated regions, and builds of opt-level 1 on a 32-core machine with a load ave
 
 | Version | Simulated: final transfers | Until all nodes finalize again | Real: seconds until p99 stays under 10 s |
 |---|---|---|---|
-| `4a90aa5` | 502,600 | 7.2 s | 0, 10, 30, 30, 25, 5 |
+| `4a90aa5` | 502,600 | 7.2 s | 0, 10, 30, 30, 25, 5, 15 |
 | `af1f9fb` | 502,800 | 8.8 s | 45, 55, 5, 0 |
 | `af1f9fb` without the limit | 501,300 | 9.1 s | 20, 10, 10, 0 |
-| With a limit that [ends in a partition](bug-network-payload-limit-outlasts-pause.md#restarts-and-partitions) | 501,600 | 8.9 s | 25, 45, 30, 65, 15, 10, 20 |
+| With a limit that [ends in a partition](bug-network-payload-limit-outlasts-pause.md#restarts-and-partitions) | 501,600 | 8.9 s | 25, 45, 30, 65, 15, 10, 20, 20 |
 
 The limit does not explain the slow runs. By a log at each new height, no node had one in the run of 45 s, or later than 6 s after the heal in that of 55 s.
 It stays: in twelve simulated runs with a slow quorum, the median of the longest stalls is 47 s with it and 107 s without.
