@@ -138,7 +138,7 @@ impl PaymentRun {
             if !run.file.ignores_cancellations {
                 run.mark_cancelled_rows(&cancellation_times);
                 run.read_recorded_slots().await?;
-                run.mark_recorded_cancellations(predecessors);
+                run.mark_recorded_cancellations(predecessors)?;
             }
             run.file.check_last_asset(run.client.genesis())?;
             run.check_balances(&account)?;
@@ -346,27 +346,44 @@ impl PaymentRun {
     }
 
     /// Marks the unpaid rows that an earlier run has signed for a cancelled slot, on this network or a predecessor.
-    fn mark_recorded_cancellations(&mut self, predecessors: &Predecessors) {
-        let Some(journal) = self.open_journal() else { return };
-        let transactions = predecessors.histories.iter().flat_map(|history| &history.transactions);
-        let noops = transactions.filter(|transaction| transaction.transfers.is_empty());
-        let predecessor_slots: HashSet<_> = noops.map(|noop| (noop.id.lane_key, noop.id.sequence)).collect();
-        let (sender, mut hashes) = (self.key.address(), HashSet::default());
-        for (_, record) in journal.list_records() {
-            let is_cancelled = |row: &&SignedRow| {
-                if record.network_id == *self.client.network_id() {
-                    self.cancelled_slots.contains(&(row.lane, row.sequence))
-                } else {
-                    predecessor_slots.contains(&(LaneKey::new(&sender, row.lane), row.sequence))
+    fn mark_recorded_cancellations(&mut self, predecessors: &Predecessors) -> Result<()> {
+        let Some(journal) = self.open_journal() else { return Ok(()) };
+        let (sender, mut hashes, mut ambiguous_hashes) = (self.key.address(), HashSet::default(), HashSet::default());
+        for (_, RoundRecord { network_id, rows }) in journal.list_records() {
+            if network_id == *self.client.network_id() {
+                let cancelled_rows = rows.iter().filter(|row| self.cancelled_slots.contains(&(row.lane, row.sequence)));
+                hashes.extend(cancelled_rows.map(|row| row.hash));
+                continue;
+            }
+            // Sequence numbers start again on each network.
+            let histories = predecessors.list_histories(network_id);
+            let slot_sets: Vec<_> = histories.iter().map(|history| history.list_cancelled_slots()).collect();
+            for row in rows {
+                let slot = (LaneKey::new(&sender, row.lane), row.sequence);
+                let match_count = slot_sets.iter().filter(|slots| slots.contains(&slot)).count();
+                if match_count > 0 {
+                    let target = if match_count == slot_sets.len() { &mut hashes } else { &mut ambiguous_hashes };
+                    target.insert(row.hash);
                 }
-            };
-            hashes.extend(record.rows.iter().filter(is_cancelled).map(|row| row.hash));
-        }
-        for Payment { transfer, result, .. } in &mut self.file.payments {
-            if result.status == PaymentStatus::Unpaid && !hashes.is_empty() && hashes.contains(&hash_row(transfer)) {
-                result.status = PaymentStatus::Cancelled;
             }
         }
+        if hashes.is_empty() && ambiguous_hashes.is_empty() {
+            return Ok(());
+        }
+        for row in self.file.payments.iter_mut().filter(|row| row.result.status == PaymentStatus::Unpaid) {
+            let hash = hash_row(&row.transfer);
+            if hashes.contains(&hash) {
+                row.result.status = PaymentStatus::Cancelled;
+            } else {
+                ensure!(
+                    !ambiguous_hashes.contains(&hash),
+                    "row {} may be cancelled in a predecessor history of version 1, which does not name its network; \
+                     export the histories again, or pay it with --ignore-cancellations",
+                    row.row_number
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Removes the recorded rows whose slots are final and not cancelled. Only the complete history shows that.

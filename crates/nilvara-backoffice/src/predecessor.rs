@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use nilvara_client::{Client, NodeClient};
 use nilvara_types::{
-    BlockHeader, Domain, ExecutedBlock, Genesis, Hash, NetworkId, Operation, PublicKey, TransactionId, encode,
+    BlockHeader, Domain, ExecutedBlock, Genesis, Hash, LaneKey, NetworkId, Operation, PublicKey, TransactionId, encode,
 };
 
 use crate::{
@@ -68,6 +68,8 @@ pub struct PredecessorHistory {
     pub(crate) cancellations: Vec<(u16, u64)>,
     /// The transactions whose last reference may be truncated. Empty in a file of version 1.
     pub(crate) unterminated_ids: BTreeSet<TransactionId>,
+    /// `None` in a file of version 1.
+    network_id: Option<NetworkId>,
 }
 
 impl ChecksummedFile for PredecessorHistory {
@@ -87,6 +89,7 @@ impl ChecksummedFile for PredecessorHistory {
             nonces: None,
             cancellations: Vec::new(),
             unterminated_ids: BTreeSet::new(),
+            network_id: None,
         })
     }
 }
@@ -105,6 +108,8 @@ impl PredecessorHistory {
             "the node's final height is {}, expected at least {final_height}",
             account.height
         );
+        let next_height = adopted.last_header.height.saturating_add(1);
+        ensure!(from_height <= next_height, "from_height is {from_height}, expected at most {next_height}");
 
         let (mut entries, mut cancellations, mut unterminated_ids) = (Vec::new(), Vec::new(), BTreeSet::new());
         let ranges = account.lanes.iter().map(|view| (view.lane, 0..view.next_sequence)).collect();
@@ -146,7 +151,13 @@ impl PredecessorHistory {
             nonces: Some(nonces),
             cancellations,
             unterminated_ids,
+            network_id: Some(adopted.network_id),
         })
+    }
+
+    pub(crate) fn list_cancelled_slots(&self) -> BTreeSet<(LaneKey, u64)> {
+        let noops = self.transactions.iter().filter(|transaction| transaction.transfers.is_empty());
+        noops.map(|noop| (noop.id.lane_key, noop.id.sequence)).collect()
     }
 
     pub fn count_transfers(&self) -> usize {
@@ -164,6 +175,12 @@ pub struct Predecessors {
 }
 
 impl Predecessors {
+    /// Returns the histories that can be those of `network_id`. Only files of version 1 can yield more than one.
+    pub(crate) fn list_histories(&self, network_id: NetworkId) -> Vec<&PredecessorHistory> {
+        let known_id = Some(network_id).filter(|&id| self.histories.iter().any(|other| other.network_id == Some(id)));
+        self.histories.iter().filter(|history| history.network_id == known_id).collect()
+    }
+
     /// Checks that the histories are those of `sender` on each predecessor of `genesis`.
     pub(crate) fn check_coverage(&self, genesis: &Genesis, sender: &PublicKey) -> Result<()> {
         let mut unused: Vec<_> = self.histories.iter().collect();
@@ -199,5 +216,20 @@ mod tests {
         let encoding = encode(&(&content, Hash::compute(Domain::FileChecksum, &content)));
         let history = PredecessorHistory::decode_file(&[b"nilvara predecessor history 1\n", &encoding[..]].concat());
         assert!(history.is_ok_and(|history| history.transactions[0].id == id && history.nonces.is_none()));
+    }
+
+    #[test]
+    fn history_of_version_1_applies_only_to_a_network_without_a_history() {
+        let content = (derive_address(0), Hash::default(), None::<Hash>, Vec::<SettledTransaction>::new());
+        let encoding = encode(&(&content, Hash::compute(Domain::FileChecksum, &content)));
+        let bytes = [b"nilvara predecessor history 1\n", &encoding[..]].concat();
+        let [first, second] = [(); 2].map(|()| PredecessorHistory::decode_file(&bytes).unwrap());
+        let [known_id, other_id] = [1, 2].map(|byte| borsh::from_slice::<NetworkId>(&[byte; 32]).unwrap());
+        let histories = vec![first, PredecessorHistory { network_id: Some(known_id), ..second }];
+        let predecessors = Predecessors { histories, allows_missing_history: false };
+        for (network_id, expected) in [(known_id, Some(known_id)), (other_id, None)] {
+            let histories = predecessors.list_histories(network_id);
+            assert_eq!(Vec::from_iter(histories.iter().map(|history| history.network_id)), [expected]);
+        }
     }
 }

@@ -58,10 +58,19 @@ pub enum Error {
     )]
     AlreadyPaid(Box<TransactionStatus>),
     #[error(
-        "this network has replaced another, on which the payment may have been made; check that, and set from_height \
-         to 1 to ignore the replaced network, or discard a transaction that was stored for it"
+        "this network has replaced another, on which the payment may have been made; look it up there. To pay it on \
+         this network, set from_height to 1 if it has an idempotency key, and otherwise delete its stored transaction"
     )]
     ReplacedNetwork,
+    /// A repetition would not find a payment that settles below `from_height`.
+    #[error("nothing was sent, because from_height is {from_height}, expected at most {next_height}")]
+    FutureFromHeight { from_height: u64, next_height: u64 },
+    #[error(
+        "no node stores the block that decided transaction {id}. Retry with a node that does, or look the payment up in \
+         your statements and then delete {} so that an identical call is a new payment",
+        path.display()
+    )]
+    PrunedOutcome { id: TransactionId, path: PathBuf },
     #[error(
         "the timeout has passed while another transaction was pending in lane {0}, or no node had its current state"
     )]

@@ -1,8 +1,8 @@
 //! One payment, from its first signature to its outcome, across repeated calls. See `journal/idempotency-keys.md`.
 
-use std::{io, time::Duration};
+use std::{io, path::PathBuf, time::Duration};
 
-use nilvara_api::{Reason, Status, TransactionStatus};
+use nilvara_api::{ErrorCode, LaneQuery, Reason, Status, TransactionStatus};
 use nilvara_types::{Link, Transaction, Transfer};
 use tokio::time::{Instant, timeout};
 
@@ -93,6 +93,30 @@ impl Wallet {
         self.create_payment(transfer, None, Some(entry), None)
     }
 
+    /// Returns the state file for which `transfer` fails with [`Error::ReplacedNetwork`]. Delete it once you have its
+    /// outcome from the replaced network. An identical call is then a new payment.
+    pub fn find_predecessor_file(&self, transfer: &Transfer, is_retry: bool) -> Result<Option<PathBuf>, Error> {
+        if self.client.genesis().find_predecessor_hash().is_none() {
+            return Ok(None);
+        }
+        self.journal.find_foreign_entry(self.client.network_id(), &self.address(), transfer, is_retry)
+    }
+
+    /// Returns whether every node lacks the block that has consumed the slot of `transaction`, and is not fetching it.
+    async fn is_outcome_pruned(&self, transaction: &Transaction) -> bool {
+        let (body, client) = (transaction.body(), &self.client);
+        let before_sequence = body.sequence.saturating_add(1);
+        let query = LaneQuery { from_sequence: body.sequence, before_sequence, from_height: 1 };
+        let read_slot =
+            |index| async move { client.get_node(index).await?.get_lane_history(&body.sender, body.lane, query).await };
+        for index in 0..client.count_nodes() {
+            if !read_slot(index).await.is_err_and(|error| error.get_code() == Some(ErrorCode::HistoryUnavailable)) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// Returns whether the final state shows that `transaction` never moves funds.
     async fn is_refusal_permanent(&self, transaction: &Transaction) -> Result<bool, Error> {
         let body = transaction.body();
@@ -109,12 +133,13 @@ impl Wallet {
         mut transaction: Option<Transaction>,
     ) -> Result<Payment<'_>, Error> {
         transfer.recipient.check_validity()?;
-        if self.from_height.is_none() && self.client.genesis().find_predecessor_hash().is_some() {
-            let (sender, key) = (self.address(), PaymentKey::new(transfer.recipient, &transfer.reference));
-            let is_retry = entry.as_ref().is_some_and(|entry| entry.is_retry);
-            if cursor.is_some() || self.journal.has_foreign_entry(self.client.network_id(), &sender, &key, is_retry) {
-                return Err(Error::ReplacedNetwork);
-            }
+        if cursor.is_some() && self.from_height.is_none() && self.client.genesis().find_predecessor_hash().is_some() {
+            return Err(Error::ReplacedNetwork);
+        }
+        if let Some(entry) = &entry
+            && self.find_predecessor_file(&transfer, entry.is_retry)?.is_some()
+        {
+            return Err(Error::ReplacedNetwork);
         }
         // Resuming would sign the stored transaction again, for this network.
         if transaction.as_ref().is_some_and(|stored| self.client.may_be_of_predecessor(stored)) {
@@ -195,7 +220,19 @@ impl Payment<'_> {
                 _ if self.is_ambiguous => client.get_account(&sender).await?.height,
                 _ => 0,
             };
-            let status = self.run_attempts(options, before_sending, report_progress).await?;
+            let wallet = self.wallet;
+            let resumed = self.transaction.clone().zip(self.entry.as_ref().map(|entry| entry.path.clone()));
+            let detect_pruning = async {
+                let (transaction, path) = resumed?;
+                wallet
+                    .is_outcome_pruned(&transaction)
+                    .await
+                    .then(|| Error::PrunedOutcome { id: *transaction.id(), path })
+            };
+            let status = tokio::select! {
+                result = self.run_attempts(options, before_sending, report_progress) => result?,
+                Some(error) = detect_pruning => return Err(Error::UnresolvedPayment(error.into())),
+            };
             if status.status == Status::Final && status.position.is_some_and(|position| position.height <= start_height)
             {
                 return Err(Error::AlreadyPaid(status.into()));

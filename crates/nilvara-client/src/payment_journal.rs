@@ -85,7 +85,7 @@ impl Default for PaymentJournal {
 /// The locked file of one running payment.
 pub struct JournalEntry {
     pub(crate) journal: PaymentJournal,
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     file: LockedFile,
     /// What an earlier call or this one has saved.
     pub(crate) transaction: Option<Transaction>,
@@ -158,20 +158,47 @@ impl PaymentJournal {
         self.list_unresolved_paths(sender, key).iter().any(is_abandoned)
     }
 
-    /// Returns whether a payment of `sender` with `key` is running or was abandoned on another network.
-    /// A permanent entry counts only if `is_retry`.
-    pub(crate) fn has_foreign_entry(
+    /// Returns the file of a payment that equals `transfer`, and is running or was abandoned on another network.
+    /// A permanent entry or the record of a killed process counts only if `is_retry`.
+    pub(crate) fn find_foreign_entry(
         &self,
         network_id: &NetworkId,
         sender: &PublicKey,
-        key: &PaymentKey,
+        transfer: &Transfer,
         is_retry: bool,
-    ) -> bool {
-        let _directory_lock = self.lock_directory();
-        let own_prefix = format!("{}-{:.16}-", format_prefix(sender, key), network_id.to_string());
-        self.list_unresolved_paths(sender, key).iter().any(|path| {
-            !path.to_string_lossy().contains(&own_prefix) && (is_retry || !is_permanent(path).unwrap_or(false))
-        })
+    ) -> Result<Option<PathBuf>, Error> {
+        let key_prefix = format_prefix(sender, &PaymentKey::new(transfer.recipient, &transfer.reference));
+        // An earlier release derived the prefix of a non-ASCII reference from its runtime's Unicode version.
+        let prefix = if transfer.reference.is_ascii() { &key_prefix } else { "" };
+        let own_infix = format!("-{:.16}-", network_id.to_string());
+        let is_foreign = |path: &Path| !get_file_name(path).contains(&own_infix);
+        let is_identical = |saved: &Transaction| is_attempt_of(saved, sender, transfer);
+        let find_path = || {
+            let _directory_lock = self.lock_directory()?;
+            for path in self.list_paths(prefix, &[".json"])? {
+                if !is_foreign(&path) || (!is_retry && is_permanent(&path)?) {
+                    continue;
+                }
+                let may_sign = get_file_name(&path).starts_with(&key_prefix)
+                    && may_have_amount(&path, transfer.amount)
+                    && try_lock_file(&path)?.is_none();
+                let saved = read_transaction(&mut File::open(&path)?)?;
+                if saved.as_ref().map_or(may_sign, is_identical) && !is_resolved(&path, saved.as_ref())? {
+                    return Ok(Some(path));
+                }
+            }
+            let mut record_path = None;
+            if is_retry {
+                visit_abandoned_records(&self.directory, prefix, |path, mut file| {
+                    if is_foreign(path) && read_transaction(&mut file)?.as_ref().is_some_and(is_identical) {
+                        record_path = Some(path.to_owned());
+                    }
+                    Ok(())
+                })?;
+            }
+            Ok(record_path)
+        };
+        find_path().map_err(|cause| self.convert_error(cause))
     }
 
     /// Returns the saved transaction with `digest`, if it was signed for `network_id`. Skips unreadable entries.
@@ -316,9 +343,7 @@ impl PaymentJournal {
         let infix = format!("-{:.16}-{asset}-", network_id.to_string());
         let prefix = format!("{key_prefix}{infix}");
         let is_identical = |saved: &Transaction| {
-            saved.body().sender == *sender
-                && get_sole_transfer(saved).is_some_and(|other| is_same_payment(other, transfer))
-                && verify_transactions(network_id, std::slice::from_ref(saved))
+            is_attempt_of(saved, sender, transfer) && verify_transactions(network_id, std::slice::from_ref(saved))
         };
         let mut claim_entry = || {
             let _directory_lock = self.lock_directory()?;
@@ -393,7 +418,7 @@ impl PaymentJournal {
                         }
                         None => {
                             let mut returned = None;
-                            visit_abandoned_records(&self.directory, &prefix, |mut file| {
+                            visit_abandoned_records(&self.directory, &prefix, |_, mut file| {
                                 returned = returned.take().or(read_transaction(&mut file)?.filter(is_identical));
                                 Ok(())
                             })?;
@@ -559,6 +584,10 @@ impl PaymentJournal {
     fn convert_error(&self, cause: io::Error) -> Error {
         Error::Journal { directory: self.directory.clone(), cause }
     }
+}
+
+fn is_attempt_of(saved: &Transaction, sender: &PublicKey, transfer: &Transfer) -> bool {
+    saved.body().sender == *sender && get_sole_transfer(saved).is_some_and(|other| is_same_payment(other, transfer))
 }
 
 fn format_second_call_id(transaction: &Transaction) -> String {

@@ -54,7 +54,7 @@ pub(crate) fn release_record() {
 pub(crate) fn visit_abandoned_records(
     journal_directory: &Path,
     prefix: &str,
-    mut visit_file: impl FnMut(File) -> io::Result<()>,
+    mut visit_file: impl FnMut(&Path, File) -> io::Result<()>,
 ) -> io::Result<()> {
     let directory = journal_directory.with_file_name(DIRECTORY_NAME);
     let prefix = format!("{RECORD_PREFIX}{prefix}");
@@ -69,7 +69,7 @@ pub(crate) fn visit_abandoned_records(
         };
         match file.try_lock() {
             // The owner removes a record before it releases the lock.
-            Ok(()) if path.try_exists()? => file.unlock().and_then(|()| visit_file(file))?,
+            Ok(()) if path.try_exists()? => file.unlock().and_then(|()| visit_file(&path, file))?,
             Err(TryLockError::Error(error)) => return Err(error),
             _ => {}
         }

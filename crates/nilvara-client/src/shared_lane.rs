@@ -105,6 +105,10 @@ impl LaneCursor {
             return Ok(None);
         }
         self.min_height = head.final_height;
+        let (from_height, next_height) = (wallet.from_height.unwrap_or(1), head.final_height.saturating_add(1));
+        if self.has_key() && from_height > next_height {
+            return Err(Error::UnresolvedPayment(Error::FutureFromHeight { from_height, next_height }.into()));
+        }
         let pending: Vec<_> = head.pending_transactions.iter().map(|encoded| &encoded.0).collect();
         let own = pending.iter().find(|transaction| transaction.body().nonce == Some(self.nonce));
         let find_row = async |read_height, to_height| {

@@ -92,7 +92,7 @@ impl Wallet {
     }
 
     /// Ignores the history below `from_height`, as a pruned node requires, and that of any replaced network. An
-    /// idempotency key from there pays again.
+    /// idempotency key from there pays again. At most the final height plus 1. Has no effect on the journal.
     pub fn with_from_height(self, from_height: u64) -> Self {
         Self { from_height: Some(from_height), lane_indexes: Mutex::default(), ..self }
     }

@@ -123,7 +123,7 @@ def test_plain_call_skips_permanent_entries(devnet: Devnet, tmp_path: Path, monk
     path, terms = calls[0].entry.path, PaymentTerms.from_transfer(transfer, wallet._genesis)
     path.rename(path.with_name(path.name.replace(wallet._genesis.network_id[:8].hex(), "0" * 16)))
     for is_retry in (False, True):
-        assert wallet._journal.has_foreign_entry(wallet._key.account_key, terms, is_retry) == is_retry
+        assert bool(wallet._journal.find_foreign_entry(wallet._key.account_key, terms, "", is_retry)) == is_retry
 
 
 def test_retry_does_not_confirm_the_payment_that_a_plain_call_has_taken_over(devnet: Devnet, tmp_path: Path) -> None:

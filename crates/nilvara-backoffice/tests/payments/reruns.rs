@@ -83,6 +83,44 @@ async fn cancelled_row_stays_unpaid_until_its_file_is_saved_again() {
 }
 
 #[tokio::test]
+async fn cancellation_applies_only_to_the_records_of_its_network() {
+    let (directory, key) = (tempfile::tempdir().unwrap(), derive_account_key(0));
+    // Both amounts select one lane.
+    let prepare_row = async |node: &TestNode, amount: u64, histories| {
+        let (path, recipient) = (directory.path().join("rows.csv"), derive_address(FIRST_RECIPIENT));
+        std::fs::write(&path, format!("recipient,asset,amount,reference\n{recipient},USD,{amount},INV-0\n")).unwrap();
+        let file = PaymentFile::read(&path, Default::default(), node.genesis()).unwrap();
+        let (file, client) = (file.with_state_directory(directory.path()), create_client(&[node]));
+        let predecessors = Predecessors { histories, allows_missing_history: false };
+        PaymentRun::prepare(client, derive_account_key(0), file, create_scope(), &predecessors).await.unwrap()
+    };
+    let (first, options) = (TestNode::start(), WaitOptions { timeout: Duration::ZERO, max_risk: None });
+    prepare_row(&first, 1, Vec::new()).await.settle_payments(options, |_, _| {}).await.unwrap_err();
+    let lane = PaymentKey::new(derive_address(FIRST_RECIPIENT), "INV-0").compute_lane();
+    let body = TransactionBody::create_cancellation(key.address(), lane, 0, first.genesis().operation_fee);
+    first.finalize_transactions(&[body.sign(&first.genesis().compute_network_id(), &key).unwrap()]);
+    let (read_first_history, second) = replace_network(&first, &first).await;
+    prepare_row(&second, 2, vec![read_first_history()]).await.settle_payments(options, |_, _| {}).await.unwrap_err();
+    second.finalize_transactions(&[]);
+    let (read_second_history, third) = replace_network(&second, &second).await;
+    for (amount, status) in [(1, PaymentStatus::Cancelled), (2, PaymentStatus::Unpaid)] {
+        let run = prepare_row(&third, amount, vec![read_first_history(), read_second_history()]).await;
+        assert_eq!(run.file().count_payments(status), 1, "amount {amount}");
+    }
+}
+
+#[tokio::test]
+async fn history_export_refuses_a_from_height_above_the_next_height() {
+    let node = TestNode::start();
+    let (client, last_header) = (create_client(&[&node]), node.finalize_mempool().block.header().clone());
+    let adopted = AdoptedBlocks { network_id: *client.network_id(), last_header, blocks: Vec::new() };
+    for (from_height, is_valid) in [(2, true), (3, false)] {
+        let result = PredecessorHistory::fetch(&client, derive_address(0), &adopted, from_height).await;
+        assert_eq!(result.is_ok(), is_valid, "from_height {from_height}");
+    }
+}
+
+#[tokio::test]
 async fn key_that_has_paid_something_else_on_the_predecessor_is_refused() {
     let (node, file) = (TestNode::start(), tempfile::NamedTempFile::new().unwrap());
     let wallet = Wallet::open(create_client(&[&node]), derive_account_key(0), 0).await.unwrap();

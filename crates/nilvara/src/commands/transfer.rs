@@ -48,7 +48,7 @@ pub struct Arguments {
     #[arg(long, value_name = "KEY", conflicts_with_all = ["transaction_file", "lane"])]
     idempotency_key: Option<IdempotencyKey>,
     /// Ignores the history below this height, as a pruned node requires, and that of any replaced network. An
-    /// idempotency key from there pays again.
+    /// idempotency key from there pays again. At most the final height plus 1. Has no effect without a key.
     #[arg(long, value_name = "HEIGHT")]
     from_height: Option<u64>,
     /// Saves the signed transaction here before sending it. If the file exists, resends that transaction instead, so
@@ -165,6 +165,14 @@ async fn send_transfer(arguments: &Arguments, is_first_attempt: &mut Option<bool
             print_status(arguments.output, &status);
         }
         bail!(AmbiguousPayment(error.to_string()));
+    }
+    if let Err(error @ Error::ReplacedNetwork) = &payment
+        && uses_journal
+        && let Some(path) = wallet.find_predecessor_file(&transfer, arguments.retry)?
+    {
+        // A retry finds that file, and needs no entry of this run.
+        *is_first_attempt = Some(false);
+        bail!("{error}: {}", path.display());
     }
     let mut payment = payment?;
     if is_journal_retry

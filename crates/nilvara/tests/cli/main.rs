@@ -6,6 +6,7 @@ mod back_office;
 mod broker;
 mod https;
 mod interruptions;
+mod missing_history;
 mod offline;
 #[path = "../support/process.rs"]
 mod process;

@@ -3,10 +3,10 @@
 from dataclasses import dataclass, field
 from typing import Self
 
-from ._encoding import Json, convert_errors, decode_hex
+from ._encoding import Json, Reader, convert_errors, decode_hex
 from ._payment_key import encode_journal_key, encode_payment_key
 from .genesis import Genesis
-from .transaction import Transaction, Transfer, read_transaction
+from .transaction import VERSION_3_PREFIX, Body, Transaction, Transfer, read_transaction
 
 
 @dataclass(frozen=True)
@@ -38,3 +38,9 @@ def decode_attempt(text: str, genesis: Genesis) -> tuple[Transaction, list[Payme
     with convert_errors("transaction"):
         transaction, views = decode_hex(text, lambda reader: read_transaction(reader, genesis))
     return transaction, list_terms(views)
+
+
+def decode_unverified_terms(text: str, genesis: Genesis) -> tuple[bytes, list[PaymentTerms]]:
+    """Returns the sender's key and the transfers of a transaction that may be signed for another network."""
+    body = Body.from_reader(Reader(bytes.fromhex(text).removeprefix(VERSION_3_PREFIX)), genesis)
+    return body.sender, list_terms(body.list_legs())

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Iterator
 
 from ._encoding import Json
-from ._nodes import NodePool
+from ._nodes import FAN_OUT_TIMEOUT, NodePool
 from .errors import RequestError
 from .genesis import Genesis
 
@@ -41,6 +41,20 @@ def scan_lane(pool: NodePool, address: str, lane: int, sequences: range, from_he
         yield from events
         if not page["has_more"]:
             return
+
+
+def is_slot_pruned(pool: NodePool, address: str, lane: int, sequence: int) -> bool:
+    """Returns whether every node lacks the block that has consumed `sequence`, and is not fetching it."""
+    path = f"accounts/{address}/lanes/{lane}"
+    query = {"from_sequence": sequence, "before_sequence": sequence + 1, "from_height": 1}
+    for node in pool.nodes:
+        try:
+            node.confirm_network(pool.genesis, FAN_OUT_TIMEOUT).fetch_json(path, query, timeout=FAN_OUT_TIMEOUT)
+        except RequestError as error:
+            if error.code == "history_unavailable":
+                continue
+        return False
+    return True
 
 
 def _parse_position(cursor: str) -> list[int]:

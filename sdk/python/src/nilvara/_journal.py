@@ -17,10 +17,11 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from io import BytesIO
 from pathlib import Path
 from typing import BinaryIO
 
-from ._attempt import PaymentTerms, decode_attempt
+from ._attempt import PaymentTerms, decode_attempt, decode_unverified_terms
 from ._encoding import FORMAT_VERSION, Domain, compute_hash, convert_errors, format_json, parse_versioned_json
 from ._fork import register_fork_handler
 from ._journal_markers import Markers
@@ -184,15 +185,31 @@ class PaymentJournal:
         state_directory = state_directory or os.environ.get("NILVARA_STATE_DIRECTORY") or Path(state_home, "nilvara")
         self._directory, self._genesis = Path(state_directory, "payments-v1").absolute(), genesis
 
-    def has_foreign_entry(self, sender_key: bytes, terms: PaymentTerms, is_retry: bool) -> bool:
-        """Returns whether a payment with this recipient and reference is unresolved on another network."""
-        paths = self._directory.glob(f"{_format_prefix(sender_key, terms)}-*.json")
-        foreign_paths = (path for path in paths if path.name.split("-")[1] != self._genesis.network_id[:8].hex())
+    def find_foreign_entry(self, sender_key: bytes, terms: PaymentTerms, reference: str, is_retry: bool) -> Path | None:
+        """Returns the file of a payment with `terms` that is running or was abandoned on another network.
+
+        A permanent entry or the record of a killed process counts only if `is_retry`.
+        """
+        key_prefix, own_infix = _format_prefix(sender_key, terms), f"-{self._genesis.network_id[:8].hex()}-"
+        # An earlier release derived the prefix of a non-ASCII reference from its runtime's Unicode version.
+        prefix, expected = key_prefix if reference.isascii() else "", (sender_key, [terms])
         with self._convert_errors(), self._lock_directory():
-            # An empty entry of a call that has ended stands for no transaction.
-            signed_paths = (path for path in foreign_paths if path.stat().st_size or not self._inspect_entry(path)[0])
-            relevant_paths = (path for path in signed_paths if is_retry or not _is_permanent(path, terms.amount))
-            return any(not Markers(path).is_resolved(terms.amount) for path in relevant_paths)
+            for path in self._directory.glob(f"{prefix}*.json"):
+                if own_infix in path.name or (not is_retry and _is_permanent(path, terms.amount)):
+                    continue
+                saved = None
+                # Windows refuses to read a locked file.
+                with path.open("rb") as reader, suppress(PermissionError):
+                    saved = self._read_unverified_terms(reader)
+                has_matching_name = path.name.startswith(key_prefix) and _may_have_amount(path, terms.amount)
+                # An empty entry counts only while its call runs.
+                is_match = saved == expected if saved else has_matching_name and not self._inspect_entry(path)[0]
+                if is_match and not Markers(path).is_resolved(terms.amount):
+                    return path
+            for path, file in self._open_abandoned_records(prefix) if is_retry else []:
+                if own_infix not in path.name and self._read_unverified_terms(file) == expected:
+                    return path
+        return None
 
     @contextmanager
     def claim_entry(
@@ -360,13 +377,20 @@ class PaymentJournal:
 
     def _check_returned_payments(self, prefix: str, sender_key: bytes, terms: PaymentTerms) -> None:
         """Raises `AmbiguousRetryError` if a killed process has left the record of an identical payment."""
+        for _, file in self._open_abandoned_records(prefix):
+            if (attempt := self._read_attempt(file)) and (attempt[0].sender_key, attempt[1]) == (sender_key, [terms]):
+                raise AmbiguousRetryError(attempt[0].id)
+
+    def _open_abandoned_records(self, prefix: str) -> Iterator[tuple[Path, BinaryIO]]:
+        """Yields the path and an in-memory copy of each record of a killed process. Needs the directory's lock."""
         for path in list_records(self._directory, prefix):
+            content = None
             with suppress(FileNotFoundError), path.open("r+b") as file:
                 register_fork_handler(file, lambda inherited: inherited.close())
                 # The owner removes a record before it releases the lock.
-                attempt = self._read_attempt(file) if _try_lock(file, is_blocking=False) and path.exists() else None
-                if attempt and (attempt[0].sender_key, attempt[1]) == (sender_key, [terms]):
-                    raise AmbiguousRetryError(attempt[0].id)
+                content = file.read() if _try_lock(file, is_blocking=False) and path.exists() else None
+            if content:
+                yield path, BytesIO(content)
 
     def _inspect_entry(
         self, path: Path, includes_running: bool = True
@@ -384,6 +408,12 @@ class PaymentJournal:
         content = file.read()
         with suppress(InvalidInputError), convert_errors("journal entry"):
             return decode_attempt(parse_versioned_json(content)["transaction"], self._genesis)
+        return None
+
+    def _read_unverified_terms(self, file: BinaryIO) -> tuple[bytes, list[PaymentTerms]] | None:
+        content = file.read()
+        with suppress(InvalidInputError), convert_errors("journal entry"):
+            return decode_unverified_terms(parse_versioned_json(content)["transaction"], self._genesis)
         return None
 
     @contextmanager

@@ -143,6 +143,10 @@ class LaneCursor:
         if head.final_height < self.min_height:
             return None
         self.min_height = read_height = head.final_height
+        # A repetition would not find a payment that settles below `from_height`.
+        if self.has_key and (from_height := self.lane_index.from_height) > read_height + 1:
+            message = f"nothing was sent, because from_height is {from_height}, expected at most {read_height + 1}"
+            raise RequestError(message, is_retryable=False)
         decisive_id, is_paid = self._find_decision(previous, head.next_sequence)
         if is_paid:
             return decisive_id

@@ -15,7 +15,8 @@ from ._attempt import PaymentTerms
 from ._encoding import MAX_U64
 from ._fork import register_fork_handler
 from ._guard import LINK_AFTER_TAG
-from ._journal import PaymentJournal
+from ._history import is_slot_pruned
+from ._journal import JournalEntry, PaymentJournal
 from ._lane_index import LaneIndex
 from ._lanes import compute_expiry_height, get_lane_state, merge_lane_views
 from ._operations import NOOP_TAG
@@ -61,6 +62,7 @@ class Wallet:
     Threads may share a wallet, but only one wallet at a time may use a lane. A signed transaction can settle for
     `validity` seconds. `state_directory` holds the journal of `send_transfer`. `from_height` ignores the history
     below it, as a pruned node requires, and that of any replaced network; an idempotency key from there pays again.
+    It is at most the final height plus 1, and has no effect on the journal.
     """
 
     def __init__(
@@ -113,17 +115,21 @@ class Wallet:
         check_max_risk(max_risk)
         transfer.to_operation(self._genesis)
         terms, deadline = PaymentTerms.from_transfer(transfer, self._genesis), time.monotonic() + timeout
-        if self._needs_predecessor and (
-            idempotency_key or self._journal.has_foreign_entry(self._key.account_key, terms, is_retry)
-        ):
+        if self._needs_predecessor and idempotency_key:
             raise InvalidInputError(
                 "this network has replaced another, on which the payment may have been made; check that, and set "
                 "from_height to 1 to ignore the replaced network"
             )
-        settle_payment = partial(self._settle_payment, transfer, deadline, max_risk, on_status)
+        settle_payment = partial(self._settle_payment, transfer, deadline, max_risk)
         if idempotency_key is not None:
-            outcome = settle_payment(LaneCursor(self._lane_index, transfer, *hash_idempotency_key(idempotency_key)))
+            cursor = LaneCursor(self._lane_index, transfer, *hash_idempotency_key(idempotency_key))
+            outcome = settle_payment(on_status, cursor)
         else:
+            if self._genesis.is_successor and (
+                path := self._journal.find_foreign_entry(self._key.account_key, terms, transfer.reference, is_retry)
+            ):
+                cause = "this network has replaced another, on which the payment may have been made; look it up there"
+                raise UnresolvedError(f"{cause}. To pay it on this network, delete {path}", [], [])
             entry = None
             try:
                 with self._journal.claim_entry(self._key.account_key, terms, transfer.reference, is_retry) as entry:
@@ -133,8 +139,10 @@ class Wallet:
                     elif entry.transaction and not is_retry:
                         with _mark_unresolved(entry.transaction):
                             start_height = fetch_lane_head(self._pool, self.address, self.lane).final_height
+                    check_status = partial(self._check_entry_status, entry, on_status)
+                    save_transaction = partial(self._journal.save_transaction, entry)
                     try:
-                        outcome = settle_payment(None, transaction, partial(self._journal.save_transaction, entry))
+                        outcome = settle_payment(check_status, None, transaction, save_transaction)
                     except (ReferenceReuseError, PermanentRefusalError):
                         self._journal.remove_entry(entry)
                         raise
@@ -151,6 +159,22 @@ class Wallet:
         if not outcome.is_final:
             raise RejectedError(outcome)
         return outcome
+
+    def _check_entry_status(
+        self, entry: JournalEntry, on_status: StatusCallback | None, status: TransactionStatus
+    ) -> None:
+        """Passes `status` to `on_status`, and raises `UnresolvedError` if no node can ever report the outcome."""
+        if on_status:
+            on_status(status)
+        if not (status.reason == "history_unavailable" and (saved := entry.transaction) and entry.is_resumed):
+            return
+        if is_slot_pruned(self._pool, self.address, saved.lane, saved.sequence):
+            message = (
+                f"the outcome of the payment is unknown: no node stores the block that decided transaction {saved.id}. "
+                "Retry with a node that does, or look the payment up in your statements and then delete "
+                f"{entry.path} so that an identical call is a new payment"
+            )
+            raise UnresolvedError(message, [status], [saved])
 
     def sign_transfers(self, transfers: Iterable[Transfer], transfers_per_transaction: int = 1) -> list[Transaction]:
         """Signs `transfers` in order, and sends nothing. After an exception, no sequence number is used.
