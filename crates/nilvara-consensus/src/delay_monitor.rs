@@ -2,7 +2,8 @@
 //!
 //! The input is signed heartbeats, because an attacker can mine votes with any timestamp under any key. Three rules
 //! remove the offset between two wall clocks: no delay is negative, none exceeds the round trip of a nonce, and a signer
-//! that stays late while both it and this node find a quorum timely has a slow clock. See `journal/delay-monitor.md`.
+//! that stays late while both it and this node find a quorum timely is presumed to have a slow clock, until the next
+//! round trip. See `journal/delay-monitor.md`.
 
 use std::time::Duration;
 
@@ -30,8 +31,10 @@ struct Sample {
     timestamp_ms: u64,
     /// The local clock's estimated lead over the signer's.
     clock_offset_ms: i128,
+    /// The part of `clock_offset_ms` that no round trip has confirmed, and that may be delay.
+    presumed_offset_ms: i128,
     delay: Duration,
-    /// The consecutive late heartbeats during which the signer signed and the monitor was timely.
+    /// The consecutive late heartbeats without a round trip, during which the signer signed and the monitor was timely.
     late_count: u8,
     is_trusted: bool,
     is_signing: bool,
@@ -50,6 +53,8 @@ pub(crate) struct Weights {
     pub present: u128,
     /// Is present, and its latest heartbeat arrived within the delay bound.
     pub timely: u128,
+    /// Is timely only with its `presumed_offset_ms`.
+    pub presumed_timely: u128,
     /// Is timely, and says that it signs.
     pub signing: u128,
     /// Is timely, and says that it signs and lags.
@@ -112,10 +117,13 @@ impl DelayMonitor {
         let round_trip = round_trip.map(|duration| {
             if is_explained(duration) { duration.min(delay_bound * 3 / 4).max(duration / 2) } else { duration }
         });
-        let max_delay = (late_count >= MAX_LATE_COUNT).then_some(self.timing.delay_bound / 2).or(round_trip);
+        let max_delay = round_trip.or((late_count >= MAX_LATE_COUNT).then_some(delay_bound / 2));
         let max_delay_ms = max_delay.map_or(u64::MAX, |duration| duration.as_millis() as u64);
-        let delay_ms =
-            (difference_ms - previous.map_or(0, |sample| sample.clock_offset_ms)).clamp(0, max_delay_ms.into());
+        let previous_offset_ms = previous.map_or(0, |sample| sample.clock_offset_ms);
+        let confirmed_offset_ms = previous_offset_ms - previous.map_or(0, |sample| sample.presumed_offset_ms);
+        let base_offset_ms = if round_trip.is_some() { confirmed_offset_ms } else { previous_offset_ms };
+        let delay_ms = (difference_ms - base_offset_ms).clamp(0, max_delay_ms.into());
+        let clock_offset_ms = difference_ms - delay_ms;
         let delay = Duration::from_millis(delay_ms as u64);
         let full_time = self.samples.get(&heartbeat.key).map_or(Duration::ZERO, |sample| sample.full_time);
         let interval = self.timing.min_heartbeat_interval;
@@ -134,9 +142,10 @@ impl DelayMonitor {
             },
             sequence,
             timestamp_ms,
-            clock_offset_ms: difference_ms - delay_ms,
+            clock_offset_ms,
+            presumed_offset_ms: if round_trip.is_some() { 0 } else { (clock_offset_ms - confirmed_offset_ms).max(0) },
             delay,
-            late_count: (late_count + 1) * u8::from(is_sole_cause && delay > self.timing.delay_bound),
+            late_count: (late_count + 1) * u8::from(is_sole_cause && round_trip.is_none() && delay > delay_bound),
             is_trusted,
             is_signing,
             is_lagging,
@@ -165,6 +174,11 @@ impl DelayMonitor {
 
     fn is_timely(&self, sample: &Sample) -> bool {
         sample.delay <= self.timing.delay_bound
+    }
+
+    fn is_presumed_timely(&self, sample: &Sample) -> bool {
+        let margin = self.timing.delay_bound.checked_sub(sample.delay);
+        margin.is_some_and(|margin| sample.presumed_offset_ms > margin.as_millis() as i128)
     }
 
     /// Returns the sample of `key` unless it is overdue. One lost heartbeat is tolerated.
@@ -217,6 +231,7 @@ impl DelayMonitor {
             weights.returned += weight * u128::from(sample.return_time.is_some_and(is_recent));
             weights.present_lagging += weight * u128::from(self.has_lagged(now, &sample));
             weights.timely += weight * u128::from(self.is_timely(&sample));
+            weights.presumed_timely += weight * u128::from(self.is_presumed_timely(&sample));
             let signing_weight = weight * u128::from(self.is_timely(&sample) && sample.is_signing);
             weights.signing += signing_weight;
             weights.lagging += signing_weight * u128::from(sample.is_lagging);
@@ -236,6 +251,12 @@ impl DelayMonitor {
             (false, true) => Some(PendingReason::DelayExceeded),
             (false, false) => Some(PendingReason::InsufficientSigners),
         }
+    }
+
+    /// Returns whether the quorum is timely only with clock offsets that a round trip must confirm.
+    pub fn is_quorum_presumed(&self) -> bool {
+        let Weights { total, timely, presumed_timely, .. } = self.weights;
+        is_quorum(timely, total) && !is_quorum(timely - presumed_timely, total)
     }
 
     /// Returns the delay within which a quorum reaches this node, or `None` if no quorum is present.

@@ -34,6 +34,10 @@ pub struct Node {
     pub side: usize,
     /// If set, the node receives only those attestations of others that this peer sends or relays.
     pub relay_peer: Option<PeerId>,
+    /// The additional time that the messages of this node take.
+    pub send_delay: Duration,
+    /// Messages of nodes with a `send_delay`, with their arrival times.
+    delayed_messages: Vec<(Duration, Input)>,
     pub is_paused: bool,
     pub is_lagging: bool,
     /// If present, collects the answers to [`Effect::CheckPayload`] in place of `inputs`.
@@ -139,6 +143,8 @@ impl Cluster {
             key,
             side: 0,
             relay_peer: None,
+            send_delay: Duration::ZERO,
+            delayed_messages: Vec::new(),
             is_paused: false,
             is_lagging: false,
             delayed_checks: None,
@@ -196,6 +202,10 @@ impl Cluster {
 
     pub fn run_steps(&mut self, step_count: usize) {
         for _ in 0..step_count {
+            for node in &mut self.nodes {
+                let arrived = node.delayed_messages.extract_if(.., |(time, _)| *time <= self.time);
+                node.inputs.extend(arrived.map(|(_, input)| input));
+            }
             self.time += STEP;
             let batches = Vec::from_iter(self.nodes.iter_mut().map(|node| mem::take(&mut node.inputs)));
             batches.into_iter().enumerate().for_each(|(index, inputs)| self.run_node(index, inputs));
@@ -233,6 +243,7 @@ impl Cluster {
 
     fn send_message(&mut self, index: usize, recipient: Option<PeerId>, message: &ConsensusMessage) {
         let (side, source) = (self.nodes[index].side, PeerId(index as u64));
+        let delay = self.nodes[index].send_delay;
         for (node, peer) in self.nodes.iter_mut().zip((0..).map(PeerId)) {
             let is_filtered = matches!(message, ConsensusMessage::Attestation(_))
                 && node.relay_peer.is_some_and(|peer| peer != source);
@@ -241,7 +252,12 @@ impl Cluster {
                 && peer != source
                 && recipient.is_none_or(|recipient| recipient == peer)
             {
-                node.inputs.push(Input::Message { source, message: message.clone() });
+                let input = Input::Message { source, message: message.clone() };
+                if delay.is_zero() {
+                    node.inputs.push(input);
+                } else {
+                    node.delayed_messages.push((self.time + delay, input));
+                }
             }
         }
     }

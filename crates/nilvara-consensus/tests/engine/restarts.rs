@@ -1,5 +1,7 @@
 //! Sections R and E, and the delay monitor.
 
+use std::time::Duration;
+
 use nilvara_consensus::{Consensus, Engine, EngineOptions, EngineSetup, Input, Now};
 use nilvara_types::{ConsensusMessage, Parameters, PendingReason, Profile, SecretKey};
 
@@ -239,4 +241,40 @@ fn an_engine_keeps_the_inherited_is_key_in_use() {
     let setup = EngineSetup { is_key_in_use: true, ..EngineSetup::new(genesis, std::sync::Arc::new(key), [0; 32]) };
     let signing = Consensus::new(setup, Now::default()).unwrap().get_status(Now::default()).signing;
     assert!(signing.is_key_in_use && signing.is_key_duplicated);
+}
+
+#[test]
+fn finality_is_withheld_if_the_nodes_exceed_the_delay_bound_one_after_another() {
+    for (node_count, delay_ms) in [(4, 3_000), (4, 2_250), (7, 3_000), (7, 5_000)] {
+        let mut cluster = Cluster::new(node_count);
+        cluster.run_seconds(8.0);
+        for index in 0..node_count {
+            cluster.nodes[index].send_delay = Duration::from_millis(delay_ms);
+            cluster.run_seconds(30.0);
+        }
+        let committed_height = (0..node_count).map(|index| cluster.get_status(index).committed_height).max().unwrap();
+        cluster.run_seconds(90.0);
+        for status in (0..node_count).map(|index| cluster.get_status(index)) {
+            let is_withheld = status.withheld_reason.is_some() && status.final_height <= committed_height;
+            assert!(is_withheld, "node_count {node_count}, delay_ms {delay_ms}: {status:?}");
+        }
+        assert_eq!(cluster.get_status(0).withheld_reason, Some(PendingReason::DelayExceeded));
+        cluster.nodes.iter_mut().for_each(|node| node.send_delay = Duration::ZERO);
+        cluster.run_seconds(15.0);
+        cluster.assert_progress();
+    }
+}
+
+#[test]
+fn a_quorum_that_needs_a_signer_with_a_slow_clock_is_never_suspended() {
+    let mut cluster = Cluster::new(4);
+    cluster.run_seconds(8.0);
+    cluster.nodes[0].clock_offset_ms = -300_000;
+    cluster.restart_node(0, None);
+    cluster.run_seconds(20.0);
+    cluster.nodes[3].is_paused = true;
+    for _ in 0..8 * 40 {
+        cluster.run_steps(1);
+        assert_eq!(cluster.get_status(1).withheld_reason, None);
+    }
 }
