@@ -16,5 +16,6 @@ and the previous build 21.7 s in one run between them.
 
 **Test.** `tests/test_batch_cancellation.py` counts the downloads. `cancelling_a_full_batch_finds_a_keyed_row_by_any_of_its_locks` covers the longest list.
 
-**Cost.** A node of `c5a38ba` refuses the list, so `cancel` of a transfer with a reference exits with 3 or raises a request error there. Nodes upgrade first.
+**Cost.** A node of `c5a38ba` refuses the list, which at first made `cancel` of a transfer with a reference end as unknown there. The clients now
+scan once per lock after that refusal (`test_cancellation_scans_each_lock_if_the_node_refuses_a_list`).
 Rust's `HistoryQuery` is no longer `Copy`.

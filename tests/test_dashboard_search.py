@@ -108,3 +108,17 @@ def test_node_without_old_blocks_shows_the_payments_that_it_has(
     expect(result).to_contain_text("no old blocks")
     assert result.locator("td bdi").count() == 1
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_search_on_a_successor_names_the_replaced_network(page: Page, devnet: Devnet) -> None:
+    def rename_network(route: Route) -> None:
+        network = route.fetch().json()
+        network["genesis"]["name"] += f" after {'0' * 64}"
+        route.fulfill(json=network)
+
+    page.route("**/v1/network", rename_network)
+    page.reload()
+    result = submit_search(page, create_address(), "INV-7")
+    expect(result).to_contain_text("replaced network")
+    expect(result).not_to_contain_text("have none")
+    page.unroute_all(behavior="ignoreErrors")

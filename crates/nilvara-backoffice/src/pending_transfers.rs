@@ -25,16 +25,16 @@ pub enum PendingTransferError {
 }
 
 /// Waits for the delay bound, then for a final block above `read_height` and every node's tip, and then until each
-/// transaction of `sender` that a reachable node holds has an outcome.
+/// transaction of `sender` that a reachable node holds has an outcome. Returns the account at that height.
 pub async fn wait_for_pending_transactions(
     client: &Client,
     sender: PublicKey,
     read_height: u64,
     timeout: Duration,
-) -> Result<(), PendingTransferError> {
+) -> Result<Account, PendingTransferError> {
     let mut poller = AccountPoller::new(client, sender, read_height, timeout);
     poller.wait_for_block_above_tips().await?;
-    poller.wait_for_pending_transfers(..).await.map(drop)
+    poller.wait_for_pending_transfers(..).await
 }
 
 /// Polls the sender's account on all nodes. Its waits share one timeout.

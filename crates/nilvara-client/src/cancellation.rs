@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use nilvara_api::{Encoded, Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus, WaitQuery};
+use nilvara_api::{
+    Encoded, ErrorCode, Event, MAX_BATCH_LENGTH, MAX_HEAD_LENGTH, Reason, Status, TransactionStatus, WaitQuery,
+};
 use nilvara_types::{
     Approvals, LaneKey, Operation, PublicKey, SecretKey, Transaction, TransactionBody, TransactionId, Transfer,
 };
@@ -66,6 +68,11 @@ pub enum CancellationError {
          payment; repeat the cancellation with a longer timeout"
     )]
     SearchTimeout(TransactionId),
+    #[error(
+        "transaction {0} never moves funds, but no node stores the blocks that show whether another attempt has made \
+         its payment; repeat the cancellation with a node that stores them"
+    )]
+    PrunedHistory(TransactionId),
     #[error("the withdrawal is {0}, so the offer is still open")]
     WithdrawalRejected(String),
 }
@@ -107,10 +114,15 @@ fn list_transfers(transaction: &Transaction) -> impl Iterator<Item = Transfer> {
 }
 
 impl Client {
-    /// States that the ids to cancel were signed for this network, and not for one that it has replaced.
+    /// States that the ids to cancel and the transfers to find were signed for this network, and not for one that it has
+    /// replaced.
     pub fn ignore_predecessor(mut self) -> Self {
         self.ignores_predecessor = true;
         self
+    }
+
+    pub(crate) fn needs_predecessor(&self) -> bool {
+        !self.ignores_predecessor && self.genesis().find_predecessor_hash().is_some()
     }
 
     /// Prepares the transaction that competes with `id` for its slot. If it settles, `id` never does.
@@ -125,7 +137,7 @@ impl Client {
             return Err(CancellationError::MistypedSlot(*original.id()).into());
         }
         let is_on_this_network = target.status != Status::Unknown && target.conflicting_id.is_none();
-        if !(is_on_this_network || self.ignores_predecessor || self.genesis().find_predecessor_hash().is_none()) {
+        if !is_on_this_network && self.needs_predecessor() {
             return Err(CancellationError::ReplacedNetwork(*id).into());
         }
         // On a retired network, the draft can equal an old, final cancellation in the slot of a payment of the successor.
@@ -194,20 +206,29 @@ impl Client {
         }
         if outcome.status == Status::Rejected {
             let get_min_height = || current_height.ok_or(CancellationError::StaleLane(*id));
-            if is_shared_lane {
-                let attempt = target.as_ref().map(Attempt::from_transaction);
-                self.check_other_attempts(body, id, attempt, get_min_height()?).await?;
-            }
+            let convert_error = |error| match error {
+                Error::Request(cause)
+                    if cause.get_code() == Some(ErrorCode::HistoryUnavailable) && !cause.is_retryable() =>
+                {
+                    CancellationError::PrunedHistory(*id).into()
+                }
+                error => error,
+            };
             if transfers.is_empty() && outcome.conflicting_id.is_none() {
                 (transfers, read_height) = self.fetch_transfers(id).await?;
+            }
+            if is_shared_lane {
+                let attempt = target.as_ref().map(Attempt::from_transaction);
+                self.check_other_attempts(body, id, attempt, read_height, get_min_height()?)
+                    .await
+                    .map_err(convert_error)?;
             }
             transfers.retain(|transfer| !transfer.reference.is_empty());
             if !transfers.is_empty() {
                 let search = self.find_other_row(&body.sender, id, &transfers, read_height, get_min_height()?);
                 let duration = options.timeout.saturating_sub(start_time.elapsed()).max(MIN_PREPARATION_TIMEOUT);
-                if let Some(other_id) =
-                    timeout(duration, search).await.map_err(|_| CancellationError::SearchTimeout(*id))??
-                {
+                let result = timeout(duration, search).await.map_err(|_| CancellationError::SearchTimeout(*id))?;
+                if let Some(other_id) = result.map_err(convert_error)? {
                     return Err(CancellationError::OtherAttempt { id: *id, other_id: other_id.into() }.into());
                 }
             }
@@ -318,12 +339,13 @@ impl Client {
     }
 
     /// Fails unless the shared lane of `cancellation`, at `min_height` or above, has no final or pending transaction that
-    /// can be an attempt of a payment of the rejected `id`.
+    /// can be an attempt of a payment of the rejected `id`. Its signer has found none up to `read_height`.
     async fn check_other_attempts(
         &self,
         cancellation: &TransactionBody,
         id: &TransactionId,
         mut target: Option<Attempt>,
+        read_height: u64,
         min_height: u64,
     ) -> Result<(), Error> {
         let TransactionBody { sender, lane, .. } = cancellation;
@@ -343,7 +365,8 @@ impl Client {
         };
         // The signer of `id` has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
         let first_sequence = id.sequence.saturating_sub(MAX_HEAD_LENGTH as u64 - 1);
-        self.scan_lane(sender, *lane, first_sequence..head.next_sequence, 0, add_attempt).await?;
+        self.scan_lane(sender, *lane, first_sequence..head.next_sequence, read_height.saturating_add(1), add_attempt)
+            .await?;
         match attempts.iter().find(|attempt| attempt.may_share_payment(id.sequence, target.as_ref())) {
             Some(other) => Err(CancellationError::OtherAttempt { id: *id, other_id: other.id.into() }.into()),
             None => Ok(()),

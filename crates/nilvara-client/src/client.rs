@@ -32,7 +32,7 @@ const SILENT_NODE_TIMEOUT: Duration = Duration::from_millis(100);
 const SILENCE_DURATION: Duration = Duration::from_secs(10);
 /// How long a request to any node runs before the next node gets it too.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
-const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(200);
+pub(crate) const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 type Result<T> = std::result::Result<T, RequestError>;
 
@@ -178,7 +178,7 @@ impl Client {
     }
 
     /// Tries each node once, starting with the current one, and returns the first answer. A slow request continues while
-    /// the next node is tried. If all fail, prefers a node's refusal to other errors.
+    /// the next node is tried. If all fail, returns the most informative error.
     pub async fn call_any_node<T, F: Future<Output = Result<T>>>(&self, call: impl Fn(NodeClient) -> F) -> Result<T> {
         let (call, first_index) = (&call, self.get_current_index());
         let call_node = |index| async move { (index, async { call(self.get_node(index).await?).await }.await) };
@@ -196,7 +196,7 @@ impl Client {
                 Err(_) => {}
             }
         }
-        Err(errors.into_iter().min_by_key(|error| error.get_code().is_none()).expect("there is at least one node"))
+        Err(merge_errors(errors))
     }
 
     /// Returns the answers of all nodes that respond promptly, and at least one. If the only nodes that respond are
@@ -283,6 +283,26 @@ impl Client {
     fn replace_current_index(&self, expected: usize, index: usize) {
         let _ = self.shared.current_index.compare_exchange(expected, index, Ordering::Relaxed, Ordering::Relaxed);
     }
+}
+
+/// Prefers a node's refusal to other errors. `history_unavailable` describes only one node's storage, so it is permanent
+/// only if no other node can answer later.
+fn merge_errors(mut errors: Vec<RequestError>) -> RequestError {
+    errors.sort_by_key(|error| match error.get_code() {
+        Some(ErrorCode::Halted | ErrorCode::MalformedRequest) => 0,
+        Some(ErrorCode::HistoryUnavailable) => 1,
+        Some(_) => 2,
+        None => 3,
+    });
+    let mut merged = errors.remove(0);
+    if let RequestError::Refused { error, .. } = &mut merged
+        && error.code == ErrorCode::HistoryUnavailable
+        && let Some(other_error) = errors.iter().find(|error| error.is_retryable())
+    {
+        error.message += &format!("; another node may store that history: {other_error}");
+        error.retryable = true;
+    }
+    merged
 }
 
 fn parse_urls(urls: impl IntoIterator<Item: AsRef<str>>) -> Result<Vec<NodeClient>> {

@@ -2,7 +2,7 @@
 
 use std::{io, path::PathBuf};
 
-use nilvara_api::{ApiError, ErrorCode, TransactionStatus};
+use nilvara_api::{ApiError, ErrorCode, Reason, TransactionStatus};
 use nilvara_types::{InvalidKey, NetworkId, ParseError, TransactionFormatError, TransactionId};
 
 use crate::{
@@ -120,6 +120,15 @@ pub enum RequestError {
     HttpStatus { url: String, status: reqwest::StatusCode },
     #[error("{url} refused the request: {error}")]
     Refused { url: String, error: ApiError },
+    #[error("finality is withheld on every reachable node ({0}), so the current height is unknown; retry later")]
+    WithheldFinality(Reason),
+    #[error("from_height is {from_height}, expected at most {next_height}")]
+    FutureFromHeight { from_height: u64, next_height: u64 },
+    #[error(
+        "the transfer may have settled on the network that this one has replaced; --from-height 1 \
+         (`Client::ignore_predecessor`) ignores that"
+    )]
+    ReplacedNetwork,
 }
 
 impl RequestError {
@@ -130,8 +139,10 @@ impl RequestError {
             | Self::InvalidUrl
             | Self::TlsSetup(_)
             | Self::WrongNetwork { .. }
-            | Self::HttpStatus { .. } => false,
-            Self::Transport { .. } => true,
+            | Self::HttpStatus { .. }
+            | Self::FutureFromHeight { .. }
+            | Self::ReplacedNetwork => false,
+            Self::Transport { .. } | Self::WithheldFinality(_) => true,
             Self::Refused { error, .. } => error.retryable,
         }
     }

@@ -7,7 +7,7 @@ use nilvara_api::{Cursor, ErrorCode, Event, EventsQuery, Status};
 use nilvara_types::PublicKey;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::{Client, RequestError, StreamMessage};
+use crate::{Client, RequestError, StreamMessage, client::SYNC_POLL_INTERVAL};
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(200);
 /// How long every node must refuse before a follower fails, unless the failover timeout is shorter. A proxy that is being
@@ -31,10 +31,22 @@ pub struct EventFollower {
 }
 
 impl Client {
-    /// Returns the cursor after the highest final block of the nodes that are not syncing.
+    /// Returns the cursor after the highest final block. Waits up to the failover timeout for a node whose finality
+    /// advances, because any other node can lack old payments.
     pub async fn get_latest_cursor(&self) -> Result<Cursor, RequestError> {
-        let next_height = self.find_height(u64::MAX).await?.freshness.final_height.saturating_add(1);
-        Ok(Cursor::from_height(next_height).with_network(self.network_id()))
+        let start_time = Instant::now();
+        loop {
+            let views = self.call_all_nodes(|node| async move { node.find_height(u64::MAX).await }).await?;
+            let reasons: Option<Vec<_>> = views.iter().map(|view| view.freshness.withheld_reason).collect();
+            let Some(reasons) = reasons else {
+                let final_height = views.iter().map(|view| view.freshness.final_height).fold(0, u64::max);
+                return Ok(Cursor::from_height(final_height.saturating_add(1)).with_network(self.network_id()));
+            };
+            if start_time.elapsed() >= self.failover_timeout {
+                return Err(RequestError::WithheldFinality(reasons[0]));
+            }
+            sleep(SYNC_POLL_INTERVAL).await;
+        }
     }
 
     /// Follows up to 512 accounts from `cursor` on, or all accounts if there are none.

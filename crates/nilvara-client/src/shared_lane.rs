@@ -168,7 +168,7 @@ impl LaneCursor {
             Some(transaction) => transaction.body().expiry_height,
             None => wallet.get_expiry_height().await?,
         };
-        let guard = Guard { link, ..create_guard([transfer], read_height).unwrap_or_default() };
+        let guard = Guard { link, read_height, ..create_guard([transfer], read_height).unwrap_or_default() };
         let operations = vec![Operation::Transfer(transfer.clone()), Operation::Guard(guard)];
         let transaction = wallet.sign_operations(self.lane, sequence, expiry_height, operations, Some(self.nonce))?;
         self.signed_ids.push(*transaction.id());

@@ -23,6 +23,10 @@ const MAX_ROW_COUNT = 200;
 /** One request scans a bounded part of the history, so a search by reference can take several. */
 const MAX_REQUEST_COUNT = 20;
 const MAX_CACHE_AGE_MS = 5000;
+const SUCCESSOR_NAME_PATTERN = / after [0-9a-f]{64}$/;
+const PREDECESSOR_WARNING =
+  "This network has replaced another, whose payments are not searched. Search a node of the replaced network before " +
+  "you pay again.";
 
 const createShortLink = (query) => createQueryLink(query, `${query.slice(0, 8)}…${query.slice(-6)}`);
 
@@ -90,13 +94,15 @@ function describePayments(genesis, address, filter, page) {
     ? ["Payments with the reference ", createUserText(filter.reference)]
     : "Recent payments";
   const noneText = filter.before ? "The older blocks have none." : "The final blocks have none.";
-  const emptyText = page.has_more || page.refusal ? "None so far." : noneText;
+  const isSuccessor = SUCCESSOR_NAME_PATTERN.test(genesis.name);
+  const emptyText = page.has_more || page.refusal || isSuccessor ? "None so far." : noneText;
   const olderLink = createLookupLink({ query: address, ...filter, before: page.next_cursor }, "Older payments");
   return [
     createElement("h2", "", title, filter.before ? " (continued)" : ""),
     createElement("div", "", rows.length > 0 ? createTable(headings, rows) : createNote(emptyText)),
     ...(page.has_more ? [createElement("p", "", "Older blocks have not been searched. ", olderLink)] : []),
     ...(page.refusal ? [createElement("p", "", `The search for payments is incomplete: ${page.refusal}.`)] : []),
+    ...(isSuccessor ? [createElement("p", "", PREDECESSOR_WARNING)] : []),
     createNote("Pending payments are not searched. Look one up by its transaction id."),
   ];
 }

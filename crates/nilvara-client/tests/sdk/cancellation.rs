@@ -174,3 +174,21 @@ async fn cancelling_a_full_batch_finds_a_keyed_row_by_any_of_its_locks() {
     node.finalize_transactions(from_ref(&row));
     assert_other_attempt(cancel_id(&node, batch[0].id()).await, &row);
 }
+
+#[tokio::test]
+async fn cancellation_needs_no_history_below_the_read_height_of_its_target() {
+    let ([pruned, archive], original) = ([(); 2].map(|()| TestNode::start()), sign_keyed_payment(5).await);
+    archive.finalize_transactions(&[sign_variant(&archive, &original, 0, Some(7))]);
+    for _ in 1..EPOCH_LENGTH {
+        archive.finalize_mempool();
+    }
+    pruned.install_snapshot(&archive);
+    let wallet = open_wallet(&create_client(&[&archive])).await;
+    let transfer = Transfer { reference: String::new(), ..create_transfer(1, OPENING_BALANCE + 1) };
+    let target = get_unresolved(wallet.send_transfer_once(transfer, "a", NO_WAIT).await);
+    pruned.finalize_transactions(from_ref(&target));
+    assert!(cancel_id(&pruned, target.id()).await.unwrap());
+    // Without the target's content, the pruned slot can be an attempt of its payment.
+    let error = cancel_id(&pruned, sign_variant(&pruned, &original, 2, Some(7)).id()).await.unwrap_err();
+    assert!(error.to_string().contains("never moves funds, but no node stores"), "{error}");
+}

@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use nilvara_client::api::{Cursor, ErrorCode};
 use nilvara_http::test_node::*;
+use nilvara_types::PendingReason;
 use tokio::time::timeout;
 
 use crate::{
@@ -82,4 +83,14 @@ async fn halt_is_an_error_even_if_another_node_delivers_the_payment() {
     for _ in 0..2 {
         assert_eq!(follower.receive_event().await.unwrap_err().get_code(), Some(ErrorCode::Halted));
     }
+}
+
+#[tokio::test]
+async fn latest_cursor_needs_a_node_whose_finality_advances() {
+    let [partitioned, current] = [(); 2].map(|()| TestNode::start());
+    partitioned.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    current.finalize_mempool();
+    let client = create_client(&[&partitioned]).with_failover_timeout(Duration::ZERO);
+    assert!(client.get_latest_cursor().await.unwrap_err().is_retryable());
+    assert_eq!(create_client(&[&partitioned, &current]).get_latest_cursor().await.unwrap().height, 2);
 }

@@ -3,6 +3,7 @@
 mod cancellation;
 mod exchange;
 mod follower;
+mod history;
 mod idempotency;
 mod journal_interleavings;
 mod known_issues;

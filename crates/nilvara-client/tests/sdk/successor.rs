@@ -14,6 +14,18 @@ fn replace_network() -> (Transaction, TestNode) {
 }
 
 #[tokio::test]
+async fn search_without_a_final_match_is_an_error() {
+    let ((_, successor), address, transfer) = (replace_network(), derive_address(0), create_transfer(1, 5));
+    let (client, reference) = (create_client(&[&successor]), &transfer.reference);
+    let error = client.find_transfers(&address, reference, 1).await.unwrap_err();
+    assert!(error.to_string().contains("replaced"), "{error}");
+    let matches = client.clone().ignore_predecessor().find_transfers(&address, reference, 1).await.unwrap();
+    assert!(matches.events.is_empty());
+    successor.finalize_transactions(&[successor.sign_transfer(0, 0, transfer.clone())]);
+    assert_eq!(client.find_transfers(&address, reference, 1).await.unwrap().events.len(), 1);
+}
+
+#[tokio::test]
 async fn cancellation_needs_evidence_that_its_target_is_of_this_network() {
     let ((settled, successor), key) = (replace_network(), derive_account_key(0));
     let client = create_client(&[&successor]);

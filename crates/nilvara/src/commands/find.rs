@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
-use nilvara_api::{Event, Status};
 use nilvara_backoffice::{format_timestamp, wait_for_pending_transactions};
 
 use crate::{
@@ -40,13 +39,20 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let reference = &arguments.reference;
     let read_matches = async {
         let (address, client) = (arguments.account.read_address()?, arguments.nodes.connect_client().await?);
-        let find_transfers = || client.find_transfers(&address, reference, arguments.from_height.unwrap_or(1));
-        let (mut matches, mut wait_result) = (find_transfers().await?, Ok(()));
-        if !has_final_event(&matches.events) && matches.freshness.withheld_reason.is_none() {
+        let client = if arguments.from_height.is_some() { client.ignore_predecessor() } else { client };
+        let (account, from_height) = (client.get_account(&address).await?, arguments.from_height.unwrap_or(1));
+        let (mut matches, mut wait_result) = (client.scan_transfers(&account, reference, from_height).await?, Ok(()));
+        if !matches.has_final_event() && matches.freshness.withheld_reason.is_none() {
             let timeout = compute_timeout(client.genesis().parameters.block_interval_ms);
-            wait_result =
-                wait_for_pending_transactions(&client, address, matches.freshness.final_height, timeout).await;
-            matches = find_transfers().await?;
+            // The search must reach the height at which the wait has ended, even after a failover to a lagging node.
+            let account = match wait_for_pending_transactions(&client, address, account.height, timeout).await {
+                Ok(account) => account,
+                Err(error) => {
+                    wait_result = Err(error);
+                    client.get_account(&address).await?
+                }
+            };
+            matches = client.scan_transfers(&account, reference, from_height).await?;
         }
         anyhow::Ok((matches, wait_result, client))
     };
@@ -67,16 +73,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
     }
     arguments.output.print_result(&matches, &format_fields(&fields)).map_err(UnresolvedOutcome)?;
-    let is_any_final = has_final_event(&matches.events);
+    let is_any_final = matches.has_final_event();
     if !is_any_final {
         wait_result.map_err(|error| UnresolvedOutcome(error.into()))?;
     }
-    ensure!(
-        is_any_final || arguments.from_height.is_some() || client.genesis().find_predecessor_hash().is_none(),
-        UnresolvedOutcome(anyhow!(
-            "the transfer may have settled on the network that this one has replaced; --from-height 1 ignores that"
-        ))
-    );
+    client.check_predecessor(&matches).map_err(|error| UnresolvedOutcome(error.into()))?;
     if let Some(reason) = matches.freshness.withheld_reason {
         ensure!(
             is_any_final,
@@ -88,10 +89,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         "no transfer with reference {reference:?} has an outcome; an incoming one may be pending"
     );
     Ok(())
-}
-
-fn has_final_event(events: &[Event]) -> bool {
-    events.iter().any(|event| event.status == Status::Final)
 }
 
 fn compute_timeout(block_interval_ms: u64) -> Duration {

@@ -98,6 +98,13 @@ async fn find_denies_nothing_on_a_node_that_finalizes_only_blocks_up_to_its_tip(
 }
 
 #[tokio::test]
+async fn find_denies_nothing_with_a_from_height_above_the_chain() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    let output = run_with_blocks(&directory, &node, "find --key 0.key --reference INV-1 --from-height 100000").await;
+    assert_eq!(output.exit_code, 3);
+}
+
+#[tokio::test]
 async fn successor_denies_no_payment_of_its_predecessor() {
     let (directory, node) = (create_key_directory(), TestNode::start());
     let block = node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);

@@ -1,6 +1,8 @@
 """Finds the other attempts of the payments of a cancelled transaction. See journal/cancellation.md."""
 
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import NamedTuple, Self
 
 from ._attempt import PaymentTerms, decode_attempt, list_terms
@@ -12,7 +14,7 @@ from ._nodes import NodePool
 from ._payment_key import SHARED_LANES, compute_lock, list_amount_locks, list_reference_lanes, list_row_lanes
 from ._shared_lane import MAX_HEAD_LENGTH, LaneHead, fetch_lane_head
 from .client import Client
-from .errors import UnresolvedError
+from .errors import RequestError, UnresolvedError
 from .genesis import Genesis
 from .status import TransactionStatus
 from .transaction import Transaction, Transfer, read_transaction
@@ -63,11 +65,13 @@ def check_other_attempts(
     cancellation: Transaction,
     outcome: TransactionStatus,
     target: Attempt | None,
+    read_height: int,
     current_height: int | None,
 ) -> None:
     """Raises `UnresolvedError` if a final or pending transaction can be an attempt of a payment of `outcome.id`.
 
-    `current_height` is the final height of a node whose finality advances, if there is one.
+    The target's signer has found no attempt up to `read_height`. `current_height` is the final height of a node whose
+    finality advances, if there is one.
     """
     lane, sequence = cancellation.lane, cancellation.sequence
     head = fetch_lane_head(pool, address, lane)
@@ -76,7 +80,7 @@ def check_other_attempts(
     attempts = list_pending_attempts(head, pool.genesis)
     # The target's signer has read the lane up to the pending transactions, which were fewer than `MAX_HEAD_LENGTH`.
     first_sequence = max(0, sequence - (MAX_HEAD_LENGTH - 1))
-    for event in scan_lane(pool, address, lane, range(first_sequence, head.next_sequence), 0):
+    for event in scan_lane(pool, address, lane, range(first_sequence, head.next_sequence), read_height + 1):
         attempt = Attempt.from_event(event)
         if attempt.id == outcome.id:
             target = attempt
@@ -163,6 +167,21 @@ def check_paying_rows(
         if event["status"] == "final":
             check_row(event["id"], list_terms(event["transfers"]))
         check_deadline()
+
+
+@contextmanager
+def convert_history_errors(outcome: TransactionStatus) -> Iterator[None]:
+    """Raises `UnresolvedError` if no node stores the history that a search for other attempts needs."""
+    try:
+        yield
+    except RequestError as error:
+        if error.code != "history_unavailable" or error.is_retryable:
+            raise
+        message = (
+            f"transaction {outcome.id} never moves funds, but no node stores the blocks that show whether another "
+            "attempt has made its payment; repeat the cancellation with a node that stores them"
+        )
+        raise UnresolvedError(message, [outcome], []) from error
 
 
 def _create_stale_error(outcome: TransactionStatus) -> UnresolvedError:

@@ -1,6 +1,6 @@
 """Reads the history of an account or a lane completely, or fails."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Sequence
 
 from ._encoding import Json
 from ._nodes import FAN_OUT_TIMEOUT, NodePool
@@ -13,14 +13,25 @@ def format_cursor(genesis: Genesis, height: int) -> str:
 
 
 def scan_history(
-    pool: NodePool, address: str, from_height: int, to_height: int, locks: Iterable[int] = ()
+    pool: NodePool, address: str, from_height: int, to_height: int, locks: Sequence[int] = ()
 ) -> Iterator[Json]:
-    """Yields the events of these heights, oldest first. `locks` selects own transactions with any of them."""
+    """Yields the events of these heights, oldest first. `locks` selects own transactions with any of them.
+
+    With several locks, events can repeat and arrive in any order.
+    """
     lock_filter = ",".join(map(str, locks)) or None
     cursor = format_cursor(pool.genesis, max(from_height, 1))
     while _parse_position(cursor)[0] <= to_height:
         query = {"cursor": cursor, "to_height": to_height, "lock": lock_filter}
-        page = pool.fetch_from_any(f"accounts/{address}/history", query, min_height=to_height)
+        try:
+            page = pool.fetch_with_retries(f"accounts/{address}/history", query, min_height=to_height)
+        except RequestError as error:
+            if len(locks) <= 1 or error.code != "malformed_request":
+                raise
+            # A node of release `c5a38ba` accepts one lock per request.
+            for lock in locks:
+                yield from scan_history(pool, address, from_height, to_height, [lock])
+            return
         if _parse_position(page["next_cursor"]) <= _parse_position(cursor):
             raise RequestError(f"the history ends at cursor {cursor}, expected height {to_height}")
         yield from page["events"]
@@ -31,7 +42,7 @@ def scan_lane(pool: NodePool, address: str, lane: int, sequences: range, from_he
     """Yields the event of each of the final `sequences`, newest first, and stops at the first below `from_height`."""
     while sequences:
         query = {"from_sequence": sequences.start, "before_sequence": sequences.stop, "from_height": from_height}
-        page = pool.fetch_from_any(f"accounts/{address}/lanes/{lane}", query)
+        page = pool.fetch_with_retries(f"accounts/{address}/lanes/{lane}", query)
         events = page["events"]
         slots = [(event["sender"], event["lane"], event["sequence"]) for event in events]
         is_consecutive = slots == [(address, lane, sequence) for sequence in sequences[::-1][: len(events)]]

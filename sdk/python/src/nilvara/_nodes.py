@@ -31,6 +31,8 @@ SILENT_NODE_TIMEOUT, SILENCE_DURATION = 0.1, 10.0
 SYNC_POLL_INTERVAL = 0.2
 # These refusals show that the other nodes' answers may be wrong.
 DECISIVE_CODES = {"halted", "mistyped_id"}
+# If all nodes fail, the error with the lowest rank is raised. Other codes have rank 2.
+ERROR_RANKS = {"halted": 0, "malformed_request": 0, "history_unavailable": 1, None: 3}
 MAX_IDLE_CONNECTION_COUNT = 32
 NETWORK_ID_HEADER = "nilvara-network-id"
 # The field of a response that repeats the last segment of these paths.
@@ -67,6 +69,18 @@ def _start_call(call: Callable[[], T]) -> Future[T]:
         # Python 3.12 starts no thread during the interpreter's shutdown.
         run_call()
     return future
+
+
+def _merge_errors(errors: list[RequestError]) -> RequestError:
+    """Prefers a node's refusal to other errors.
+
+    `history_unavailable` describes only one node's storage, so it is permanent only if no other node can answer later.
+    """
+    merged, *other_errors = sorted(errors, key=lambda error: ERROR_RANKS.get(error.code, 2))
+    other_error = next((error for error in other_errors if error.is_retryable), None)
+    if merged.code == "history_unavailable" and other_error:
+        return RequestError(f"{merged}; another node may store that history: {other_error}", merged.code)
+    return merged
 
 
 class Node:
@@ -206,6 +220,17 @@ class NodePool:
 
         return self._call_any_node(fetch_answer)
 
+    def fetch_with_retries(self, path: str, query: Json, min_height: int = 0) -> Json:
+        """Repeats `fetch_from_any` for up to `failover_timeout` after a retryable refusal other than a halt."""
+        deadline = time.monotonic() + self.failover_timeout
+        while True:
+            try:
+                return self.fetch_from_any(path, query, min_height)
+            except RequestError as error:
+                if not error.is_retryable or error.code in (None, "halted") or time.monotonic() >= deadline:
+                    raise
+            time.sleep(SYNC_POLL_INTERVAL)
+
     def fetch_in_order(self, paths: list[str]) -> list[Json]:
         """Reads all `paths` from one node, so that no answer is older than the previous one."""
         return self._call_any_node(
@@ -268,10 +293,7 @@ class NodePool:
         return answer
 
     def _call_any_node(self, call: Callable[[Node, float], T]) -> T:
-        """Tries each node with a short timeout, and then those without a response with the full timeout.
-
-        If all fail, prefers a node's refusal to other errors.
-        """
+        """Tries each node with a short timeout, and then those without a response with the full timeout."""
         errors: dict[Node, RequestError] = {}
         for node in self._list_nodes_from_current() * 2:
             try:
@@ -282,4 +304,4 @@ class NodePool:
             except RequestError as error:
                 errors[node] = error
             self.switch_node(node)
-        raise min(errors.values(), key=lambda error: error.code is None)
+        raise _merge_errors(list(errors.values()))

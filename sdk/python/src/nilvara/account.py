@@ -13,6 +13,7 @@ from ._cancellation import (
     Attempt,
     check_other_attempts,
     check_paying_rows,
+    convert_history_errors,
     decode_transfers,
     fetch_transfers,
 )
@@ -201,13 +202,16 @@ class Account:
         if outcome.is_final:
             PaymentJournal(None, self._genesis).mark_settled_entry(outcome.id)
             return Cancellation(False, outcome)
-        if lane in SHARED_LANES:
-            attempt = Attempt.from_transaction(*decode_attempt(target.to_hex(), self._genesis)) if target else None
-            check_other_attempts(self._pool, self.address, cancellation, outcome, attempt, current_height)
         if not content.transfers and not outcome.conflicting_id:
             content = fetch_transfers(self._client, transaction_id)
-        deadline = max(start_time + timeout, time.monotonic() + MIN_PREPARATION_TIMEOUT)
-        check_paying_rows(self._pool, self.address, outcome, content, current_height, deadline)
+        with convert_history_errors(outcome):
+            if lane in SHARED_LANES:
+                attempt = Attempt.from_transaction(*decode_attempt(target.to_hex(), self._genesis)) if target else None
+                check_other_attempts(
+                    self._pool, self.address, cancellation, outcome, attempt, content.read_height, current_height
+                )
+            deadline = max(start_time + timeout, time.monotonic() + MIN_PREPARATION_TIMEOUT)
+            check_paying_rows(self._pool, self.address, outcome, content, current_height, deadline)
         return Cancellation(True, outcome)
 
     def _find_current_height(self) -> int | None:

@@ -1,17 +1,18 @@
 """A client of several nodes of one network."""
 
 import re
+import time
 from collections.abc import Sequence
 
 from ._encoding import MAX_FILE_BYTES, Json, decode_hex, format_json
 from ._history import format_cursor, scan_history
 from ._lanes import fetch_account
-from ._nodes import NodePool
+from ._nodes import SYNC_POLL_INTERVAL, NodePool
 from ._payment_key import unquote_reference
 from ._proofs import FinalityProof
 from ._settlement import DEFAULT_TIMEOUT, Settlement, StatusCallback
 from .currency import Supply, SupplyAudit, audit_supply, fetch_supply
-from .errors import InvalidInputError, RequestError, verify_condition
+from .errors import InvalidInputError, RequestError, UnresolvedError, verify_condition
 from .follower import EventFollower
 from .genesis import Genesis
 from .prices import Prices
@@ -76,12 +77,23 @@ class Client:
             ),
         )
 
-    def find_transfers(self, address: str, reference: str, *, from_height: int = 1) -> ReferenceMatches:
-        """Scans the history of `address` for transfers, sent or received, with any spelling of `reference`."""
+    def find_transfers(self, address: str, reference: str, *, from_height: int | None = None) -> ReferenceMatches:
+        """Scans the history of `address` for transfers, sent or received, with any spelling of `reference`.
+
+        On a successor, raises `UnresolvedError` if none is final, unless `from_height` excludes the replaced network.
+        """
         account, reference, events = fetch_account(self.pool, address), unquote_reference(reference), []
-        for view in scan_history(self.pool, address, from_height, account["height"]):
+        if from_height is not None and from_height > account["height"] + 1:
+            raise InvalidInputError(f"from_height is {from_height}, expected at most {account['height'] + 1}")
+        for view in scan_history(self.pool, address, from_height or 1, account["height"]):
             if transfers := [leg for leg in view["transfers"] if unquote_reference(leg["reference"]) == reference]:
                 events.append(Event.from_json(view | {"transfers": transfers}, self.genesis))
+        outcomes = [event.outcome for event in events]
+        if from_height is None and self.genesis.is_successor and not any(outcome.is_final for outcome in outcomes):
+            message = (
+                "the transfer may have settled on the network that this one has replaced; from_height=1 ignores that"
+            )
+            raise UnresolvedError(message, outcomes, [])
         return ReferenceMatches(events, Freshness.from_json(account))
 
     def wait_for_outcomes(
@@ -97,9 +109,21 @@ class Client:
         return Settlement(self.pool, ids, [], timeout, max_risk, on_status).wait_for_outcomes()
 
     def get_latest_cursor(self) -> str:
-        """Returns the cursor after the current final block. The cursor of the whole history is `"1-0"`."""
-        final_height = max(status["final_height"] for status in self.pool.fetch_from_all("status"))
-        return format_cursor(self.genesis, final_height + 1)
+        """Returns the cursor after the current final block. The cursor of the whole history is `"1-0"`.
+
+        Waits up to `failover_timeout` for a node whose finality advances, because any other node can lack old payments.
+        """
+        deadline = time.monotonic() + self.pool.failover_timeout
+        while True:
+            statuses = self.pool.fetch_from_all("status")
+            if any(status["withheld_reason"] is None for status in statuses):
+                return format_cursor(self.genesis, max(status["final_height"] for status in statuses) + 1)
+            if time.monotonic() >= deadline:
+                raise RequestError(
+                    f"finality is withheld on every reachable node ({statuses[0]['withheld_reason']}), so the current "
+                    "height is unknown; retry later"
+                )
+            time.sleep(SYNC_POLL_INTERVAL)
 
     def follow_payments(self, addresses: str | Sequence[str], cursor: str) -> EventFollower:
         """Follows the settled transactions that pay any of up to 512 addresses, with only those transfers."""
