@@ -258,7 +258,12 @@ impl Signers {
     /// Does nothing unless the retirement is recorded.
     pub fn raise_last_block(&mut self, block: LastBlock) -> Result<()> {
         if self.is_retired && self.inferred_retirement.is_none() && self.last_block < Some(block) {
-            self.key_states.iter().try_for_each(|(_, state)| state.write_last_block(block))?;
+            for (_, state) in &self.key_states {
+                // The other key may go on signing, and its file would then be outdated.
+                if state.is_retired()? {
+                    state.write_last_block(block)?;
+                }
+            }
             self.last_block = Some(block);
         }
         Ok(())
@@ -391,6 +396,28 @@ mod tests {
                 assert_eq!((recovered.signing_state, recovered.is_disk_trusted), (Some(vec![state]), is_trusted));
             }
         }
+    }
+
+    #[test]
+    fn a_start_beside_a_retired_previous_key_gives_the_new_key_no_last_block() {
+        let directory = tempfile::tempdir().unwrap();
+        let genesis = Genesis::new("test", 0, Profile::Fast.to_parameters(), &[], Vec::new(), &[]);
+        let open_keys = |key, previous_key| {
+            Store::open(directory.path(), &genesis, &key, StoreOptions { previous_key, ..Default::default() })
+                .unwrap()
+                .0
+        };
+        let (old_key, new_key) = (PublicKey([1; 32]), PublicKey([2; 32]));
+        let mut store = open_keys(old_key, None);
+        store.append_signing_state(&[1]).and_then(|()| store.retire_key()).and_then(|()| store.commit()).unwrap();
+        drop(store);
+        let log = Log::open(directory.path().join("log"), genesis.compute_network_id()).unwrap();
+        let options = StoreOptions { previous_key: Some(old_key), ..Default::default() };
+        let mut signers = Signers::open(directory.path(), &log, &genesis, new_key, &options, &[]).unwrap();
+        signers.raise_last_block(LastBlock::Known(5, Default::default())).unwrap();
+        drop((signers, log));
+        assert_eq!(open_keys(new_key, Some(old_key)).get_retirement_height(), Some(5));
+        assert_eq!(open_keys(new_key, None).get_retirement_height(), None);
     }
 
     #[test]
