@@ -1,5 +1,6 @@
 //! Bulk payments from CSV, and account statements.
 
+mod adopted_outcomes;
 mod encoding_damage;
 mod payment_file;
 mod payment_matching;
@@ -14,6 +15,7 @@ mod sent_history;
 mod statement;
 mod truncation;
 
+pub use adopted_outcomes::format_outcomes;
 pub use payment_file::*;
 pub use payment_run::*;
 pub use pending_transfers::{PendingTransferError, wait_for_pending_transactions};

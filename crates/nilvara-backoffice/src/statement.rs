@@ -73,6 +73,14 @@ impl Statement {
     pub async fn read(client: &Client, address: PublicKey, heights: RangeInclusive<u64>) -> Result<Self> {
         let (genesis, account) = (client.genesis().clone(), client.get_account(&address).await?);
         let (from_height, to_height) = (1.max(*heights.start()), account.height.min(*heights.end()));
+        if let Some(adopted_height) = account.freshness.adopted_height {
+            ensure!(
+                to_height == *heights.end(),
+                "a successor network has adopted the blocks up to height {adopted_height}, but this node's final height is \
+                 {to_height}; end the statement with --to-height {to_height}, and take the later transfers from the \
+                 successor's outcomes.csv"
+            );
+        }
         ensure!(from_height <= to_height + 1, "from_height is {from_height}, but the statement ends at {to_height}");
         let read_balances = async |height| {
             let read_node = |node: NodeClient| async move {

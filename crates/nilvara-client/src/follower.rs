@@ -83,8 +83,9 @@ impl EventFollower {
     }
 
     /// Returns the next outcome that involves a followed account. Reconnects without limit, and fails only if its
-    /// node has halted, if the cursor is of another network, or if every node refuses permanently for 10 s, as when none
-    /// stores the history at the cursor or accepts the password. Cancelling the call loses no event.
+    /// node has halted, if only a successor has executed the next block, if the cursor is of another network, or if every
+    /// node refuses permanently for 10 s, as when none stores the history at the cursor or accepts the password.
+    /// Cancelling the call loses no event.
     pub async fn receive_event(&mut self) -> Result<Event, RequestError> {
         let attempt_count = REFUSAL_DURATION.min(self.client.failover_timeout).div_duration_f64(RECONNECT_DELAY);
         let max_refusal_count = self.client.count_nodes().max(attempt_count as usize);
@@ -104,8 +105,9 @@ impl EventFollower {
                         StreamMessage::Progress(_) => continue,
                     }
                 }
-                // Another node may still deliver either of the conflicting histories.
-                Ok(Err(error)) if error.get_code() == Some(ErrorCode::Halted) => {
+                // Another node may still deliver either of the conflicting histories. A replaced network has lost
+                // nodes, which never refuse.
+                Ok(Err(error)) if matches!(error.get_code(), Some(ErrorCode::Halted | ErrorCode::NetworkReplaced)) => {
                     self.stream = None;
                     return Err(error);
                 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -43,6 +44,9 @@ pub trait Backend: Send + Sync + 'static {
     fn get_consensus_status(&self) -> Arc<ConsensusStatus>;
 
     fn get_backfill_state(&self) -> BackfillState;
+
+    /// Returns the heights in the `outcomes.csv` of this network's successor. Empty before `successor create`.
+    fn get_adopted_heights(&self) -> Range<u64>;
 
     /// Returns a validated block above the final block.
     fn get_tentative_block(&self, hash: &Hash) -> Option<Arc<Block>>;

@@ -29,7 +29,11 @@ pub async fn validate_cursor(context: &Arc<Context>, cursor: Option<Cursor>) -> 
     let Cursor { height, index, network_tag } = cursor;
     let create_error = |code, cause: String| Err(HttpError::new(code, format!("cursor {cursor} {cause}")));
     if network_tag.is_some() && cursor != cursor.with_network(&context.network_id) {
-        let cause = format!("is from another network; this node serves network {}", context.network_id);
+        let mut cause = format!("is from another network; this node serves network {}", context.network_id);
+        if context.backend.genesis().find_predecessor_hash().is_some() {
+            cause += "; before starting at 1-0, credit the remaining payments of the replaced network from an old node \
+                      and from outcomes.csv";
+        }
         return create_error(ErrorCode::InvalidCursor, cause);
     }
     // Nothing precedes the start of the history, so only that cursor is right on every network.
@@ -62,4 +66,18 @@ pub async fn validate_cursor(context: &Arc<Context>, cursor: Option<Cursor>) -> 
         }
     }
     Ok(cursor.max(Cursor::from_height(1)).with_network(&context.network_id))
+}
+
+/// Fails if a stream at `cursor` would wait for a block that only a successor network has executed.
+pub fn check_not_replaced(context: &Context, cursor: Cursor) -> Result<()> {
+    let (heights, Cursor { height, index, .. }) = (context.backend.get_adopted_heights(), cursor);
+    if !heights.contains(&height) || height <= context.get_final_height() {
+        return Ok(());
+    }
+    let message = format!(
+        "a successor network has adopted the blocks up to height {}, which are not final on this node; credit the final \
+         rows of its outcomes.csv from height {height}, index {index} on, and then follow the successor from 1-0",
+        heights.end - 1
+    );
+    Err(HttpError::new(ErrorCode::NetworkReplaced, message))
 }

@@ -1,6 +1,6 @@
 //! The node as the HTTP server sees it.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use nilvara_api::PeerView;
@@ -29,6 +29,7 @@ pub struct NodeBackend {
     pub dropped_id_file: DroppedIdFile,
     /// Whether the key has retired, and this data directory reports every block that its node has reported final.
     pub is_retired: bool,
+    pub adopted_heights: Range<u64>,
 }
 
 /// Refuses a transaction for its sender's funds or keys only if that still holds after a further final block. Without such
@@ -149,6 +150,10 @@ impl Backend for NodeBackend {
             return ConsensusStatus { withheld_reason, ..Arc::unwrap_or_clone(status) }.into();
         }
         status
+    }
+
+    fn get_adopted_heights(&self) -> Range<u64> {
+        self.adopted_heights.clone()
     }
 
     fn get_backfill_state(&self) -> BackfillState {

@@ -145,6 +145,7 @@ pub fn run_node(
     let min_free_bytes = store_options.min_free_bytes;
     let (store, recovered) = open_store(&config, &genesis, &key.public_key(), store_options)?;
     let has_retired_log = has_retired_log(&store, &recovered);
+    let adopted_heights = store.read_adopted_heights()?;
     if let Some(inferred) = store.get_inferred_retirement() {
         tracing::warn!(
             "the key counts as retired, because {} records that it has run on a newer successor with this network's name; \
@@ -258,6 +259,7 @@ pub fn run_node(
         network: network.clone(),
         dropped_id_file,
         is_retired: has_retired_log,
+        adopted_heights,
     };
     let result = runtime.block_on(serve_until_stopped(backend.into(), failure_receiver));
     network.stop();

@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -19,6 +20,7 @@ use crate::{
 };
 
 const SUCCESSOR_FILE: &str = "successor";
+const ADOPTED_HEIGHTS_FILE: &str = "adopted-heights";
 const LEGACY_USE_FILE: &str = "format-2";
 const PREDECESSOR_EXTENSION: &str = "predecessor";
 const REFUTATION_EXTENSION: &str = "refuted";
@@ -142,6 +144,17 @@ impl KeyState {
     pub fn record_predecessor(&self, genesis: &Genesis, last_hash: &Hash) -> Result<()> {
         let (network_id, predecessor_hash) = (genesis.compute_network_id(), genesis.find_predecessor_hash());
         write_value_file(&self.get_predecessor_path(last_hash), &PredecessorRecord { network_id, predecessor_hash })
+    }
+
+    /// Extends the recorded range, because the operators may start any of the successors that they have created.
+    pub fn record_adopted_heights(&self, heights: Range<u64>) -> Result<()> {
+        let ranges = [self.read_adopted_heights()?, heights].into_iter().filter(|range| !range.is_empty());
+        let merged = ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end));
+        merged.map_or(Ok(()), |heights| write_value_file(&self.directory.join(ADOPTED_HEIGHTS_FILE), &heights))
+    }
+
+    pub fn read_adopted_heights(&self) -> Result<Range<u64>> {
+        Ok(read_optional_value_file(&self.directory.join(ADOPTED_HEIGHTS_FILE))?.unwrap_or_default())
     }
 
     /// Returns the id of the first network in the lineage of `genesis`, or `None` if a link has no readable record.

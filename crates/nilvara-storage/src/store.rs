@@ -1,6 +1,7 @@
 //! The single writer of a data directory.
 
 use std::{
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
 };
@@ -200,6 +201,15 @@ impl Store {
     /// Records that a successor which starts from the block `last_hash` continues `genesis`.
     pub fn record_predecessor(&self, genesis: &Genesis, last_hash: &Hash) -> Result<()> {
         self.signers.key_states.iter().try_for_each(|(_, state)| state.record_predecessor(genesis, last_hash))
+    }
+
+    /// Records the heights of the blocks that a successor has adopted, in addition to those of earlier calls.
+    pub fn record_adopted_heights(&self, heights: Range<u64>) -> Result<()> {
+        self.signers.key_states[0].1.record_adopted_heights(heights)
+    }
+
+    pub fn read_adopted_heights(&self) -> Result<Range<u64>> {
+        self.signers.key_states[0].1.read_adopted_heights()
     }
 
     /// Returns why the key counts as retired, unless its retirement is recorded.

@@ -64,6 +64,15 @@ def test_halt_is_an_error_even_if_another_node_delivers_the_payment(
         Client(devnet.urls).follow_payments(recipient, cursor).receive_event(timeout=180)
 
 
+def test_adopted_block_is_an_error_although_only_one_node_refuses(
+    devnet: Devnet, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    body = json.dumps({"error": {"code": "network_replaced", "message": "see outcomes.csv", "retryable": False}})
+    refuse_streams(monkeypatch, repeat((410, body), 1))
+    with pytest.raises(RequestError, match="outcomes"):
+        Client(devnet.urls).follow_payments(create_address(), "1-0").receive_event(timeout=10)
+
+
 @pytest.mark.parametrize("exception", [KeyboardInterrupt, KeyError])
 def test_exception_after_a_read_skips_no_payment(
     devnet: Devnet,

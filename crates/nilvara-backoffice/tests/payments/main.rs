@@ -324,6 +324,19 @@ async fn statement_leads_from_the_genesis_to_the_balance() {
     assert_eq!(list_statement_rows(&statement), ["vote_rewards NIL 0.002000 "]);
 }
 
+#[tokio::test]
+async fn a_statement_that_would_omit_adopted_blocks_is_refused() {
+    let node = TestNode::start();
+    node.finalize_transactions(&[node.sign_transfer(0, 0, create_transfer(1, 5))]);
+    let client = create_client(&[&node]);
+    for (adopted_heights, to_height, is_refused) in [(1..3, u64::MAX, true), (1..3, 1, false), (1..2, u64::MAX, false)]
+    {
+        node.set_adopted_heights(adopted_heights);
+        let error = Statement::read(&client, derive_address(1), 1..=to_height).await.err();
+        assert_eq!(error.map(|error| error.to_string().contains("--to-height 1")), is_refused.then_some(true));
+    }
+}
+
 /// Returns the history of account 0 on `node`, as `old_node` serves it, and the successor of `node`'s first block.
 async fn replace_network(node: &TestNode, old_node: &TestNode) -> (impl Fn() -> PredecessorHistory + use<>, TestNode) {
     let block = NodeClient::new(&node.url()).unwrap().get_executed_block(1).await.unwrap();

@@ -73,3 +73,19 @@ async fn old_cancellation_on_a_retired_node_does_not_deny_a_payment_of_the_succe
     client.cancel_transaction(&key, block.payload[0].id(), WAIT).await.unwrap_err();
     client.prepare_cancellation(key.address(), block.payload[0].id()).await.map(drop).unwrap_err();
 }
+
+#[tokio::test]
+async fn follower_fails_at_the_first_block_that_only_the_successor_has_executed() {
+    let (old_node, lost_node) = (TestNode::start(), TestNode::start());
+    let block = old_node.finalize_transactions(&[old_node.sign_transfer(0, 0, create_transfer(1, 5))]);
+    old_node.set_adopted_heights(1..3);
+    let client = create_client(&[&old_node, &lost_node]);
+    let mut follower = client.follow_events(&[derive_address(1)], old_node.create_cursor(1, 0));
+    drop(lost_node);
+    assert_eq!(follower.receive_payment().await.unwrap().id, *block.payload[0].id());
+    for _ in ["open stream", "new stream"] {
+        let error = tokio::time::timeout(WAIT.timeout, follower.receive_payment()).await.unwrap().unwrap_err();
+        assert_eq!(error.get_code(), Some(nilvara_api::ErrorCode::NetworkReplaced));
+        assert_eq!(follower.cursor(), old_node.create_cursor(2, 0));
+    }
+}

@@ -10,6 +10,8 @@ impl StoppedNode {
     /// ledger serves only the state of the last stored block, so any unreported one would block all account queries.
     pub fn finalize_adopted_blocks(mut self, successor: &Successor, reports: &[RetirementReport]) -> Result<()> {
         self.store.record_predecessor(&self.genesis, &successor.last_header.compute_hash())?;
+        let end_height = successor.last_header.height + 1;
+        self.store.record_adopted_heights(end_height - successor.adopted_blocks.len() as u64..end_height)?;
         if self.recovered.conflict.is_some() || reports.iter().any(|report| report.is_halted) {
             return Ok(());
         }

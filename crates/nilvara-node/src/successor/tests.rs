@@ -380,6 +380,19 @@ fn a_successor_that_needs_allow_lost_finality_has_every_final_block() {
 }
 
 #[test]
+fn an_old_node_keeps_the_adopted_heights_of_every_successor() {
+    let fixture = create_fixture();
+    let (mut node, _directory) = open_node(&fixture, 1);
+    for last_height in [3, 2] {
+        let reports = [create_report(&fixture, 2..=last_height)];
+        let (config, successor) = (node.config.clone(), node.derive_successor(&reports).unwrap());
+        node.finalize_adopted_blocks(&successor, &reports).unwrap();
+        node = StoppedNode::open(config).unwrap();
+        assert_eq!(node.store.read_adopted_heights().unwrap(), 2..4);
+    }
+}
+
+#[test]
 fn a_stopped_node_opens_its_store_with_the_configured_options() {
     let directory = tempfile::tempdir().unwrap();
     let mut config = write_config(&create_fixture(), directory.path());

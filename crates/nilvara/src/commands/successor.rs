@@ -6,12 +6,10 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use nilvara_api::{Reason, Status};
-use nilvara_backoffice::{AdoptedBlocks, ChecksummedFile, PredecessorHistory};
+use nilvara_backoffice::{AdoptedBlocks, ChecksummedFile, PredecessorHistory, format_outcomes};
 use nilvara_config::{NodeConfig, write_genesis};
 use nilvara_node::{RetirementReport, StoppedNode, Successor};
 use nilvara_storage::initialize_signing_state;
-use nilvara_types::ExecutedBlock;
 use serde_json::json;
 
 use crate::{
@@ -153,7 +151,7 @@ fn create_successor(arguments: &CreateArguments, output: Output) -> Result<()> {
         ("New network id", network_id.to_string()),
         ("Last old block", format!("height {} ({last_hash})", last_header.height)),
         ("Founders", format!("{}, with {share_text}", genesis.founders.len())),
-        ("Rows in outcomes.csv", outcome_count.to_string()),
+        ("Transactions in outcomes.csv", outcome_count.to_string()),
     ];
     fields.extend(weightless_reporters.iter().map(|key| ("Reporter without weight", key.to_string())));
     node.finalize_adopted_blocks(&successor, &reports)?;
@@ -172,7 +170,7 @@ fn write_successor(
     let config = node.build_successor_config(reports)?;
     fs::create_dir(directory)?;
     write_genesis(&directory.join(&config.genesis_file), &successor.genesis, &successor.balances)?;
-    create_file(&directory.join("outcomes.csv"), format_outcomes(&successor.adopted_blocks).as_bytes())?;
+    create_file(&directory.join("outcomes.csv"), &format_outcomes(&node.genesis, &successor.adopted_blocks)?)?;
     let adopted = AdoptedBlocks {
         network_id: node.genesis.compute_network_id(),
         last_header: successor.last_header.clone(),
@@ -181,17 +179,4 @@ fn write_successor(
     create_file(&directory.join("adopted.blocks"), &adopted.encode_file())?;
     initialize_signing_state(&directory.join(&config.data_directory), &node.key.public_key())?;
     Ok(config)
-}
-
-fn format_outcomes(blocks: &[ExecutedBlock]) -> String {
-    let mut text = String::from("id,height,index,status,reason\n");
-    for ExecutedBlock { block, payload, rejections } in blocks {
-        for (index, transaction) in (0..).zip(payload.iter()) {
-            let rejection = rejections.find_reason(index);
-            let status = Status::from_rejection(rejection);
-            let reason = rejection.map(|reason| Reason::from(reason).to_string()).unwrap_or_default();
-            text += &format!("{},{},{index},{status},{reason}\n", transaction.id(), block.height());
-        }
-    }
-    text
 }

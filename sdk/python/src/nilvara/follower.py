@@ -55,10 +55,10 @@ class EventFollower:
     def receive_event(self, timeout: float = math.inf) -> Event:
         """Raises `TimeoutError` at the first message or connection failure after `timeout` seconds, losing no event.
 
-        Raises `RequestError` only if its node has halted, if the cursor is of another network, or if every node refuses
-        permanently for 10 s, as when none stores the history at the cursor or accepts the password. After any
-        exception, such as that of a signal handler, the next call continues before the event that this one has not
-        returned.
+        Raises `RequestError` only if its node has halted, if only a successor has executed the next block, if the
+        cursor is of another network, or if every node refuses permanently for 10 s, as when none stores the history at
+        the cursor or accepts the password. After any exception, such as that of a signal handler, the next call
+        continues before the event that this one has not returned.
         """
         deadline = time.monotonic() + timeout
         last_error: RequestError | None = None
@@ -70,8 +70,9 @@ class EventFollower:
                 last_error = None
             except RequestError as error:
                 self.close()
-                # Another node may still deliver either of the conflicting histories.
-                if error.code == "halted":
+                # Another node may still deliver either of the conflicting histories. A replaced network has lost nodes,
+                # which never refuse.
+                if error.code in ("halted", "network_replaced"):
                     raise
                 self._refusing_nodes = [] if error.is_retryable else [*self._refusing_nodes, self._node]
                 has_own_tag = self.cursor.endswith(f"-{self._pool.genesis.network_id[:4].hex()}")
