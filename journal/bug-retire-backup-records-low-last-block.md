@@ -15,5 +15,10 @@ which takes a faulty reporter. It now refuses them.
 **Tests.** `after_the_loss_of_key_state_only_a_log_that_was_the_latest_gives_the_retirement_height` and
 `a_successor_that_lacks_the_recorded_last_block_is_a_risk`.
 
-**Cost.** A third value of one byte in the `Signing` record. A retirement by `c5a38ba` does not say which disk it had, and still counts as complete.
-So does a log after `create --allow-lost-finality`.
+**Cost.** A third value of one byte in the `Signing` record.
+
+**`c5a38ba`.** That release raises the `Signer` record's sequence number with a retirement only on a trusted disk, so the replay tells the two cases apart
+(`a_retirement_by_c5a38ba_on_an_untrusted_disk_gives_no_last_block`). It cannot if that release has since begun another segment, or has stored a signing state on the backup.
+
+**Open.** A log counts as complete after `create --allow-lost-finality` (`a_backup_stays_incomplete_after_create_with_allow_lost_finality`). Leaving the block unknown was considered
+and not built: that option is for the case in which too few trusted disks remain, so every old node could then stay `syncing`, and serve no statement, permanently.

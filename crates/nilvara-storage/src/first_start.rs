@@ -93,9 +93,24 @@ pub struct SignerRecord {
     pub is_retired: bool,
     /// Empty for a key that has never signed. For a replaced key, which counts as retired, its replacement.
     pub signing_state: Vec<u8>,
+    /// Whether the key retired while the disk was untrusted. Follows from the previous record.
+    #[borsh(skip)]
+    pub is_retirement_untrusted: bool,
 }
 
 impl SignerRecord {
+    /// Release c5a38ba raises `sequence` with a retirement only on a trusted disk.
+    pub fn apply_record(&mut self, next: Self) {
+        let is_untrusted = if self.is_retired { self.is_retirement_untrusted } else { next.sequence == self.sequence };
+        *self = Self { is_retirement_untrusted: next.is_retired && is_untrusted, ..next };
+    }
+
+    /// Returns the records whose replay gives this one.
+    pub fn list_records(&self) -> impl Iterator<Item = Self> {
+        let previous = self.is_retirement_untrusted.then(|| Self { is_retired: false, ..self.clone() });
+        previous.into_iter().chain([self.clone()])
+    }
+
     pub fn find_replacement(&self) -> Option<PublicKey> {
         self.signing_state.as_slice().try_into().ok().map(PublicKey).filter(|_| self.is_retired)
     }
@@ -197,7 +212,13 @@ mod tests {
             let birth = FileIdentity::read_birth(&marker_path).unwrap();
             let birth = FileIdentity { timestamp_ns: birth.timestamp_ns.max(0), ..birth };
             let identity = [read_last_change(path).unwrap(), read_last_change(&path.join(FORMAT_FILE)).unwrap(), birth];
-            let record = SignerRecord { sequence: 1, identity, is_retired: false, signing_state: vec![index] };
+            let record = SignerRecord {
+                sequence: 1,
+                identity,
+                is_retired: false,
+                signing_state: vec![index],
+                is_retirement_untrusted: false,
+            };
             log.segment.append_record(RecordKind::Signer, &encode(&(key, record))).unwrap();
         }
         log.segment.commit_group().unwrap();
@@ -366,6 +387,32 @@ mod tests {
         let successor = create_successor(Genesis { timestamp_ms: 1, ..create_genesis() });
         drop(open_network(directory.path(), "successor", &successor, &KEYS[0]));
         assert!(!open_store(directory.path(), "data", None).unwrap().is_retired, "known issue");
+    }
+
+    #[test]
+    fn a_retirement_by_c5a38ba_on_an_untrusted_disk_gives_no_last_block() {
+        for (sequence_increase, expected) in [(0, None), (1, Some(0))] {
+            let directory = tempfile::tempdir().unwrap();
+            let (root, genesis) = (directory.path(), create_genesis());
+            create_original(&root.join("data"), &genesis, &KEYS[..1]);
+            let mut log = Log::open(root.join("data").join(LOG_DIRECTORY), genesis.compute_network_id()).unwrap();
+            let mut record = SignerRecord { is_retired: true, ..log.state.signers[&KEYS[0]].clone() };
+            record.sequence += sequence_increase;
+            // The directory is a copy in both cases.
+            record.identity[0].inode += 1;
+            log.segment.append_record(RecordKind::Signer, &encode(&(KEYS[0], record))).unwrap();
+            log.segment.commit_group().unwrap();
+            drop(log);
+            for _ in ["original segment", "next segment"] {
+                let (store, recovered) = open_network(root, "data", &genesis, &KEYS[0]);
+                assert_eq!((recovered.is_retired, store.get_retirement_height()), (true, expected));
+                drop(store);
+                let options = StoreOptions { segment_bytes: 0, ..Default::default() };
+                let mut store = Store::open(&root.join("data"), &genesis, &KEYS[1], options).unwrap().0;
+                store.append_unsigned_state(&[1]).and_then(|()| store.commit()).unwrap();
+                assert!(root.join("data/log/0000000001-000000000001.log").exists());
+            }
+        }
     }
 
     #[test]

@@ -82,7 +82,9 @@ pub struct LogState {
 impl LogState {
     fn to_records(&self) -> Vec<(RecordKind, Vec<u8>)> {
         let mut records = vec![(RecordKind::LogState, encode(self)), (RecordKind::Reporting, encode(&self.reporting))];
-        records.extend(self.signers.iter().map(|entry| (RecordKind::Signer, encode(&entry))));
+        for (key, signer) in &self.signers {
+            records.extend(signer.list_records().map(|record| (RecordKind::Signer, encode(&(key, record)))));
+        }
         records.extend(self.signing.iter().map(|record| (RecordKind::Signing, encode(record))));
         records
             .extend(self.unsigned_state.is_some().then(|| (RecordKind::UnsignedState, encode(&self.unsigned_state))));
@@ -128,7 +130,10 @@ fn replay_segment(segment: &ScannedSegment) -> Result<(LogState, Vec<HeightEntry
                     .apply_finalization(&file.decode_extent(extent)?, location)
                     .ok_or_else(|| file.create_corruption_error(extent.offset, "a finalized block is not stored"))?,
             ),
-            RecordKind::Signer => state.signers.extend([file.decode_extent::<(_, _)>(extent)?]),
+            RecordKind::Signer => {
+                let (key, record): (_, SignerRecord) = file.decode_extent(extent)?;
+                state.signers.entry(key).and_modify(|signer| signer.apply_record(record.clone())).or_insert(record);
+            }
             RecordKind::Signing => state.signing = Some(file.decode_extent(extent)?),
             RecordKind::UnsignedState => state.unsigned_state = file.decode_extent(extent)?,
             RecordKind::Reporting => state.reporting = file.decode_extent(extent)?,

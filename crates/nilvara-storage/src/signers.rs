@@ -86,8 +86,11 @@ impl LogState {
         for (key, signer) in &self.signers {
             let replacement = signer.find_replacement();
             let is_replaced = replacement.is_some();
-            let is_retired = signer.is_retired && !is_replaced;
-            let retirement = if is_retired { LoggedRetirement::Complete } else { LoggedRetirement::None };
+            let retirement = match signer.is_retired && !is_replaced {
+                false => LoggedRetirement::None,
+                true if signer.is_retirement_untrusted => LoggedRetirement::Incomplete,
+                true => LoggedRetirement::Complete,
+            };
             let key_record =
                 KeyRecord { marker: None, retirement, is_replaced, holder: Some(self.find_legacy_holder(*key)) };
             record.keys.insert(*key, key_record);

@@ -384,12 +384,24 @@ fn an_old_node_keeps_the_adopted_heights_of_every_successor() {
     let fixture = create_fixture();
     let (mut node, _directory) = open_node(&fixture, 1);
     for last_height in [3, 2] {
-        let reports = [create_report(&fixture, 2..=last_height)];
+        let reports = [create_report(&fixture, last_height..=last_height)];
         let (config, successor) = (node.config.clone(), node.derive_successor(&reports).unwrap());
         node.finalize_adopted_blocks(&successor, &reports).unwrap();
         node = StoppedNode::open(config).unwrap();
-        assert_eq!(node.store.read_adopted_heights().unwrap(), 2..4);
+        assert_eq!(node.store.read_adopted_heights().unwrap(), 1..4);
     }
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_backup_stays_incomplete_after_create_with_allow_lost_finality() {
+    let (mut backup, _directory) = open_node(&create_fixture(), 1);
+    let (config, reports) = (backup.config.clone(), [backup.retire_key().unwrap()]);
+    let successor = backup.derive_successor(&reports).unwrap();
+    assert!(!successor.finality_risks.is_empty() && backup.store.get_retirement_height().is_none());
+    backup.finalize_adopted_blocks(&successor, &reports).unwrap();
+    let height = StoppedNode::open(config).unwrap().store.get_retirement_height();
+    assert_eq!(height, None, "known issue: otherwise no node may ever serve the old history");
 }
 
 #[test]
