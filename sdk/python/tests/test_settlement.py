@@ -9,6 +9,7 @@ import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from dataclasses import replace
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -170,3 +171,12 @@ def test_repeated_acceptance_that_reaches_no_node_is_unresolved(devnet: Devnet) 
     with pytest.raises(UnresolvedError, match="no valid response") as failure:
         taker.accept_offer(offer)
     assert [status.id for status in failure.value.statuses] == [outcome.id]
+
+
+def test_acceptance_of_an_offer_of_another_network_is_unresolved(devnet: Devnet) -> None:
+    maker, taker = (Wallet(devnet.client, key) for key in devnet.keys[1:3])
+    offer = maker.sign_offer(taker.address, pay=("USD", 1), receive=("EUR", 1))
+    offer = replace(offer, genesis=Genesis(offer.genesis.document | {"name": "predecessor"}))
+    with pytest.raises(UnresolvedError, match=offer.genesis.network_id.hex()) as failure:
+        taker.accept_offer(offer)
+    assert [status.id for status in failure.value.statuses] == [offer.compute_transaction_id()]

@@ -14,7 +14,7 @@ use crate::{
     commands::cancel::{EXIT_CODES_HELP, report_cancellation},
     files::{create_versioned_file, read_versioned_file},
     outcome::{mark_unresolved, report_outcome},
-    output::{Output, format_amount, format_fields, list_status_fields},
+    output::{Output, format_amount, format_fields, list_freshness_fields, list_status_fields},
 };
 
 #[derive(clap::Args)]
@@ -173,12 +173,19 @@ async fn print_offer(output: Output, client: &Client, offer: &Offer) -> Result<(
     }
     fields.push(("Reference", format!("{:?}", offer.reference)));
     fields.push(("Expiry", format!("height {} ({expiry})", offer.expiry_height)));
-    let is_authorized =
-        client.get_account(&offer.maker.address).await?.signing_policy.is_satisfied_by(&offer.list_signers());
+    let account = client.get_account(&offer.maker.address).await?;
+    let is_authorized = account.signing_policy.is_satisfied_by(&offer.list_signers());
     let signers =
         if is_authorized { "the maker's current keys" } else { "keys that do NOT control the maker's account now" };
     fields.push(("Signed by", signers.into()));
     fields.extend(list_status_fields(&status));
-    let result = json!({ "offer": offer, "is_expired": remaining_heights == 0, "is_authorized": is_authorized, "transaction": status });
+    fields.extend(list_freshness_fields(&account.freshness));
+    let result = json!({
+        "offer": offer,
+        "is_expired": remaining_heights == 0,
+        "is_authorized": is_authorized,
+        "transaction": status,
+        "withheld_reason": account.freshness.withheld_reason,
+    });
     output.print_result(&result, &format_fields(&fields))
 }

@@ -46,6 +46,18 @@ async fn transaction_that_a_row_has_replaced_does_not_read_as_unpaid() {
     }
 }
 
+#[tokio::test]
+async fn exchange_show_reports_withheld_finality() {
+    let (directory, node) = (create_key_directory(), TestNode::start());
+    let terms = format!("--taker {} --pay 1 USD --receive 1 EUR", derive_address(1));
+    run_with_blocks(&directory, &node, &format!("exchange offer --key 0.key {terms} --output offer.json"))
+        .await
+        .parse_json(0);
+    node.update_consensus(|status| status.withheld_reason = Some(PendingReason::InsufficientSigners));
+    let result = run_on_node(&directory, &node, "exchange show offer.json").await.parse_json(0);
+    assert_eq!(result["withheld_reason"], "insufficient_signers");
+}
+
 /// Returns another reference with the lock of `INV-1`.
 pub fn find_colliding_reference() -> String {
     let compute_lane = |reference: &str| nilvara_client::PaymentKey::new(derive_address(10), reference).compute_lane();
